@@ -1,0 +1,1 @@
+"""Replicated coordinator for energy-budgeted federated learning on sensor fleets."""

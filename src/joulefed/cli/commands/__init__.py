@@ -1,0 +1,1 @@
+"""One module per command. `model_export.run_command` implements `joulefed model export`."""

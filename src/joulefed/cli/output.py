@@ -1,0 +1,35 @@
+"""Options and output formats that the commands share."""
+
+import sys
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON object on standard output.")]
+ConfigOption = Annotated[Path, typer.Option("--config", metavar="FILE", help="TOML configuration file.")]
+
+
+def print_json(value: object) -> None:
+    """Print `value`, which may contain structs and paths, as one line of JSON."""
+    print(msgspec.json.encode(value, enc_hook=_encode_path).decode())
+
+
+def _encode_path(value: object) -> str:
+    if not isinstance(value, Path):
+        raise NotImplementedError(f"cannot encode {type(value).__name__} as JSON")
+    return str(value)
+
+
+def print_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    """Print aligned columns. Control characters in a cell are escaped, and None is shown as a dash."""
+    lines = [list(header), *([_format_cell(cell) for cell in row] for row in rows)]
+    template = "  ".join(f"{{:<{max(map(len, column))}}}" for column in zip(*lines, strict=True))
+    sys.stdout.writelines(template.format(*line).rstrip() + "\n" for line in lines)
+
+
+def _format_cell(cell: object) -> str:
+    text = "-" if cell is None else str(cell)
+    return text if text.isprintable() else repr(text)

@@ -1,0 +1,122 @@
+"""TOML configuration of replicas and clients."""
+
+from pathlib import Path
+from typing import Annotated, TypeVar
+
+import msgspec
+from msgspec import Meta
+
+from joulefed.errors import InputError
+from joulefed.protocol.fields import Name, Positive
+from joulefed.protocol.settings import ModelSettings, RoundSettings, Settings
+
+MAX_PARTITION_COUNT = 64
+PartitionCount = Annotated[int, Meta(ge=1, le=MAX_PARTITION_COUNT)]
+ConfigT = TypeVar("ConfigT", bound=msgspec.Struct)
+
+
+class TlsFiles(Settings, frozen=True):
+    """PEM files of the cluster's certificate authority and of one identity."""
+
+    authority: Path
+    certificate: Path
+    key: Path
+
+
+class ReplicaAddress(Settings, frozen=True):
+    """The advertised address of a replica, which uses `3 + partition_count` ports from `port` up."""
+
+    name: Name
+    host: str
+    port: Annotated[int, Meta(ge=1, le=65535)]
+
+    @property
+    def supervisor_url(self) -> str:
+        return self._format_url(0)
+
+    @property
+    def etcd_peer_url(self) -> str:
+        return self._format_url(1)
+
+    @property
+    def etcd_client_url(self) -> str:
+        return self._format_url(2)
+
+    def get_worker_port(self, partition: int) -> int:
+        return self.port + 3 + partition
+
+    def get_worker_url(self, partition: int) -> str:
+        return self._format_url(self.get_worker_port(partition) - self.port)
+
+    def _format_url(self, port_offset: int) -> str:
+        host = f"[{self.host}]" if ":" in self.host else self.host
+        return f"https://{host}:{self.port + port_offset}"
+
+
+class ClientConfig(Settings, frozen=True, kw_only=True):
+    """What an operator, a gateway or a replica needs to reach the cluster."""
+
+    partition_count: PartitionCount
+    replicas: Annotated[tuple[ReplicaAddress, ...], Meta(min_length=1)]
+    tls: TlsFiles
+
+
+class ReplicaConfig(ClientConfig, frozen=True, kw_only=True):
+    """Configuration of one replica. `round`, `model` and `start_paused` only seed a new cluster."""
+
+    name: Name
+    data_directory: Path
+    round: RoundSettings
+    model: ModelSettings = ModelSettings()
+    start_paused: bool = False
+    listen_host: str | None = None  # Default: the advertised host.
+    etcd_executable: Path | None = None  # Default: `etcd` on PATH.
+    time_scale: Positive = 1.0
+    failover_timeout_s: Positive = 2.0  # Real seconds, whatever `time_scale` is.
+    retention_s: Positive = 7 * 86400.0
+    segment_quota_bytes: Annotated[int, Meta(gt=0)] = 20 * 2**30
+
+    def __post_init__(self) -> None:
+        names = [replica.name for replica in self.replicas]
+        if len(names) not in (1, 3) or len(set(names)) != len(names):
+            raise ValueError(f"replicas must list 1 or 3 distinct names, not {names}")
+        if self.name not in names:
+            raise ValueError(f"name={self.name!r} is not one of replicas={names}")
+
+    @property
+    def address(self) -> ReplicaAddress:
+        return next(replica for replica in self.replicas if replica.name == self.name)
+
+    @property
+    def peers(self) -> list[ReplicaAddress]:
+        return [replica for replica in self.replicas if replica.name != self.name]
+
+    @property
+    def bind_host(self) -> str:
+        return self.listen_host or self.address.host
+
+
+def load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
+    """Read the TOML file at `path`. A relative path in it is relative to the file's directory."""
+
+    def resolve_path(_: type, value: str) -> Path:
+        return path.absolute().parent / value
+
+    try:
+        text = path.read_text(encoding="utf-8-sig")
+        return msgspec.toml.decode(text, type=config_type, dec_hook=resolve_path)
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from error
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InputError(f"{path}: {error}") from error
+
+
+def save_config(path: Path, config: msgspec.Struct) -> None:
+    """Write `config` as TOML. Paths under the file's directory become relative, so it can be moved."""
+    directory = path.absolute().parent
+
+    def format_path(value: Path) -> str:
+        value = value.absolute()
+        return str(value.relative_to(directory) if value.is_relative_to(directory) else value)
+
+    path.write_bytes(msgspec.toml.encode(config, enc_hook=format_path))

@@ -1,0 +1,1 @@
+"""Pure planning over column arrays: no I/O and no clock."""

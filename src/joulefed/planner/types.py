@@ -1,0 +1,100 @@
+"""Inputs and outputs of the planner.
+
+Farms, gateways and sensors are dense indexes that the caller allocates within one partition. A gateway's
+`slot` is its position among the gateways of its farm. Times are seconds on the caller's clock.
+"""
+
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from joulefed.protocol.messages import SensorProfile
+from joulefed.protocol.settings import RoundSettings
+
+Records = NDArray[np.void]
+Indexes = NDArray[np.int64]
+Floats = NDArray[np.float64]
+
+SENSOR_DTYPE = np.dtype(
+    [("sensor", "<i8"), ("farm", "<i8"), *((name, "<f8") for name in SensorProfile.__struct_fields__)]
+)
+GATEWAY_DTYPE = np.dtype(
+    [
+        ("gateway", "<i8"),
+        ("farm", "<i8"),
+        ("slot", "<i8"),
+        ("capacity", "<i8"),
+        ("core_count", "<i8"),
+        ("job_cpu_s", "<f8"),
+    ]
+)
+REPORT_DTYPE = np.dtype(
+    [
+        ("sensor", "<i8"),
+        ("gateway", "<i8"),  # The gateway that relayed the report.
+        ("boot_count", "<i8"),
+        ("sequence", "<i8"),
+        ("energy_j", "<f8"),
+        ("age_s", "<f8"),
+        ("last_job_round_id", "<i8"),
+        ("has_labels", "<i8"),
+    ]
+)
+DECISION_DTYPE = np.dtype(
+    [
+        ("sensor", "<i8"),
+        ("mode", "<i4"),  # Mode
+        ("reason", "<i4"),  # DecisionReason
+        ("gateway", "<i8"),  # -1 for a sit-out.
+        ("estimated_j", "<f8"),
+        ("budget_j", "<f8"),
+        ("wake_at_s", "<f8"),  # Start of the job, or the next poll; infinity for none in this round.
+        ("finish_at_s", "<f8"),  # Predicted arrival of the job's update.
+    ]
+)
+
+
+@dataclass(frozen=True, slots=True)
+class Reports:
+    """A batch of check-ins, with at most one row per sensor."""
+
+    rows: Records  # REPORT_DTYPE (n,)
+    goodput_bps: Floats  # (n, slot_count), by gateway slot; 0 for no link. slot_count varies by batch.
+
+
+@dataclass(frozen=True, slots=True)
+class Plan:
+    assignments: Records  # DECISION_DTYPE: the new jobs, which may go to sensors outside the batch.
+    decisions: Records  # DECISION_DTYPE (n,): the answer to each report. It repeats an existing job.
+
+
+class RoundSpec(msgspec.Struct, frozen=True):
+    round_id: int  # At least 1, and increasing; not always consecutive.
+    opened_at_s: float
+    quorum: int  # Over all partitions.
+    settings: RoundSettings
+
+
+class Outlook(msgspec.Struct, frozen=True, array_like=True):
+    """What one partition's planner tells the others. Every field has a default."""
+
+    round_id: int = 0
+    accepted_count: int = 0
+    expected_count: float = 0.0  # Accepted updates plus those expected from running jobs.
+    reachable_count: float = 0.0  # Most updates that the round can still reach here.
+
+
+class Explanation(msgspec.Struct, frozen=True):
+    """A sensor's last report and decision. A cost is None if the sensor has no link."""
+
+    round_id: int
+    reported_j: float
+    report_age_s: float
+    budget_j: float
+    local_j: float | None
+    offload_j: float | None
+    mode: int
+    reason: int
+    gateway: int

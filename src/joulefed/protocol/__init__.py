@@ -1,0 +1,1 @@
+"""Messages, settings and codecs. This package imports nothing else from joulefed."""

@@ -1,0 +1,226 @@
+"""Messages between a gateway and the coordinator.
+
+No message has a field for readings or observations, or for the sender's farm or name, which come from
+its certificate. Every time is a duration, so a gateway needs no synchronized clock. Array fields are
+little-endian bytes in C order.
+"""
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from joulefed.protocol.fields import Count, Counter, Name, NonNegative, Positive, PositiveCount
+from joulefed.protocol.outcomes import DecisionReason, ErrorCode, Mode, RefusalReason, RetryCause, RoundPhase
+from joulefed.protocol.settings import ModelLayout
+
+MAX_GATEWAYS_PER_FARM = 16
+MAX_SENSORS_PER_FARM = 100_000
+MAX_ITEMS_PER_REQUEST = 4096
+MAX_WATCH_TIMEOUT_S = 60.0
+
+
+class Row(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, gc=False):
+    """Base of the items in a message, which are encoded as arrays."""
+
+
+class Message(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True, gc=False):
+    """Base of requests and replies, which are encoded as maps with the class name under `type`."""
+
+
+class GatewayProfile(Row, frozen=True):
+    capacity: Count
+    core_count: PositiveCount
+    job_cpu_s: NonNegative
+
+
+class SensorProfile(Row, frozen=True):
+    """A sensor's nominal costs."""
+
+    train_j: NonNegative
+    train_s: NonNegative
+    tx_power_w: NonNegative
+    rx_power_w: NonNegative
+    idle_power_w: NonNegative
+    message_j: NonNegative
+    storage_j: NonNegative
+    raw_bytes: Count
+    slice_bytes: Count
+
+
+class CheckIn(Row, frozen=True):
+    """A sensor's energy report. A poll is a check-in that may repeat an earlier report."""
+
+    sensor_id: Name
+    boot_count: Count
+    sequence: Count
+    energy_j: NonNegative
+    age_s: NonNegative  # Age of the measurement when the gateway sent this message.
+    last_job_round_id: Counter  # Round of the last job that ended before the measurement; 0 if none.
+    goodput_bps: Annotated[dict[Name, NonNegative], Meta(max_length=MAX_GATEWAYS_PER_FARM)]  # By gateway.
+    has_labels: bool = True
+    profile: SensorProfile | None = None  # Required on first contact and after a change.
+
+
+class Decision(Row, frozen=True):
+    """The answer to one check-in. A sensor gets at most one job per round; a retry repeats it."""
+
+    mode: Mode
+    reason: DecisionReason
+    gateway_id: str | None = None  # The gateway that carries the job's transfers.
+    estimated_j: float = 0.0
+    budget_j: float = 0.0  # Before the reserve is subtracted.
+    # With a job: the delay before its first transfer. Without: the delay before the next poll, or None
+    # to sleep until the next round.
+    wait_s: float | None = None
+
+
+class RoundStatus(Row, frozen=True):
+    """The newest round. `round_id` 0 is the initial model, published as `version` 0."""
+
+    round_id: int
+    phase: RoundPhase
+    version: int  # The newest published version, which is the base of an open round.
+    revision: int  # Increases with every change of the round or its schedule.
+    deadline_after_s: float
+    next_round_after_s: float  # While the cluster is paused or the opening is overdue: a poll interval.
+    batch_interval_s: float
+    clip_norm: float
+    max_weight: float
+    is_paused: bool = False
+
+
+class Member(Row, frozen=True):
+    """One sensor's update within a batch."""
+
+    sensor_id: Name
+    weight: float
+
+
+class Receipt(Row, frozen=True):
+    """Proof that a batch is in the segment with number `sequence` of the farm's partition."""
+
+    round_id: int
+    sequence: int
+    batch_digest: bytes
+
+
+class Refusal(Row, frozen=True):
+    sensor_id: str
+    reason: RefusalReason
+    receipt: Receipt | None = None  # The original receipt of a duplicate.
+
+
+class Connect(Message, frozen=True):
+    """Obtain a connection number that is higher than every earlier one of this gateway."""
+
+    layout: ModelLayout
+
+
+class Connected(Message, frozen=True):
+    connection_number: int
+    status: RoundStatus
+
+
+class Declare(Message, frozen=True):
+    """State the gateway's resources. The highest (connection_number, sequence) wins.
+
+    A gateway is assigned no job before its first declaration.
+    """
+
+    connection_number: Counter
+    sequence: Counter
+    profile: GatewayProfile
+
+
+class Declared(Message, frozen=True):
+    status: RoundStatus
+
+
+class LostJob(Row, frozen=True):
+    """A job that the gateway knows will yield no update."""
+
+    round_id: Counter
+    sensor_id: Name
+
+
+class CheckIns(Message, frozen=True):
+    min_version: Counter  # The highest version that the sender has seen.
+    check_ins: Annotated[list[CheckIn], Meta(max_length=MAX_ITEMS_PER_REQUEST)]
+    lost_jobs: Annotated[tuple[LostJob, ...], Meta(max_length=MAX_ITEMS_PER_REQUEST)] = ()
+
+
+class Decisions(Message, frozen=True):
+    """One decision per check-in, in order, for the round `status.round_id`."""
+
+    decisions: list[Decision]
+    status: RoundStatus
+
+
+class Batch(Message, frozen=True):
+    """Per-block weighted sums of updates. An update is the trained slice minus that of `base_version`."""
+
+    round_id: Counter
+    base_version: Counter
+    members: Annotated[list[Member], Meta(min_length=1, max_length=MAX_ITEMS_PER_REQUEST)]
+    blocks: bytes  # uint32 (k,), strictly increasing.
+    weights: bytes  # float64 (k,): total weight of the members that touch each block.
+    sums: bytes  # float32 (k, block_size): sum of weight * update.
+
+
+class Accepted(Message, frozen=True):
+    """The acknowledgement: the batch is on a majority of replicas."""
+
+    receipt: Receipt
+
+
+class Refused(Message, frozen=True):
+    """Nothing was stored for this request. Members that `refusals` does not name can be sealed again."""
+
+    refusals: list[Refusal]
+
+
+class Expired(Message, frozen=True):
+    """The batch's round is past retention, so the outcome of an earlier attempt is unknown."""
+
+
+class WatchRound(Message, frozen=True):
+    """Wait until the status has a revision other than `revision`, or for `timeout_s` real seconds."""
+
+    min_version: Counter
+    revision: Counter = 0
+    timeout_s: Annotated[float, Meta(ge=0, le=MAX_WATCH_TIMEOUT_S)] = 25.0
+
+
+class RoundChanged(Message, frozen=True):
+    status: RoundStatus
+
+
+class FetchModel(Message, frozen=True):
+    """Fetch blocks of the newest version."""
+
+    min_version: Counter
+    blocks: bytes | None = None  # uint32 (k,), strictly increasing; None selects every block.
+
+
+class ModelBlocks(Message, frozen=True):
+    version: int
+    values: bytes  # float32 (k, block_size).
+
+
+class Rejected(Message, frozen=True):
+    """The request is invalid and changed nothing."""
+
+    code: ErrorCode
+    detail: str
+
+
+class Retry(Message, frozen=True):
+    cause: RetryCause
+    retry_after_s: Positive  # Real seconds.
+    owner: str | None = None  # The replica that is believed to own the partition.
+
+
+Request = Connect | Declare | CheckIns | Batch | WatchRound | FetchModel
+BatchReply = Accepted | Refused | Expired
+Reply = Connected | Declared | Decisions | BatchReply | RoundChanged | ModelBlocks | Rejected | Retry

@@ -1,0 +1,75 @@
+"""Enumerations that messages and stored records share."""
+
+from enum import IntEnum, StrEnum
+
+
+class PolicyName(StrEnum):
+    INCREMENTAL = "incremental"
+    BATCH = "batch"
+    RANDOM = "random"
+    FEDCS = "fedcs"
+    GREEDY = "greedy"
+
+
+class Mode(IntEnum):
+    """What a sensor does in a round. User-facing output shows `name.lower()`."""
+
+    SIT_OUT = 0
+    LOCAL = 1
+    OFFLOAD = 2
+
+
+class DecisionReason(IntEnum):
+    """Why a sensor got its mode. The numbers are stored and sent to sensors, so they never change."""
+
+    FASTEST = 0  # Assigned: the job is among those that finish first.
+    FAIRNESS = 1  # Assigned: the sensor is among those that have waited longest.
+    TOP_UP = 2  # Assigned from standby, to replace lost jobs.
+    LOW_ENERGY = 3
+    NO_CAPACITY = 4
+    DEADLINE = 5
+    NOT_NEEDED = 6
+    STANDBY = 7
+    AWAITING_PLAN = 8
+    QUORUM_UNREACHABLE = 9
+    NO_LABELS = 10
+    NO_LINK = 11
+    ROUND_NOT_OPEN = 12
+    UNREGISTERED = 13  # The coordinator has no profile of the sensor: resend the check-in with one.
+    LAYOUT_MISMATCH = 14
+
+
+class RefusalReason(StrEnum):
+    """Why an update was refused, in order of precedence."""
+
+    DUPLICATE = "duplicate"
+    LATE = "late"
+    NOT_ASSIGNED = "not_assigned"
+    STALE_MODEL = "stale_model"
+    INVALID_UPDATE = "invalid_update"
+
+
+class RoundPhase(StrEnum):
+    OPEN = "open"
+    CLOSED = "closed"
+    PUBLISHED = "published"
+    ABANDONED = "abandoned"
+
+
+class ErrorCode(StrEnum):
+    """Why a whole request was rejected. Resending it unchanged gives the same answer."""
+
+    MALFORMED = "malformed"
+    TOO_LARGE = "too_large"
+    FORBIDDEN = "forbidden"
+    LAYOUT_MISMATCH = "layout_mismatch"
+    STALE_CONNECTION = "stale_connection"  # Send `Connect` again.
+    LIMIT_EXCEEDED = "limit_exceeded"
+
+
+class RetryCause(StrEnum):
+    """Why a request has no final answer yet. It may or may not have taken effect."""
+
+    NOT_OWNER = "not_owner"
+    OVERLOADED = "overloaded"
+    UNAVAILABLE = "unavailable"

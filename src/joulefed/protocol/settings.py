@@ -1,0 +1,65 @@
+"""Round and model settings."""
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from joulefed.protocol.fields import NonNegative, Positive, PositiveCount
+from joulefed.protocol.outcomes import PolicyName
+
+MAX_PARAMETER_COUNT = 2**22
+
+
+class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """Base of every settings table: immutable, and an unknown key is an error."""
+
+
+class RoundSettings(Settings, frozen=True, kw_only=True):
+    """Settings that the coordinator fixes for a round when it opens the round."""
+
+    quorum: PositiveCount
+    min_quorum: PositiveCount | None = None  # Default: `quorum`.
+    period_s: Positive = 900.0
+    deadline_s: Positive = 600.0
+    reserve_j: NonNegative = 2.0
+    policy: PolicyName = PolicyName.BATCH
+    clip_norm: Positive = 10.0  # Upper bound on the L2 norm of one sensor's update.
+    max_weight: Positive = 1000.0  # Upper bound on the weight of one sensor's update.
+
+    def __post_init__(self) -> None:
+        if self.lowest_quorum > self.quorum:
+            raise ValueError(f"round.min_quorum={self.min_quorum} exceeds round.quorum={self.quorum}")
+        if self.deadline_s > self.period_s:
+            raise ValueError(f"round.deadline_s={self.deadline_s:g} exceeds round.period_s={self.period_s:g}")
+
+    @property
+    def lowest_quorum(self) -> int:
+        return self.min_quorum or self.quorum
+
+
+class ModelLayout(msgspec.Struct, frozen=True):
+    """A model is a float32 array of shape (block_count, block_size)."""
+
+    block_count: PositiveCount
+    block_size: PositiveCount
+
+
+class ModelSettings(Settings, frozen=True, kw_only=True):
+    """The trainer and the model's size. They are fixed for the lifetime of a cluster."""
+
+    trainer: str = "joulefed.learning.disease:create_trainer"
+    parameter_count: Annotated[int, Meta(ge=1, le=MAX_PARAMETER_COUNT)] = 524288
+    block_size: PositiveCount = 256
+    initial_weights: str | None = None  # Path of a .safetensors or .npz file.
+
+    def __post_init__(self) -> None:
+        if self.parameter_count % self.block_size:
+            raise ValueError(
+                f"model.parameter_count={self.parameter_count} is not a multiple of "
+                f"model.block_size={self.block_size}"
+            )
+
+    @property
+    def layout(self) -> ModelLayout:
+        return ModelLayout(self.parameter_count // self.block_size, self.block_size)

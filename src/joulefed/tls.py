@@ -1,0 +1,63 @@
+"""Mutual TLS contexts, and the identity that a certificate states."""
+
+import ssl
+from collections.abc import Mapping
+from enum import StrEnum
+from typing import Any
+
+import msgspec
+
+from joulefed.config import TlsFiles
+from joulefed.errors import InputError
+
+
+class Role(StrEnum):
+    REPLICA = "replica"
+    GATEWAY = "gateway"
+    OPERATOR = "operator"
+    READ_ONLY = "read-only"
+
+
+class Identity(msgspec.Struct, frozen=True):
+    """A certificate's subject: OU is `role`, CN is `name`, and O is a gateway's `farm_id`."""
+
+    role: Role
+    name: str
+    farm_id: str
+    serial: str  # Lowercase hexadecimal without leading zeros.
+
+
+def parse_identity(peer_certificate: Mapping[str, Any]) -> Identity:
+    """Return the identity in the verified result of `SSLSocket.getpeercert`."""
+    subject = dict(attribute for component in peer_certificate["subject"] for attribute in component)
+    return Identity(
+        role=Role(subject["organizationalUnitName"]),
+        name=subject["commonName"],
+        farm_id=subject.get("organizationName", ""),
+        serial=f"{int(peer_certificate['serialNumber'], 16):x}",
+    )
+
+
+def create_server_context(files: TlsFiles) -> ssl.SSLContext:
+    """Return a context that requires a client certificate from the cluster's authority."""
+    context = _create_context(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), files)
+    context.verify_mode = ssl.CERT_REQUIRED
+    context.num_tickets = 0  # No client resumes a session.
+    return context
+
+
+def create_client_context(files: TlsFiles) -> ssl.SSLContext:
+    """Return a context that verifies a replica's certificate and host name."""
+    return _create_context(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), files)
+
+
+def _create_context(context: ssl.SSLContext, files: TlsFiles) -> ssl.SSLContext:
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    try:
+        context.load_verify_locations(files.authority)
+        context.load_cert_chain(files.certificate, files.key)
+    except OSError as error:
+        raise InputError(
+            f"cannot load TLS files {files.authority}, {files.certificate} and {files.key}: {error}"
+        ) from error
+    return context
