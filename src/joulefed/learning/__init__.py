@@ -1,0 +1,1 @@
+"""Trainers, their data formats and federated averaging. Nothing here does I/O."""

@@ -1,0 +1,146 @@
+"""Per-block federated averaging: clip and sum at a gateway, validate and accumulate at the coordinator."""
+
+import math
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from joulefed.errors import InputError
+from joulefed.learning.blocks import (
+    BLOCK_DTYPE,
+    VALUE_DTYPE,
+    Blocks,
+    Floats,
+    Values,
+    parse_blocks,
+    parse_values,
+)
+from joulefed.protocol.messages import Batch, Member
+from joulefed.protocol.settings import ModelLayout
+
+# Below this weight a float32 sum or its square can underflow, which would defeat the norm check.
+MIN_WEIGHT = 1e-6
+
+_WEIGHT_DTYPE = np.dtype("<f8")
+_WEIGHT_TOLERANCE = 1 + 1e-9
+_SQUARED_NORM_TOLERANCE = 1.01  # Covers a float32 dot product over the largest block.
+
+
+class Update(NamedTuple):
+    """One sensor's trained slice minus the slice that it started from."""
+
+    blocks: Blocks
+    delta: Values  # (k, block_size)
+    weight: float
+
+
+class BlockSums(NamedTuple):
+    blocks: Blocks
+    weights: Floats  # (k,): total weight of the updates that touch each block.
+    sums: Values  # (k, block_size): sum of weight * delta.
+
+
+def clip_update(update: Update, clip_norm: float, max_weight: float) -> Update:
+    """Scale `update` to an L2 norm of at most `clip_norm`, and cap its weight at `max_weight`.
+
+    Raises InputError for a non-finite value, or a weight below MIN_WEIGHT.
+    """
+    if not MIN_WEIGHT <= update.weight < math.inf:
+        raise InputError(f"update weight={update.weight} is not a finite number of at least {MIN_WEIGHT}")
+    norm = math.sqrt(np.einsum("ij,ij->", update.delta, update.delta, dtype=np.float64))
+    if not math.isfinite(norm):
+        raise InputError("update contains a non-finite value")
+    delta = update.delta
+    if norm > clip_norm:
+        delta = (delta * np.float64(clip_norm / norm)).astype(np.float32)
+    return Update(update.blocks, delta, float(min(update.weight, max_weight)))
+
+
+def sum_updates(updates: Sequence[Update]) -> BlockSums:
+    """Return the per-block weighted sums of one or more `updates`, computed in float64 and rounded once."""
+    blocks = np.unique(np.concatenate([update.blocks for update in updates])).astype(np.uint32, copy=False)
+    weights = np.zeros(len(blocks))
+    sums = np.zeros((len(blocks), updates[0].delta.shape[1]))
+    for update in updates:
+        rows = slice(None) if len(update.blocks) == len(blocks) else blocks.searchsorted(update.blocks)
+        weights[rows] += update.weight
+        sums[rows] += np.float64(update.weight) * update.delta
+    return BlockSums(blocks, weights, sums.astype(np.float32))
+
+
+def build_batch(round_id: int, base_version: int, updates: Mapping[str, Update]) -> Batch:
+    """Return the batch of the clipped `updates`, which are keyed by sensor id."""
+    block_sums = sum_updates(list(updates.values()))
+    return Batch(
+        round_id=round_id,
+        base_version=base_version,
+        members=[Member(sensor_id, float(update.weight)) for sensor_id, update in updates.items()],
+        blocks=np.asarray(block_sums.blocks, BLOCK_DTYPE).tobytes(),
+        weights=np.asarray(block_sums.weights, _WEIGHT_DTYPE).tobytes(),
+        sums=np.asarray(block_sums.sums, VALUE_DTYPE).tobytes(),
+    )
+
+
+def view_block_sums(batch: Batch, layout: ModelLayout) -> BlockSums:
+    """Return read-only views of a `batch` that `parse_block_sums` has accepted."""
+    return BlockSums(
+        np.frombuffer(batch.blocks, BLOCK_DTYPE),
+        np.frombuffer(batch.weights, _WEIGHT_DTYPE),
+        np.frombuffer(batch.sums, VALUE_DTYPE).reshape(-1, layout.block_size),
+    )
+
+
+def parse_block_sums(batch: Batch, layout: ModelLayout, clip_norm: float, max_weight: float) -> BlockSums:
+    """Return read-only views of `batch`, or raise InputError if it exceeds what clipped members yield."""
+    blocks = parse_blocks(batch.blocks, layout)
+    sums = parse_values(batch.sums, len(blocks), layout)
+    expected_bytes = len(blocks) * _WEIGHT_DTYPE.itemsize
+    if len(batch.weights) != expected_bytes:
+        raise InputError(f"weights has {len(batch.weights)} bytes, expected {expected_bytes}")
+    weights = np.frombuffer(batch.weights, _WEIGHT_DTYPE)
+
+    min_weight = min(MIN_WEIGHT, max_weight)
+    total_weight = 0.0
+    for member in batch.members:
+        if not min_weight <= member.weight <= max_weight:
+            raise InputError(
+                f"weight={member.weight} of {member.sensor_id!r} is outside [{min_weight}, {max_weight}]"
+            )
+        total_weight += member.weight
+    if not (weights.min() >= min_weight and weights.max() <= total_weight * _WEIGHT_TOLERANCE):
+        raise InputError(f"a block's weight is outside [{min_weight}, {total_weight}]")
+
+    # A weighted mean of clipped updates is within clip_norm in each block. By Jensen's inequality the
+    # weighted squared norms of all block means also sum to at most total_weight * clip_norm ** 2.
+    # A NaN or an infinity fails both comparisons, so the sums are read only once.
+    with np.errstate(over="ignore", invalid="ignore"):
+        weighted_squares = np.vecdot(sums, sums) / weights
+    limit = clip_norm**2 * _SQUARED_NORM_TOLERANCE
+    if not (weighted_squares.sum() <= total_weight * limit and (weighted_squares / weights).max() <= limit):
+        raise InputError(f"sums are non-finite or exceed what clip_norm={clip_norm:g} allows")
+    return BlockSums(blocks, weights, sums)
+
+
+class Accumulator:
+    """The float64 sums of a round's accepted batches."""
+
+    def __init__(self, layout: ModelLayout) -> None:
+        self.sums: Floats = np.zeros((layout.block_count, layout.block_size))
+        self.weights: Floats = np.zeros(layout.block_count)
+
+    def add_sums(self, block_sums: BlockSums) -> None:
+        blocks = block_sums.blocks
+        rows = slice(None) if len(blocks) == len(self.weights) else blocks.astype(np.intp)
+        self.sums[rows] += block_sums.sums
+        self.weights[rows] += block_sums.weights
+
+    def merge(self, other: "Accumulator") -> None:
+        self.sums += other.sums
+        self.weights += other.weights
+
+    def compute_version(self, base: Values) -> Values:
+        """Return `base` plus each block's weighted mean update. A block without updates is unchanged."""
+        version = self.sums / np.where(self.weights > 0, self.weights, 1.0)[:, None]
+        version += base
+        return version.astype(np.float32)

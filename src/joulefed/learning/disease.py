@@ -1,0 +1,121 @@
+"""The built-in trainer: logistic regression of disease risk on leaf wetness and temperature.
+
+Block 0 holds the coefficients that all sensors share. Each other block of a slice holds a correction for
+a group of sensors, such as a plot or a variety. docs/reference/disease-model.md specifies the arithmetic.
+"""
+
+import math
+from collections.abc import Mapping
+from itertools import chain, count
+
+import numpy as np
+from blake3 import blake3
+
+from joulefed.learning.blocks import Blocks, Floats, ModelSlice, Values
+from joulefed.learning.series import Observations, Readings, Times
+from joulefed.learning.trainer import Evaluation, TrainedSlice, Trainer
+from joulefed.learning.wetness import CHANNEL_NAMES, WINDOW_S, CosineBasis, compute_wetness
+from joulefed.protocol.settings import ModelLayout
+
+STEP_COUNT = 8
+LEARNING_RATE = 1.0  # Stable for any data: the loss's curvature is below 2 / LEARNING_RATE.
+CORRECTION_DECAY = 0.95  # Per step: an L2 penalty, without which a plot's block memorizes its few labels.
+MAX_FEATURE_COUNT = 4096  # Bounds a job's cost. Further parameters of a larger block are unused.
+
+
+def compute_sigmoid(logits: Floats) -> Floats:
+    """Return 1 / (1 + exp(-logits)), in a form that cannot overflow."""
+    return 0.5 + 0.5 * np.tanh(0.5 * logits)
+
+
+class DiseaseTrainer:
+    """Predicts the probability that scouting finds disease after the last 24 hours of weather."""
+
+    channel_names = CHANNEL_NAMES
+    history_s = WINDOW_S
+    observation_range = (0.0, 1.0)
+
+    def __init__(self, layout: ModelLayout) -> None:
+        self._layout = layout
+        self._basis = CosineBasis(min(layout.block_size, MAX_FEATURE_COUNT))
+
+    def initialize_weights(self) -> Values:
+        return np.zeros((self._layout.block_count, self._layout.block_size), np.float32)
+
+    def choose_blocks(self, attributes: Mapping[str, str], max_block_count: int) -> Blocks:
+        """Return block 0 and the blocks that the sensor's plot, variety and farm hash to."""
+        block_count = self._layout.block_count
+        if max_block_count >= block_count:
+            return np.arange(block_count, dtype=np.uint32)
+        farm_id = attributes.get("farm_id", "")
+        plot_key = f"plot\0{farm_id}\0{attributes.get('plot_id') or attributes.get('sensor_id', '')}"
+        keys = [plot_key, f"farm\0{farm_id}"]
+        if variety := attributes.get("variety"):
+            keys.insert(1, f"variety\0{variety.casefold()}")
+        blocks = {0}
+        for key in chain(keys, (f"{plot_key}\0{index}" for index in count())):
+            if len(blocks) >= max_block_count:
+                break
+            blocks.add(1 + int.from_bytes(blake3(key.encode()).digest(8), "little") % (block_count - 1))
+        return np.array(sorted(blocks), np.uint32)
+
+    def train_slice(
+        self, model_slice: ModelSlice, readings: Readings, observations: Observations
+    ) -> TrainedSlice:
+        """Take STEP_COUNT steps of full-batch gradient descent on the mean log loss."""
+        features, labels = self._build_examples(readings, observations)
+        if len(labels) == 0:
+            return TrainedSlice(model_slice.values, 0)
+        shared, initial_correction = self._compute_coefficients(model_slice)
+        # Every correction block has the same gradient, so the steps need only their scaled sum.
+        correction = initial_correction
+        for _ in range(STEP_COUNT):
+            errors = compute_sigmoid(features @ (shared + correction)) - labels
+            step = (errors * (LEARNING_RATE / len(labels))) @ features
+            shared = shared - step
+            correction = CORRECTION_DECAY * correction - step
+        decay = CORRECTION_DECAY**STEP_COUNT
+        change = _compute_correction_scale(model_slice) * (correction - decay * initial_correction)
+        values = model_slice.values.copy()
+        used = values[:, : self._basis.feature_count]
+        used[0] = shared
+        used[1:] *= decay
+        used[1:] += change.astype(np.float32)
+        return TrainedSlice(values, len(labels))
+
+    def evaluate_slice(
+        self, model_slice: ModelSlice, readings: Readings, observations: Observations
+    ) -> Evaluation:
+        features, labels = self._build_examples(readings, observations)
+        logits = self._compute_logits(model_slice, features)
+        return Evaluation(float((np.logaddexp(0.0, logits) - labels * logits).sum()), len(labels))
+
+    def predict_values(self, model_slice: ModelSlice, readings: Readings, times_s: Times) -> Floats:
+        wetness = compute_wetness(readings, times_s)
+        logits = self._compute_logits(model_slice, self._basis.compute_features(wetness))
+        risks = np.full(len(times_s), np.nan)
+        risks[wetness.is_covered] = compute_sigmoid(logits)
+        return risks
+
+    def _build_examples(self, readings: Readings, observations: Observations) -> tuple[Floats, Values]:
+        wetness = compute_wetness(readings, observations.times_s)
+        return self._basis.compute_features(wetness), observations.values[wetness.is_covered]
+
+    def _compute_coefficients(self, model_slice: ModelSlice) -> tuple[Floats, Floats]:
+        """Return the shared coefficients and the scaled sum of the corrections."""
+        used = model_slice.values[:, : self._basis.feature_count]
+        correction = _compute_correction_scale(model_slice) * used[1:].sum(axis=0, dtype=np.float64)
+        return used[0].astype(np.float64), correction
+
+    def _compute_logits(self, model_slice: ModelSlice, features: Floats) -> Floats:
+        shared, correction = self._compute_coefficients(model_slice)
+        return features @ (shared + correction)
+
+
+def _compute_correction_scale(model_slice: ModelSlice) -> float:
+    """Return the factor that makes the step size independent of the number of blocks."""
+    return 1 / math.sqrt(max(len(model_slice.blocks) - 1, 1))
+
+
+def create_trainer(layout: ModelLayout) -> Trainer:
+    return DiseaseTrainer(layout)

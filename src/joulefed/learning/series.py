@@ -1,0 +1,103 @@
+"""Readings and observations, and their binary formats.
+
+Both are little-endian. A time is in Unix seconds, on the clock of the farm's gateways.
+
+Readings: uint16 format version, uint16 channel count and uint32 row count, then per row a uint32 time
+and one float32 per channel (NaN if missing). Bytes after the last row are ignored.
+
+Observations: per row a uint32 time and a float32 value. The enclosing message has the format version.
+"""
+
+import struct
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from joulefed.errors import InputError
+from joulefed.learning.blocks import Values
+
+Times = NDArray[np.int64]
+
+READINGS_FORMAT_VERSION = 1
+MAX_OBSERVATION_COUNT = 32  # Per job: the newest ones of the sensor's plot.
+MAX_TIME_S = 2**32 - 1
+
+_HEADER = struct.Struct("<HHI")
+_WORD_BYTES = 4
+
+
+class Readings(NamedTuple):
+    """One sensor's measurements."""
+
+    times_s: Times  # (n,), non-decreasing.
+    values: Values  # (n, channel_count), in the order of `Trainer.channel_names`.
+
+    def select_range(self, after_s: int, until_s: int) -> "Readings":
+        """Return the rows with `after_s` < time <= `until_s`."""
+        start, stop = self.times_s.searchsorted((after_s, until_s), side="right")
+        return Readings(self.times_s[start:stop], self.values[start:stop])
+
+
+class Observations(NamedTuple):
+    """The labels of one plot."""
+
+    times_s: Times  # (m,): when the plot was inspected, not when the result arrived.
+    values: Values  # (m,)
+
+
+def encode_readings(readings: Readings, max_bytes: int | None = None) -> bytes:
+    """Encode `readings`, without the oldest rows if the result would exceed `max_bytes`."""
+    row_count, channel_count = readings.values.shape
+    start = 0
+    if max_bytes is not None:
+        start = max(row_count - max(max_bytes - _HEADER.size, 0) // (_WORD_BYTES * (1 + channel_count)), 0)
+    header = _HEADER.pack(READINGS_FORMAT_VERSION, channel_count, row_count - start)
+    return header + _encode_rows(readings.times_s[start:], readings.values[start:])
+
+
+def decode_readings(data: bytes, channel_count: int) -> Readings:
+    """Decode readings of `channel_count` channels, or raise InputError."""
+    if len(data) < _HEADER.size:
+        raise InputError(f"readings has {len(data)} bytes, expected a header of {_HEADER.size}")
+    version, stated_channel_count, row_count = _HEADER.unpack_from(data)
+    if version != READINGS_FORMAT_VERSION:
+        raise InputError(f"readings has format version {version}, expected {READINGS_FORMAT_VERSION}")
+    if stated_channel_count != channel_count:
+        raise InputError(f"readings has {stated_channel_count} channels, expected {channel_count}")
+    end = _HEADER.size + row_count * _WORD_BYTES * (1 + channel_count)
+    if len(data) < end:
+        raise InputError(f"readings has {len(data)} bytes, expected {end} for row_count={row_count}")
+    times_s, values = _decode_rows(data[_HEADER.size : end], channel_count)
+    if (times_s[1:] < times_s[:-1]).any():
+        raise InputError("readings are not sorted by time")
+    if np.isinf(values).any():
+        raise InputError("readings contain an infinite value")
+    return Readings(times_s, values)
+
+
+def encode_observations(observations: Observations) -> bytes:
+    """Encode `observations`; without rows the result is empty."""
+    return _encode_rows(observations.times_s, observations.values[:, None])
+
+
+def decode_observations(data: bytes) -> Observations:
+    """Decode observations, or raise InputError."""
+    if len(data) % (2 * _WORD_BYTES):
+        raise InputError(f"observations has {len(data)} bytes, expected a multiple of {2 * _WORD_BYTES}")
+    times_s, values = _decode_rows(data, 1)
+    if not np.isfinite(values).all():
+        raise InputError("observations contain a non-finite value")
+    return Observations(times_s, values[:, 0])
+
+
+def _encode_rows(times_s: Times, values: Values) -> bytes:
+    words = np.empty((len(times_s), 1 + values.shape[1]), "<u4")
+    words[:, 0] = times_s
+    words.view("<f4")[:, 1:] = values
+    return words.tobytes()
+
+
+def _decode_rows(data: bytes, column_count: int) -> tuple[Times, Values]:
+    words = np.frombuffer(data, "<u4").reshape(-1, 1 + column_count)
+    return words[:, 0].astype(np.int64), words.view("<f4")[:, 1:]

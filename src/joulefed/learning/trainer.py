@@ -1,0 +1,99 @@
+"""The interface of a user's model, and the job that sensors and gateways run with it."""
+
+import pkgutil
+from collections.abc import Mapping
+from typing import NamedTuple, Protocol
+
+import numpy as np
+
+from joulefed.errors import InputError
+from joulefed.learning.aggregation import Update
+from joulefed.learning.blocks import Blocks, Floats, ModelSlice, Values
+from joulefed.learning.series import Observations, Readings, Times, decode_observations, decode_readings
+from joulefed.protocol.settings import ModelSettings
+
+
+class TrainedSlice(NamedTuple):
+    values: Values  # (k, block_size)
+    example_count: int  # The update's weight; 0 if the readings cover no observation.
+
+
+class Evaluation(NamedTuple):
+    loss_sum: float
+    example_count: int
+
+
+class Trainer(Protocol):
+    """A model. Its methods run on several threads, and must not modify their arguments."""
+
+    @property
+    def channel_names(self) -> tuple[str, ...]:
+        """The columns of `Readings.values`, which are also the column names in a CSV of readings."""
+
+    @property
+    def history_s(self) -> int:
+        """The span of readings that one prediction uses."""
+
+    @property
+    def observation_range(self) -> tuple[float, float]:
+        """The lowest and highest valid value of an observation."""
+
+    def initialize_weights(self) -> Values:
+        """Return version 0 as (block_count, block_size). Every call must return the same values."""
+
+    def choose_blocks(self, attributes: Mapping[str, str], max_block_count: int) -> Blocks:
+        """Return the slice of the sensor with `attributes`, which are its inventory columns.
+
+        `max_block_count` is what the sensor's `slice_bytes` hold. A dense model returns every block.
+        """
+
+    def train_slice(
+        self, model_slice: ModelSlice, readings: Readings, observations: Observations
+    ) -> TrainedSlice:
+        """Train on the `observations` that `readings` cover."""
+
+    def evaluate_slice(
+        self, model_slice: ModelSlice, readings: Readings, observations: Observations
+    ) -> Evaluation:
+        """Return the loss on the `observations` that `readings` cover."""
+
+    def predict_values(self, model_slice: ModelSlice, readings: Readings, times_s: Times) -> Floats:
+        """Return the prediction for each of `times_s`, or NaN where `readings` do not cover it."""
+
+
+def load_trainer(settings: ModelSettings) -> Trainer:
+    """Import `settings.trainer`, a `module:factory`, and call the factory with the model's layout."""
+    setting = f"model.trainer={settings.trainer!r}"
+    if ":" not in settings.trainer:
+        raise InputError(f"{setting} is not of the form module:factory")
+    try:
+        trainer: Trainer = pkgutil.resolve_name(settings.trainer)(settings.layout)
+    except ModuleNotFoundError as error:
+        raise InputError(f"{setting}: {error}; install it or add its directory to PYTHONPATH") from error
+    except (AttributeError, ImportError, TypeError, ValueError) as error:
+        raise InputError(f"{setting}: {error}") from error
+    missing = [name for name in vars(Trainer) if not name.startswith("_") and not hasattr(trainer, name)]
+    if missing:
+        raise InputError(f"{setting} returned an object without {', '.join(missing)}")
+    return trainer
+
+
+def run_job(trainer: Trainer, model_slice: ModelSlice, readings: bytes, observations: bytes) -> Update:
+    """Call `compute_update` on encoded `readings` and `observations`. Malformed ones raise InputError."""
+    decoded_readings = decode_readings(readings, len(trainer.channel_names))
+    return compute_update(trainer, model_slice, decoded_readings, decode_observations(observations))
+
+
+def compute_update(
+    trainer: Trainer, model_slice: ModelSlice, readings: Readings, observations: Observations
+) -> Update:
+    """Train `model_slice` and return the unclipped update. Raises InputError if there is no example."""
+    trained = trainer.train_slice(model_slice, readings, observations)
+    if trained.example_count <= 0:
+        raise InputError("the readings cover none of the observations")
+    if trained.values.shape != model_slice.values.shape:
+        raise InputError(
+            f"train_slice returned shape {trained.values.shape}, expected {model_slice.values.shape}"
+        )
+    delta = (trained.values - model_slice.values).astype(np.float32, copy=False)
+    return Update(model_slice.blocks, delta, float(trained.example_count))
