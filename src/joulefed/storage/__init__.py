@@ -1,0 +1,1 @@
+"""Metadata stores, the local blob store and blob replication."""

@@ -1,0 +1,172 @@
+"""Immutable files named by their BLAKE3 digest: `blobs/<partition>/<round id>/<kind>.<digest>`."""
+
+import itertools
+import os
+import re
+import threading
+from collections.abc import Collection, Iterable
+from contextlib import suppress
+from enum import StrEnum
+from pathlib import Path
+
+import msgspec
+import structlog
+from blake3 import blake3
+
+from joulefed.errors import InputError, UnavailableError
+from joulefed.storage.fsync import create_directory, replace_file, sync_path
+
+FORMAT_MARKER = "format-1"
+TEMPORARY_SUFFIX = ".partial"
+
+logger = structlog.get_logger()
+
+
+class BlobKind(StrEnum):
+    SEGMENT = "segment"
+    CHECKPOINT = "checkpoint"
+    RECEIPTS = "receipts"
+    MODEL = "model"
+    RECORD = "record"
+
+
+LOG_KINDS = frozenset({BlobKind.SEGMENT, BlobKind.CHECKPOINT, BlobKind.RECEIPTS})
+FILE_NAME_PATTERN = re.compile(rf"(?:{'|'.join(BlobKind)})\.[0-9a-f]{{64}}")
+
+
+class BlobRef(msgspec.Struct, frozen=True, array_like=True):
+    partition: int
+    kind: BlobKind
+    round_id: int
+    digest: str  # Hexadecimal.
+
+    @property
+    def file_name(self) -> str:
+        return f"{self.kind}.{self.digest}"
+
+
+class BlobNotFoundError(UnavailableError):
+    """Every replica that was asked answered that it has no intact copy."""
+
+
+def compute_digest(data: bytes) -> str:
+    return blake3(data).hexdigest()
+
+
+def parse_file_name(partition: int, round_id: int, file_name: str) -> BlobRef:
+    """Return the reference for `file_name`, which matches `FILE_NAME_PATTERN`."""
+    kind, _, digest = file_name.partition(".")
+    return BlobRef(partition, BlobKind(kind), round_id, digest)
+
+
+class LocalBlobStore:
+    """One partition's blobs on one disk. Methods block, and threads may call them concurrently.
+
+    One process writes a partition. Any process may read it.
+    """
+
+    def __init__(self, data_directory: Path, partition: int) -> None:
+        self.partition = partition
+        # A corrupt file is hidden from listings until it is overwritten. Deleting it could race with
+        # the write of an intact copy.
+        self.corrupt_refs: set[BlobRef] = set()
+        self._data_directory = data_directory
+        self._directory = data_directory / "blobs" / str(partition)
+        self._temporary_numbers = itertools.count()
+        self._directory_lock = threading.Lock()
+        self._synced_round_id: int | None = None
+        for name in _list_directory(self._directory):
+            if name.startswith("format-") and name != FORMAT_MARKER:
+                raise InputError(f"{self._directory} has {name}, expected {FORMAT_MARKER}")
+
+    def get_path(self, ref: BlobRef) -> Path:
+        return self._data_directory / f"blobs/{ref.partition}/{ref.round_id}/{ref.file_name}"
+
+    def write_blob(self, ref: BlobRef, data: bytes) -> None:
+        """Store `data` durably. An existing file may be corrupt or unsynced, so it is replaced."""
+        self._create_round_directory(ref.round_id)
+        temporary_path = self._directory / f"{next(self._temporary_numbers)}{TEMPORARY_SUFFIX}"
+        replace_file(self.get_path(ref), data, temporary_path)
+        self.corrupt_refs.discard(ref)
+
+    def read_blob(self, ref: BlobRef) -> bytes:
+        """Return the verified content of `ref`, which may belong to any partition."""
+        path = self.get_path(ref)
+        try:
+            data = path.read_bytes()
+        except FileNotFoundError:
+            self.corrupt_refs.discard(ref)
+            raise BlobNotFoundError(f"{path} does not exist") from None
+        if compute_digest(data) != ref.digest:
+            logger.error("blob_corrupt", path=str(path))
+            if ref.partition == self.partition:
+                self.corrupt_refs.add(ref)
+            raise BlobNotFoundError(f"{path} does not match its digest")
+        return data
+
+    def sync_intact_blobs(self, round_id: int, refs: Iterable[BlobRef]) -> set[BlobRef]:
+        """Return those of `refs`, all of round `round_id`, that are intact, after making them durable."""
+        intact_refs = set()
+        for ref in refs:
+            with suppress(BlobNotFoundError, OSError):
+                self.read_blob(ref)
+                sync_path(self.get_path(ref))
+                intact_refs.add(ref)
+        if intact_refs:
+            self._create_round_directory(round_id)
+            sync_path(self._directory / str(round_id))
+        return intact_refs
+
+    def list_round_ids(self) -> list[int]:
+        return sorted(int(name) for name in _list_directory(self._directory) if name.isdecimal())
+
+    def list_file_names(self, round_id: int) -> list[str]:
+        """Return the sorted names of the round's blobs, except those known to be corrupt."""
+        names = set(filter(FILE_NAME_PATTERN.fullmatch, _list_directory(self._directory / str(round_id))))
+        return sorted(names - {ref.file_name for ref in self.corrupt_refs.copy() if ref.round_id == round_id})
+
+    def list_blobs(self, round_id: int) -> list[BlobRef]:
+        return [parse_file_name(self.partition, round_id, name) for name in self.list_file_names(round_id)]
+
+    def measure_log_bytes(self, round_id: int) -> int:
+        """Return the total size of the round's blobs of `LOG_KINDS`."""
+        size_bytes = 0
+        for path in self._list_paths(round_id, LOG_KINDS):
+            with suppress(FileNotFoundError):
+                size_bytes += path.stat().st_size
+        return size_bytes
+
+    def delete_blobs(self, round_id: int, kinds: Collection[BlobKind]) -> None:
+        """Delete the round's blobs of `kinds`, and its directory if nothing else is in it."""
+        for path in self._list_paths(round_id, kinds):
+            path.unlink(missing_ok=True)
+            self.corrupt_refs.discard(parse_file_name(self.partition, round_id, path.name))
+        with self._directory_lock, suppress(OSError):
+            (self._directory / str(round_id)).rmdir()
+
+    def delete_temporary_files(self) -> None:
+        """Delete what a crash left of unfinished writes. Only the writer calls this, before it writes."""
+        for name in _list_directory(self._directory):
+            if name.endswith(TEMPORARY_SUFFIX):
+                with suppress(OSError):
+                    (self._directory / name).unlink()
+
+    def _list_paths(self, round_id: int, kinds: Collection[BlobKind]) -> list[Path]:
+        directory = self._directory / str(round_id)
+        return [directory / name for name in _list_directory(directory) if name.partition(".")[0] in kinds]
+
+    def _create_round_directory(self, round_id: int) -> None:
+        directory = self._directory / str(round_id)
+        with self._directory_lock:
+            if round_id != self._synced_round_id or not directory.exists():
+                self._synced_round_id = None
+                create_directory(directory, self._data_directory)
+                (self._directory / FORMAT_MARKER).touch()
+                self._synced_round_id = round_id
+
+
+def _list_directory(directory: Path) -> list[str]:
+    try:
+        return os.listdir(directory)  # noqa: PTH208 (a round has thousands of files, and `Path` is slow)
+    except FileNotFoundError:
+        return []

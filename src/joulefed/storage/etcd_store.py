@@ -1,0 +1,102 @@
+"""The metadata store of three replicas: etcd, through its JSON API."""
+
+import ssl
+import time
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from joulefed.errors import UnavailableError
+from joulefed.storage.metadata import Entry, Snapshot, SwapResult
+from joulefed.storage.timeouts import limit_wait
+
+# A proposal that a member forwards to a dead leader is dropped, and etcd reports that only after 5 s
+# plus two election timeouts.
+REQUEST_TIMEOUT_S = 1.0
+# Longer than an election, during which every member fails.
+PREFERRED_MEMBER_TIMEOUT_S = 3.0
+
+_ALL_KEYS = {"key": b"\0", "range_end": b"\0"}
+# With this header, a member that knows no leader fails the request instead of queueing it.
+_REQUIRE_LEADER = {"Grpc-Metadata-Hasleader": "true"}
+
+
+class _KeyValue(msgspec.Struct):
+    key: bytes
+    mod_revision: int
+    value: bytes = b""  # The JSON API omits every field that has its zero value.
+
+
+class EtcdStore:
+    """A `MetadataStore` on the members at `urls`. It prefers the first, and uses the next if one fails."""
+
+    def __init__(self, urls: Sequence[str], ssl_context: ssl.SSLContext) -> None:
+        self._urls = list(urls)
+        self._url_index = 0
+        self._failing_since_s: float | None = None
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=ssl_context), timeout=aiohttp.ClientTimeout()
+        )
+
+    async def read_snapshot(self) -> Snapshot:
+        return _parse_snapshot(await self.call_api("/v3/kv/range", _ALL_KEYS))
+
+    async def compare_and_swap(self, expected: Mapping[str, int], values: Mapping[str, bytes]) -> SwapResult:
+        read = {"request_range": _ALL_KEYS}
+        puts = [{"request_put": {"key": key.encode(), "value": value}} for key, value in values.items()]
+        comparisons = [
+            {"key": key.encode(), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
+            for key, revision in expected.items()
+        ]
+        response = await self.call_api(
+            "/v3/kv/txn", {"compare": comparisons, "success": [*puts, read], "failure": [read]}
+        )
+        snapshot = _parse_snapshot(response["responses"][-1]["response_range"])
+        return SwapResult(response.get("succeeded", False), snapshot)
+
+    async def call_api(
+        self, path: str, body: Mapping[str, Any], timeout_s: float = REQUEST_TIMEOUT_S
+    ) -> dict[str, Any]:
+        """POST `body` to `path`, such as `/v3/maintenance/status`, on one member. Bytes become base64.
+
+        The message of an `UnavailableError` includes etcd's own.
+        """
+        url_index = self._url_index
+        url = self._urls[url_index] + path
+        headers = _REQUIRE_LEADER if path.startswith("/v3/kv/") else None
+        started_at_s = time.monotonic()
+        try:
+            async with (
+                limit_wait(timeout_s),
+                self._session.post(url, data=msgspec.json.encode(body), headers=headers) as response,
+            ):
+                content = await response.read()
+        except TimeoutError:
+            cause = f"no response within {timeout_s:g} s"
+        except (aiohttp.ClientError, OSError) as error:
+            cause = str(error)
+        else:
+            if response.ok:
+                self._failing_since_s = None
+                return msgspec.json.decode(content, type=dict[str, Any])
+            cause = content.decode(errors="replace").strip()
+        if url_index == self._url_index:
+            self._record_failure(started_at_s)
+        raise UnavailableError(f"etcd request {url} failed: {cause}")
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    def _record_failure(self, started_at_s: float) -> None:
+        if self._failing_since_s is None:
+            self._failing_since_s = started_at_s
+        if self._url_index > 0 or time.monotonic() - self._failing_since_s > PREFERRED_MEMBER_TIMEOUT_S:
+            self._url_index = (self._url_index + 1) % len(self._urls)
+            self._failing_since_s = None
+
+
+def _parse_snapshot(range_response: Mapping[str, Any]) -> Snapshot:
+    items = msgspec.convert(range_response.get("kvs", []), list[_KeyValue], strict=False)
+    return {item.key.decode(): Entry(item.value, item.mod_revision) for item in items}

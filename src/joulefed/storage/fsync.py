@@ -1,0 +1,57 @@
+"""File system operations that are durable when they return. All of them block."""
+
+import os
+from pathlib import Path
+from typing import NoReturn
+
+import structlog
+
+
+def exit_after_failed_fsync(path: Path, error: Exception) -> NoReturn:
+    """End the process: the kernel may have dropped the dirty pages, and a retry would report success."""
+    try:
+        structlog.get_logger().critical("fsync_failed", path=str(path), error=str(error))
+    finally:
+        os._exit(os.EX_IOERR)
+
+
+def sync_descriptor(descriptor: int, path: Path) -> None:
+    """Call fsync on `descriptor`, which is open on `path`."""
+    try:
+        os.fsync(descriptor)
+    except OSError as error:
+        exit_after_failed_fsync(path, error)
+
+
+def sync_path(path: Path) -> None:
+    """Call fsync on the file or directory at `path`."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        sync_descriptor(descriptor, path)
+    finally:
+        os.close(descriptor)
+
+
+def create_directory(directory: Path, root: Path) -> None:
+    """Create `directory` if it is absent, and sync every entry on the path from `root` to it."""
+    directory.mkdir(parents=True, exist_ok=True)
+    for parent in directory.relative_to(root).parents:
+        sync_path(root / parent)
+
+
+def replace_file(path: Path, data: bytes, temporary_path: Path) -> None:
+    """Replace `path` atomically through `temporary_path`, which must be on the same file system."""
+    try:
+        descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
+        try:
+            remaining = memoryview(data)
+            while remaining:
+                remaining = remaining[os.write(descriptor, remaining) :]
+            sync_descriptor(descriptor, temporary_path)
+        finally:
+            os.close(descriptor)
+        temporary_path.replace(path)
+    except OSError:
+        temporary_path.unlink(missing_ok=True)
+        raise
+    sync_path(path.parent)

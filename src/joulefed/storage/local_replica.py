@@ -1,0 +1,103 @@
+"""This replica's copy of a partition: the local blob store off the event loop, with retention."""
+
+import asyncio
+from collections.abc import Callable, Collection, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+from joulefed.errors import UnavailableError
+from joulefed.storage.backlog import Backlog
+from joulefed.storage.blobs import LOG_KINDS, BlobKind, BlobRef, LocalBlobStore, compute_digest
+from joulefed.storage.tasks import BackgroundTasks
+
+THREAD_COUNT = 4
+MAX_INLINE_DIGEST_BYTES = 2**20
+
+ResultT = TypeVar("ResultT")
+
+
+async def compute_digest_async(data: bytes) -> str:
+    """Return the digest of `data`, computed in a thread if it is large enough to stall the event loop."""
+    if len(data) <= MAX_INLINE_DIGEST_BYTES:
+        return compute_digest(data)
+    return await asyncio.to_thread(compute_digest, data)
+
+
+class LocalReplica:
+    """Every disk error is raised as `UnavailableError`."""
+
+    def __init__(self, name: str, store: LocalBlobStore) -> None:
+        store.delete_temporary_files()
+        self.partition = store.partition
+        self.round_sizes: dict[int, int] = {}  # A rewritten blob counts twice until `measure_round`.
+        self._store = store
+        self._backlog = Backlog(name)
+        self._retention_floors = dict.fromkeys(BlobKind, 0)
+        self._writes = BackgroundTasks()
+        # Separate pools, so that reads from the page cache do not queue behind slow fsyncs.
+        self._write_executor = ThreadPoolExecutor(THREAD_COUNT, thread_name_prefix="blob-write")
+        self._read_executor = ThreadPoolExecutor(THREAD_COUNT, thread_name_prefix="blob-read")
+
+    async def write_blob(self, ref: BlobRef, data: bytes) -> None:
+        # A thread cannot be cancelled, so the write stays in the backlog until it has really ended.
+        await asyncio.shield(self._writes.start_task(self._write_blob(ref, data)))
+
+    async def read_blob(self, ref: BlobRef) -> bytes:
+        return await _run_in_thread(self._read_executor, lambda: self._store.read_blob(ref))
+
+    async def sync_intact_blobs(self, round_id: int, refs: Iterable[BlobRef]) -> set[BlobRef]:
+        return await _run_in_thread(
+            self._write_executor, lambda: self._store.sync_intact_blobs(round_id, refs)
+        )
+
+    async def list_round_ids(self) -> list[int]:
+        return await _run_in_thread(self._read_executor, self._store.list_round_ids)
+
+    async def list_file_names(self, round_ids: Iterable[int]) -> dict[int, list[str]]:
+        return await _run_in_thread(
+            self._read_executor,
+            lambda: {round_id: self._store.list_file_names(round_id) for round_id in round_ids},
+        )
+
+    def get_corrupt_round_ids(self) -> set[int]:
+        return {ref.round_id for ref in self._store.corrupt_refs.copy()}
+
+    def is_retained(self, ref: BlobRef) -> bool:
+        return ref.round_id >= self._retention_floors[ref.kind]
+
+    async def set_retention_floor(self, kinds: Collection[BlobKind], floor_round_id: int) -> None:
+        previous_floor = min((self._retention_floors[kind] for kind in kinds), default=floor_round_id)
+        self._retention_floors.update(dict.fromkeys(kinds, floor_round_id))
+        if previous_floor < floor_round_id:
+            for round_id in await self.list_round_ids():
+                if previous_floor <= round_id < floor_round_id:
+                    await self.delete_expired_blobs(round_id)
+
+    async def delete_expired_blobs(self, round_id: int) -> None:
+        """Delete the round's blobs that are below their kind's retention floor, and measure the rest."""
+        if kinds := {kind for kind, floor in self._retention_floors.items() if round_id < floor}:
+            await _run_in_thread(self._write_executor, lambda: self._store.delete_blobs(round_id, kinds))
+        await self.measure_round(round_id)
+
+    async def measure_round(self, round_id: int) -> None:
+        """Set the round's entry in `round_sizes` from the files on disk."""
+        size_bytes = await _run_in_thread(
+            self._read_executor, lambda: self._store.measure_log_bytes(round_id)
+        )
+        if size_bytes:
+            self.round_sizes[round_id] = size_bytes
+        else:
+            self.round_sizes.pop(round_id, None)
+
+    async def _write_blob(self, ref: BlobRef, data: bytes) -> None:
+        with self._backlog.admit_write(len(data)):
+            await _run_in_thread(self._write_executor, lambda: self._store.write_blob(ref, data))
+        if ref.kind in LOG_KINDS:
+            self.round_sizes[ref.round_id] = self.round_sizes.get(ref.round_id, 0) + len(data)
+
+
+async def _run_in_thread(executor: ThreadPoolExecutor, operation: Callable[[], ResultT]) -> ResultT:
+    try:
+        return await asyncio.get_running_loop().run_in_executor(executor, operation)
+    except OSError as error:
+        raise UnavailableError(f"the local disk failed: {error}") from error

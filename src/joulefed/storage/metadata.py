@@ -1,0 +1,51 @@
+"""The metadata store's interface: a linearizable read and a compare-and-swap over key revisions."""
+
+from collections.abc import Mapping
+from typing import Protocol
+
+import msgspec
+
+EPOCH_KEY = "epoch"
+
+
+class Entry(msgspec.Struct, frozen=True):
+    value: bytes
+    revision: int  # Of the swap that last wrote the key. Revisions increase over the whole store.
+
+
+Snapshot = dict[str, Entry]
+
+
+class SwapResult(msgspec.Struct, frozen=True):
+    succeeded: bool
+    snapshot: Snapshot  # Every key after the transaction, whether or not it succeeded.
+
+
+class MetadataStore(Protocol):
+    """Each operation may raise `UnavailableError`. A swap that raised it may still take effect later."""
+
+    async def read_snapshot(self) -> Snapshot:
+        """Return every key, including each swap that completed before this call."""
+
+    async def compare_and_swap(self, expected: Mapping[str, int], values: Mapping[str, bytes]) -> SwapResult:
+        """Write `values` atomically if each key of `expected` has that revision (0: the key is absent)."""
+
+    async def close(self) -> None:
+        """Release the store's connections."""
+
+
+def get_revision(snapshot: Snapshot, key: str) -> int:
+    """Return the revision of `key`, or 0 if it is absent."""
+    return snapshot[key].revision if key in snapshot else 0
+
+
+async def increment_epoch(store: MetadataStore) -> None:
+    """Change `EPOCH_KEY`, so that every swap that compares its earlier revision fails."""
+    snapshot = await store.read_snapshot()
+    while True:
+        entry = snapshot.get(EPOCH_KEY, Entry(b"0", 0))
+        next_epoch = str(int(entry.value) + 1).encode()
+        result = await store.compare_and_swap({EPOCH_KEY: entry.revision}, {EPOCH_KEY: next_epoch})
+        if result.succeeded:
+            return
+        snapshot = result.snapshot

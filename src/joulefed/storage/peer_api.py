@@ -1,0 +1,97 @@
+"""The HTTP endpoints through which replicas store, read and list each other's blobs."""
+
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+
+from joulefed.errors import UnavailableError
+from joulefed.protocol.fields import Counter
+from joulefed.storage.blobs import (
+    FILE_NAME_PATTERN,
+    BlobNotFoundError,
+    BlobRef,
+    compute_digest,
+    parse_file_name,
+)
+from joulefed.storage.local_replica import LocalReplica, compute_digest_async
+
+BLOBS_PATH = "/v1/peer/blobs"
+ROUNDS_PATH = "/v1/peer/blob-rounds"
+LISTING_PATH = "/v1/peer/blob-listing"
+MAX_BLOB_BYTES = 2**30
+MAX_ROUNDS_PER_LISTING = 32
+
+_ListingRequest = Annotated[dict[Counter, str], msgspec.Meta(max_length=MAX_ROUNDS_PER_LISTING)]
+
+
+def compute_listing_digest(file_names: Sequence[str]) -> str:
+    return compute_digest("/".join(file_names).encode())
+
+
+class PeerApi:
+    def __init__(self, local: LocalReplica) -> None:
+        self._local = local
+
+    def get_routes(self) -> list[web.RouteDef]:
+        blob_path = BLOBS_PATH + "/{partition:[0-9]{1,4}}/{round_id:[0-9]{1,16}}/{file_name}"
+        return [
+            _create_route("PUT", blob_path, self._write_blob),
+            _create_route("GET", blob_path, self._read_blob),
+            _create_route("GET", ROUNDS_PATH, self._list_round_ids),
+            _create_route("POST", LISTING_PATH, self._list_differing_rounds),
+        ]
+
+    async def _write_blob(self, request: web.Request) -> bytes:
+        ref = _parse_ref(request)
+        if ref.partition != self._local.partition:
+            raise web.HTTPBadRequest(text=f"partition={ref.partition}, expected {self._local.partition}")
+        if request.content_length is None:
+            raise web.HTTPLengthRequired
+        if request.content_length > MAX_BLOB_BYTES:
+            raise web.HTTPRequestEntityTooLarge(MAX_BLOB_BYTES, request.content_length)
+        data = await request.content.read()
+        if await compute_digest_async(data) != ref.digest:
+            raise web.HTTPBadRequest(text=f"the body does not match digest={ref.digest}")
+        await self._local.write_blob(ref, data)
+        return b""
+
+    async def _read_blob(self, request: web.Request) -> bytes:
+        return await self._local.read_blob(_parse_ref(request))
+
+    async def _list_round_ids(self, _: web.Request) -> bytes:
+        return msgspec.msgpack.encode(await self._local.list_round_ids())
+
+    async def _list_differing_rounds(self, request: web.Request) -> bytes:
+        """Given a listing digest per round, return the file names of each round whose digest differs."""
+        digests = msgspec.msgpack.decode(await request.read(), type=_ListingRequest)
+        listings = await self._local.list_file_names(digests)
+        return msgspec.msgpack.encode(
+            {
+                round_id: file_names
+                for round_id, file_names in listings.items()
+                if compute_listing_digest(file_names) != digests[round_id]
+            }
+        )
+
+
+def _create_route(method: str, path: str, handler: Callable[[web.Request], Awaitable[bytes]]) -> web.RouteDef:
+    async def handle_request(request: web.Request) -> web.Response:
+        try:
+            return web.Response(body=await handler(request))
+        except (msgspec.DecodeError, ConnectionError) as error:
+            return web.Response(status=400, text=str(error))
+        except BlobNotFoundError as error:
+            return web.Response(status=410, text=str(error))  # 404 would also match an unknown route.
+        except UnavailableError as error:
+            return web.Response(status=503, text=str(error))
+
+    return web.route(method, path, handle_request)
+
+
+def _parse_ref(request: web.Request) -> BlobRef:
+    fields = request.match_info
+    if not FILE_NAME_PATTERN.fullmatch(fields["file_name"]):
+        raise web.HTTPBadRequest(text=f"file_name={fields['file_name']!r} is not <kind>.<digest>")
+    return parse_file_name(int(fields["partition"]), int(fields["round_id"]), fields["file_name"])

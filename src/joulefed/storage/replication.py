@@ -1,0 +1,99 @@
+"""One partition's blob store across all replicas."""
+
+import asyncio
+import time
+from collections.abc import Collection
+
+import aiohttp
+from aiohttp import web
+
+from joulefed.config import ReplicaConfig
+from joulefed.errors import UnavailableError
+from joulefed.storage.blobs import BlobKind, BlobRef, LocalBlobStore
+from joulefed.storage.hedging import read_with_hedging
+from joulefed.storage.local_replica import LocalReplica, compute_digest_async
+from joulefed.storage.peer_api import PeerApi
+from joulefed.storage.peer_replica import MIN_TRANSFER_BYTES_PER_S, PeerReplica
+from joulefed.storage.repair import Repairer
+from joulefed.storage.tasks import BackgroundTasks
+from joulefed.storage.timeouts import limit_wait
+
+MIN_WRITE_TIMEOUT_S = 2.0
+MAX_WRITE_TIMEOUT_S = 8.0
+
+
+class ReplicatedBlobStore:
+    """The blob store of the worker for `partition`. `session` carries the replica's TLS context."""
+
+    def __init__(self, config: ReplicaConfig, partition: int, session: aiohttp.ClientSession) -> None:
+        self._local = LocalReplica(config.name, LocalBlobStore(config.data_directory, partition))
+        self._peers = [PeerReplica(address, partition, session) for address in config.peers]
+        self._majority_count = len(config.replicas) // 2 + 1
+        self._repairer = Repairer(self._local, self._peers)
+        self._writes = BackgroundTasks()
+        self._last_write_duration_s = 0.0
+
+    async def write_to_majority(self, kind: BlobKind, round_id: int, data: bytes) -> BlobRef:
+        """Return once any majority of the replicas has synced `data`. The remaining write continues."""
+        ref = BlobRef(self._local.partition, kind, round_id, await compute_digest_async(data))
+        # The timeout follows the last duration, so that a majority of slow disks still makes progress.
+        timeout_s = min(max(MIN_WRITE_TIMEOUT_S, 2 * self._last_write_duration_s), MAX_WRITE_TIMEOUT_S)
+        timeout_s += len(data) / MIN_TRANSFER_BYTES_PER_S
+        writes = {self._writes.start_task(self._local.write_blob(ref, data))}
+        writes.update(self._writes.start_task(peer.write_blob(ref, data, timeout_s)) for peer in self._peers)
+        started_at_s = time.monotonic()
+        try:
+            async with limit_wait(timeout_s):
+                await self._wait_for_majority(writes)
+        except TimeoutError as error:
+            raise UnavailableError(f"no majority stored the {kind} within {timeout_s:.1f} s") from error
+        finally:
+            self._last_write_duration_s = time.monotonic() - started_at_s
+        return ref
+
+    async def read_blob(self, ref: BlobRef) -> bytes:
+        """Return the verified content of `ref`, of any partition, from the local disk or else a peer.
+
+        Raises `BlobNotFoundError` only if every replica answered that it has no intact copy.
+        """
+        source, data = await read_with_hedging([self._local, *self._peers], ref)
+        if source is not self._local:
+            self._peers.sort(key=lambda peer: peer is not source)  # A paused peer delays only one read.
+            if ref.partition == self._local.partition and self._local.is_retained(ref):
+                self._writes.start_task(self._local.write_blob(ref, data))
+        return data
+
+    def get_routes(self) -> list[web.RouteDef]:
+        """Return the peer endpoints. The caller must restrict them to replica certificates."""
+        return PeerApi(self._local).get_routes()
+
+    async def catch_up(self, require_all_peers: bool) -> None:
+        """Retry until this replica holds the newest rounds' blobs and all that have one copy elsewhere."""
+        await self._repairer.catch_up(require_all_peers)
+
+    async def run_repair(self) -> None:
+        """Fetch missing blobs and replace corrupt ones until cancelled."""
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._repairer.run_anti_entropy())
+            group.create_task(self._repairer.run_scrub())
+
+    async def set_retention_floor(self, kinds: Collection[BlobKind], round_id: int) -> None:
+        """Delete the local blobs of `kinds` from rounds before `round_id`, and stop fetching them."""
+        await self._local.set_retention_floor(kinds, round_id)
+
+    def get_round_sizes(self) -> dict[int, int]:
+        """Return the local bytes of log blobs per round. `run_repair` adds those from before a restart."""
+        return dict(self._local.round_sizes)
+
+    async def _wait_for_majority(self, writes: set[asyncio.Task[None]]) -> None:
+        missing_count = self._majority_count
+        causes: list[str] = []
+        while missing_count > 0:
+            if len(writes) < missing_count:
+                raise UnavailableError(f"no majority stored the blob: {'; '.join(causes)}")
+            finished, writes = await asyncio.wait(writes, return_when=asyncio.FIRST_COMPLETED)
+            for write in finished:
+                if error := write.exception():
+                    causes.append(str(error))
+                else:
+                    missing_count -= 1

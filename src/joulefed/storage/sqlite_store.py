@@ -1,0 +1,91 @@
+"""The metadata store of a single replica: one SQLite file that its processes share."""
+
+import asyncio
+import sqlite3
+from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+from joulefed.errors import InputError, UnavailableError
+from joulefed.storage.fsync import exit_after_failed_fsync
+from joulefed.storage.metadata import Entry, Snapshot, SwapResult, get_revision
+
+FORMAT_VERSION = 1
+LOCK_TIMEOUT_S = 2.0
+
+ResultT = TypeVar("ResultT")
+
+
+class SqliteStore:
+    """A `MetadataStore` in the file at `path`, which the first operation creates."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._connection: sqlite3.Connection | None = None
+        self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
+
+    async def read_snapshot(self) -> Snapshot:
+        return await self._run_transaction("BEGIN", _select_entries)
+
+    async def compare_and_swap(self, expected: Mapping[str, int], values: Mapping[str, bytes]) -> SwapResult:
+        def swap_entries(connection: sqlite3.Connection) -> SwapResult:
+            snapshot = _select_entries(connection)
+            if any(get_revision(snapshot, key) != revision for key, revision in expected.items()):
+                return SwapResult(False, snapshot)
+            # No key is ever deleted, so the highest revision is the store's.
+            revision = 1 + max((entry.revision for entry in snapshot.values()), default=0)
+            rows = [(key, value, revision) for key, value in values.items()]
+            connection.executemany("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)", rows)
+            return SwapResult(True, _select_entries(connection))
+
+        return await self._run_transaction("BEGIN IMMEDIATE", swap_entries)
+
+    async def close(self) -> None:
+        await asyncio.to_thread(self._executor.shutdown)
+        self._disconnect()
+
+    async def _run_transaction(
+        self, begin_statement: str, operation: Callable[[sqlite3.Connection], ResultT]
+    ) -> ResultT:
+        def run_operation() -> ResultT:
+            try:
+                with self._connection or self._connect() as connection:
+                    connection.execute(begin_statement)
+                    return operation(connection)
+            except (sqlite3.Error, OSError) as error:
+                if getattr(error, "sqlite_errorname", "").endswith("_FSYNC"):
+                    exit_after_failed_fsync(self._path, error)
+                self._disconnect()
+                raise UnavailableError(f"metadata store {self._path} failed: {error}") from error
+
+        return await asyncio.get_running_loop().run_in_executor(self._executor, run_operation)
+
+    def _connect(self) -> sqlite3.Connection:
+        self._path.parent.mkdir(parents=True, exist_ok=True)
+        self._connection = connection = sqlite3.connect(
+            self._path, LOCK_TIMEOUT_S, isolation_level=None, check_same_thread=False
+        )
+        (version,) = connection.execute("PRAGMA user_version").fetchone()
+        if version not in (0, FORMAT_VERSION):
+            self._disconnect()
+            raise InputError(f"{self._path} has format version {version}, expected {FORMAT_VERSION}")
+        connection.execute("PRAGMA journal_mode = WAL")
+        connection.execute("PRAGMA synchronous = FULL")
+        if version == 0:
+            connection.execute(
+                "CREATE TABLE IF NOT EXISTS entries"
+                " (key TEXT PRIMARY KEY, value BLOB NOT NULL, revision INTEGER NOT NULL) WITHOUT ROWID"
+            )
+            connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+        return connection
+
+    def _disconnect(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+            self._connection = None
+
+
+def _select_entries(connection: sqlite3.Connection) -> Snapshot:
+    rows = connection.execute("SELECT key, value, revision FROM entries")
+    return {key: Entry(value, revision) for key, value, revision in rows}

@@ -1,0 +1,30 @@
+"""Tasks that may outlive the call that started them."""
+
+import asyncio
+from collections.abc import Coroutine
+from typing import Any, TypeVar
+
+import structlog
+
+from joulefed.errors import UnavailableError
+
+ResultT = TypeVar("ResultT")
+
+
+class BackgroundTasks:
+    """Holds a reference to each task until it ends. Nobody needs to retrieve its `UnavailableError`."""
+
+    def __init__(self) -> None:
+        self._tasks: set[asyncio.Task[Any]] = set()
+
+    def start_task(self, coroutine: Coroutine[Any, Any, ResultT]) -> asyncio.Task[ResultT]:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._remove_task)
+        return task
+
+    def _remove_task(self, task: asyncio.Task[Any]) -> None:
+        self._tasks.remove(task)
+        error = None if task.cancelled() else task.exception()
+        if error is not None and not isinstance(error, UnavailableError):
+            structlog.get_logger().error("storage_task_failed", exc_info=error)
