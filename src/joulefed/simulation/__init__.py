@@ -1,0 +1,1 @@
+"""The simulated fleet: scenarios, one world model, and runners in virtual and real time."""
