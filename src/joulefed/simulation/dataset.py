@@ -138,8 +138,9 @@ class Dataset:
 
     def _list_scouted_days(self, sensor: int, time_s: float) -> Days:
         stop = self._get_day(time_s) - int(self._label_delays[sensor])
-        days = np.arange(stop - 2 * MAX_OBSERVATION_COUNT, stop)
-        return days[days % HELD_OUT_INTERVAL_DAYS != 0][-MAX_OBSERVATION_COUNT:]
+        days: Days = np.arange(stop - 2 * MAX_OBSERVATION_COUNT, stop)
+        days = days[days % HELD_OUT_INTERVAL_DAYS != 0]
+        return days[-MAX_OBSERVATION_COUNT:]
 
     def _generate_readings(self, sensor: int, days: Days) -> Readings:
         values = self._weather[(days + self._weather_shifts[sensor]) % len(self._weather)]

@@ -1,0 +1,57 @@
+import numpy as np
+import pytest
+import safetensors.numpy
+
+from joulefed.errors import InputError
+from joulefed.modelfile import MAX_FILE_BYTES, create_initial_weights, load_model, save_model
+from joulefed.protocol.settings import ModelSettings
+
+WEIGHTS = np.arange(6, dtype=np.float32).reshape(3, 2)
+
+
+def load_initial_weights(path):
+    return create_initial_weights(ModelSettings(parameter_count=6, block_size=2, initial_weights=str(path)))
+
+
+@pytest.mark.parametrize(
+    ("name", "read_arrays"), [("m.npz", np.load), ("m.safetensors", safetensors.numpy.load_file)]
+)
+def test_saved_model_is_read_by_joulefed_and_by_the_library(tmp_path, name, read_arrays):
+    save_model(tmp_path / name, WEIGHTS, 7)
+    np.testing.assert_equal(load_model(tmp_path / name), (WEIGHTS, 7))
+    np.testing.assert_equal(dict(read_arrays(tmp_path / name)), {"weights": WEIGHTS})
+
+
+def test_default_model_has_two_mebibytes():
+    assert create_initial_weights(ModelSettings()).nbytes == 2 * 2**20
+
+
+def test_initial_weights_can_be_a_flat_float64_array_of_any_name(tmp_path):
+    np.savez(tmp_path / "m.npz", np.arange(6.0))
+    np.testing.assert_array_equal(load_initial_weights(tmp_path / "m.npz"), WEIGHTS, strict=True)
+
+
+@pytest.mark.parametrize(
+    ("arrays", "message"),
+    [
+        ({"weights": WEIGHTS.T}, r"shape \(2, 3\), expected \(3, 2\)"),
+        ({"weights": np.full(6, 1e300)}, "finite float32"),
+        ({"weights": np.array(["text"])}, "dtype"),
+        ({"weights": np.array([None])}, "allow_pickle"),
+        ({"a": WEIGHTS, "b": WEIGHTS}, "named 'weights'"),
+        ({"weights": np.zeros(MAX_FILE_BYTES, np.uint8)}, "exceed the limit"),
+    ],
+)
+def test_unusable_initial_weights_are_explained(tmp_path, arrays, message):
+    np.savez_compressed(tmp_path / "m.npz", **arrays)
+    with pytest.raises(InputError, match=message):
+        load_initial_weights(tmp_path / "m.npz")
+
+
+@pytest.mark.parametrize("name", ["m.npz", "m.safetensors", "m.txt"])
+@pytest.mark.parametrize("content", [None, b"", b"not a model file"])
+def test_missing_or_malformed_file_is_named(tmp_path, name, content):
+    if content is not None:
+        (tmp_path / name).write_bytes(content)
+    with pytest.raises(InputError, match=name):
+        load_model(tmp_path / name)
