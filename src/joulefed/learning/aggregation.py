@@ -59,6 +59,12 @@ def clip_update(update: Update, clip_norm: float, max_weight: float) -> Update:
 
 def sum_updates(updates: Sequence[Update]) -> BlockSums:
     """Return the per-block weighted sums of one or more `updates`, computed in float64 and rounded once."""
+    if (
+        len(updates) == 1
+    ):  # The same result without float64 temporaries, which dominate a dense update's cost.
+        blocks, delta, weight = updates[0]
+        product = np.multiply(delta, np.float64(weight), out=np.empty(delta.shape, np.float32))
+        return BlockSums(blocks, np.full(len(blocks), weight, np.float64), product)
     blocks = np.unique(np.concatenate([update.blocks for update in updates])).astype(np.uint32, copy=False)
     weights = np.zeros(len(blocks))
     sums = np.zeros((len(blocks), updates[0].delta.shape[1]))

@@ -73,7 +73,8 @@ class DiseaseTrainer:
             errors = compute_sigmoid(features @ (shared + correction)) - labels
             step = (errors * (LEARNING_RATE / len(labels))) @ features
             shared = shared - step
-            correction = CORRECTION_DECAY * correction - step
+            if len(model_slice.blocks) > 1:
+                correction = CORRECTION_DECAY * correction - step
         decay = CORRECTION_DECAY**STEP_COUNT
         change = _compute_correction_scale(model_slice) * (correction - decay * initial_correction)
         values = model_slice.values.copy()
