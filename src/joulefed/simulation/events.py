@@ -35,12 +35,12 @@ class StepFunction:
             {time_s for event in events for time_s in (event.start_s, event.end_s)} - {math.inf}
         )
         self._times_s = np.array(self.change_times_s)
-        self._values = np.full(
+        self._values: Floats = np.full(
             (len(self._times_s) + 1, farm_count), 1.0 if default is None else float(default)
         )
         for event in events:
             steps = 1 + np.flatnonzero((event.start_s <= self._times_s) & (self._times_s < event.end_s))
-            cells = np.ix_(steps, event.is_affected)
+            cells = np.ix_(steps, np.flatnonzero(event.is_affected))
             self._values[cells] = self._values[cells] * event.value if default is None else event.value
 
     def get_value(self, farm: int, time_s: float) -> float:

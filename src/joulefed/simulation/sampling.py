@@ -27,7 +27,8 @@ class Sampler:
         state = (state ^ (state >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
         state = (state ^ (state >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
         state ^= state >> np.uint64(31)
-        return (state >> np.uint64(11)).astype(np.float64) * 2.0**-53
+        values: Floats = (state >> np.uint64(11)) * 2.0**-53
+        return values
 
     def draw_range(self, stream: str, value: Range) -> Floats:
         low, high = get_bounds(value)

@@ -3,7 +3,7 @@
 import re
 from enum import StrEnum
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 import msgspec
 from msgspec import Meta
@@ -27,14 +27,17 @@ MAX_REPORT_AGE_PERIODS = 200
 Probability = Annotated[float, Meta(ge=0, le=1)]
 Signed = Annotated[float, Meta(ge=-MAX_QUANTITY, le=MAX_QUANTITY)]
 CoreCount = Annotated[int, Meta(ge=1, le=100_000)]
-Range = float | tuple[float, float]
-NonNegativeRange = NonNegative | tuple[NonNegative, NonNegative]
-PositiveRange = Positive | tuple[Positive, Positive]
+NumberT = TypeVar("NumberT", bound=float)
+# Not `tuple[T, T]`: in a union with a constrained number, that crashes msgspec 0.23 in garbage collection.
+Pair = Annotated[tuple[NumberT, ...], Meta(min_length=2, max_length=2)]
+Range = float | tuple[float, ...]
+NonNegativeRange = NonNegative | Pair[NonNegative]
+PositiveRange = Positive | Pair[Positive]
 
 
 def get_bounds(value: Range) -> tuple[float, float]:
     """Return the (low, high) of a number or a range."""
-    return value if isinstance(value, tuple) else (value, value)
+    return (value[0], value[1]) if isinstance(value, tuple) else (value, value)
 
 
 class RangeTable(Settings, frozen=True):
@@ -52,6 +55,7 @@ class RoundTable(Settings, frozen=True):
     quorum: PositiveCount | None = None
     min_quorum: PositiveCount | None = None
     reserve_j: NonNegative = 2.0
+    batch_interval_s: Annotated[float, Meta(ge=0.01, le=3600)] = 0.25
 
 
 class FleetTable(RangeTable, frozen=True):
@@ -65,8 +69,8 @@ class FleetTable(RangeTable, frozen=True):
 
 
 class GatewayTable(RangeTable, frozen=True):
-    capacity: Count | tuple[Count, Count] = 60
-    core_count: CoreCount | tuple[CoreCount, CoreCount] = 4
+    capacity: Count | Pair[Count] = 60
+    core_count: CoreCount | Pair[CoreCount] = 4
     job_cpu_s: NonNegativeRange = 4.0
     backhaul_bps: PositiveRange = (1e6, 1e7)
     backhaul_rtt_s: NonNegativeRange = 0.1
@@ -77,18 +81,18 @@ class SensorTable(RangeTable, frozen=True):
     harvest_profile: Annotated[str, Meta(pattern=r"^(constant|solar)\Z")] = "constant"
     start_day: Annotated[int, Meta(ge=1, le=366)] = 152
     storage_j: PositiveRange = 20.0
-    initial_charge: Probability | tuple[Probability, Probability] = (0.2, 0.8)
+    initial_charge: Probability | Pair[Probability] = (0.2, 0.8)
     idle_j: NonNegativeRange = 0.3
     message_j: NonNegativeRange = 0.005
     train_j: NonNegativeRange = (1.0, 3.0)
     train_power_w: PositiveRange = (0.008, 0.016)
     cost_sigma: Annotated[float, Meta(ge=0, le=10)] = 0.1
     report_age_s: NonNegativeRange = (0.0, 900.0)
-    gauge_bias_j: Signed | tuple[Signed, Signed] = (-0.3, 0.3)
+    gauge_bias_j: Signed | Pair[Signed] = (-0.3, 0.3)
     drain_probability: Probability = 0.0
     drain_j: NonNegativeRange = (1.0, 6.0)
     dropout_probability: Probability = 0.1
-    raw_bytes: Count | tuple[Count, Count] = 96_000
+    raw_bytes: Count | Pair[Count] = 96_000
     slice_bytes: PositiveCount = 4096
 
 
@@ -107,9 +111,8 @@ class LinkTable(Settings, frozen=True):
 class CoordinatorTable(Settings, frozen=True):
     """Latencies that the virtual-time runner assumes. A real cluster has its own."""
 
-    batch_interval_s: Annotated[float, Meta(ge=0.01, le=3600)] = 0.25
-    commit_s: NonNegative = 0.02
-    publish_s: NonNegative = 0.1
+    commit_s: NonNegative = 0.1  # From a request's arrival to its reply: the wait for a group commit.
+    publish_s: NonNegative = 0.2  # From the quorum's last commit to the commit of the version.
 
 
 class EventKind(StrEnum):

@@ -67,7 +67,7 @@ class World:
         )
 
     def draw_drains(self, round_index: int) -> list[tuple[Indexes, Floats | float, Floats | float]]:
-        """Return the (sensors, times, joules) of the unplanned drains and drain events in a round's period."""
+        """Return the (sensors, times, joules) of unplanned drains and drain events in a round's period."""
         table = self.scenario.sensor
         start_s, end_s = round_index * self.period_s, (round_index + 1) * self.period_s
         sensors = np.flatnonzero(self._sampler.draw_uniform(f"drain/{round_index}") < table.drain_probability)
