@@ -16,6 +16,7 @@ from joulefed.protocol.settings import RoundSettings
 Records = NDArray[np.void]
 Indexes = NDArray[np.int64]
 Floats = NDArray[np.float64]
+Mask = NDArray[np.bool_]
 
 SENSOR_DTYPE = np.dtype(
     [("sensor", "<i8"), ("farm", "<i8"), *((name, "<f8") for name in SensorProfile.__struct_fields__)]
@@ -83,7 +84,8 @@ class Outlook(msgspec.Struct, frozen=True, array_like=True):
     round_id: int = 0
     accepted_count: int = 0
     expected_count: float = 0.0  # Accepted updates plus those expected from running jobs.
-    reachable_count: float = 0.0  # Most updates that the round can still reach here.
+    reachable_count: float = 0.0  # Most updates that the round, or between rounds the next, can reach here.
+    has_forecast: bool = False  # False until the partition has opened a round.
 
 
 class Explanation(msgspec.Struct, frozen=True):

@@ -1,0 +1,52 @@
+"""Vectorized operations over runs of equal keys, and a stateless hash."""
+
+import numpy as np
+
+from joulefed.planner.types import Floats, Indexes
+
+
+def find_group_starts(sorted_keys: Indexes) -> Indexes:
+    """Return, for each element of `sorted_keys`, the index of the first element with the same key."""
+    starts = np.arange(len(sorted_keys))
+    starts[1:] *= sorted_keys[1:] != sorted_keys[:-1]
+    return np.maximum.accumulate(starts)
+
+
+def sum_preceding(values: Floats, group_starts: Indexes) -> Floats:
+    """Return, for each of the finite `values`, the sum of the earlier values in its group."""
+    totals: Floats = values.cumsum() - values
+    return totals - totals[group_starts]
+
+
+def simulate_fifo(sorted_servers: Indexes, ready_at_s: Floats, service_s: Floats) -> Floats:
+    """Return each job's completion time when every server takes its jobs in array order.
+
+    Solves end[i] = max(end[i - 1], ready_at_s[i]) + service_s[i] per server as one running maximum.
+    """
+    preceding_s = sum_preceding(service_s, find_group_starts(sorted_servers))
+    # Complex numbers compare lexicographically, so the running maximum restarts at each server.
+    origins = np.empty(len(sorted_servers), np.complex128)
+    origins.real = sorted_servers
+    origins.imag = ready_at_s - preceding_s
+    end_at_s: Floats = np.maximum.accumulate(origins).imag + preceding_s + service_s
+    return end_at_s
+
+
+def match_keys(keys: Indexes, unique_keys: Indexes) -> tuple[Indexes, Indexes]:
+    """Return index arrays (left, right) of all pairs with keys[left] == unique_keys[right]."""
+    if not len(unique_keys):
+        return unique_keys, unique_keys
+    order = unique_keys.argsort()
+    right = order.take(unique_keys[order].searchsorted(keys), mode="clip")
+    left = (unique_keys[right] == keys).nonzero()[0]
+    return left, right[left]
+
+
+def hash_to_unit_interval(keys: Indexes, salt: int) -> Floats:
+    """Map each key to a pseudo-random number in (0, 1) that depends only on the key and `salt`."""
+    mixed = (keys.astype(np.uint64) + np.uint64(salt * 0x632BE59BD9B4E019 % 2**64)) * np.uint64(
+        0x9E3779B97F4A7C15
+    )
+    mixed ^= mixed >> np.uint64(32)
+    mixed *= np.uint64(0xBF58476D1CE4E5B9)
+    return ((mixed >> np.uint64(32)).astype(np.float64) + 0.5) / 2**32

@@ -1,0 +1,74 @@
+"""Tracks a round's first check-ins, to learn the wake window and to detect its end."""
+
+import statistics
+
+import numpy as np
+
+from joulefed.planner.types import Mask
+
+WINDOW_HISTORY_LENGTH = 5
+MIN_SILENCE_S = 1.0
+SILENCE_GAP_COUNT = 5.0  # A Poisson stream has a gap of five mean gaps with probability 0.7%.
+COMPLETE_FRACTION = 0.98
+
+
+class Arrivals:
+    """All times are seconds since the round opened. A known sensor was seen in a recent round."""
+
+    def __init__(self, known_count: int, past_windows_s: list[float]) -> None:
+        self._past_windows_s = past_windows_s
+        self.known_count = known_count
+        self.missing_count = known_count
+        self.unknown_count = 0
+        self.learned_window_s = statistics.median_low(past_windows_s) if past_windows_s else None
+        self._last_unknown_s = 0.0
+        self._times_s: list[float] = []
+        self._counts: list[int] = []
+
+    @property
+    def arrived_count(self) -> int:
+        return self.known_count - self.missing_count + self.unknown_count
+
+    def record_arrivals(self, is_known: Mask, elapsed_s: float) -> None:
+        known_count = int(np.count_nonzero(is_known))
+        self.missing_count -= known_count
+        if known_count < len(is_known):
+            self.unknown_count += len(is_known) - known_count
+            self._last_unknown_s = elapsed_s
+        if len(is_known):
+            self._times_s.append(elapsed_s)
+            self._counts.append(len(is_known))
+
+    def expects_unknown_sensors(self, elapsed_s: float) -> bool:
+        """Return whether a significant stream of sensors without recent history is still arriving."""
+        is_significant = self.unknown_count > (1 - COMPLETE_FRACTION) * self.arrived_count
+        return is_significant and not _is_silent(self._last_unknown_s, self.unknown_count, elapsed_s)
+
+    def is_complete(self, elapsed_s: float) -> bool:
+        """Return whether the wake window has ended. Further arrivals can make this false again."""
+        if not self._times_s:
+            return elapsed_s >= (self.learned_window_s or 0.0) + MIN_SILENCE_S
+        if self.expects_unknown_sensors(elapsed_s):
+            return False
+        if self.missing_count == 0:
+            return True
+        if self.learned_window_s is not None:
+            if elapsed_s < self.learned_window_s:
+                return False
+            if self.missing_count <= (1 - COMPLETE_FRACTION) * self.known_count:
+                return True
+        return _is_silent(self._times_s[-1], self.arrived_count, elapsed_s)
+
+    def extend_window_history(self) -> list[float]:
+        """Return the past wake windows followed by this round's."""
+        if not self._times_s:
+            return self._past_windows_s
+        times_s = np.repeat(self._times_s, self._counts)
+        # The unbiased estimate for uniform arrivals, capped so that a few stragglers do not stretch it.
+        window_s = min(times_s.max(), 1.3 * np.quantile(times_s, 0.8, method="higher"))
+        return [*self._past_windows_s, float(window_s) * (1 + 1 / len(times_s))][-WINDOW_HISTORY_LENGTH:]
+
+
+def _is_silent(last_arrival_s: float, arrival_count: int, elapsed_s: float) -> bool:
+    mean_gap_s = last_arrival_s / arrival_count
+    return elapsed_s - last_arrival_s >= max(MIN_SILENCE_S, SILENCE_GAP_COUNT * mean_gap_s)

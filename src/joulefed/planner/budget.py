@@ -1,0 +1,145 @@
+"""The budget ledger: each sensor's newest report, and the jobs that the report may not reflect."""
+
+from typing import ClassVar, NamedTuple
+
+import numpy as np
+
+from joulefed.planner.fleet import Fleet
+from joulefed.planner.table import Table
+from joulefed.planner.types import Floats, Indexes, Mask, Reports, RoundSpec
+
+JOB_HISTORY_LENGTH = 6
+ROUND_HISTORY_LENGTH = 256
+# A report with a lower (boot_count, sequence) replaces the recorded one only if it was measured this much
+# later. No retry can satisfy that, and a device whose counters were erased can register again.
+COUNTER_RESET_AFTER_S = 6 * 3600.0
+
+
+class Balances(NamedTuple):
+    """The ledger's entries for some sensors at one time. Every array has one row per sensor."""
+
+    sensors: Indexes
+    budget_j: Floats  # Before the reserve is subtracted; NaN without a report.
+    measured_at_s: Floats
+    goodput_bps: Floats  # (n, slot_count)
+    has_labels: Mask
+
+
+class LedgerUpdate(NamedTuple):
+    """The effect of a batch of reports, which `Ledger.apply_update` stores."""
+
+    reports: Reports
+    balances: Balances
+    is_newer: Mask
+    pending_j: Floats
+
+
+class ReportTable(Table):
+    COLUMNS: ClassVar = {
+        "boot_count": ("i8", -1),
+        "sequence": ("i8", -1),
+        "energy_j": ("f8", np.nan),
+        "measured_at_s": ("f8", np.nan),
+        "pending_j": ("f8", 0.0),
+        "has_labels": ("?", False),
+        "goodput_bps": ("f8", 0.0, 1),
+        "job_round_ids": ("i8", 0, JOB_HISTORY_LENGTH),
+        "job_costs_j": ("f8", 0.0, JOB_HISTORY_LENGTH),
+    }
+    boot_count: Indexes
+    sequence: Indexes
+    energy_j: Floats
+    measured_at_s: Floats
+    pending_j: Floats  # Cost of the jobs that may have run after the measurement.
+    has_labels: Mask
+    goodput_bps: Floats
+    # The newest jobs, oldest first. Column 0 also carries the cost of all earlier jobs, so a
+    # measurement that predates the history is overcharged, never undercharged.
+    job_round_ids: Indexes
+    job_costs_j: Floats
+
+
+class ExpiryTable(Table):
+    """The newest rounds, oldest first, with the time after which none of their jobs can be running."""
+
+    COLUMNS: ClassVar = {"round_id": ("i8", 0), "expires_at_s": ("f8", -np.inf)}
+    round_id: Indexes
+    expires_at_s: Floats
+
+
+class Ledger:
+    """Budget = reported energy - idle use since the measurement - jobs that may have run since."""
+
+    def __init__(self, fleet: Fleet) -> None:
+        self._fleet = fleet
+        self.reports = ReportTable()
+        self.expiries = ExpiryTable(ROUND_HISTORY_LENGTH)
+
+    def record_round(self, spec: RoundSpec) -> None:
+        """Bound how long a job of `spec` is charged: a sensor never reports a job that it did not hear."""
+        expires_at_s = spec.opened_at_s + spec.settings.deadline_s + spec.settings.period_s
+        table = self.expiries  # Row 0 is a sentinel that precedes every measurement.
+        table.round_id[1:] = np.append(table.round_id[2:], spec.round_id)
+        table.expires_at_s[1:] = np.append(table.expires_at_s[2:], max(expires_at_s, table.expires_at_s[-1]))
+
+    def get_balances(self, sensors: Indexes, now_s: float) -> Balances:
+        table = self.reports
+        table.ensure_width("goodput_bps", self._fleet.farms.gateways.shape[1])
+        measured_at_s = table.measured_at_s[sensors]
+        idle_j = self._compute_idle_energy(sensors, now_s - measured_at_s)
+        budget_j = table.energy_j[sensors] - table.pending_j[sensors] - idle_j
+        goodput_bps = table.goodput_bps.take(sensors, axis=0)
+        return Balances(sensors, budget_j, measured_at_s, goodput_bps, table.has_labels[sensors])
+
+    def build_update(self, reports: Reports, now_s: float) -> LedgerUpdate:
+        """Return the balances that hold once `reports` are recorded, without recording them."""
+        table, rows = self.reports, reports.rows
+        slot_count = reports.goodput_bps.shape[1]
+        table.ensure_width("goodput_bps", slot_count)
+        sensors = np.ascontiguousarray(rows["sensor"])
+        balances = self.get_balances(sensors, now_s)
+        measured_at_s = now_s - rows["age_s"]
+        boot_step = rows["boot_count"] - table.boot_count[sensors]
+        step = np.where(boot_step, boot_step, rows["sequence"] - table.sequence[sensors])
+        is_reset = (step < 0) & (measured_at_s > balances.measured_at_s + COUNTER_RESET_AFTER_S)
+        is_newer = (step > 0) | is_reset
+
+        expired_round_id = self.expiries.round_id[self.expiries.expires_at_s.searchsorted(measured_at_s) - 1]
+        settled_round_id = np.maximum(rows["last_job_round_id"], expired_round_id)
+        is_pending = table.job_round_ids.take(sensors, axis=0) > settled_round_id[:, None]
+        pending_j = np.einsum("ij,ij->i", table.job_costs_j.take(sensors, axis=0), is_pending)
+        budget_j = rows["energy_j"] - pending_j - self._compute_idle_energy(sensors, rows["age_s"])
+        np.copyto(balances.budget_j, budget_j, where=is_newer)
+        np.copyto(balances.measured_at_s, measured_at_s, where=is_newer)
+
+        # A poll may repeat the measurement while its links and labels have changed.
+        is_current = is_newer | (step == 0)
+        np.copyto(balances.has_labels, rows["has_labels"] != 0, where=is_current)
+        np.copyto(balances.goodput_bps[:, :slot_count], reports.goodput_bps, where=is_current[:, None])
+        np.copyto(balances.goodput_bps[:, slot_count:], 0.0, where=is_current[:, None])
+        return LedgerUpdate(reports, balances, is_newer, pending_j)
+
+    def apply_update(self, update: LedgerUpdate) -> None:
+        table, balances = self.reports, update.balances
+        table.goodput_bps[balances.sensors, : balances.goodput_bps.shape[1]] = balances.goodput_bps
+        table.has_labels[balances.sensors] = balances.has_labels
+        table.measured_at_s[balances.sensors] = balances.measured_at_s
+        rows = update.reports.rows.compress(update.is_newer)
+        sensors = balances.sensors[update.is_newer]
+        table.boot_count[sensors] = rows["boot_count"]
+        table.sequence[sensors] = rows["sequence"]
+        table.energy_j[sensors] = rows["energy_j"]
+        table.pending_j[sensors] = update.pending_j[update.is_newer]
+
+    def charge_jobs(self, sensors: Indexes, costs_j: Floats, round_id: int) -> None:
+        table = self.reports
+        table.pending_j[sensors] += costs_j
+        round_ids, history_j = table.job_round_ids.take(sensors, 0), table.job_costs_j.take(sensors, 0)
+        history_j[:, 1] += history_j[:, 0]
+        round_ids[:, :-1], history_j[:, :-1] = round_ids[:, 1:], history_j[:, 1:]
+        round_ids[:, -1], history_j[:, -1] = round_id, costs_j
+        table.job_round_ids[sensors], table.job_costs_j[sensors] = round_ids, history_j
+
+    def _compute_idle_energy(self, sensors: Indexes, duration_s: Floats) -> Floats:
+        # A clock that steps back must not credit energy.
+        return self._fleet.sensors.idle_power_w[sensors] * np.maximum(duration_s, 0.0)

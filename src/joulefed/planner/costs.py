@@ -1,0 +1,34 @@
+"""Energy and airtime of each way in which a sensor can produce an update."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from joulefed.planner.budget import Balances
+from joulefed.planner.fleet import Fleet
+from joulefed.planner.types import Floats, Indexes
+
+MIN_GOODPUT_BPS = 1e-3  # A slower link counts as no link, which keeps every quotient finite.
+
+
+class Costs(NamedTuple):
+    """Arrays of shape (sensor_count, slot_count), by gateway slot. Energy is infinite without a link."""
+
+    gateways: Indexes
+    offload_j: Floats
+    offload_airtime_s: Floats
+    local_j: Floats
+    local_airtime_s: Floats  # Download and upload together.
+
+
+def compute_costs(fleet: Fleet, balances: Balances) -> Costs:
+    table, sensors = fleet.sensors, balances.sensors
+    gateways = fleet.farms.gateways.take(table.farm[sensors], axis=0)
+    goodput_bps = balances.goodput_bps[:, : gateways.shape[1]]
+    no_link_j = np.where((gateways >= 0) & (goodput_bps >= MIN_GOODPUT_BPS), 0.0, np.inf)
+    byte_s = 8.0 / np.maximum(goodput_bps, MIN_GOODPUT_BPS)
+    column = sensors[:, None]
+    tx_power_w = table.tx_power_w[column]
+    raw_s, slice_s = table.raw_bytes[column] * byte_s, table.slice_bytes[column] * byte_s
+    local_j = table.train_j[column] + (tx_power_w + table.rx_power_w[column]) * slice_s
+    return Costs(gateways, tx_power_w * raw_s + no_link_j, raw_s, local_j + no_link_j, 2.0 * slice_s)

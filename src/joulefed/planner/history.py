@@ -1,0 +1,38 @@
+"""What the planner has learned from earlier rounds."""
+
+from typing import ClassVar
+
+import msgspec
+
+from joulefed.planner.table import Table
+from joulefed.planner.types import Indexes
+from joulefed.protocol.outcomes import DecisionReason
+
+
+class SensorHistory(Table):
+    """One row per sensor. A round number counts the rounds that this partition has opened."""
+
+    COLUMNS: ClassVar = {
+        "seen_round_number": ("i8", 0),
+        "served_round_number": ("i8", 0),
+        "decided_round_id": ("i8", 0),
+        "mode": ("i1", 0),
+        "reason": ("i1", DecisionReason.ROUND_NOT_OPEN.value),
+        "gateway": ("i4", -1),
+    }
+    seen_round_number: Indexes  # Of the last check-in or declaration.
+    served_round_number: Indexes  # Of the last update in a published version, or the first declaration.
+    decided_round_id: Indexes
+    mode: Indexes
+    reason: Indexes
+    gateway: Indexes
+
+
+class Statistics(msgspec.Struct):
+    """Partition-wide values that persist between rounds."""
+
+    seed: int
+    round_number: int = 0
+    round_id: int = 0
+    wake_windows_s: list[float] = []  # Of the newest rounds, oldest first.
+    reachable_count: float | None = None  # Forecast of the next round's updates.

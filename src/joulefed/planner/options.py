@@ -1,0 +1,108 @@
+"""The jobs that each sensor can afford and finish in time, and the reason if there is none."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from joulefed.planner.arrays import hash_to_unit_interval
+from joulefed.planner.budget import Balances
+from joulefed.planner.costs import compute_costs
+from joulefed.planner.fleet import Fleet, GatewayTable
+from joulefed.planner.types import Floats, Indexes, Mask
+from joulefed.protocol.outcomes import DecisionReason
+
+ROUNDING_MARGIN_J = 1e-9  # Keeps `cost <= budget - reserve` true in any order of evaluation.
+# A gateway that takes 10% longer per job attracts 1.1 ** -12, about a third, as many sensors.
+AFFINITY_EXPONENT = 12.0
+
+
+class Options(NamedTuple):
+    """One row per sensor. The airtime of an infeasible option is infinite."""
+
+    sensors: Indexes
+    budget_j: Floats
+    reasons: Indexes  # NOT_NEEDED if an option is feasible; otherwise why none is.
+    gateways: Indexes  # (n, slot_count)
+    offload_j: Floats  # (n, slot_count)
+    offload_airtime_s: Floats  # (n, slot_count)
+    home_slots: Indexes  # The slot of the gateway that an offload tries first.
+    local_gateways: Indexes
+    local_j: Floats
+    local_airtime_s: Floats
+    train_s: Floats
+
+    @property
+    def is_feasible(self) -> Mask:
+        mask: Mask = self.reasons == DecisionReason.NOT_NEEDED.value
+        return mask
+
+    def select_rows(self, rows: Indexes) -> "Options":
+        return Options._make(column.take(rows, axis=0) for column in self)
+
+    def get_home_offloads(self) -> tuple[Indexes, Floats, Floats]:
+        """Return the gateway, airtime and energy of each sensor's offload to its home gateway."""
+        cells = _flatten_slots(self.home_slots, self.gateways.shape[1])
+        return self.gateways.take(cells), self.offload_airtime_s.take(cells), self.offload_j.take(cells)
+
+
+def build_options(fleet: Fleet, balances: Balances, reserve_j: float, remaining_s: float) -> Options:
+    """Return the options that fit each budget and, on an idle gateway, take at most `remaining_s`."""
+    costs, table = compute_costs(fleet, balances), fleet.gateways
+    spendable_j = balances.budget_j - (reserve_j + ROUNDING_MARGIN_J)
+    train_s = fleet.sensors.train_s[balances.sensors]
+    slot_count = costs.gateways.shape[1]
+    local_slots = np.where(costs.local_j < np.inf, costs.local_airtime_s, np.inf).argmin(axis=1)
+    cells = _flatten_slots(local_slots, slot_count)
+    local_j, local_airtime_s = costs.local_j.take(cells), costs.local_airtime_s.take(cells)
+
+    affords_local = (local_j <= spendable_j) & balances.has_labels
+    affords_offload = (costs.offload_j <= spendable_j[:, None]) & balances.has_labels[:, None]
+    has_slot = affords_offload & (table.count_free_slots(costs.gateways) > 0)
+    can_offload = has_slot & (costs.offload_airtime_s + table.job_cpu_s[costs.gateways] <= remaining_s)
+    can_train = affords_local & (local_airtime_s + train_s <= remaining_s)
+    offload_airtime_s = np.where(can_offload, costs.offload_airtime_s, np.inf)
+
+    # Each line overrides the lines before it.
+    reasons = np.where(local_j < np.inf, DecisionReason.LOW_ENERGY.value, DecisionReason.NO_LINK.value)
+    reasons[~balances.has_labels] = DecisionReason.NO_LABELS.value
+    reasons[affords_offload.any(axis=1)] = DecisionReason.NO_CAPACITY.value
+    reasons[affords_local | has_slot.any(axis=1)] = DecisionReason.DEADLINE.value
+    has_offload = can_offload.any(axis=1)
+    reasons[can_train | has_offload] = DecisionReason.NOT_NEEDED.value
+
+    home_slots = local_slots
+    if slot_count > 1:
+        preferred = _choose_home_slots(table, balances.sensors, costs.gateways, offload_airtime_s)
+        home_slots = np.where(has_offload, preferred, local_slots)
+    return Options(
+        sensors=balances.sensors,
+        budget_j=balances.budget_j,
+        reasons=reasons,
+        gateways=costs.gateways,
+        offload_j=costs.offload_j,
+        offload_airtime_s=offload_airtime_s,
+        home_slots=home_slots,
+        local_gateways=costs.gateways.take(cells),
+        local_j=local_j,
+        local_airtime_s=np.where(can_train, local_airtime_s, np.inf),
+        train_s=train_s,
+    )
+
+
+def _choose_home_slots(
+    table: GatewayTable, sensors: Indexes, gateways: Indexes, airtime_s: Floats
+) -> Indexes:
+    """Choose by weighted rendezvous hashing.
+
+    Equally good gateways share a farm's sensors in proportion to capacity, so sensors do not herd. The
+    choice ignores last round's load, so it does not oscillate.
+    """
+    service_s = airtime_s + table.job_cpu_s[gateways] / table.core_count[gateways] + 1e-6
+    draws = -np.log(hash_to_unit_interval((sensors[:, None] << 8) + np.arange(gateways.shape[1]), 0))
+    scores = AFFINITY_EXPONENT * np.log(service_s) + np.log(draws / np.maximum(table.capacity[gateways], 1))
+    slots: Indexes = scores.argmin(axis=1)
+    return slots
+
+
+def _flatten_slots(slots: Indexes, slot_count: int) -> Indexes:
+    return np.arange(0, len(slots) * slot_count, slot_count) + slots

@@ -1,0 +1,17 @@
+"""The choice of a round's quorum."""
+
+from collections.abc import Sequence
+
+from joulefed.planner.types import Outlook
+from joulefed.protocol.settings import RoundSettings
+
+
+def choose_quorum(settings: RoundSettings, outlooks: Sequence[Outlook]) -> int:
+    """Return `settings.quorum`, lowered towards `min_quorum` only if the forecast cannot reach it.
+
+    `outlooks` holds each partition's outlook from between the rounds.
+    """
+    if not any(outlook.has_forecast for outlook in outlooks):
+        return settings.quorum
+    reachable_count = int(sum(outlook.reachable_count for outlook in outlooks))
+    return max(settings.lowest_quorum, min(settings.quorum, reachable_count))

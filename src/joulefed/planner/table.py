@@ -1,0 +1,56 @@
+"""A growable table of NumPy columns."""
+
+from typing import Any, ClassVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+
+class Table:
+    """Base of a table whose columns are attributes with `row_count` rows each.
+
+    `COLUMNS` maps a name to (dtype, default value), followed by the initial width of a 2-D column.
+    Growth replaces the attributes, so callers must not keep a column across a call that grows the table.
+    """
+
+    COLUMNS: ClassVar[dict[str, tuple[Any, ...]]]
+
+    def __init__(self, row_count: int = 0) -> None:
+        self._buffers: dict[str, NDArray[Any]] = {
+            name: np.full((row_count, *width), default, dtype)
+            for name, (dtype, default, *width) in self.COLUMNS.items()
+        }
+        self._bind_columns(row_count)
+
+    def ensure_rows(self, row_count: int) -> None:
+        """Append default rows until there are at least `row_count`, in amortized constant time per row."""
+        if row_count <= self.row_count:
+            return
+        for name, buffer in self._buffers.items():
+            if len(buffer) < row_count:
+                self._reallocate_column(name, (row_count + row_count // 4, *buffer.shape[1:]))
+        self._bind_columns(row_count)
+
+    def ensure_width(self, name: str, width: int) -> None:
+        """Widen the 2-D column `name` to at least `width`."""
+        if self._buffers[name].shape[1] < width:
+            self._reallocate_column(name, (len(self._buffers[name]), width))
+            self._bind_columns(self.row_count)
+
+    def get_columns(self) -> dict[str, NDArray[Any]]:
+        return {name: getattr(self, name) for name in self.COLUMNS}
+
+    def load_columns(self, columns: dict[str, NDArray[Any]]) -> None:
+        """Replace the contents with a copy of `columns`."""
+        self._buffers = {name: columns[name].copy() for name in self.COLUMNS}
+        self._bind_columns(len(next(iter(self._buffers.values()))))
+
+    def _reallocate_column(self, name: str, shape: tuple[int, ...]) -> None:
+        old = self._buffers[name]
+        self._buffers[name] = np.full(shape, self.COLUMNS[name][1], old.dtype)
+        self._buffers[name][tuple(slice(size) for size in old.shape)] = old
+
+    def _bind_columns(self, row_count: int) -> None:
+        self.row_count: int = row_count
+        for name, buffer in self._buffers.items():
+            setattr(self, name, buffer[:row_count])
