@@ -1,0 +1,38 @@
+"""TOML configuration of a gateway."""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+from msgspec import Meta
+
+from joulefed.config import ClientConfig
+from joulefed.protocol.fields import Count, Name, NonNegative, Positive
+from joulefed.protocol.messages import GatewayProfile
+from joulefed.protocol.settings import ModelSettings
+
+Port = Annotated[int, Meta(ge=0, le=65535)]  # 0 selects a free port.
+Transport = Literal["udp", "tcp"]
+
+
+class GatewayConfig(ClientConfig, frozen=True, kw_only=True):
+    """`farm_id` and `gateway_id` are those of the certificate, and `model` is that of the cluster."""
+
+    farm_id: Name
+    gateway_id: Name
+    data_directory: Path
+    model: ModelSettings = ModelSettings()
+    listen_host: str = "127.0.0.1"  # The address of the interface that faces the sensors.
+    listen_port: Port = 5683
+    transports: Annotated[tuple[Transport, ...], Meta(min_length=1)] = ("udp", "tcp")
+    # Serves the same resources without OSCORE, on 127.0.0.1 only. Off by default, because any local user
+    # can then act as any sensor. Set it to try a CoAP client that lacks OSCORE (journal/sensor-transport.md).
+    unprotected_port: Port | None = None
+    capacity: Count = 60
+    core_count: Annotated[int, Meta(ge=1, le=1024)] = 4
+    job_cpu_s: NonNegative = 4.0
+    max_readings_bytes: Annotated[int, Meta(ge=1, le=2**24)] = 2**20
+    time_scale: Positive = 1.0
+
+    @property
+    def profile(self) -> GatewayProfile:
+        return GatewayProfile(self.capacity, self.core_count, self.job_cpu_s)

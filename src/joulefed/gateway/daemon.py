@@ -1,0 +1,143 @@
+"""Assembly and lifetime of one gateway. A process can run many on one event loop."""
+
+import asyncio
+from contextlib import AsyncExitStack, closing
+
+import numpy as np
+import structlog
+
+from joulefed.clock import Clock
+from joulefed.errors import InputError, JoulefedError
+from joulefed.gateway.authentication import ProtectedSite, UnprotectedSite
+from joulefed.gateway.check_ins import CheckInBatcher
+from joulefed.gateway.config import GatewayConfig, Transport
+from joulefed.gateway.database import StorageError
+from joulefed.gateway.declarations import Declarer
+from joulefed.gateway.delivery import UpdateDelivery
+from joulefed.gateway.farm_store import Farm, FarmStore, SensorRecord
+from joulefed.gateway.hooks import Backhaul, GatewayHooks
+from joulefed.gateway.job_pool import JobPool
+from joulefed.gateway.listener import open_listener
+from joulefed.gateway.model_cache import CachedModel, ModelCache
+from joulefed.gateway.outbox import Outbox
+from joulefed.gateway.resources import SensorResources
+from joulefed.gateway.round_tracker import RoundTracker
+from joulefed.gateway.service import SensorService
+from joulefed.learning.blocks import BLOCK_DTYPE, parse_blocks
+from joulefed.learning.trainer import load_trainer
+from joulefed.protocol.messages import GatewayProfile
+
+RELOAD_INTERVAL_S = 1.0  # Real seconds.
+
+logger = structlog.get_logger()
+
+
+class Gateway:
+    """One run of a gateway. To restart it, create another on the same `config`."""
+
+    def __init__(self, config: GatewayConfig, backhaul: Backhaul, hooks: GatewayHooks | None = None) -> None:
+        hooks = hooks or GatewayHooks()
+        clock = Clock(config.time_scale)
+        layout = config.model.layout
+        self.trainer = load_trainer(config.model)
+        rounds = RoundTracker(backhaul, clock)
+        declarer = Declarer(backhaul, rounds, layout, config.profile)
+        models = ModelCache(config.data_directory, layout, backhaul, rounds, hooks)
+        check_ins = CheckInBatcher(backhaul, rounds, clock)
+        delivery = UpdateDelivery(backhaul, rounds, clock)
+        jobs = JobPool(self.trainer, models, delivery, check_ins, hooks)
+        channel_count = len(self.trainer.channel_names)
+        self._config = config
+        self._service = SensorService(
+            config, channel_count, clock, hooks, rounds, declarer, models, check_ins, jobs, delivery
+        )
+        resources = SensorResources(self._service)
+        self._protected_site = ProtectedSite(resources)
+        self._unprotected_site = UnprotectedSite(resources)
+        self.uris: dict[Transport, str] = {}  # Complete once `is_listening` is set.
+        self.unprotected_uris: dict[Transport, str] = {}
+        self.is_listening = asyncio.Event()  # Does not depend on the backhaul.
+        self.is_declared = declarer.is_declared  # Implies `is_listening`.
+
+    @property
+    def farm(self) -> Farm:
+        return self._service.farm
+
+    @property
+    def model(self) -> CachedModel | None:
+        """The newest blocks that the gateway holds, from its disk until the first fetch."""
+        return self._service.models.model
+
+    def set_profile(self, profile: GatewayProfile) -> None:
+        """Declare `profile`. Assigned jobs go on, and the pool keeps its configured `core_count`."""
+        self._service.declarer.set_profile(profile)
+
+    def set_farm(self, farm: Farm) -> None:
+        """Serve `farm` until `farm.sqlite` next changes."""
+        sensors = [sensor for sensor in farm.sensors if self._check_blocks(sensor)]
+        self._service.farm = Farm(sensors, farm.observations)
+        self._protected_site.set_sensors(sensors)
+        self._unprotected_site.set_sensors(sensors)
+        blocks = np.frombuffer(b"".join({sensor.blocks for sensor in sensors}), BLOCK_DTYPE)
+        self._service.models.require_blocks(np.unique(blocks))
+
+    async def run(self) -> None:
+        """Serve until cancelled. Raises JoulefedError for a fault that needs an operator."""
+        config = self._config
+        async with AsyncExitStack() as stack:
+            store = stack.enter_context(await asyncio.to_thread(FarmStore, config.data_directory))
+            outbox = stack.enter_context(closing(await asyncio.to_thread(Outbox, config.data_directory)))
+            data_version = store.read_data_version()
+            self.set_farm(store.load_farm())
+            self._service.delivery.recover_state(outbox)
+            await self._open_listeners(stack)
+            try:
+                await self._run_tasks(store, data_version, outbox)
+            except ExceptionGroup as group:
+                error: Exception | None = group.subgroup(JoulefedError)
+                while isinstance(error, ExceptionGroup):
+                    error = error.exceptions[0]
+                raise error or group from None
+
+    async def _open_listeners(self, stack: AsyncExitStack) -> None:
+        config = self._config
+        for transport in dict.fromkeys(config.transports):
+            listener = open_listener(self._protected_site, transport, config.listen_host, config.listen_port)
+            self.uris[transport] = await stack.enter_async_context(listener)
+            if config.unprotected_port is not None:
+                listener = open_listener(
+                    self._unprotected_site, transport, "127.0.0.1", config.unprotected_port
+                )
+                self.unprotected_uris[transport] = await stack.enter_async_context(listener)
+                logger.warning("listening_without_oscore", uri=self.unprotected_uris[transport])
+        self.is_listening.set()
+
+    async def _run_tasks(self, store: FarmStore, data_version: int, outbox: Outbox) -> None:
+        service = self._service
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(service.declarer.send_declarations())
+            tasks.create_task(service.check_ins.send_requests(self.is_declared))
+            tasks.create_task(self._reload_farm(store, data_version))
+            await self.is_declared.wait()  # The coordinator has now accepted the model layout.
+            tasks.create_task(service.rounds.watch_rounds())
+            tasks.create_task(service.models.fetch_versions())
+            tasks.create_task(service.delivery.deliver_batches(outbox))
+            tasks.create_task(service.jobs.run_jobs(self._config.core_count))
+
+    async def _reload_farm(self, store: FarmStore, loaded_version: int) -> None:
+        while True:
+            await asyncio.sleep(RELOAD_INTERVAL_S)
+            try:
+                if (data_version := store.read_data_version()) != loaded_version:
+                    self.set_farm(await asyncio.to_thread(store.load_farm))
+                    loaded_version = data_version
+            except StorageError as error:
+                logger.error("farm_not_reloaded", error=str(error))
+
+    def _check_blocks(self, sensor: SensorRecord) -> bool:
+        try:
+            parse_blocks(sensor.blocks, self._config.model.layout)
+        except InputError as error:
+            logger.error("sensor_ignored", sensor_id=sensor.sensor_id, error=str(error))
+            return False
+        return True

@@ -1,0 +1,66 @@
+"""A gateway's SQLite files: private, versioned, and durable on commit."""
+
+import sqlite3
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from joulefed.errors import InputError, JoulefedError
+
+BUSY_TIMEOUT_S = 30.0
+
+
+class StorageError(JoulefedError):
+    """A database file cannot be read or written."""
+
+
+class CorruptDatabaseError(StorageError):
+    """A database file is damaged."""
+
+
+class Database:
+    """One connection, which threads use in turn. Other processes may open the same file."""
+
+    def __init__(self, path: Path, schema: str, format_version: int) -> None:
+        self._path = path
+        self._lock = threading.Lock()
+        with self._translate_errors():
+            path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            path.touch(mode=0o600)
+            self._connection = sqlite3.connect(path, BUSY_TIMEOUT_S, check_same_thread=False)
+        try:
+            self._create_schema(schema, format_version)
+        except JoulefedError:
+            self.close()
+            raise
+
+    @contextmanager
+    def begin_transaction(self) -> Iterator[sqlite3.Connection]:
+        """Yield the connection, and commit with fsync on exit. A failure raises StorageError."""
+        with self._lock, self._translate_errors(), self._connection:
+            yield self._connection
+
+    def close(self) -> None:
+        with self._lock:
+            self._connection.close()
+
+    def _create_schema(self, schema: str, format_version: int) -> None:
+        with self.begin_transaction() as connection:
+            connection.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL")
+            (stored_version,) = connection.execute("PRAGMA user_version").fetchone()
+            if stored_version == 0:
+                connection.executescript(f"BEGIN IMMEDIATE; {schema} PRAGMA user_version = {format_version}")
+            elif stored_version != format_version:
+                raise InputError(
+                    f"{self._path} has format version {stored_version}, expected {format_version}"
+                )
+
+    @contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except (sqlite3.Error, OSError) as error:
+            primary_code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+            is_corrupt = primary_code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+            raise (CorruptDatabaseError if is_corrupt else StorageError)(f"{self._path}: {error}") from error

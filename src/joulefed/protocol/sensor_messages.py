@@ -1,0 +1,162 @@
+"""Messages between a sensor and a gateway: CBOR arrays in CoAP POST requests to /v1/<resource>.
+
+docs/reference/sensor-protocol.cddl describes the same messages for firmware authors.
+"""
+
+import io
+from enum import IntEnum
+from typing import Annotated, TypeVar
+
+import cbor2
+import msgspec
+from msgspec import Meta
+
+from joulefed.protocol.fields import Count, Counter, Name, NonNegative, PositiveCount
+from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM, Decision, Row, SensorProfile
+from joulefed.protocol.sensor_energy import EnergyUnit
+
+PROTOCOL_VERSION = "v1"
+CBOR_CONTENT_FORMAT = 60
+MAX_RECENT_READINGS_BYTES = 512
+MAX_SMALL_REQUEST_BYTES = 8192  # Every request, not counting an upload's readings, blocks and delta.
+
+RowT = TypeVar("RowT", bound=Row)
+
+
+class JobState(IntEnum):
+    """What a gateway knows of a sensor's job. Sensors receive the numbers, so they never change."""
+
+    UNKNOWN = 0
+    RECEIVED = 1  # Held by the gateway only, so it can still be lost or refused.
+    SAVED = 2  # Acknowledged by the coordinator.
+    DUPLICATE = 3
+    LATE = 4
+    NOT_ASSIGNED = 5
+    STALE_MODEL = 6
+    INVALID_UPDATE = 7
+    EXPIRED = 8
+    NO_CAPACITY = 9
+    NO_LABELS = 10
+
+
+class Transfer(IntEnum):
+    READINGS = 0
+    SLICE = 1
+    UPDATE = 2
+
+
+class CheckInRequest(Row, frozen=True):
+    boot_count: Count
+    sequence: Count
+    layout: tuple[PositiveCount, PositiveCount]  # (block_count, block_size)
+    energy_level: NonNegative
+    energy_unit: EnergyUnit
+    age_s: NonNegative
+    last_job_round_id: Counter
+    goodput_bps: Annotated[dict[Name, NonNegative], Meta(max_length=MAX_GATEWAYS_PER_FARM)]
+    profile: SensorProfile | None = None
+    recent_readings: Annotated[bytes, Meta(max_length=MAX_RECENT_READINGS_BYTES)] = b""
+
+
+class JobStatus(Row, frozen=True):
+    round_id: int
+    state: JobState
+    detail: str = ""
+
+
+class CheckInReply(Row, frozen=True):
+    round_id: int
+    decision: Decision
+    deadline_after_s: float
+    next_round_after_s: float
+    unix_time_s: int
+    last_job: JobStatus  # The sensor's newest upload to this gateway; round 0 if there is none.
+
+
+class AirtimeRequest(Row, frozen=True):
+    round_id: Counter
+    transfer: Transfer
+    airtime_s: NonNegative
+
+
+class AirtimeReply(Row, frozen=True):
+    wait_s: float  # Until the reserved interval starts.
+
+
+class SliceRequest(Row, frozen=True):
+    round_id: Counter
+    min_version: Counter
+
+
+class SliceReply(Row, frozen=True):
+    version: int
+    blocks: bytes  # uint32 (k,)
+    values: bytes  # float32 (k, block_size)
+    observations: bytes
+
+
+class ReadingsUpload(Row, frozen=True):
+    round_id: Counter
+    readings: bytes
+
+
+class UpdateUpload(Row, frozen=True):
+    round_id: Counter
+    base_version: Counter
+    weight: float
+    blocks: bytes  # As in the SliceReply.
+    delta: bytes  # float32 (k, block_size): the trained slice minus the served slice.
+
+
+class StatusRequest(Row, frozen=True):
+    round_id: Counter
+
+
+class KeyGenerationHint(Row, frozen=True):
+    """The unauthenticated payload of the 4.00 response to a request that the gateway cannot decrypt."""
+
+    key_generation: Count
+
+
+SensorRequest = CheckInRequest | AirtimeRequest | SliceRequest | ReadingsUpload | UpdateUpload | StatusRequest
+RESOURCE_NAMES: dict[type[SensorRequest], str] = {
+    CheckInRequest: "check-in",
+    AirtimeRequest: "airtime",
+    SliceRequest: "slice",
+    ReadingsUpload: "readings",
+    UpdateUpload: "update",
+    StatusRequest: "status",
+}
+
+
+class MalformedPayloadError(ValueError):
+    """A payload is not the CBOR encoding of the expected message."""
+
+
+class JobRefusedError(Exception):
+    """The gateway refused a step of a job. It is sent as 4.09 Conflict, with `status` as the payload."""
+
+    def __init__(self, round_id: int, state: JobState, detail: str) -> None:
+        super().__init__(f"{state.name.lower()}: {detail}")
+        self.status = JobStatus(round_id, state, detail)
+
+
+def encode_payload(message: Row) -> bytes:
+    """Return the canonical CBOR encoding of `message`, with the shortest exact form of each float."""
+    return cbor2.dumps(msgspec.to_builtins(message, builtin_types=(bytes,)), canonical=True)
+
+
+def decode_payload(payload: bytes, message_type: type[RowT]) -> RowT:
+    """Decode and validate `payload`, or raise MalformedPayloadError."""
+    stream = io.BytesIO(payload)
+    try:
+        value = cbor2.load(stream)
+    except Exception as error:  # cbor2 lets the errors of its tag decoders through.
+        raise MalformedPayloadError(f"payload is not valid CBOR: {error}") from error
+    if stream.tell() < len(payload):
+        raise MalformedPayloadError(f"payload has {len(payload) - stream.tell()} bytes after its CBOR item")
+    try:
+        return msgspec.convert(value, message_type, builtin_types=(bytes,))
+    except (msgspec.ValidationError, OverflowError) as error:
+        fields = ", ".join(message_type.__struct_fields__)
+        raise MalformedPayloadError(f"{error}; the fields are [{fields}]") from error

@@ -1,0 +1,214 @@
+"""The reference sensor's behaviour: boot, check in, run the assigned job, sleep."""
+
+import functools
+import random
+from collections.abc import Iterator
+from contextlib import suppress
+
+import structlog
+from msgspec.structs import replace
+
+from joulefed.clock import Clock
+from joulefed.errors import InputError, UnavailableError
+from joulefed.learning.blocks import VALUE_DTYPE, ModelSlice, parse_blocks, parse_values
+from joulefed.learning.trainer import Trainer, run_job
+from joulefed.protocol.messages import SensorProfile
+from joulefed.protocol.outcomes import DecisionReason, Mode
+from joulefed.protocol.sensor_messages import (
+    AirtimeReply,
+    AirtimeRequest,
+    CheckInReply,
+    CheckInRequest,
+    JobRefusedError,
+    JobState,
+    JobStatus,
+    ReadingsUpload,
+    SliceReply,
+    SliceRequest,
+    Transfer,
+    UpdateUpload,
+)
+from joulefed.sensor.config import SensorConfig
+from joulefed.sensor.hardware import JobLostError, PowerLossError, SensorHardware
+from joulefed.sensor.requests import send_request
+from joulefed.sensor.secure_channel import SecureChannel
+from joulefed.sensor.transport import SensorTransport
+
+MIN_BACKOFF_S = 5.0
+MAX_BACKOFF_S = 120.0
+
+logger = structlog.get_logger()
+
+
+class Sensor:
+    """One sensor. Any number can share `transport` and `trainer`."""
+
+    def __init__(
+        self, config: SensorConfig, hardware: SensorHardware, transport: SensorTransport, trainer: Trainer
+    ) -> None:
+        self._config = config
+        self._hardware = hardware
+        self._transport = transport
+        self._trainer = trainer
+        self._clock = Clock(config.time_scale)
+        self._gateways = {gateway.gateway_id: gateway for gateway in config.gateways}
+
+    async def run(self) -> None:
+        """Run until cancelled. Raises InputError if a gateway refuses a check-in as invalid."""
+        while True:
+            with suppress(PowerLossError):
+                await self._hardware.wait_for_power()
+                self._boot_device()
+                while True:
+                    await self._run_round()
+
+    def _boot_device(self) -> None:
+        """Reset everything that a brown-out loses, and count the boot before the first message."""
+        state = self._hardware.load_state()
+        self._state = replace(state, boot_count=state.boot_count + 1)
+        self._hardware.save_state(self._state)
+        self._channels: dict[str, SecureChannel] = {}
+        self._sequence = 0
+        self._min_version = 0
+        self._declared_profile: SensorProfile | None = None
+
+    async def _run_round(self) -> None:
+        reply = await self._check_in(self._hardware.read_recent_readings())
+        if reply.decision.reason is DecisionReason.UNREGISTERED:
+            reply = await self._check_in()
+        while reply.decision.mode is Mode.SIT_OUT and reply.decision.wait_s is not None:
+            await self._hardware.sleep(reply.decision.wait_s)
+            reply = await self._check_in()
+        next_round_at_s = self._clock.get_time() + reply.next_round_after_s
+        if reply.decision.mode is not Mode.SIT_OUT and reply.round_id != self._state.started_round_id:
+            await self._run_job(reply)
+        await self._hardware.sleep_until_round(reply.round_id + 1, next_round_at_s - self._clock.get_time())
+
+    async def _check_in(self, recent_readings: bytes = b"") -> CheckInReply:
+        """Try each gateway, the best link first, and back off until one answers."""
+        delays_s = _generate_backoff_delays()
+        while True:
+            goodput_bps = self._hardware.measure_goodput()
+            for gateway_id in sorted(self._gateways, key=lambda name: -goodput_bps.get(name, 0.0)):
+                try:
+                    return await self._send_check_in(gateway_id, goodput_bps, recent_readings)
+                except UnavailableError as error:
+                    logger.info("check_in_failed", sensor_id=self._config.sensor_id, error=str(error))
+            await self._hardware.sleep(next(delays_s))
+
+    async def _send_check_in(
+        self, gateway_id: str, goodput_bps: dict[str, float], recent_readings: bytes
+    ) -> CheckInReply:
+        measurement = self._hardware.measure_energy()
+        profile = self._hardware.get_profile()
+        layout = self._config.model.layout
+        self._sequence += 1
+        request = CheckInRequest(
+            boot_count=self._state.boot_count,
+            sequence=self._sequence,
+            layout=(layout.block_count, layout.block_size),
+            energy_level=measurement.level,
+            energy_unit=measurement.unit,
+            age_s=measurement.age_s,
+            last_job_round_id=measurement.last_job_round_id,
+            goodput_bps=goodput_bps,
+            profile=None if profile == self._declared_profile else profile,
+            recent_readings=recent_readings,
+        )
+        self._declared_profile = None  # Unknown until the coordinator answers.
+        await self._hardware.send_message()
+        reply = await send_request(self._get_channel(gateway_id), request, CheckInReply)
+        if reply.decision.reason not in (DecisionReason.UNREGISTERED, DecisionReason.LAYOUT_MISMATCH):
+            self._declared_profile = profile
+        self._hardware.record_reply(reply)
+        return reply
+
+    async def _run_job(self, reply: CheckInReply) -> None:
+        round_id, decision = reply.round_id, reply.decision
+        deadline_s = self._clock.get_time() + reply.deadline_after_s
+        self._state = replace(self._state, started_round_id=round_id)
+        self._hardware.save_state(self._state)
+        self._hardware.start_job(round_id, decision)
+        state = JobState.UNKNOWN
+        try:
+            channel = self._get_channel(decision.gateway_id or "")
+            await self._hardware.sleep(decision.wait_s or 0.0)
+            run_steps = self._offload_job if decision.mode is Mode.OFFLOAD else self._train_locally
+            state = (await run_steps(channel, round_id, deadline_s)).state
+        except (JobRefusedError, JobLostError, UnavailableError, InputError) as error:
+            logger.info("job_failed", sensor_id=self._config.sensor_id, round_id=round_id, error=str(error))
+            if isinstance(error, JobRefusedError):
+                state = error.status.state
+        finally:
+            self._hardware.end_job(round_id, state)
+
+    async def _offload_job(self, channel: SecureChannel, round_id: int, deadline_s: float) -> JobStatus:
+        raw_bytes = self._hardware.get_profile().raw_bytes
+        await self._wait_for_airtime(channel, round_id, Transfer.READINGS, raw_bytes, deadline_s)
+        await self._hardware.transmit_bytes(channel.gateway.gateway_id, raw_bytes)
+        return await send_request(
+            channel, ReadingsUpload(round_id, self._hardware.read_readings()), JobStatus
+        )
+
+    async def _train_locally(self, channel: SecureChannel, round_id: int, deadline_s: float) -> JobStatus:
+        slice_bytes = self._hardware.get_profile().slice_bytes
+        await self._wait_for_airtime(channel, round_id, Transfer.SLICE, slice_bytes, deadline_s)
+        served = await send_request(channel, SliceRequest(round_id, self._min_version), SliceReply)
+        self._min_version = max(self._min_version, served.version)
+        await self._hardware.receive_bytes(channel.gateway.gateway_id, slice_bytes)
+
+        await self._hardware.power_training()
+        layout = self._config.model.layout
+        blocks = parse_blocks(served.blocks, layout)
+        model_slice = ModelSlice(blocks, parse_values(served.values, len(blocks), layout))
+        update = run_job(self._trainer, model_slice, self._hardware.read_readings(), served.observations)
+
+        await self._wait_for_airtime(channel, round_id, Transfer.UPDATE, slice_bytes, deadline_s)
+        await self._hardware.transmit_bytes(channel.gateway.gateway_id, slice_bytes)
+        delta = update.delta.astype(VALUE_DTYPE).tobytes()
+        upload = UpdateUpload(round_id, served.version, update.weight, served.blocks, delta)
+        return await send_request(channel, upload, JobStatus)
+
+    async def _wait_for_airtime(
+        self, channel: SecureChannel, round_id: int, transfer: Transfer, byte_count: int, deadline_s: float
+    ) -> None:
+        """Reserve the channel and sleep. Only this small request is retried: the budget covers one transfer."""
+        goodput_bps = self._hardware.measure_goodput().get(channel.gateway.gateway_id, 0.0)
+        if goodput_bps <= 0:
+            raise UnavailableError(f"gateway {channel.gateway.gateway_id!r} is out of reach")
+        request = AirtimeRequest(round_id, transfer, 8 * byte_count / goodput_bps)
+        for delay_s in _generate_backoff_delays():
+            await self._hardware.send_message()
+            try:
+                reply = await send_request(channel, request, AirtimeReply)
+                break
+            except UnavailableError:
+                if self._clock.get_time() + delay_s >= deadline_s:
+                    raise
+            await self._hardware.sleep(delay_s)
+        await self._hardware.sleep(reply.wait_s)
+
+    def _get_channel(self, gateway_id: str) -> SecureChannel:
+        if gateway_id not in self._gateways:
+            raise InputError(f"gateway_id={gateway_id!r} is not one of gateways={list(self._gateways)}")
+        if gateway_id not in self._channels:
+            key_generation = self._state.key_generations.get(gateway_id, 0)
+            record_rekey = functools.partial(self._record_rekey, gateway_id)
+            self._channels[gateway_id] = SecureChannel(
+                self._config, self._gateways[gateway_id], self._transport, key_generation, record_rekey
+            )
+        return self._channels[gateway_id]
+
+    async def _record_rekey(self, gateway_id: str, key_generation: int) -> None:
+        generations = self._state.key_generations
+        if key_generation > generations.get(gateway_id, 0):
+            self._state = replace(self._state, key_generations=generations | {gateway_id: key_generation})
+            self._hardware.save_state(self._state)
+        await self._hardware.send_message()
+
+
+def _generate_backoff_delays() -> Iterator[float]:
+    limit_s = MIN_BACKOFF_S
+    while True:
+        yield random.uniform(limit_s / 2, limit_s)
+        limit_s = min(2 * limit_s, MAX_BACKOFF_S)
