@@ -1,0 +1,33 @@
+PYTHON ?= python3
+export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
+
+.PHONY: demo test lint setup setup-test etcd
+
+demo: setup
+	.venv/bin/joulefed demo $(DEMO_ARGS)
+
+test: setup-test
+	.venv/bin/pytest $(PYTEST_ARGS)
+
+lint: setup-test
+	.venv/bin/ruff check .
+	.venv/bin/ruff format --check .
+	.venv/bin/mypy
+
+setup: .venv/installed etcd
+
+setup-test: .venv/installed-test etcd
+
+etcd:
+	@scripts/install_etcd.sh .tools
+
+.venv/bin/pip:
+	$(PYTHON) -m venv .venv
+
+.venv/installed: pyproject.toml | .venv/bin/pip
+	.venv/bin/pip install --quiet --disable-pip-version-check --editable .
+	@touch $@
+
+.venv/installed-test: pyproject.toml | .venv/bin/pip
+	.venv/bin/pip install --quiet --disable-pip-version-check --editable '.[test]'
+	@touch $@ .venv/installed

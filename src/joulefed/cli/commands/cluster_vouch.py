@@ -1,0 +1,22 @@
+"""`joulefed cluster vouch`."""
+
+import asyncio
+
+from joulefed.cli.output import ConfigOption, JsonOption, print_json
+from joulefed.cluster.gate_client import GateClient, GateStatus
+from joulefed.config import ReplicaConfig, load_config
+
+
+def run_command(config_path: ConfigOption, as_json: JsonOption = False) -> None:
+    """Start a replica that waits for a lost peer. If its disk was rolled back, saved updates can be lost."""
+    config = load_config(config_path, ReplicaConfig)
+    status = asyncio.run(_vouch_for_disk(config))
+    if as_json:
+        print_json({"name": config.name, "state": status.state})
+    else:
+        print(f"Replica {config.name} is starting on its own disk.")
+
+
+async def _vouch_for_disk(config: ReplicaConfig) -> GateStatus:
+    async with GateClient(config.tls) as client:
+        return await client.vouch_for_disk(config.address)

@@ -1,0 +1,23 @@
+"""`joulefed coordinator run`."""
+
+import asyncio
+from typing import Annotated
+
+import typer
+
+from joulefed.cli.output import ConfigOption
+from joulefed.cluster.supervisor import run_supervisor
+from joulefed.config import ReplicaConfig, load_config
+from joulefed.logs import configure_logging
+
+
+def run_command(
+    config_path: ConfigOption,
+    stop_on_stdin_close: Annotated[
+        bool, typer.Option("--stop-on-stdin-close", help="Stop when the pipe on standard input closes.")
+    ] = False,
+) -> None:
+    """Run one replica: its start gate, metadata store and partition workers."""
+    config = load_config(config_path, ReplicaConfig)
+    configure_logging(replica=config.name)
+    asyncio.run(run_supervisor(config, config_path.absolute(), stop_on_stdin_close))

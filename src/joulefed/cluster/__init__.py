@@ -1,0 +1,1 @@
+"""Certificates, the etcd member, the start gate and the supervisor of a replica."""

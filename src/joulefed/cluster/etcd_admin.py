@@ -1,0 +1,92 @@
+"""Membership changes, consistency checks and maintenance, through etcd's JSON API."""
+
+import asyncio
+import base64
+import contextlib
+import ssl
+from collections.abc import Awaitable, Callable
+from typing import Any, TypeVar
+
+import structlog
+
+from joulefed.config import ReplicaConfig
+from joulefed.errors import UnavailableError
+from joulefed.storage.etcd_store import EtcdStore
+
+RETRY_INTERVAL_S = 0.2
+MIN_DEFRAGMENT_BYTES = 16 * 2**20
+ALL_KEYS = dict.fromkeys(("key", "range_end"), base64.b64encode(b"\0").decode())
+ResultT = TypeVar("ResultT")
+logger = structlog.get_logger()
+
+
+async def retry_until_available(operation: Callable[[], Awaitable[ResultT]]) -> ResultT:
+    while True:
+        try:
+            return await operation()
+        except UnavailableError as error:
+            logger.debug("etcd_call_failed", error=str(error))
+            await asyncio.sleep(RETRY_INTERVAL_S)
+
+
+class EtcdAdmin:
+    """Each method makes one attempt, raises UnavailableError if it fails, and may be repeated."""
+
+    def __init__(self, config: ReplicaConfig, ssl_context: ssl.SSLContext) -> None:
+        self._peer_url = config.address.etcd_peer_url
+        self._other_urls = {peer.etcd_peer_url for peer in config.peers}
+        self.own_store = EtcdStore([config.address.etcd_client_url], ssl_context)
+        self._peer_stores = [EtcdStore([peer.etcd_client_url], ssl_context) for peer in config.peers]
+        self.any_peer_store = EtcdStore([peer.etcd_client_url for peer in config.peers], ssl_context)
+
+    async def close(self) -> None:
+        for store in (self.own_store, self.any_peer_store, *self._peer_stores):
+            await store.close()
+
+    async def replace_with_learner(self) -> None:
+        """Remove this replica's stopped member, and add a learner with a new member id."""
+        if (member := await self._find_own_member()) is not None:
+            await self.any_peer_store.call_api("/v3/cluster/member/remove", {"ID": member["ID"]})
+        request = {"peerURLs": [self._peer_url], "isLearner": True}
+        await self.any_peer_store.call_api("/v3/cluster/member/add", request)
+        # The learner takes its id from either peer, so both must have applied the change.
+        for store in self._peer_stores:
+            await store.read_snapshot()
+
+    async def promote_learner(self) -> None:
+        """Make this replica's member a voter. etcd refuses until the learner has caught up."""
+        member = await self._find_own_member()
+        if member is None:
+            raise UnavailableError(f"no etcd member has the peer URL {self._peer_url}")
+        if member.get("isLearner"):
+            await self.any_peer_store.call_api("/v3/cluster/member/promote", {"ID": member["ID"]})
+
+    async def is_consistent_with_peers(self) -> bool:
+        """Return True if a peer has the same keys as this caught-up member, and False if both differ.
+
+        etcd checksums its log, but not the values in its database file.
+        """
+        own = await self.own_store.call_api("/v3/kv/range", ALL_KEYS)
+        request = {**ALL_KEYS, "revision": own["header"]["revision"]}
+        mismatch_count = 0
+        for store in self._peer_stores:
+            with contextlib.suppress(UnavailableError):
+                if (await store.call_api("/v3/kv/range", request)).get("kvs") == own.get("kvs"):
+                    return True
+                mismatch_count += 1
+        if mismatch_count < len(self._peer_stores):
+            raise UnavailableError(f"no peer has confirmed the keys at revision={request['revision']}")
+        return False
+
+    async def defragment_if_sparse(self) -> None:
+        """Shrink this member's database file if most of it is free. Compaction alone never shrinks it."""
+        status = await self.own_store.call_api("/v3/maintenance/status", {})
+        size_bytes, used_bytes = int(status["dbSize"]), int(status["dbSizeInUse"])
+        if size_bytes >= max(MIN_DEFRAGMENT_BYTES, 4 * used_bytes):
+            logger.info("defragmenting_etcd", size_bytes=size_bytes, used_bytes=used_bytes)
+            await self.own_store.call_api("/v3/maintenance/defragment", {})
+
+    async def _find_own_member(self) -> dict[str, Any] | None:
+        """Return the member that is neither peer. A replaced machine may have had another address."""
+        members = (await self.any_peer_store.call_api("/v3/cluster/member/list", {}))["members"]
+        return next((member for member in members if not self._other_urls & set(member["peerURLs"])), None)

@@ -1,0 +1,44 @@
+"""Finding etcd and checking its version."""
+
+import re
+import shutil
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+from joulefed.errors import InputError
+
+# 3.4 introduced learners. The start gate parses etcd's log, so a newer series needs a test first.
+MIN_VERSION = (3, 4)
+MAX_VERSION = (3, 6)
+
+
+@dataclass(frozen=True)
+class EtcdExecutable:
+    path: Path
+    version: tuple[int, ...]
+
+
+def find_etcd(configured_path: Path | None = None) -> EtcdExecutable:
+    """Return `configured_path`, or else etcd on PATH. Raise InputError if it is absent or unsupported."""
+    path = configured_path or shutil.which("etcd")
+    if path is None:
+        raise InputError(
+            "etcd is not on PATH: install Debian's etcd-server or conda-forge's etcd, or set etcd_executable"
+        )
+    try:
+        output = subprocess.run([path, "--version"], capture_output=True, text=True, timeout=60).stdout
+    except (OSError, subprocess.TimeoutExpired) as error:
+        raise InputError(f"cannot run etcd_executable={path}: {error}") from error
+    match = re.search(r"etcd Version: (\d+\.\d+\.\d+)", output)
+    if match is None:
+        raise InputError(f"`{path} --version` printed no etcd version")
+    version = tuple(map(int, match[1].split(".")))
+    if not MIN_VERSION <= version[:2] <= MAX_VERSION:
+        supported = f"{format_version(MIN_VERSION)} to {format_version(MAX_VERSION)}"
+        raise InputError(f"{path} is etcd {match[1]}; the supported versions are {supported}")
+    return EtcdExecutable(Path(path).absolute(), version)
+
+
+def format_version(version: tuple[int, ...]) -> str:
+    return ".".join(map(str, version))

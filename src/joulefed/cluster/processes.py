@@ -1,0 +1,69 @@
+"""Child processes that cannot outlive the supervisor, and the lock on the data directory."""
+
+import asyncio
+import contextlib
+import ctypes
+import fcntl
+import signal
+import sys
+import time
+from collections.abc import Coroutine, Iterator
+from pathlib import Path
+from typing import Any, TypeVar
+
+from joulefed.errors import InputError, JoulefedError
+
+PR_SET_PDEATHSIG = 1
+STOP_TIMEOUT_S = 3.0
+ResultT = TypeVar("ResultT")
+_prctl = ctypes.CDLL(None).prctl if sys.platform == "linux" else None
+
+
+def set_parent_death_signal() -> None:
+    """Have Linux kill the calling process when its parent ends. Pass it as `preexec_fn`."""
+    if _prctl is not None:
+        _prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+@contextlib.contextmanager
+def lock_data_directory(directory: Path, timeout_s: float = 5.0) -> Iterator[int]:
+    """Hold the exclusive lock on `directory`. A child that inherits the yielded descriptor holds it too."""
+    try:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        file = (directory / "lock").open("a")
+    except OSError as error:
+        raise InputError(f"data_directory={directory}: {error.strerror}") from error
+    with file:
+        deadline_s = time.monotonic() + timeout_s
+        while True:
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                if time.monotonic() >= deadline_s:
+                    raise JoulefedError(f"data_directory={directory} is in use by another process") from None
+                time.sleep(0.01)
+        yield file.fileno()
+
+
+async def stop_process(process: asyncio.subprocess.Process) -> None:
+    """Send SIGTERM, then SIGKILL after `STOP_TIMEOUT_S`, and wait for the exit."""
+    with contextlib.suppress(ProcessLookupError):
+        process.terminate()
+        try:
+            await asyncio.wait_for(process.wait(), STOP_TIMEOUT_S)
+        except TimeoutError:
+            process.kill()
+    await process.wait()
+
+
+async def wait_for_first(*coroutines: Coroutine[Any, Any, ResultT]) -> ResultT:
+    """Return the result of the coroutine that ends first, after cancelling the others."""
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return next(task for task in tasks if task.done()).result()
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)

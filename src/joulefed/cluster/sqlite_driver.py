@@ -1,0 +1,36 @@
+"""The start gate's I/O for a single replica, which has no peer to compare its disk with."""
+
+from joulefed.cluster.gate import Event, GateState, Inspected, LogPosition, Phase, Signal
+from joulefed.cluster.gate_driver import GateDriver
+from joulefed.cluster.workers import WorkerGroup
+from joulefed.config import ReplicaConfig
+from joulefed.errors import InputError
+from joulefed.storage.factory import open_metadata_store
+from joulefed.storage.metadata import increment_epoch
+
+
+class SqliteGateDriver(GateDriver):
+    def __init__(self, config: ReplicaConfig, workers: WorkerGroup) -> None:
+        super().__init__(config, workers)
+        if not (config.data_directory / "metadata.sqlite").exists():
+            raise InputError(
+                f"data_directory={config.data_directory} holds no cluster: "
+                "run `joulefed cluster bootstrap` for a new one, or `joulefed cluster restore`"
+            )
+        self._store = open_metadata_store(config)
+
+    async def run_phase(self, state: GateState) -> Event:
+        match state.phase:
+            case Phase.INSPECTING:
+                return Inspected(LogPosition(self.config.name, term=0, index=0))
+            case Phase.WAITING:
+                return Signal.START_GRANTED
+            case Phase.STARTING | Phase.JOINING:
+                await increment_epoch(self._store)
+                return Signal.CAUGHT_UP
+            case Phase.SERVING:
+                await self.workers.start(state.is_vouched)
+                return await self.workers.wait_for_exit()
+
+    async def close(self) -> None:
+        await self._store.close()
