@@ -57,12 +57,13 @@ class EtcdStore:
         return SwapResult(response.get("succeeded", False), snapshot)
 
     async def call_api(
-        self, path: str, body: Mapping[str, Any], timeout_s: float = REQUEST_TIMEOUT_S
+        self, path: str, body: Mapping[str, Any], timeout_s: float | None = None
     ) -> dict[str, Any]:
         """POST `body` to `path`, such as `/v3/maintenance/status`, on one member. Bytes become base64.
 
         The message of an `UnavailableError` includes etcd's own.
         """
+        timeout_s = timeout_s or REQUEST_TIMEOUT_S
         url_index = self._url_index
         url = self._urls[url_index] + path
         headers = _REQUIRE_LEADER if path.startswith("/v3/kv/") else None

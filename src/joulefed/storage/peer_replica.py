@@ -56,8 +56,9 @@ class PeerReplica:
         return f"{worker_url}{BLOBS_PATH}/{ref.partition}/{ref.round_id}/{ref.file_name}"
 
     async def _send_request(
-        self, method: str, url: str, body: bytes | None = None, timeout_s: float = RESPONSE_TIMEOUT_S
+        self, method: str, url: str, body: bytes | None = None, timeout_s: float | None = None
     ) -> bytes:
+        timeout_s = timeout_s or RESPONSE_TIMEOUT_S
         try:
             async with limit_wait(timeout_s):
                 response = await self._session.request(method, url, data=body, timeout=_NO_SESSION_TIMEOUT)

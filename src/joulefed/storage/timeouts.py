@@ -15,6 +15,7 @@ async def limit_wait(timeout_s: float) -> AsyncIterator[None]:
     a stall of any length consumes one timer.
     """
     loop = asyncio.get_running_loop()
+    timer: asyncio.TimerHandle
     async with asyncio.timeout(None) as timeout:
 
         def count_tick(tick_count: int) -> None:

@@ -1,0 +1,165 @@
+"""The contract that both metadata stores fulfil. The etcd store runs on three real members."""
+
+import asyncio
+import os
+import signal
+import sqlite3
+import subprocess
+from collections.abc import AsyncIterator, Iterator
+from contextlib import ExitStack, closing, contextmanager, suppress
+from pathlib import Path
+
+import pytest
+
+from joulefed.cluster.certificates import read_replica_root
+from joulefed.cluster.etcd_command import build_environment, build_member_command
+from joulefed.cluster.etcd_data import EtcdData
+from joulefed.cluster.local import LocalCluster
+from joulefed.config import ReplicaConfig
+from joulefed.errors import InputError, UnavailableError
+from joulefed.protocol.settings import RoundSettings
+from joulefed.storage import etcd_store
+from joulefed.storage.factory import open_metadata_store
+from joulefed.storage.metadata import EPOCH_KEY, MetadataStore, Snapshot, get_revision, increment_epoch
+from joulefed.storage.sqlite_store import SqliteStore
+
+
+@contextmanager
+def run_etcd_member(config: ReplicaConfig) -> Iterator[subprocess.Popen]:
+    data = EtcdData(config)
+    trusted_root = config.data_directory / "root.pem"
+    trusted_root.write_bytes(read_replica_root(config.tls))
+    command = build_member_command(config, data.executable, trusted_root)
+    with subprocess.Popen(
+        command, cwd=data.directory, env=build_environment(), stderr=subprocess.DEVNULL
+    ) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+@pytest.fixture(scope="module")
+def etcd_members(tmp_path_factory) -> Iterator[dict[ReplicaConfig, subprocess.Popen]]:
+    with (
+        LocalCluster(tmp_path_factory.mktemp("etcd"), RoundSettings(quorum=1)) as cluster,
+        ExitStack() as stack,
+    ):
+        yield {
+            config: stack.enter_context(run_etcd_member(config))
+            for config in cluster.replica_configs.values()
+        }
+
+
+async def read_with_retries(store: MetadataStore) -> Snapshot:
+    async with asyncio.timeout(60):
+        while True:
+            with suppress(UnavailableError):
+                return await store.read_snapshot()
+            await asyncio.sleep(0.05)
+
+
+@pytest.fixture(params=["sqlite", "etcd"])
+async def stores(request, tmp_path: Path, monkeypatch) -> AsyncIterator[list[MetadataStore]]:
+    """Three clients of one store. Those of etcd use different members."""
+    if request.param == "sqlite":
+        clients = [SqliteStore(tmp_path / "metadata.sqlite") for _ in range(3)]
+    else:
+        monkeypatch.setattr(etcd_store, "REQUEST_TIMEOUT_S", 30.0)  # The contract does not depend on load.
+        clients = [open_metadata_store(config) for config in request.getfixturevalue("etcd_members")]
+    for client in clients:
+        await read_with_retries(client)
+    yield clients
+    for client in clients:
+        await client.close()
+
+
+async def test_revision_zero_matches_only_an_absent_key(stores):
+    created = await stores[0].compare_and_swap({"created": 0}, {"created": b"first"})
+    repeated = await stores[1].compare_and_swap({"created": 0}, {"created": b"second"})
+    assert (created.succeeded, repeated.succeeded) == (True, False)
+    assert created.snapshot["created"].value == b"first"
+    assert repeated.snapshot == created.snapshot
+
+
+async def test_swap_writes_nothing_unless_every_revision_matches(stores):
+    before = (await stores[0].compare_and_swap({}, {"a": b"1", "b": b"1"})).snapshot
+    expected = {"a": before["a"].revision, "b": before["b"].revision}
+    values = {"a": b"2", "c": b"2"}
+
+    failed = await stores[1].compare_and_swap({**expected, "b": expected["b"] + 1}, values)
+    assert (failed.succeeded, failed.snapshot) == (False, before)
+
+    after = (await stores[1].compare_and_swap(expected, values)).snapshot
+    assert after["a"] == after["c"]
+    assert after["a"].revision > before["a"].revision
+    assert after["b"] == before["b"]
+
+
+async def test_writing_an_equal_value_increases_the_revision(stores):
+    revisions = [
+        (await store.compare_and_swap({}, {key: b"same"})).snapshot[key].revision
+        for key in ("heartbeat/0", "heartbeat/1")
+        for store in stores
+    ]
+    assert revisions == sorted(set(revisions))
+
+
+@pytest.mark.parametrize("value", [b"", b"\0", bytes(range(256)) * 100], ids=["empty", "zero", "binary"])
+async def test_every_client_reads_a_completed_swap(stores, value):
+    written = await stores[0].compare_and_swap({}, {"clé/1": value})
+    assert written.snapshot["clé/1"].value == value
+    for store in stores:
+        assert await store.read_snapshot() == written.snapshot
+
+
+async def test_exactly_one_of_concurrent_swaps_succeeds(stores):
+    for _ in range(10):
+        expected = {"owner": get_revision(await stores[0].read_snapshot(), "owner")}
+        results = await asyncio.gather(
+            *(
+                store.compare_and_swap(expected, {"owner": bytes([index])})
+                for index, store in enumerate(stores)
+            )
+        )
+        (winner,) = [index for index, result in enumerate(results) if result.succeeded]
+        assert {result.snapshot["owner"].value for result in results} == {bytes([winner])}
+
+
+async def test_epoch_increment_fails_a_swap_that_was_prepared_before_it(stores):
+    for _ in range(2):
+        expected = {EPOCH_KEY: get_revision(await stores[0].read_snapshot(), EPOCH_KEY)}
+        await asyncio.gather(*map(increment_epoch, stores))
+        assert not (await stores[0].compare_and_swap(expected, {"fenced": b"1"})).succeeded
+    assert (await stores[0].read_snapshot())[EPOCH_KEY].value == b"6"
+
+
+async def test_paused_etcd_member_times_out_and_another_member_takes_over(etcd_members):
+    config, process = next(iter(etcd_members.items()))
+    store = open_metadata_store(config)
+    before = await read_with_retries(store)
+    process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+    try:
+        with pytest.raises(UnavailableError, match="no response within 1 s"):
+            await store.read_snapshot()
+        assert await read_with_retries(store) == before
+    finally:
+        process.send_signal(signal.SIGCONT)
+        await store.close()
+
+
+async def test_sqlite_store_keeps_revisions_when_reopened(tmp_path):
+    path = tmp_path / "metadata.sqlite"
+    first, second = SqliteStore(path), SqliteStore(path)
+    written = await first.compare_and_swap({}, {"key": b"value"})
+    await first.close()
+    assert await second.read_snapshot() == written.snapshot
+    await second.close()
+
+
+async def test_sqlite_store_refuses_an_unknown_format_version(tmp_path):
+    with closing(sqlite3.connect(tmp_path / "metadata.sqlite")) as connection:
+        connection.execute("PRAGMA user_version = 99")
+    with pytest.raises(InputError, match="format version 99"):
+        await SqliteStore(tmp_path / "metadata.sqlite").read_snapshot()

@@ -1,0 +1,283 @@
+"""Three blob stores in one process, connected by real HTTPS."""
+
+import asyncio
+import errno
+import shutil
+import threading
+from collections.abc import AsyncIterator, Callable
+from pathlib import Path
+
+import aiohttp
+import pytest
+from aiohttp import web
+
+from joulefed.cluster.certificates import Authority
+from joulefed.cluster.ports import reserve_port_block
+from joulefed.config import ReplicaAddress, ReplicaConfig
+from joulefed.errors import UnavailableError
+from joulefed.protocol.settings import RoundSettings
+from joulefed.storage import backlog, blobs, repair, replication
+from joulefed.storage.blobs import BlobKind, BlobNotFoundError, BlobRef, LocalBlobStore, compute_digest
+from joulefed.storage.peer_api import BLOBS_PATH, LISTING_PATH
+from joulefed.storage.replication import ReplicatedBlobStore
+from joulefed.tls import Role, create_client_context, create_server_context
+
+HOST = "127.0.0.1"
+
+
+class Replica:
+    """A worker's blob store and server, with switches for faults."""
+
+    def __init__(self, config: ReplicaConfig) -> None:
+        self.config = config
+        self.disk = LocalBlobStore(config.data_directory, 0)
+        self.session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=create_client_context(config.tls))
+        )
+        self.store = ReplicatedBlobStore(config, 0, self.session)
+        self.server_running = asyncio.Event()
+        self.disk_running = threading.Event()
+        self.is_disk_full = False
+        self.is_failing = False
+        self.request_count = 0
+        self.resume()
+
+    def resume(self) -> None:
+        self.server_running.set()
+        self.disk_running.set()
+
+    async def start(self) -> None:
+        @web.middleware
+        async def inject_faults(request, handler):
+            self.request_count += 1
+            await self.server_running.wait()
+            return web.Response(status=503) if self.is_failing else await handler(request)
+
+        application = web.Application(middlewares=[inject_faults])
+        application.add_routes(self.store.get_routes())
+        self.runner = web.AppRunner(application, shutdown_timeout=0.1)
+        await self.runner.setup()
+        for partition in range(self.config.partition_count):
+            port = self.config.address.get_worker_port(partition)
+            await web.TCPSite(
+                self.runner, HOST, port, ssl_context=create_server_context(self.config.tls)
+            ).start()
+
+    def has_blob(self, ref: BlobRef) -> bool:
+        path = self.disk.get_path(ref)
+        return path.exists() and compute_digest(path.read_bytes()) == ref.digest
+
+
+@pytest.fixture
+async def replicas(tmp_path: Path, monkeypatch) -> AsyncIterator[list[Replica]]:
+    for name in ("REPAIR_INTERVAL_S", "IN_FLIGHT_DELAY_S", "SCRUB_INTERVAL_S", "CATCH_UP_RETRY_INTERVAL_S"):
+        monkeypatch.setattr(repair, name, 0.01)
+    monkeypatch.setattr(replication, "MIN_WRITE_TIMEOUT_S", replication.MAX_WRITE_TIMEOUT_S)
+    replace_file = blobs.replace_file
+
+    def replace_file_with_faults(path: Path, *arguments) -> None:
+        (replica,) = [replica for replica in started if path.is_relative_to(replica.config.data_directory)]
+        replica.disk_running.wait()
+        if replica.is_disk_full:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        replace_file(path, *arguments)
+
+    monkeypatch.setattr(blobs, "replace_file", replace_file_with_faults)
+    authority = Authority.create(tmp_path / "authority")
+    with reserve_port_block(HOST) as reservation:
+        first_port = reservation.getsockname()[1] + 1
+        addresses = tuple(
+            ReplicaAddress(f"replica-{index}", HOST, first_port + 8 * index) for index in range(3)
+        )
+        started = []
+        for address in addresses:
+            directory = tmp_path / address.name
+            config = ReplicaConfig(
+                name=address.name,
+                partition_count=2,
+                replicas=addresses,
+                tls=authority.issue_certificate(directory, Role.REPLICA, address.name, host=HOST),
+                data_directory=directory / "data",
+                round=RoundSettings(quorum=1),
+            )
+            started.append(Replica(config))
+            await started[-1].start()
+        yield started
+        for replica in started:
+            replica.resume()
+            await replica.session.close()
+        for replica in started:
+            await replica.runner.cleanup()
+
+
+async def wait_until(condition: Callable[[], bool]) -> None:
+    async with asyncio.timeout(30):
+        while not condition():
+            await asyncio.sleep(0.01)
+
+
+def store_blob(holders: list[Replica], round_id: int, data: bytes, kind=BlobKind.SEGMENT) -> BlobRef:
+    ref = BlobRef(0, kind, round_id, compute_digest(data))
+    for replica in holders:
+        replica.disk.write_blob(ref, data)
+    return ref
+
+
+@pytest.mark.parametrize("size_bytes", [0, 100, 5 * 2**20])
+async def test_write_returns_with_two_copies_and_then_makes_the_third(replicas, size_bytes):
+    data = bytes(range(100)) * (size_bytes // 100)
+    ref = await replicas[0].store.write_to_majority(BlobKind.MODEL, 1, data)
+    assert sum(replica.has_blob(ref) for replica in replicas) >= 2
+    await wait_until(lambda: all(replica.has_blob(ref) for replica in replicas))
+    assert await replicas[1].store.read_blob(ref) == data
+
+
+@pytest.mark.parametrize("index", [0, 2], ids=["own", "peer"])
+async def test_one_full_disk_does_not_fail_a_write(replicas, index):
+    replicas[index].is_disk_full = True
+    ref = await replicas[0].store.write_to_majority(BlobKind.SEGMENT, 1, b"data")
+    assert [replica.has_blob(ref) for replica in replicas] == [not r.is_disk_full for r in replicas]
+    assert await replicas[index].store.read_blob(ref) == b"data"
+
+
+async def test_write_with_one_copy_fails_and_names_both_causes(replicas):
+    replicas[1].is_disk_full = True
+    replicas[2].is_failing = True
+    with pytest.raises(UnavailableError, match=r"(?=.*No space left)(?=.*replica-2 answered 503)"):
+        await replicas[0].store.write_to_majority(BlobKind.SEGMENT, 1, b"data")
+
+
+async def test_write_times_out_when_both_peers_are_paused(replicas, monkeypatch):
+    monkeypatch.setattr(replication, "MIN_WRITE_TIMEOUT_S", 0.1)
+    for replica in replicas[1:]:
+        replica.server_running.clear()
+    with pytest.raises(UnavailableError, match="no majority"):
+        await replicas[0].store.write_to_majority(BlobKind.SEGMENT, 1, b"data")
+
+
+@pytest.mark.parametrize("index", [0, 2], ids=["own", "peer"])
+async def test_stalled_disk_has_a_bounded_backlog_and_repair_copies_the_rest(replicas, index):
+    stalled = replicas[index]
+    stalled.disk_running.clear()
+    refs = [
+        await replicas[0].store.write_to_majority(BlobKind.SEGMENT, 1, b"%d" % number)
+        for number in range(3 * backlog.MAX_WRITE_COUNT)
+    ]
+    stalled.resume()
+    await wait_until(lambda: sum(map(stalled.has_blob, refs)) >= backlog.MAX_WRITE_COUNT)
+    await asyncio.sleep(0.2)  # An unbounded backlog would go on writing.
+    assert sum(map(stalled.has_blob, refs)) <= 2 * backlog.MAX_WRITE_COUNT
+
+    repair_task = asyncio.create_task(stalled.store.run_repair())
+    await wait_until(lambda: all(map(stalled.has_blob, refs)))
+    repair_task.cancel()
+
+
+async def test_read_skips_corrupt_copies_and_repairs_the_local_one(replicas):
+    ref = store_blob(replicas, 1, b"data")
+    for replica in replicas[:2]:
+        replica.disk.get_path(ref).write_bytes(b"dat4")
+    assert await replicas[0].store.read_blob(ref) == b"data"
+    await wait_until(lambda: replicas[0].has_blob(ref))
+
+
+async def test_read_of_another_partition_passes_a_paused_peer_and_stores_nothing(replicas, monkeypatch):
+    monkeypatch.setattr("joulefed.storage.peer_replica.RESPONSE_TIMEOUT_S", 3600.0)
+    ref = BlobRef(1, BlobKind.CHECKPOINT, 1, compute_digest(b"data"))
+    LocalBlobStore(replicas[2].config.data_directory, 1).write_blob(ref, b"data")
+    replicas[1].server_running.clear()
+    assert await asyncio.wait_for(replicas[0].store.read_blob(ref), 30) == b"data"
+    assert not replicas[0].config.data_directory.exists()
+
+
+async def test_blob_is_reported_absent_only_if_every_replica_answers(replicas):
+    ref = store_blob([], 1, b"data")
+    with pytest.raises(BlobNotFoundError):
+        await replicas[0].store.read_blob(ref)
+    replicas[2].is_failing = True
+    with pytest.raises(UnavailableError) as raised:
+        await replicas[0].store.read_blob(ref)
+    assert not isinstance(raised.value, BlobNotFoundError)
+
+
+async def test_catch_up_of_an_empty_disk_restores_two_copies_and_the_live_rounds(replicas):
+    wiped, *peers = replicas
+    refs = [store_blob([wiped, peers[round_id % 2]], round_id, b"%d" % round_id) for round_id in range(40)]
+    refs.append(store_blob(peers, 39, b"live"))
+    shutil.rmtree(wiped.config.data_directory)
+    await wiped.store.catch_up(require_all_peers=True)
+    assert all(map(wiped.has_blob, refs))
+
+
+async def test_catch_up_replaces_a_corrupt_second_copy(replicas):
+    ref = store_blob(replicas[:2], 1, b"old")
+    for round_id in (2, 3):
+        store_blob(replicas, round_id, b"live")
+    replicas[0].disk.get_path(ref).write_bytes(b"")
+    await replicas[0].store.catch_up(require_all_peers=True)
+    assert replicas[0].has_blob(ref)
+
+
+async def test_catch_up_waits_for_every_peer_unless_the_disk_is_vouched_for(replicas):
+    reachable_ref = store_blob([replicas[1]], 1, b"reachable")
+    unreachable_ref = store_blob([replicas[2]], 1, b"unreachable")
+    replicas[2].is_failing = True
+    await replicas[0].store.catch_up(require_all_peers=False)
+    assert replicas[0].has_blob(reachable_ref)
+
+    catch_up = asyncio.create_task(replicas[0].store.catch_up(require_all_peers=True))
+    await wait_until(lambda: replicas[2].request_count > 5)
+    assert not catch_up.done()
+    replicas[2].is_failing = False
+    await catch_up
+    assert replicas[0].has_blob(unreachable_ref)
+
+
+async def test_catch_up_ends_although_a_listed_blob_has_no_intact_copy(replicas):
+    ref = store_blob([replicas[1]], 1, b"never committed")
+    replicas[1].disk.get_path(ref).write_bytes(b"corrupt")
+    await asyncio.wait_for(replicas[0].store.catch_up(require_all_peers=True), 30)
+    assert not replicas[0].disk.get_path(ref).exists()
+
+
+async def test_scrub_replaces_a_corrupt_blob_that_nobody_reads(replicas):
+    ref = store_blob(replicas, 1, b"data")
+    replicas[0].disk.get_path(ref).write_bytes(b"dat4")
+    repair_task = asyncio.create_task(replicas[0].store.run_repair())
+    await wait_until(lambda: replicas[0].has_blob(ref))
+    repair_task.cancel()
+
+
+async def test_retention_deletes_only_older_blobs_of_the_kinds_and_repair_leaves_them(replicas):
+    replica = replicas[0]
+    expired_ref = store_blob(replicas, 1, b"expired")
+    kept_refs = [store_blob([replica], 1, b"model", BlobKind.MODEL), store_blob([replica], 2, b"kept")]
+    await replica.store.set_retention_floor([BlobKind.SEGMENT], 2)
+
+    oldest_ref = store_blob(replicas[1:], 0, b"copied last", BlobKind.RECORD)
+    repair_task = asyncio.create_task(replica.store.run_repair())
+    await wait_until(lambda: replica.has_blob(oldest_ref) and replica.store.get_round_sizes() == {2: 4})
+    repair_task.cancel()
+    assert not replica.has_blob(expired_ref)
+    assert all(map(replica.has_blob, kept_refs))
+
+    await replica.store.set_retention_floor([BlobKind.SEGMENT], 3)
+    assert replica.store.get_round_sizes() == {}
+
+
+@pytest.mark.parametrize(
+    ("method", "path"),
+    [
+        ("PUT", f"{BLOBS_PATH}/0/1/segment.{'0' * 64}"),
+        ("PUT", f"{BLOBS_PATH}/1/1/segment.{compute_digest(b'data')}"),
+        ("PUT", f"{BLOBS_PATH}/0/1/unknown.{compute_digest(b'data')}"),
+        ("GET", f"{BLOBS_PATH}/0/1/format-1"),
+        ("POST", LISTING_PATH),
+    ],
+    ids=["digest", "partition", "kind", "file_name", "listing"],
+)
+async def test_malformed_peer_request_is_refused_and_stores_nothing(replicas, method, path):
+    url = replicas[1].config.address.get_worker_url(0) + path
+    async with replicas[0].session.request(method, url, data=b"data") as response:
+        assert response.status == 400
+    assert not replicas[1].config.data_directory.exists()
