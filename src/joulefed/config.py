@@ -8,7 +8,7 @@ from msgspec import Meta
 
 from joulefed.errors import InputError
 from joulefed.protocol.fields import Name, Positive
-from joulefed.protocol.settings import ModelSettings, RoundSettings, Settings
+from joulefed.protocol.settings import ModelSettings, RoundSettings, Settings, check_cluster_policy
 
 MAX_PARTITION_COUNT = 64
 PartitionCount = Annotated[int, Meta(ge=1, le=MAX_PARTITION_COUNT)]
@@ -73,10 +73,12 @@ class ReplicaConfig(ClientConfig, frozen=True, kw_only=True):
     etcd_executable: Path | None = None  # Default: `etcd` on PATH.
     time_scale: Positive = 1.0
     failover_timeout_s: Positive = 2.0  # Real seconds, whatever `time_scale` is.
+    commit_interval_s: Positive = 0.15  # Longest time that a partition holds a request before a commit.
     retention_s: Positive = 7 * 86400.0
     segment_quota_bytes: Annotated[int, Meta(gt=0)] = 20 * 2**30
 
     def __post_init__(self) -> None:
+        check_cluster_policy(self.round)
         names = [replica.name for replica in self.replicas]
         if len(names) not in (1, 3) or len(set(names)) != len(names):
             raise ValueError(f"replicas must list 1 or 3 distinct names, not {names}")
@@ -119,4 +121,11 @@ def save_config(path: Path, config: msgspec.Struct) -> None:
         value = value.absolute()
         return str(value.relative_to(directory) if value.is_relative_to(directory) else value)
 
-    path.write_bytes(msgspec.toml.encode(config, enc_hook=format_path))
+    path.write_bytes(msgspec.toml.encode(_drop_none(msgspec.to_builtins(config, enc_hook=format_path))))
+
+
+def _drop_none(value: object) -> object:
+    """TOML has no null, so a key whose value is None is omitted."""
+    if isinstance(value, dict):
+        return {key: _drop_none(item) for key, item in value.items() if item is not None}
+    return [_drop_none(item) for item in value] if isinstance(value, list | tuple) else value

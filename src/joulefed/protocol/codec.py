@@ -1,5 +1,7 @@
 """MessagePack encoding of gateway messages, and the identifiers that both ends derive."""
 
+from collections.abc import Sequence
+
 import msgspec
 from blake3 import blake3
 
@@ -20,3 +22,11 @@ def compute_batch_digest(batch: Batch) -> bytes:
 def compute_partition(farm_id: str, partition_count: int) -> int:
     """Return the index of the partition that stores `farm_id`."""
     return int.from_bytes(blake3(farm_id.encode()).digest(8), "little") % partition_count
+
+
+def rank_replicas(replica_names: Sequence[str], partition: int) -> list[str]:
+    """Return the preferred owners in order. The partitions of a failed replica split between the others."""
+    turn, first = divmod(partition, len(replica_names))
+    names = sorted(replica_names)
+    others = names[first + 1 :] + names[:first]
+    return [names[first], *(others[::-1] if turn % 2 else others)]

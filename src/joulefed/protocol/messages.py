@@ -81,7 +81,7 @@ class RoundStatus(Row, frozen=True):
     round_id: int
     phase: RoundPhase
     version: int  # The newest published version, which is the base of an open round.
-    revision: int  # Increases with every change of the round or its schedule.
+    revision: int  # Changes with the round or its schedule. (round_id, revision) orders statuses.
     deadline_after_s: float
     next_round_after_s: float  # While the cluster is paused or the opening is overdue: a poll interval.
     batch_interval_s: float

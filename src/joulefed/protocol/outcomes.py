@@ -55,6 +55,10 @@ class RoundPhase(StrEnum):
     PUBLISHED = "published"
     ABANDONED = "abandoned"
 
+    @property
+    def has_ended(self) -> bool:
+        return self in (RoundPhase.PUBLISHED, RoundPhase.ABANDONED)
+
 
 class ErrorCode(StrEnum):
     """Why a whole request was rejected. Resending it unchanged gives the same answer."""

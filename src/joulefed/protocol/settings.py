@@ -11,7 +11,7 @@ from joulefed.protocol.outcomes import PolicyName
 MAX_PARAMETER_COUNT = 2**22
 
 
-class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Base of every settings table: immutable, and an unknown key is an error."""
 
 
@@ -24,6 +24,7 @@ class RoundSettings(Settings, frozen=True, kw_only=True):
     deadline_s: Positive = 600.0
     reserve_j: NonNegative = 2.0
     policy: PolicyName = PolicyName.BATCH
+    batch_interval_s: Positive = 0.25  # Longest time that a gateway holds a check-in or an update.
     clip_norm: Positive = 10.0  # Upper bound on the L2 norm of one sensor's update.
     max_weight: Positive = 1000.0  # Upper bound on the weight of one sensor's update.
 
@@ -36,6 +37,17 @@ class RoundSettings(Settings, frozen=True, kw_only=True):
     @property
     def lowest_quorum(self) -> int:
         return self.min_quorum or self.quorum
+
+    @property
+    def close_after_s(self) -> float:
+        """When a round short of quorum closes. The rest of the deadline is reserved for publishing."""
+        return 0.95 * self.deadline_s
+
+
+def check_cluster_policy(settings: RoundSettings) -> None:
+    """Raise ValueError for a policy that exists only for comparison in the simulator."""
+    if settings.policy not in (PolicyName.INCREMENTAL, PolicyName.BATCH):
+        raise ValueError(f"round.policy={settings.policy} is for the simulator; use incremental or batch")
 
 
 class ModelLayout(msgspec.Struct, frozen=True):

@@ -1,0 +1,1 @@
+"""Replay of the stored log against the promises."""

@@ -1,0 +1,100 @@
+"""The audit of a cluster's retained rounds."""
+
+from itertools import pairwise
+
+import msgspec
+from msgspec.structs import astuple
+
+from joulefed.audit.log_checks import LogChecker
+from joulefed.audit.version_checks import check_record
+from joulefed.client.operator import OperatorClient
+from joulefed.config import ClientConfig
+from joulefed.coordinator.formats import BlobReader, RoundRecord
+from joulefed.coordinator.history import iterate_records, read_record
+from joulefed.coordinator.records import View, decode_stored
+from joulefed.errors import InputError, JoulefedError
+from joulefed.protocol import endpoints
+from joulefed.protocol.operator import BlobQuery, Parameters
+from joulefed.storage.blobs import LOG_KINDS, BlobKind, BlobRef, compute_digest
+
+
+class AuditReport(msgspec.Struct, frozen=True):
+    round_count: int
+    violation_count: int
+    violations: list[str]
+    update_count: int = 0
+
+
+class MissingBlobError(JoulefedError):
+    def __init__(self, ref: BlobRef) -> None:
+        super().__init__(f"round {ref.round_id}: saved: no replica has {ref.file_name}")
+        self.ref = ref
+
+
+class RemoteLog:
+    """A cluster's metadata and blobs, read through the operator API."""
+
+    def __init__(self, client: OperatorClient) -> None:
+        self._client = client
+
+    async def read_view(self) -> View:
+        return decode_stored(await self._client.call_endpoint(endpoints.METADATA, Parameters()), View)
+
+    async def read_blob(self, ref: BlobRef) -> bytes:
+        try:
+            data = await self._client.call_endpoint(endpoints.BLOB, BlobQuery(*astuple(ref)))
+        except InputError as error:
+            raise MissingBlobError(ref) from error
+        if compute_digest(data) != ref.digest:
+            raise MissingBlobError(ref)
+        return data
+
+
+async def audit_cluster(config: ClientConfig, round_limit: int | None = None) -> AuditReport:
+    """Audit the newest `round_limit` ended rounds, or by default every round within retention."""
+    async with OperatorClient(config, timeout_s=30.0) as client:
+        log = RemoteLog(client)
+        view = await log.read_view()
+        while True:
+            try:
+                return await audit_log(log.read_blob, view, round_limit)
+            except MissingBlobError as error:
+                view = await log.read_view()
+                if not _is_deleted(view, error.ref):
+                    return AuditReport(0, 1, [str(error)])
+                # Retention has overtaken the audit, which starts again on the newer half of the rounds.
+                round_limit = max((view.round.round_id - error.ref.round_id) // 2, 1)
+
+
+async def audit_log(read_blob: BlobReader, view: View, round_limit: int | None = None) -> AuditReport:
+    records = await _read_records(read_blob, view, round_limit)
+    checker = LogChecker(read_blob, view, {record.summary.round_id: record for record in records})
+    first_round_id = records[0].summary.round_id + 1
+    for partition in range(len(view.heads)):
+        first_round_id = await checker.check_partition(partition, first_round_id)
+    violations = checker.violations
+    round_count = update_count = 0
+    for previous, record in pairwise(records):
+        if record.summary.round_id >= first_round_id:
+            updates = checker.updates[record.summary.round_id]
+            violations += await check_record(read_blob, view, previous, record, updates)
+            round_count += 1
+            update_count += updates.count
+    return AuditReport(round_count, len(violations), violations, update_count)
+
+
+async def _read_records(read_blob: BlobReader, view: View, round_limit: int | None) -> list[RoundRecord]:
+    """Return the records to audit, oldest first, after the one that precedes them."""
+    retained_round_id = max(head.position.retained_round_id for head in view.heads)
+    records = []
+    async for record in iterate_records(read_blob, await read_record(read_blob, view.round.record)):
+        records.append(record)
+        if record.summary.round_id <= retained_round_id or len(records) - 1 == round_limit:
+            break
+    return records[::-1]
+
+
+def _is_deleted(view: View, ref: BlobRef) -> bool:
+    if ref.kind in LOG_KINDS:
+        return ref.round_id < view.heads[ref.partition].position.retained_round_id
+    return ref.kind is BlobKind.MODEL and ref.round_id < view.control.pruned_round_id

@@ -1,0 +1,100 @@
+"""Checks of one partition's log: budgets, capacities, and the admission of each update."""
+
+from collections import defaultdict
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from joulefed.coordinator.formats import BlobReader, Checkpoint, RoundRecord, Segment
+from joulefed.coordinator.partition import Partition
+from joulefed.coordinator.records import View, decode_stored
+from joulefed.coordinator.replay import list_log
+from joulefed.errors import InputError
+from joulefed.learning.aggregation import parse_block_sums
+from joulefed.planner.guard import BudgetViolationError, check_plan
+from joulefed.protocol.outcomes import RoundPhase
+from joulefed.storage.blobs import BlobKind, BlobRef
+
+
+@dataclass
+class LoggedUpdates:
+    """The updates that the logs hold for one round."""
+
+    count: int = 0
+    segments: list[BlobRef] = field(default_factory=list)
+
+
+class LogChecker:
+    def __init__(self, read_blob: BlobReader, view: View, records: Mapping[int, RoundRecord]) -> None:
+        self._read_blob = read_blob
+        self._view = view
+        self._records = records
+        self.updates: defaultdict[int, LoggedUpdates] = defaultdict(LoggedUpdates)
+        self.violations: list[str] = []
+
+    async def check_partition(self, index: int, first_round_id: int) -> int:
+        """Replay the partition from `first_round_id` on. Return the first round whose log was complete."""
+        position, layout = self._view.heads[index].position, self._view.control.model.layout
+        is_base_found = False
+
+        def is_included(ref: BlobRef) -> bool:
+            """Include entries back to the last checkpoint before `first_round_id`."""
+            nonlocal is_base_found
+            if is_base_found or ref.round_id < position.retained_round_id:
+                return False
+            is_base_found = ref.kind is BlobKind.CHECKPOINT and ref.round_id < first_round_id
+            return True
+
+        refs = await list_log(self._read_blob, position.newest, is_included, stop_at_checkpoint=False)
+        partition = Partition(index, layout) if position.retained_round_id == 0 else None
+        for ref in refs:
+            if ref.kind is BlobKind.CHECKPOINT:
+                if partition is None:
+                    first_round_id = max(first_round_id, ref.round_id + 1)
+                checkpoint = decode_stored(await self._read_blob(ref), Checkpoint)
+                partition = Partition.load_checkpoint(checkpoint, ref, layout)
+            elif partition is not None:
+                segment = decode_stored(await self._read_blob(ref), Segment)
+                self._check_segment(partition, segment, ref)
+                partition.apply_segment(segment, ref)
+        return first_round_id
+
+    def _check_segment(self, partition: Partition, segment: Segment, ref: BlobRef) -> None:
+        causes = []
+        if segment.plan is not None:
+            try:
+                check_plan(partition.planner, *segment.plan.unpack_arrays(), segment.now_s)
+            except BudgetViolationError as error:
+                causes.append(f"budget: {error}")
+        if segment.batches:
+            causes += self._check_batches(partition, segment)
+            self.updates[segment.round_id].count += sum(len(item.sensors) for item in segment.batches)
+            self.updates[segment.round_id].segments.append(ref)
+        location = (
+            f"round {segment.round_id}, partition {ref.partition}, segment {partition.position.sequence + 1}"
+        )
+        self.violations += (f"{location}: {cause}" for cause in causes)
+
+    def _check_batches(self, partition: Partition, segment: Segment) -> list[str]:
+        if partition.spec is None or not partition.is_round_active:
+            return ["whole: updates were accepted outside a round"]
+        causes = []
+        sensors = [sensor for accepted in segment.batches for sensor in accepted.sensors]
+        if len(set(sensors)) != len(sensors) or not partition.receipts.keys().isdisjoint(sensors):
+            causes.append("saved: a sensor's update was accepted twice")
+        senders = [accepted.gateway for accepted in segment.batches for _ in accepted.sensors]
+        if min(senders) < 0 or partition.planner.get_job_gateways(np.array(sensors)).tolist() != senders:
+            causes.append("whole: an update was accepted without a job on its gateway")
+        record, settings = self._records.get(segment.round_id), partition.spec.settings
+        base_version = self._view.round.version
+        if record is not None:
+            base_version = record.summary.version - (record.summary.phase is RoundPhase.PUBLISHED)
+        for accepted in segment.batches:
+            if (accepted.batch.round_id, accepted.batch.base_version) != (segment.round_id, base_version):
+                causes.append("whole: a batch of another round or base version was accepted")
+            try:
+                parse_block_sums(accepted.batch, partition.layout, settings.clip_norm, settings.max_weight)
+            except InputError as error:
+                causes.append(f"whole: an invalid batch was accepted: {error}")
+        return causes

@@ -1,0 +1,57 @@
+"""Checks of one round record against its predecessor and the logged updates."""
+
+import numpy as np
+
+from joulefed.audit.log_checks import LoggedUpdates
+from joulefed.coordinator.formats import BlobReader, RoundRecord, Segment
+from joulefed.coordinator.history import find_record, read_model
+from joulefed.coordinator.partition import accumulate_batches
+from joulefed.coordinator.records import View, decode_stored
+from joulefed.learning.aggregation import Accumulator
+from joulefed.protocol.operator import RoundKind
+from joulefed.protocol.outcomes import RoundPhase
+
+# The leader adds the partitions' float64 sums in another order, which can change the last float32 bit.
+RELATIVE_TOLERANCE = 2.0**-22
+ABSOLUTE_TOLERANCE = 1e-12
+
+
+async def check_record(
+    read_blob: BlobReader, view: View, previous: RoundRecord, record: RoundRecord, updates: LoggedUpdates
+) -> list[str]:
+    summary = record.summary
+    is_published = summary.phase is RoundPhase.PUBLISHED
+    causes = []
+    step = summary.version - previous.summary.version
+    is_step_valid = step > 0 if summary.kind is RoundKind.RESTORE else step == is_published
+    if summary.round_id <= previous.summary.round_id or not is_step_valid:
+        causes.append(f"forward: version {summary.version} follows version {previous.summary.version}")
+    if summary.update_count != updates.count:
+        causes.append(f"saved: the record counts {summary.update_count} updates, the log {updates.count}")
+    if is_published and updates.count < summary.quorum:
+        causes.append(f"whole: published with {updates.count} updates, below quorum={summary.quorum}")
+    if not is_published and record.model != previous.model:
+        causes.append("whole: an abandoned round changed the model")
+    if is_published and not await _matches_recomputation(read_blob, view, previous, record, updates):
+        causes.append(f"saved: version {summary.version} differs from its recomputation")
+    return [f"round {summary.round_id}: {cause}" for cause in causes]
+
+
+async def _matches_recomputation(
+    read_blob: BlobReader, view: View, previous: RoundRecord, record: RoundRecord, updates: LoggedUpdates
+) -> bool:
+    base: RoundRecord | None = previous
+    if (source := record.summary.source_version) is not None:
+        base = await find_record(read_blob, view.round.record, lambda summary: summary.version > source)
+    if base is None:
+        return False
+    if base.model.round_id < view.control.pruned_round_id:
+        return True  # The operator has deleted the weights that the recomputation needs.
+    layout = view.control.model.layout
+    accumulator = Accumulator(layout)
+    for ref in updates.segments:
+        accumulate_batches(accumulator, decode_stored(await read_blob(ref), Segment), layout)
+    expected = accumulator.compute_version((await read_model(read_blob, base.model)).get_weights())
+    model = await read_model(read_blob, record.model)
+    is_equal = np.allclose(model.get_weights(), expected, rtol=RELATIVE_TOLERANCE, atol=ABSOLUTE_TOLERANCE)
+    return is_equal and model.version == record.summary.version

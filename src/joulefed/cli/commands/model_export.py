@@ -1,0 +1,26 @@
+"""`joulefed model export`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from joulefed.cli.connection import call_cluster
+from joulefed.cli.output import ConfigOption, JsonOption, print_json
+from joulefed.modelfile import check_model_suffix, save_model
+
+
+def run_command(
+    file: Annotated[Path, typer.Argument(help="A .safetensors or .npz file to write.")],
+    config: ConfigOption,
+    version: Annotated[int | None, typer.Option(min=0, help="Default: the newest.")] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Write a published version to a file."""
+    check_model_suffix(file)
+    exported_version, weights = call_cluster(config, lambda client: client.fetch_model(version))
+    save_model(file, weights, exported_version)
+    if as_json:
+        print_json({"file": file, "model_version": exported_version, "parameter_count": weights.size})
+    else:
+        print(f"Wrote version {exported_version} to {file}.")

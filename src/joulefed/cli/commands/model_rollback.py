@@ -1,0 +1,18 @@
+"""`joulefed model rollback`."""
+
+from typing import Annotated
+
+import typer
+
+from joulefed.cli.connection import call_cluster, print_outcome
+from joulefed.cli.output import ConfigOption, JsonOption
+
+
+def run_command(
+    version: Annotated[int, typer.Argument(min=0, help="The version whose weights to restore.")],
+    config: ConfigOption,
+    as_json: JsonOption = False,
+) -> None:
+    """Republish old weights as the next version, once the round in progress has ended."""
+    status = call_cluster(config, lambda client: client.roll_back_model(version))
+    print_outcome(status, as_json, f"Version {status.model_version} has the weights of version {version}.")

@@ -1,0 +1,48 @@
+"""`joulefed status`."""
+
+from collections.abc import Sequence
+
+from joulefed.cli.connection import call_cluster
+from joulefed.cli.output import ConfigOption, JsonOption, print_json, print_table
+from joulefed.client.operator import OperatorClient
+from joulefed.errors import UnavailableError
+from joulefed.protocol.operator import ReplicaStatus
+
+
+def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
+    """Show the leader, the newest round and version, and each replica's state."""
+    try:
+        status = call_cluster(config, OperatorClient.get_status)
+    except UnavailableError:
+        replicas = call_cluster(config, OperatorClient.get_replicas)
+        if as_json:
+            print_json({"leader": None, "round_id": None, "model_version": None, "replicas": replicas})
+        else:
+            _print_replicas(replicas)
+        raise
+    if as_json:
+        print_json(status)
+        return
+    schedule = "paused" if status.is_paused else f"in {status.next_round_after_s:.0f} s"
+    print(f"leader   {status.leader or '-'}")
+    print(f"version  {status.model_version}")
+    print(f"round    {status.round_id}, {status.phase}, {status.update_count} of {status.quorum} updates")
+    print(f"next     {schedule}")
+    print(f"fleet    {status.sensor_count} sensors, {status.gateway_count} gateways\n")
+    _print_replicas(status.replicas)
+
+
+def _print_replicas(replicas: Sequence[ReplicaStatus]) -> None:
+    print_table(
+        ["replica", "ready", "state", "partitions", "detail"],
+        (
+            [
+                item.name,
+                "yes" if item.is_ready else "no",
+                item.state,
+                " ".join(map(str, item.partitions)),
+                item.detail,
+            ]
+            for item in replicas
+        ),
+    )

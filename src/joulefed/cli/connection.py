@@ -1,0 +1,36 @@
+"""Running one operator call from a command."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TypeVar
+
+from joulefed.cli.output import print_json
+from joulefed.client.operator import OperatorClient
+from joulefed.config import ClientConfig, load_config
+from joulefed.protocol.operator import ClusterStatus
+
+ResultT = TypeVar("ResultT")
+
+
+class _AnyConfig(ClientConfig, frozen=True, forbid_unknown_fields=False):
+    """The client's part of any configuration file, so that a replica's own file serves `--config` too."""
+
+
+def load_client_config(path: Path) -> ClientConfig:
+    return load_config(path, _AnyConfig)
+
+
+def call_cluster(config_path: Path, operation: Callable[[OperatorClient], Awaitable[ResultT]]) -> ResultT:
+    async def run_operation() -> ResultT:
+        async with OperatorClient(load_client_config(config_path)) as client:
+            return await operation(client)
+
+    return asyncio.run(run_operation())
+
+
+def print_outcome(status: ClusterStatus, as_json: bool, message: str) -> None:
+    if as_json:
+        print_json(status)
+    else:
+        print(message)

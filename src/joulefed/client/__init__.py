@@ -1,0 +1,1 @@
+"""Clients of the coordinator: one for gateways and one for operators."""

@@ -1,0 +1,65 @@
+"""Single HTTPS requests to a replica."""
+
+import io
+import ssl
+from typing import Any, cast
+
+import aiohttp
+import msgspec
+
+from joulefed.errors import InputError, JoulefedError, UnavailableError
+from joulefed.protocol.endpoints import MIN_VERSION_HEADER, Endpoint, ParametersT, ResultT
+from joulefed.protocol.operator import ErrorBody
+from joulefed.storage.timeouts import limit_wait
+
+KEEPALIVE_TIMEOUT_S = 60.0
+
+
+def create_session(ssl_context: ssl.SSLContext) -> aiohttp.ClientSession:
+    connector = aiohttp.TCPConnector(ssl=ssl_context, limit=0, keepalive_timeout=KEEPALIVE_TIMEOUT_S)
+    return aiohttp.ClientSession(
+        connector=connector, timeout=aiohttp.ClientTimeout(), cookie_jar=aiohttp.DummyCookieJar()
+    )
+
+
+async def send_http_request(
+    session: aiohttp.ClientSession, url: str, timeout_s: float, body: bytes | None = None, **options: Any
+) -> tuple[int, bytes]:
+    """GET `url`, or POST `body` to it. Return the status and content, or raise `UnavailableError`."""
+    data = io.BytesIO(body) if body is not None and len(body) > 2**20 else body  # aiohttp warns otherwise.
+    try:
+        async with (
+            limit_wait(timeout_s),
+            session.request("GET" if body is None else "POST", url, data=data, **options) as response,
+        ):
+            return response.status, await response.read()
+    except TimeoutError as error:
+        raise UnavailableError(f"{url}: no response within {timeout_s:g} s") from error
+    except (aiohttp.ClientError, OSError) as error:
+        raise UnavailableError(f"{url}: {error}") from error
+
+
+async def call_endpoint(
+    session: aiohttp.ClientSession,
+    worker_url: str,
+    endpoint: Endpoint[ParametersT, ResultT],
+    parameters: ParametersT,
+    timeout_s: float,
+    min_version: int = 0,
+) -> ResultT:
+    url, headers = worker_url + endpoint.path, {MIN_VERSION_HEADER: str(min_version)}
+    body, query = (None, msgspec.to_builtins(parameters))
+    if endpoint.method == "POST":
+        body, query = msgspec.json.encode(parameters), None
+    status, content = await send_http_request(session, url, timeout_s, body, params=query, headers=headers)
+    if status == 200:
+        if endpoint.result_type is bytes:
+            return cast(ResultT, content)
+        return msgspec.json.decode(content, type=endpoint.result_type)
+    try:
+        cause = msgspec.json.decode(content, type=ErrorBody).error
+    except msgspec.DecodeError:
+        cause = f"HTTP status {status}"
+    if status >= 500:
+        raise UnavailableError(f"{url}: {cause}")
+    raise InputError(cause) if status == 400 else JoulefedError(f"{url}: {cause}")

@@ -1,0 +1,173 @@
+"""The Python client of the operator API."""
+
+import asyncio
+import time
+from collections.abc import Iterable, Mapping
+from typing import Any, Self
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from joulefed.client.calls import call_endpoint, create_session
+from joulefed.client.replicas import inspect_replica
+from joulefed.config import ClientConfig
+from joulefed.errors import InputError, UnavailableError
+from joulefed.protocol import endpoints, operator
+from joulefed.protocol.endpoints import Endpoint, ParametersT, ResultT
+from joulefed.protocol.operator import ClusterStatus, Parameters
+from joulefed.protocol.settings import ModelLayout
+from joulefed.tls import create_client_context
+
+FIRST_ATTEMPT_TIMEOUT_S = 3.0
+POLL_INTERVAL_S = 0.1
+
+
+class _ModelReply(msgspec.Struct):
+    version: int
+    layout: ModelLayout
+    values: bytes
+
+
+class OperatorClient:
+    """Each call tries the replicas in turn for `timeout_s`, then raises `UnavailableError`."""
+
+    def __init__(self, config: ClientConfig, timeout_s: float = 10.0) -> None:
+        self._config = config
+        self._timeout_s = timeout_s
+        self._replicas = list(config.replicas)  # The one that answered last is first.
+        self._session = create_session(create_client_context(config.tls))
+        self._min_version = 0
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def call_endpoint(
+        self, endpoint: Endpoint[ParametersT, ResultT], parameters: ParametersT
+    ) -> ResultT:
+        give_up_at_s = time.monotonic() + self._timeout_s
+        timeout_s = FIRST_ATTEMPT_TIMEOUT_S
+        while True:
+            causes = []
+            for replica in tuple(self._replicas):
+                url, started_at_s = replica.get_worker_url(0), time.monotonic()
+                try:
+                    result = await call_endpoint(
+                        self._session, url, endpoint, parameters, timeout_s, self._min_version
+                    )
+                except UnavailableError as error:
+                    causes.append(str(error))
+                    timeout_s = max(timeout_s, min(2 * (time.monotonic() - started_at_s), self._timeout_s))
+                    continue
+                self._replicas.sort(key=replica.__ne__)
+                if isinstance(result, ClusterStatus):
+                    self._min_version = max(self._min_version, result.model_version)
+                return result
+            if time.monotonic() >= give_up_at_s:
+                raise UnavailableError(f"no replica answered: {'; '.join(causes)}")
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def get_status(self, include_replicas: bool = True) -> ClusterStatus:
+        status = await self.call_endpoint(endpoints.STATUS, Parameters())
+        return replace(status, replicas=tuple(await self.get_replicas())) if include_replicas else status
+
+    async def get_replicas(self) -> list[operator.ReplicaStatus]:
+        """Ask each replica for its own state. This works without a quorum."""
+        count = self._config.partition_count
+        return await asyncio.gather(
+            *(inspect_replica(self._session, item, count) for item in self._config.replicas)
+        )
+
+    async def wait_until_ready(self, timeout_s: float = 60.0) -> ClusterStatus:
+        """Wait until every replica is ready and every partition has an owner."""
+        give_up_at_s = time.monotonic() + timeout_s
+        while True:
+            replicas = await self.get_replicas()
+            owned = {partition for replica in replicas for partition in replica.partitions}
+            if all(replica.is_ready for replica in replicas) and len(owned) == self._config.partition_count:
+                return replace(await self.get_status(include_replicas=False), replicas=tuple(replicas))
+            if time.monotonic() >= give_up_at_s:
+                states = "; ".join(
+                    f"{replica.name}: {replica.state} {replica.detail}" for replica in replicas
+                )
+                raise UnavailableError(f"the cluster is not ready after {timeout_s:g} s: {states}")
+            await asyncio.sleep(2 * POLL_INTERVAL_S)
+
+    async def list_rounds(
+        self, limit: int = 20, before_round_id: int | None = None
+    ) -> list[operator.RoundSummary]:
+        """Return up to `limit` ended rounds, newest first."""
+        rounds: list[operator.RoundSummary] = []
+        while len(rounds) < limit:
+            query = operator.RoundsQuery(
+                min(limit - len(rounds), operator.MAX_ROUNDS_PER_PAGE), before_round_id
+            )
+            page = (await self.call_endpoint(endpoints.ROUNDS, query)).rounds
+            rounds += page
+            if len(page) < query.limit:
+                break
+            before_round_id = page[-1].round_id
+        return rounds
+
+    async def fetch_model(self, version: int | None = None) -> tuple[int, NDArray[np.float32]]:
+        """Return a version's number and its read-only weights of shape (block_count, block_size)."""
+        content = await self.call_endpoint(endpoints.MODEL, operator.ModelQuery(version))
+        model = msgspec.msgpack.decode(content, type=_ModelReply)
+        self._min_version = max(self._min_version, model.version)
+        return model.version, np.frombuffer(model.values, "<f4").reshape(model.layout.block_count, -1)
+
+    async def get_fleet(self) -> operator.Fleet:
+        return await self.call_endpoint(endpoints.FLEET, Parameters())
+
+    async def list_sensors(self, farm_id: str, limit: int = 1000) -> list[operator.SensorExplanation]:
+        query = operator.SensorQuery(farm_id=farm_id, limit=limit)
+        return (await self.call_endpoint(endpoints.SENSORS, query)).sensors
+
+    async def explain_sensor(self, sensor_id: str, farm_id: str | None = None) -> operator.SensorExplanation:
+        matches = (
+            await self.call_endpoint(endpoints.SENSORS, operator.SensorQuery(sensor_id, farm_id))
+        ).sensors
+        if not matches:
+            raise InputError(f"sensor {sensor_id!r} has never checked in")
+        if len(matches) > 1:
+            farm_ids = [match.farm_id for match in matches[:5]]
+            raise InputError(
+                f"sensor {sensor_id!r} exists on {len(matches)} farms, such as {farm_ids}; name one"
+            )
+        return matches[0]
+
+    async def pause(self) -> ClusterStatus:
+        """Open no further round, and return when none is in progress."""
+        await self.call_endpoint(endpoints.PAUSE, Parameters())
+        return await self._wait_for_round_end()
+
+    async def resume(self, open_after_s: float | None = None) -> ClusterStatus:
+        """Open rounds again: after `open_after_s`, or by default when the sensors next wake."""
+        return await self.call_endpoint(endpoints.RESUME, operator.Resumption(open_after_s))
+
+    async def update_settings(self, changes: Mapping[str, Any]) -> ClusterStatus:
+        return await self.call_endpoint(endpoints.SETTINGS, operator.SettingsChange(dict(changes)))
+
+    async def roll_back_model(self, version: int) -> ClusterStatus:
+        """Republish `version` as the next version, once no round is in progress."""
+        await self.fetch_model(version)  # Refuses an unknown version before the wait.
+        await self._wait_for_round_end()
+        return await self.call_endpoint(endpoints.ROLLBACK, operator.VersionChoice(version))
+
+    async def prune_models(self, before_version: int) -> ClusterStatus:
+        return await self.call_endpoint(endpoints.PRUNE, operator.VersionChoice(before_version))
+
+    async def revoke_certificates(self, serials: Iterable[str]) -> ClusterStatus:
+        return await self.call_endpoint(endpoints.REVOKE, operator.Revocation(list(serials)))
+
+    async def _wait_for_round_end(self) -> ClusterStatus:
+        while not (status := await self.get_status(include_replicas=False)).phase.has_ended:
+            await asyncio.sleep(POLL_INTERVAL_S)
+        return status

@@ -1,0 +1,37 @@
+"""The state of one replica, from its supervisor and its workers."""
+
+import asyncio
+
+import aiohttp
+import msgspec
+
+from joulefed.client.calls import call_endpoint, send_http_request
+from joulefed.config import ReplicaAddress
+from joulefed.errors import UnavailableError
+from joulefed.protocol.endpoints import HEALTH
+from joulefed.protocol.operator import Health, Parameters, ReplicaStatus
+
+TIMEOUT_S = 1.5
+
+
+class _GateReply(msgspec.Struct):
+    state: str
+    detail: str = ""
+
+
+async def inspect_replica(
+    session: aiohttp.ClientSession, address: ReplicaAddress, partition_count: int
+) -> ReplicaStatus:
+    try:
+        _, content = await send_http_request(session, f"{address.supervisor_url}/v1/gate", TIMEOUT_S)
+        gate = msgspec.json.decode(content, type=_GateReply)
+    except (UnavailableError, msgspec.DecodeError) as error:
+        return ReplicaStatus(address.name, is_ready=False, state="unreachable", detail=str(error))
+    urls = map(address.get_worker_url, range(partition_count))
+    results = await asyncio.gather(
+        *(call_endpoint(session, url, HEALTH, Parameters(), TIMEOUT_S) for url in urls),
+        return_exceptions=True,
+    )
+    errors = [str(result) for result in results if not isinstance(result, Health)]
+    owned = tuple(result.partition for result in results if isinstance(result, Health) and result.is_owner)
+    return ReplicaStatus(address.name, not errors, gate.state, gate.detail or "".join(errors[:1]), owned)

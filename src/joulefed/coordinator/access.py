@@ -1,0 +1,70 @@
+"""Authorization of HTTP requests by the role in the client's certificate."""
+
+import asyncio
+from collections.abc import Collection
+
+from aiohttp import web
+
+from joulefed.protocol.endpoints import GATEWAY_PATH
+from joulefed.tls import Identity, Role, parse_identity
+
+PEER_PATH_PREFIX = "/v1/peer/"
+MIN_SWEEP_SIZE = 64
+
+
+class AccessDeniedError(Exception):
+    """The client's certificate does not permit the request."""
+
+
+def get_allowed_roles(method: str, route_path: str) -> Collection[Role]:
+    if route_path.startswith(PEER_PATH_PREFIX):
+        return (Role.REPLICA,)
+    if route_path.startswith(GATEWAY_PATH):
+        return (Role.GATEWAY,)
+    if route_path == "/health":
+        return tuple(Role)
+    return (Role.OPERATOR,) if method == "POST" else (Role.OPERATOR, Role.READ_ONLY, Role.REPLICA)
+
+
+class AccessControl:
+    """Parses each connection's certificate once, and closes the connection if the certificate is revoked."""
+
+    def __init__(self) -> None:
+        self._identities: dict[asyncio.Transport, Identity] = {}
+        self._revoked_serials: frozenset[str] = frozenset()
+        self._sweep_size = MIN_SWEEP_SIZE
+
+    def authorize_request(self, request: web.Request) -> Identity:
+        identity = self.get_identity(request)
+        if identity.serial in self._revoked_serials:
+            raise AccessDeniedError(f"certificate {identity.serial} is revoked")
+        # The matched route's own path decides, so no spelling of the URL can select a weaker rule.
+        resource = request.match_info.route.resource
+        if resource is not None and identity.role not in get_allowed_roles(
+            request.method, resource.canonical
+        ):
+            raise AccessDeniedError(f"role {identity.role} may not {request.method} {resource.canonical}")
+        return identity
+
+    def get_identity(self, request: web.Request) -> Identity:
+        transport = request.transport
+        if transport is None:
+            raise ConnectionResetError
+        if transport not in self._identities:
+            if len(self._identities) >= self._sweep_size:
+                self._identities = {
+                    key: value for key, value in self._identities.items() if not key.is_closing()
+                }
+                self._sweep_size = len(self._identities) + MIN_SWEEP_SIZE
+            try:
+                self._identities[transport] = parse_identity(transport.get_extra_info("peercert"))
+            except (KeyError, ValueError) as error:
+                raise AccessDeniedError("the certificate's subject has no valid role and name") from error
+        return self._identities[transport]
+
+    def set_revoked_serials(self, serials: frozenset[str]) -> None:
+        added_serials = serials - self._revoked_serials
+        self._revoked_serials = serials
+        for transport, identity in self._identities.items() if added_serials else ():
+            if identity.serial in added_serials and not transport.is_closing():
+                transport.abort()

@@ -1,0 +1,96 @@
+"""Prometheus metrics of one worker. No metric has a label per sensor, gateway or farm."""
+
+import shutil
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from prometheus_client import REGISTRY, Counter, Gauge, Histogram, generate_latest
+from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.registry import Collector
+
+from joulefed.protocol.messages import Refused, Rejected, Reply, Retry
+from joulefed.protocol.operator import ClusterStatus, FarmStatus, RoundSummary
+
+COMMIT_DURATION = Histogram("joulefed_commit_duration_seconds", "Duration of a group commit.")
+QUEUED_ITEMS = Gauge("joulefed_queued_items", "Check-ins and updates that wait for a commit.")
+TAKEOVERS = Counter("joulefed_takeovers", "Times that this worker has claimed its partition.")
+_REFUSALS = Counter("joulefed_refused_updates", "Refused updates.", ["reason"])
+_REJECTIONS = Counter("joulefed_rejected_requests", "Invalid gateway requests.", ["code"])
+_RETRIES = Counter("joulefed_retried_requests", "Gateway requests that were told to retry.", ["cause"])
+
+Sample = tuple[str, str, float]  # Name without the prefix, help text, value.
+
+
+def count_reply(reply: Reply) -> None:
+    if isinstance(reply, Retry):
+        _RETRIES.labels(reply.cause).inc()
+    elif isinstance(reply, Rejected):
+        _REJECTIONS.labels(reply.code).inc()
+    elif isinstance(reply, Refused):
+        for refusal in reply.refusals:
+            _REFUSALS.labels(refusal.reason).inc()
+
+
+def sample_worker(
+    data_directory: Path,
+    certificate_expiry_unix_s: float,
+    view_age_s: float,
+    farms: Sequence[FarmStatus] | None,
+) -> list[Sample]:
+    """`farms` is None on a standby."""
+    disk = shutil.disk_usage(data_directory)
+    gateways = [gateway for farm in farms or () for gateway in farm.gateways]
+    full_count = sum(gateway.job_count >= gateway.capacity > 0 for gateway in gateways)
+    return [
+        ("partition_owned", "1 if this worker owns its partition.", farms is not None),
+        ("metadata_age_seconds", "Time since this worker last reached the metadata store.", view_age_s),
+        ("disk_free_ratio", "Free fraction of the data directory's file system.", disk.free / disk.total),
+        (
+            "certificate_expiry_timestamp_seconds",
+            "Expiry of the replica certificate.",
+            certificate_expiry_unix_s,
+        ),
+        (
+            "silent_farms",
+            "Owned farms without a check-in for two periods.",
+            sum(f.is_silent for f in farms or ()),
+        ),
+        ("full_gateways", "Owned gateways at capacity in the current or last round.", full_count),
+    ]
+
+
+def sample_cluster(status: ClusterStatus, last_round: RoundSummary) -> list[Sample]:
+    return [
+        ("round_id", "Id of the newest round.", status.round_id),
+        ("model_version", "Newest published version.", status.model_version),
+        ("paused", "1 if the operator has paused rounds.", status.is_paused),
+        ("sensors", "Registered sensors.", status.sensor_count),
+        ("gateways", "Registered gateways.", status.gateway_count),
+        ("round_quorum", "Quorum of the newest round.", status.quorum),
+        ("round_assigned_jobs", "Jobs assigned in the newest round.", status.assigned_count),
+        ("round_updates", "Updates saved in the newest round.", status.update_count),
+        (
+            "last_round_deadline_missed",
+            "1 if the last ended round was late or abandoned.",
+            last_round.is_deadline_missed,
+        ),
+        (
+            "last_round_close_delay_seconds",
+            "Opening to close of the last ended round.",
+            last_round.close_delay_s,
+        ),
+    ]
+
+
+@dataclass(frozen=True)
+class _Gauges(Collector):
+    samples: Sequence[Sample]
+
+    def collect(self) -> Iterator[GaugeMetricFamily]:
+        for name, documentation, value in self.samples:
+            yield GaugeMetricFamily(f"joulefed_{name}", documentation, value)
+
+
+def render_metrics(samples: Sequence[Sample]) -> bytes:
+    return generate_latest(REGISTRY) + generate_latest(_Gauges(samples))

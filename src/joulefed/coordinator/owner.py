@@ -1,0 +1,175 @@
+"""The loop of a partition's owner: follow the round, and commit waiting requests in groups."""
+
+import asyncio
+import math
+import time
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from joulefed.config import ReplicaConfig
+from joulefed.coordinator.formats import BlobReader, RoundEnd, Segment
+from joulefed.coordinator.history import find_record
+from joulefed.coordinator.log_writer import LogWriter, ViewChangedError
+from joulefed.coordinator.metrics import COMMIT_DURATION, QUEUED_ITEMS
+from joulefed.coordinator.queueing import RequestQueue
+from joulefed.coordinator.records import View
+from joulefed.coordinator.segments import LoggedRequest, build_segment
+from joulefed.coordinator.views import ViewTracker, wait_for_event
+from joulefed.planner.types import RoundSpec
+from joulefed.protocol.messages import CheckIns, Reply, Retry
+from joulefed.protocol.outcomes import RetryCause, RoundPhase
+from joulefed.tls import Identity
+
+MAX_CLUSTER_SWAPS_PER_S = 100
+MIN_COMMIT_INTERVAL_S = 0.02
+TRANSITION_POLL_INTERVAL_S = 0.03  # While the round is about to open, close or publish.
+NEAR_QUORUM_FRACTION = 0.97
+MAX_OPENING_WAIT_S = 1.0
+CHECKPOINT_DELAY_S = 20.0  # On the cluster clock; the gateways fetch the new version first.
+MAX_IDLE_SEGMENT_COUNT = 2000
+
+
+class PartitionOwner:
+    """Times in this class are monotonic real seconds, except `now_s`, which is on the cluster clock."""
+
+    def __init__(
+        self, config: ReplicaConfig, tracker: ViewTracker, read_blob: BlobReader, log: LogWriter
+    ) -> None:
+        self._tracker = tracker
+        self._read_blob = read_blob
+        self._log = log
+        self._queue = RequestQueue()
+        self._wakeup = asyncio.Event()
+        self._commit_interval_s = max(
+            config.commit_interval_s / config.time_scale,
+            config.partition_count / MAX_CLUSTER_SWAPS_PER_S,
+            MIN_COMMIT_INTERVAL_S,
+        )
+        self._committed_at_s = -math.inf
+        self._missing_update_count = math.inf
+        self.partition = log.partition
+
+    def submit_request(self, sender: Identity, request: LoggedRequest) -> asyncio.Future[Reply]:
+        was_empty = self._queue.item_count == 0
+        reply = self._queue.add_request(sender, request)
+        if was_empty or self._is_commit_urgent():
+            self._wakeup.set()
+        return reply
+
+    def release_requests(self) -> None:
+        """Tell every waiting request to retry. Called once the loop has ended."""
+        self._queue.answer_all(Retry(RetryCause.UNAVAILABLE, 0.1))
+        QUEUED_ITEMS.set(0)
+
+    async def run_commits(self) -> None:
+        """Run until `OwnershipLostError` or `UnavailableError`."""
+        while True:
+            self._log.check_ownership()
+            with suppress(ViewChangedError):
+                await self._run_step(self._tracker.view)
+
+    async def forward_status_changes(self) -> None:
+        """Wake the commit loop when another task of this worker sees the round change."""
+        while True:
+            await self._tracker.status_changed.wait()
+            self._wakeup.set()
+
+    async def _run_step(self, view: View) -> None:
+        partition, entry = self.partition, view.round
+        now_s = self._tracker.clock.get_time()
+        is_behind = entry.round_id > partition.position.round_id
+        must_open = is_behind and entry.phase is RoundPhase.OPEN
+        segment = Segment(
+            round_id=partition.position.round_id, previous=partition.position.newest, now_s=now_s
+        )
+        if partition.is_round_active and (is_behind or entry.has_ended):
+            await self._log.commit_segment(replace(segment, ended=await self._find_round_end(view)), view)
+        elif self._is_checkpoint_due(now_s, must_open):
+            await self._log.commit_checkpoint(view)
+        elif must_open:
+            spec = RoundSpec(entry.round_id, entry.opened_at_s, entry.quorum, entry.settings)
+            await self._log.commit_segment(replace(segment, round_id=entry.round_id, opened=spec), view)
+        else:
+            await self._serve_requests(view, now_s)
+
+    async def _find_round_end(self, view: View) -> RoundEnd:
+        """Return the outcome of the partition's round, which may be older than the view's."""
+        spec = self.partition.spec
+        assert spec is not None
+        if view.round.round_id == spec.round_id:
+            return RoundEnd(view.round.phase is RoundPhase.PUBLISHED, view.round.closed_at_s)
+        record = await find_record(
+            self._read_blob, view.round.record, lambda item: item.round_id > spec.round_id
+        )
+        assert record is not None
+        summary = record.summary
+        return RoundEnd(summary.phase is RoundPhase.PUBLISHED, spec.opened_at_s + summary.close_delay_s)
+
+    def _is_checkpoint_due(self, now_s: float, must_open: bool) -> bool:
+        partition = self.partition
+        if partition.spec is None:
+            return partition.segment_count >= MAX_IDLE_SEGMENT_COUNT
+        is_overdue = now_s >= self._tracker.view.round.written_at_s + CHECKPOINT_DELAY_S
+        return not partition.is_round_active and (must_open or is_overdue)
+
+    async def _serve_requests(self, view: View, now_s: float) -> None:
+        """Do whichever of a commit, a heartbeat and a read is due, or wait until one may be."""
+        is_open = view.round.phase is RoundPhase.OPEN
+        self._missing_update_count = (
+            view.round.quorum - view.sum_counts().update_count if is_open else math.inf
+        )
+        QUEUED_ITEMS.set(self._queue.item_count)
+        time_s = time.monotonic()
+        opening_s = math.inf
+        if view.round.has_ended and not view.control.is_paused:
+            opening_s = time_s + (view.round.next_open_at_s - now_s) / self._tracker.clock.time_scale
+        commit_due_s = self._schedule_commit(time_s, opening_s)
+        read_due_s = self._schedule_read(view, opening_s)
+        if commit_due_s <= time_s:
+            await self._commit_requests(view, now_s)
+        elif self._log.heartbeat_due_s <= time_s:
+            await self._log.send_heartbeat()
+        elif read_due_s <= time_s:
+            await self._tracker.read_view()
+        else:
+            self._wakeup.clear()
+            await wait_for_event(
+                self._wakeup, min(commit_due_s, self._log.heartbeat_due_s, read_due_s) - time_s
+            )
+
+    def _is_commit_urgent(self) -> bool:
+        return self._queue.fills_segment or self._queue.update_count >= max(self._missing_update_count, 1)
+
+    def _schedule_commit(self, time_s: float, opening_s: float) -> float:
+        if self._queue.item_count == 0:
+            return math.inf
+        due_s = time_s if self._is_commit_urgent() else self._committed_at_s + self._commit_interval_s
+        # Check-ins that race with the opening wait for it, which saves each sensor a poll.
+        return max(due_s, opening_s + MAX_OPENING_WAIT_S) if opening_s <= time_s else due_s
+
+    def _schedule_read(self, view: View, opening_s: float) -> float:
+        """Heartbeats refresh the view often enough, except around a change of the round's phase."""
+        poll_s = self._tracker.current_at_s + TRANSITION_POLL_INTERVAL_S
+        is_near_quorum = self._missing_update_count <= (1 - NEAR_QUORUM_FRACTION) * view.round.quorum + 100
+        is_close_near = is_near_quorum and self._missing_update_count < view.round.quorum
+        if len(view.heads) > 1 and (is_close_near or view.round.phase is RoundPhase.CLOSED):
+            return poll_s
+        return max(poll_s, opening_s)
+
+    async def _commit_requests(self, view: View, now_s: float) -> None:
+        """Commit the oldest requests as one segment; reply only after the swap has succeeded."""
+        self._committed_at_s = time.monotonic()
+        taken = self._queue.take_requests()
+        try:
+            requests = [(queued.sender, queued.request) for queued in taken]
+            segment, outcomes = build_segment(self.partition, view, requests, now_s)
+            await self._log.commit_segment(segment, view)
+            for queued, outcome in zip(taken, outcomes, strict=True):
+                if isinstance(outcome, CheckIns):
+                    queued.request = outcome
+                else:
+                    queued.send_reply(outcome)
+        finally:
+            self._queue.restore_unanswered(taken)
+        COMMIT_DURATION.observe(time.monotonic() - self._committed_at_s)

@@ -1,0 +1,52 @@
+"""Reading a partition's log."""
+
+from collections.abc import Callable
+
+from joulefed.coordinator.formats import BlobReader, Checkpoint, LogEntry, Segment
+from joulefed.coordinator.partition import Partition, accumulate_batches
+from joulefed.coordinator.records import decode_stored
+from joulefed.learning.aggregation import Accumulator
+from joulefed.protocol.settings import ModelLayout
+from joulefed.storage.blobs import BlobKind, BlobRef
+
+
+async def list_log(
+    read_blob: BlobReader,
+    newest: BlobRef | None,
+    is_included: Callable[[BlobRef], bool],
+    *,
+    stop_at_checkpoint: bool = True,
+) -> list[BlobRef]:
+    """Return the included entries up to `newest`, oldest first.
+
+    Only references are kept, and the caller reads each entry again, so memory does not grow with the log.
+    """
+    refs = []
+    while newest is not None and is_included(newest):
+        refs.append(newest)
+        if stop_at_checkpoint and newest.kind is BlobKind.CHECKPOINT:
+            break
+        newest = decode_stored(await read_blob(newest), LogEntry).previous
+    return refs[::-1]
+
+
+async def replay_log(read_blob: BlobReader, partition: Partition, newest: BlobRef | None) -> Partition:
+    """Return the state at `newest`: `partition` advanced, or a new object if there is a later checkpoint."""
+    applied = partition.position.newest
+    for ref in await list_log(read_blob, newest, lambda ref: ref != applied):
+        data = await read_blob(ref)
+        if ref.kind is BlobKind.CHECKPOINT:
+            partition = Partition.load_checkpoint(decode_stored(data, Checkpoint), ref, partition.layout)
+        else:
+            partition.apply_segment(decode_stored(data, Segment), ref)
+    return partition
+
+
+async def sum_round_updates(
+    read_blob: BlobReader, update_segment: BlobRef, layout: ModelLayout
+) -> Accumulator:
+    """Return the sums of one partition's updates in the round of `update_segment`, up to that segment."""
+    accumulator = Accumulator(layout)
+    for ref in await list_log(read_blob, update_segment, lambda ref: ref.round_id == update_segment.round_id):
+        accumulate_batches(accumulator, decode_stored(await read_blob(ref), Segment), layout)
+    return accumulator

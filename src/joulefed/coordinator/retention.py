@@ -1,0 +1,22 @@
+"""Choice of the oldest round whose log a partition keeps."""
+
+from collections.abc import Mapping
+
+from joulefed.coordinator.partition import Partition
+
+
+def choose_retained_round(
+    partition: Partition, round_sizes: Mapping[int, int], oldest_at_s: float, quota_bytes: float
+) -> int:
+    """Return the oldest round that opened after `oldest_at_s` and fits `quota_bytes` with all newer ones.
+
+    The newest round is always kept, with the previous one, whose checkpoint a standby may be reading.
+    """
+    retained_round_id = partition.position.retained_round_id
+    total_bytes = sum(size for round_id, size in round_sizes.items() if round_id >= retained_round_id)
+    for round_id in sorted(partition.retained_rounds)[:-1]:
+        if partition.retained_rounds[round_id].opened_at_s >= oldest_at_s and total_bytes <= quota_bytes:
+            break
+        total_bytes -= round_sizes.get(round_id, 0)
+        retained_round_id = round_id + 1
+    return retained_round_id

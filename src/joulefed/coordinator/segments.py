@@ -1,0 +1,86 @@
+"""Step 1 of a group commit: decide on the waiting requests without changing the partition."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from joulefed.coordinator.batches import BatchValidator
+from joulefed.coordinator.check_ins import CheckInBatch
+from joulefed.coordinator.declarations import Declarations
+from joulefed.coordinator.formats import Segment
+from joulefed.coordinator.partition import Partition
+from joulefed.coordinator.records import View
+from joulefed.coordinator.registry import Farm
+from joulefed.coordinator.rounds import build_round_status
+from joulefed.protocol.messages import Batch, CheckIns, Connect, Decisions, Declare, Rejected, Reply
+from joulefed.protocol.outcomes import ErrorCode, RoundPhase
+from joulefed.tls import Identity
+
+LoggedRequest = Connect | Declare | CheckIns | Batch
+
+
+def build_segment(
+    partition: Partition, view: View, requests: Sequence[tuple[Identity, LoggedRequest]], now_s: float
+) -> tuple[Segment, list[Reply | CheckIns]]:
+    """Return the segment for `requests` and one outcome each, which holds only if the segment commits.
+
+    The planner needs a sensor's profile before its report. So the outcome of check-ins with profiles is the
+    same request without them, which goes into the next segment.
+    """
+    registry = partition.registry
+    status = build_round_status(view, now_s)
+    declarations = Declarations(registry, partition.layout, status)
+    check_ins = CheckInBatch(partition, view, now_s)
+    outcomes: dict[int, Reply | CheckIns] = {}
+    batches: dict[int, tuple[Identity, Batch]] = {}
+    planned: dict[int, tuple[Farm, int, CheckIns]] = {}
+    for index, (sender, request) in enumerate(requests):
+        if isinstance(request, Batch):
+            batches[index] = (sender, request)
+        elif isinstance(request, Connect):
+            outcomes[index] = declarations.connect_gateway(sender, request)
+        elif isinstance(request, Declare):
+            outcomes[index] = declarations.declare_gateway(sender, request)
+        elif (gateway := registry.find_gateway(sender.farm_id, sender.name)) is None:
+            outcomes[index] = Rejected(ErrorCode.STALE_CONNECTION, "send Connect before CheckIns")
+        elif any(check_in.profile is not None for check_in in request.check_ins):
+            outcomes[index] = declarations.declare_sensors(sender.farm_id, request)
+        else:
+            farm = registry.farms[sender.farm_id]
+            check_ins.add_check_ins(farm, gateway.index, request.check_ins)
+            planned[index] = (farm, gateway.index, request)
+
+    plan = check_ins.build_plan()
+    for index, (farm, _, request) in planned.items():
+        outcomes[index] = Decisions(check_ins.get_decisions(farm, request.check_ins), status)
+    validator = BatchValidator(partition, view.round, now_s)
+    if batches:
+        outcomes.update(zip(batches, validator.decide_batches(list(batches.values())), strict=True))
+    is_open = view.round.phase is RoundPhase.OPEN
+    segment = Segment(
+        round_id=partition.position.round_id,
+        previous=partition.position.newest,
+        now_s=now_s,
+        plan=plan,
+        batches=tuple(validator.accepted),
+        lost_sensors=_find_lost_sensors(partition, list(planned.values())) if is_open else (),
+        gateways=tuple(declarations.gateways.values()),
+        sensors=tuple(declarations.sensors.values()),
+    )
+    return segment, [outcomes[index] for index in range(len(requests))]
+
+
+def _find_lost_sensors(
+    partition: Partition, requests: Sequence[tuple[Farm, int, CheckIns]]
+) -> tuple[int, ...]:
+    """Return the sensors whose job of this round was reported lost by the job's own gateway."""
+    claims = [
+        (farm.sensors[job.sensor_id], gateway)
+        for farm, gateway, request in requests
+        for job in request.lost_jobs
+        if job.round_id == partition.position.round_id and job.sensor_id in farm.sensors
+    ]
+    if not claims:
+        return ()
+    sensors, gateways = np.array(claims, np.int64).T
+    return tuple(np.unique(sensors[partition.planner.get_job_gateways(sensors) == gateways]).tolist())

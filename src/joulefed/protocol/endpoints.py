@@ -1,0 +1,44 @@
+"""The operator API's endpoints. The server, the client and the OpenAPI description share this table."""
+
+from dataclasses import dataclass
+from typing import Generic, Literal, TypeVar
+
+from joulefed.protocol import operator
+
+GATEWAY_PATH = "/v1/gateway"
+MIN_VERSION_HEADER = "Joulefed-Min-Version"
+
+ParametersT = TypeVar("ParametersT", bound=operator.Parameters)
+ResultT = TypeVar("ResultT")
+
+
+@dataclass(frozen=True)
+class Endpoint(Generic[ParametersT, ResultT]):
+    """A `result_type` of `bytes` is sent as it is; any other is sent as JSON."""
+
+    method: Literal["GET", "POST"]
+    path: str
+    parameters_type: type[ParametersT]
+    result_type: type[ResultT]
+
+
+HEALTH = Endpoint("GET", "/health", operator.Parameters, operator.Health)
+METRICS = Endpoint("GET", "/metrics", operator.Parameters, bytes)
+STATUS = Endpoint("GET", "/v1/status", operator.Parameters, operator.ClusterStatus)
+ROUNDS = Endpoint("GET", "/v1/rounds", operator.RoundsQuery, operator.RoundHistory)
+MODEL = Endpoint("GET", "/v1/model", operator.ModelQuery, bytes)
+FLEET = Endpoint("GET", "/v1/fleet", operator.Parameters, operator.Fleet)
+SENSORS = Endpoint("GET", "/v1/sensors", operator.SensorQuery, operator.SensorList)
+METADATA = Endpoint("GET", "/v1/log/metadata", operator.Parameters, bytes)
+BLOB = Endpoint("GET", "/v1/log/blob", operator.BlobQuery, bytes)
+PAUSE = Endpoint("POST", "/v1/pause", operator.Parameters, operator.ClusterStatus)
+RESUME = Endpoint("POST", "/v1/resume", operator.Resumption, operator.ClusterStatus)
+SETTINGS = Endpoint("POST", "/v1/settings", operator.SettingsChange, operator.ClusterStatus)
+ROLLBACK = Endpoint("POST", "/v1/model/rollback", operator.VersionChoice, operator.ClusterStatus)
+PRUNE = Endpoint("POST", "/v1/model/prune", operator.VersionChoice, operator.ClusterStatus)
+REVOKE = Endpoint("POST", "/v1/revocations", operator.Revocation, operator.ClusterStatus)
+
+# Between replicas; the owner of a partition answers them.
+PARTITION_FLEET = Endpoint("GET", "/v1/peer/fleet", operator.Parameters, operator.Fleet)
+PARTITION_SENSORS = Endpoint("GET", "/v1/peer/sensors", operator.SensorQuery, operator.SensorList)
+PARTITION_SUMS = Endpoint("GET", "/v1/peer/sums", operator.BlobQuery, bytes)

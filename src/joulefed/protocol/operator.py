@@ -1,0 +1,185 @@
+"""Parameters and results of the operator API, which speaks JSON."""
+
+from enum import StrEnum
+from typing import Annotated, Any
+
+import msgspec
+from msgspec import Meta
+
+from joulefed.protocol.fields import Counter, Name, NonNegative
+from joulefed.protocol.outcomes import RoundPhase
+from joulefed.protocol.settings import ModelSettings, RoundSettings
+
+MAX_ROUNDS_PER_PAGE = 1000
+ENERGY_BIN_EDGES_J = (0.0, 1.0, 2.0, 3.0, 4.0, 6.0, 8.0, 10.0, 12.0, 15.0, 18.0, 25.0, 100.0, 1000.0)
+
+
+class Parameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """The query of a GET request, or the JSON body of a POST request."""
+
+
+class RoundsQuery(Parameters, frozen=True):
+    limit: Annotated[int, Meta(ge=1, le=MAX_ROUNDS_PER_PAGE)] = 20
+    before_round_id: Counter | None = None
+
+
+class ModelQuery(Parameters, frozen=True):
+    version: Counter | None = None  # Default: the newest.
+
+
+class SensorQuery(Parameters, frozen=True):
+    sensor_id: Name | None = None
+    farm_id: Name | None = None
+    limit: Annotated[int, Meta(ge=1, le=5000)] = 1000
+
+    def __post_init__(self) -> None:
+        if self.sensor_id is None and self.farm_id is None:
+            raise ValueError("sensor_id or farm_id is required")
+
+
+class BlobQuery(Parameters, frozen=True):
+    partition: Counter
+    kind: Name
+    round_id: Counter
+    digest: Annotated[str, Meta(pattern="^[0-9a-f]{64}$", max_length=64)]
+
+
+class Resumption(Parameters, frozen=True):
+    open_after_s: NonNegative | None = None  # Default: when the sensors next wake.
+
+
+class SettingsChange(Parameters, frozen=True):
+    changes: dict[str, Any]
+
+
+class VersionChoice(Parameters, frozen=True):
+    version: Counter
+
+
+class Revocation(Parameters, frozen=True):
+    serials: Annotated[list[Annotated[str, Meta(pattern="^[0-9a-fA-F]{1,40}$")]], Meta(max_length=1000)]
+
+
+class Result(msgspec.Struct, frozen=True):
+    """Base of the JSON results."""
+
+
+class RoundKind(StrEnum):
+    INITIAL = "initial"
+    TRAINING = "training"
+    ROLLBACK = "rollback"
+    RESTORE = "restore"
+
+
+class AbandonReason(StrEnum):
+    NO_CHECK_INS = "no_check_ins"
+    TOO_FEW_ELIGIBLE = "too_few_eligible"  # Fewer jobs than the quorum could be assigned.
+    TOO_MANY_LOST = "too_many_lost"  # Enough jobs were assigned, but too few updates arrived in time.
+    RESTORED = "restored"  # The round was in progress in a restored backup.
+
+
+class RoundSummary(Result, frozen=True, kw_only=True):
+    """An ended round. Delays count from its opening."""
+
+    round_id: int
+    kind: RoundKind
+    phase: RoundPhase
+    version: int  # The newest version once the round had ended.
+    opened_unix_s: float
+    quorum: int = 0
+    is_quorum_lowered: bool = False
+    check_in_count: int = 0
+    assigned_count: int = 0
+    offload_count: int = 0
+    update_count: int = 0
+    close_delay_s: float = 0.0
+    publish_delay_s: float | None = None
+    is_deadline_missed: bool = False
+    abandon_reason: AbandonReason | None = None
+    source_version: int | None = None  # The version that a rollback or a restore republished.
+
+
+class RoundHistory(Result, frozen=True):
+    rounds: list[RoundSummary]  # Newest first.
+
+
+class ReplicaStatus(Result, frozen=True):
+    name: str
+    is_ready: bool
+    state: str  # The start gate's state, or "unreachable".
+    detail: str = ""
+    partitions: tuple[int, ...] = ()  # The partitions that it owns.
+
+
+class ClusterStatus(Result, frozen=True, kw_only=True):
+    leader: str | None
+    round_id: int
+    model_version: int
+    phase: RoundPhase
+    quorum: int
+    check_in_count: int
+    assigned_count: int
+    offload_count: int
+    update_count: int
+    elapsed_s: float
+    deadline_s: float
+    next_round_after_s: float
+    is_paused: bool
+    sensor_count: int
+    gateway_count: int
+    owners: list[str | None]  # By partition.
+    settings: RoundSettings  # Of the next round.
+    model: ModelSettings
+    replicas: tuple[ReplicaStatus, ...] = ()  # Filled by the client, which asks each replica.
+
+
+class Health(Result, frozen=True):
+    is_ready: bool
+    replica: str
+    partition: int
+    is_owner: bool
+    unix_time_s: float
+
+
+class GatewayLoad(Result, frozen=True):
+    gateway_id: str
+    capacity: int
+    job_count: int  # Offloaded jobs of the current or last round.
+
+
+class FarmStatus(Result, frozen=True):
+    farm_id: str
+    sensor_count: int
+    update_count: int  # Of the current or last round.
+    silent_s: float | None  # Time since the last check-in; None if there has been none.
+    is_silent: bool  # No check-in for two periods.
+    gateways: list[GatewayLoad]
+
+
+class Fleet(Result, frozen=True):
+    farms: list[FarmStatus]
+    energy_counts: list[int]  # Sensors per budget bin; bin i starts at energy_bin_edges_j[i].
+    energy_bin_edges_j: tuple[float, ...] = ENERGY_BIN_EDGES_J
+
+
+class SensorExplanation(Result, frozen=True, kw_only=True):
+    sensor_id: str
+    farm_id: str
+    round_id: int
+    reported_j: float | None
+    report_age_s: float | None
+    budget_j: float | None
+    reserve_j: float
+    local_j: float | None
+    offload_j: float | None
+    mode: str
+    reason: str
+    gateway_id: str | None
+
+
+class SensorList(Result, frozen=True):
+    sensors: list[SensorExplanation]
+
+
+class ErrorBody(Result, frozen=True):
+    error: str
