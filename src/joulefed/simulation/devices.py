@@ -91,7 +91,7 @@ def draw_farm_sizes(scenario: Scenario) -> Indexes:
     sampler = Sampler(scenario.seed, np.arange(table.farm_count))
     totals = np.cumsum(sampler.draw_log_normal("farm_size", table.farm_size_sigma))
     boundaries = np.rint(totals / totals[-1] * (table.sensor_count - table.farm_count))
-    return (1 + np.diff(boundaries, prepend=0)).astype(np.int64)
+    return np.asarray(1 + np.diff(boundaries, prepend=0), dtype=np.int64)
 
 
 def draw_gateways(scenario: Scenario, ids: Sequence[str], farms: Indexes) -> Gateways:

@@ -49,6 +49,10 @@ class StepFunction:
     def get_values(self, farms: Indexes, times_s: Floats | float) -> Floats:
         return self._values[self._times_s.searchsorted(times_s, side="right"), farms]
 
+    def get_extremes(self) -> tuple[float, float]:
+        """Return the lowest and the highest value of any farm at any time."""
+        return float(self._values.min()), float(self._values.max())
+
     def find_finish_time(self, farm: int, start_s: float, duration_s: float) -> float:
         """Return when work of `duration_s` at scale 1 ends if it starts at `start_s`; infinity if never."""
         times_s = self.change_times_s

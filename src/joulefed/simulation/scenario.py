@@ -1,9 +1,8 @@
 """Scenario files: the physical world of the stand-in fleet. See docs/reference/scenarios.md."""
 
-import re
 from enum import StrEnum
 from pathlib import Path
-from typing import Annotated, TypeVar
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 from msgspec import Meta
@@ -78,7 +77,7 @@ class GatewayTable(RangeTable, frozen=True):
 
 class SensorTable(RangeTable, frozen=True):
     harvest_j: NonNegativeRange = (0.5, 4.0)
-    harvest_profile: Annotated[str, Meta(pattern=r"^(constant|solar)\Z")] = "constant"
+    harvest_profile: Literal["constant", "solar"] = "constant"
     start_day: Annotated[int, Meta(ge=1, le=366)] = 152
     storage_j: PositiveRange = 20.0
     initial_charge: Probability | Pair[Probability] = (0.2, 0.8)
@@ -227,8 +226,36 @@ def load_scenario(source: str | Path, *, seed: int | None = None, round_count: i
     except InputError as error:
         if isinstance(error.__cause__, FileNotFoundError):
             raise InputError(f"{source}: no such file or built-in scenario ({', '.join(names)})") from error
-        raise InputError(re.sub(r"`\$\.", "`", str(error))) from error
-    overrides = {"seed": seed, "round_count": round_count}
-    return msgspec.structs.replace(
-        scenario, **{key: value for key, value in overrides.items() if value is not None}
-    )
+        raise InputError(_format_error(error)) from error
+    return override_scenario(scenario, seed=seed, round_count=round_count)
+
+
+def override_scenario(
+    scenario: Scenario,
+    *,
+    seed: int | None = None,
+    round_count: int | None = None,
+    quorum: int | None = None,
+    farm_sizes: list[int] | None = None,
+) -> Scenario:
+    """Return `scenario` with each given key replaced, validated as a file would be."""
+    values = msgspec.to_builtins(scenario)
+    round_values = values.setdefault("round", {})
+    for table, key, value in (
+        (values, "seed", seed),
+        (values, "round_count", round_count),
+        (round_values, "quorum", quorum),
+        (values.setdefault("fleet", {}), "farm_sizes", farm_sizes),
+    ):
+        if value is not None:
+            table[key] = value
+    if quorum and scenario.round.min_quorum:
+        round_values["min_quorum"] = min(max(quorum, 1), scenario.round.min_quorum)
+    try:
+        return msgspec.convert(values, Scenario)
+    except msgspec.ValidationError as error:
+        raise InputError(_format_error(error)) from error
+
+
+def _format_error(error: Exception) -> str:
+    return str(error).replace("`$.", "`")

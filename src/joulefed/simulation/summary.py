@@ -5,8 +5,8 @@ from joulefed.simulation.measures import Measures
 # Label and format specification of each measure.
 MEASURE_FORMATS = {
     "round_count": ("rounds", ","),
-    "published_count": ("published", ","),
-    "abandoned_count": ("abandoned", ","),
+    "published_count": ("rounds published", ","),
+    "abandoned_count": ("rounds abandoned", ","),
     "lowered_quorum_count": ("opened with a lowered quorum", ","),
     "round_delay_p50_s": ("round delay p50 (s)", ".1f"),
     "round_delay_p99_s": ("round delay p99 (s)", ".1f"),

@@ -100,6 +100,14 @@ class World:
         scale = self.events.link_scale.get_values(self.sensors.farm[sensors], times_s)
         return self.sensors.goodput_bps[sensors] * scale[:, None]
 
+    @cached_property
+    def nearest_gateways(self) -> Indexes:
+        """The gateway to which each sensor has the best link."""
+        gateways: Indexes = self.farms.first_gateway[self.sensors.farm] + self.sensors.goodput_bps.argmax(
+            axis=1
+        )
+        return gateways
+
     def compute_phase_durations(self, sensors: Indexes, is_local: Mask | bool, goodput_bps: Floats) -> Floats:
         """Return the nominal seconds (n, 3) of the download, training and upload of each sensor's job."""
         columns = self.sensors

@@ -1,0 +1,37 @@
+"""Options and output files that `plan` and `simulate` share."""
+
+import sys
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Annotated, TextIO
+
+import typer
+
+from joulefed.errors import InputError
+
+GatewaysOption = Annotated[
+    Path | None,
+    typer.Option(
+        metavar="CSV", help="Columns: gateway_id, farm_id; optionally capacity, core_count, job_cpu_s."
+    ),
+]
+QuorumOption = Annotated[
+    int | None, typer.Option(help="Updates per round. Default: the scenario's, or a quarter of the sensors.")
+]
+
+
+def print_notes(notes: Iterable[str]) -> None:
+    sys.stderr.writelines(f"note: {note}\n" for note in notes)
+
+
+@contextmanager
+def open_output_file(path: Path, input_paths: Iterable[Path | None]) -> Iterator[TextIO]:
+    """Open `path` for writing, unless that would overwrite one of `input_paths`."""
+    if any(other and other.resolve() == path.resolve() for other in input_paths):
+        raise InputError(f"{path}: the output file is also an input file")
+    try:
+        with path.open("w", encoding="utf-8", newline="") as file:
+            yield file
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from error

@@ -1,0 +1,102 @@
+"""Line and bar charts as SVG groups. All text is escaped."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from html import escape
+
+TEXT_COLOR = "#1f2933"
+GRID_COLOR = "#e1e5ea"
+BAR_ROW_HEIGHT = 24
+TITLE_HEIGHT = 28
+
+
+@dataclass(frozen=True, slots=True)
+class Line:
+    name: str
+    color: str
+    values: Sequence[float | None]  # None leaves a gap.
+
+
+@dataclass(frozen=True, slots=True)
+class Bar:
+    name: str
+    color: str
+    value: float | None
+    label: str
+
+
+def draw_text(x: float, y: float, text: str, anchor: str = "start", weight: str = "normal") -> str:
+    return (
+        f'<text x="{x:.1f}" y="{y:.1f}" text-anchor="{anchor}" font-weight="{weight}">{escape(text)}</text>'
+    )
+
+
+def choose_ticks(maximum: float) -> list[float]:
+    """Return up to 7 multiples of 1, 2 or 5 times a power of ten, from 0 to at least `maximum`."""
+    maximum = maximum or 1.0
+    magnitude = 10.0 ** math.floor(math.log10(maximum / 6))
+    step = next(factor * magnitude for factor in (1, 2, 5, 10) if 6 * factor * magnitude >= maximum)
+    return [index * step for index in range(math.ceil(maximum / step) + 1)]
+
+
+def draw_line_chart(
+    title: str, x_label: str, first_x: int, lines: Sequence[Line], width: int, height: int
+) -> str:
+    """Draw `lines` against consecutive integers from `first_x`, with a legend."""
+    left, right, top, bottom = 40, width - 12, TITLE_HEIGHT + 6, height - 40
+    ticks = choose_ticks(max((value or 0.0 for line in lines for value in line.values), default=0.0))
+    last_index = max(2, *(len(line.values) for line in lines)) - 1
+    x_scale, y_scale = (right - left) / last_index, (bottom - top) / ticks[-1]
+    parts = [
+        draw_text(0, 14, title, weight="bold"),
+        draw_text((left + right) / 2, bottom + 34, x_label, "middle"),
+    ]
+    for tick in ticks:
+        y = bottom - tick * y_scale
+        parts += (
+            f'<path d="M{left} {y:.1f}H{right}" stroke="{GRID_COLOR}"/>',
+            draw_text(left - 6, y + 4, f"{tick:g}", "end"),
+        )
+    for tick in choose_ticks(max(first_x + last_index, 6)):
+        if 0 <= tick - first_x <= last_index:
+            parts.append(draw_text(left + (tick - first_x) * x_scale, bottom + 16, f"{tick:g}", "middle"))
+    legend_x = right - sum(36 + 7 * len(line.name) for line in lines)
+    for line in lines:
+        path, command = [], "M"
+        for index, value in enumerate(line.values):
+            if value is not None:
+                # With round caps, the zero-length segment `h0` shows a point between two gaps.
+                path.append(f"{command}{left + index * x_scale:.1f} {bottom - value * y_scale:.1f}h0")
+            command = "M" if value is None else "L"
+        parts += (
+            f'<path d="{"".join(path)}M{legend_x + 10} 10h14" fill="none" stroke="{line.color}" '
+            'stroke-width="2" stroke-linecap="round" stroke-linejoin="round"/>',
+            draw_text(legend_x + 30, 14, line.name),
+        )
+        legend_x += 36 + 7 * len(line.name)
+    return "".join(parts)
+
+
+def draw_bar_chart(title: str, bars: Sequence[Bar], width: int) -> str:
+    left = 84
+    scale = (width - left - 64) / (max(bar.value or 0.0 for bar in bars) or 1.0)
+    parts = [draw_text(0, 14, title, weight="bold")]
+    for row, bar in enumerate(bars):
+        y, length = TITLE_HEIGHT + row * BAR_ROW_HEIGHT, (bar.value or 0.0) * scale
+        parts += (
+            draw_text(left - 6, y + 13, bar.name, "end"),
+            f'<rect x="{left}" y="{y}" width="{length:.1f}" height="17" rx="2" fill="{bar.color}"/>',
+            draw_text(left + length + 5, y + 13, bar.label),
+        )
+    return "".join(parts)
+
+
+def draw_figure(description: str, charts: Sequence[tuple[int, int, str]], width: int, height: int) -> str:
+    """Return an SVG document with each of the (x, y, chart) `charts`."""
+    groups = "\n".join(f'<g transform="translate({x} {y})">{chart}</g>' for x, y, chart in charts)
+    return (
+        f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {width} {height}" role="img" '
+        f'aria-label="{escape(description)}" font-family="system-ui, sans-serif" font-size="12" '
+        f'fill="{TEXT_COLOR}"><rect width="{width}" height="{height}" fill="white"/>\n{groups}\n</svg>\n'
+    )

@@ -1,0 +1,174 @@
+"""Runs the planner against the world in virtual time."""
+
+import math
+
+import numpy as np
+
+from joulefed.planner.planner import Planner
+from joulefed.planner.types import Records, Reports
+from joulefed.protocol.outcomes import Mode, PolicyName
+from joulefed.simulation.energy import EnergyLedger
+from joulefed.simulation.measures import JOB_DTYPE, Outcome, RoundResult, compute_round_delay
+from joulefed.simulation.virtual.backhaul import Backhaul
+from joulefed.simulation.virtual.check_ins import CheckInQueue
+from joulefed.simulation.virtual.coordinator import VirtualRound
+from joulefed.simulation.virtual.gateway import VirtualGateway
+from joulefed.simulation.virtual.job_energy import JobEnergyMeter
+from joulefed.simulation.virtual.jobs import JobRunner
+from joulefed.simulation.virtual.timeline import Process, Timeline
+from joulefed.simulation.world import World
+
+# Once a round has ended and the fleet has woken, no decision depends on timing, so batches can be longer.
+IDLE_BATCH_INTERVAL_S = 10.0
+# Jobs and polls stop this fraction of a period before the next opening, so no rounding carries them past it.
+PERIOD_MARGIN = 1e-6
+REPORT_FIELDS = ("reported_j", "measured_s", "reported_s")  # Of JOB_DTYPE.
+
+
+class Simulation:
+    """The state that outlasts a round. `planner` sees only declarations, reports and results."""
+
+    def __init__(
+        self, world: World, policy: PolicyName | None = None, planner: Planner | None = None
+    ) -> None:
+        self.world = world
+        self.settings = world.scenario.build_round_settings(policy)
+        self.planner = planner or Planner(seed=world.scenario.seed)
+        self.ledger = EnergyLedger(world)
+        self.backhaul = Backhaul(world)
+        self.last_reports = np.zeros(len(world.all_sensors), dtype=[(name, "<f8") for name in REPORT_FIELDS])
+        self.round_index = 0
+        self.gateway_profiles = world.build_gateway_profiles(0.0)
+        self.planner.declare_gateways(self.gateway_profiles.copy())
+        self.planner.declare_sensors(world.build_sensor_profiles())
+
+    def run_round(self) -> RoundResult:
+        result = RoundRunner(self).run_to_end()
+        self.round_index += 1
+        return result
+
+    def declare_capacities(self, now_s: float) -> None:
+        profiles = self.world.build_gateway_profiles(now_s)
+        if len(changed := profiles[profiles != self.gateway_profiles]):
+            self.planner.declare_gateways(changed)
+        self.gateway_profiles = profiles
+
+
+class RoundRunner:
+    """Connects the sensors, the gateways and the coordinator for one period."""
+
+    def __init__(self, simulation: Simulation) -> None:
+        world, round_index = simulation.world, simulation.round_index
+        self._simulation = simulation
+        self._world = world
+        self._timeline = timeline = Timeline(round_index * world.period_s)
+        self._end_s = (round_index + 1 - PERIOD_MARGIN) * world.period_s
+        simulation.ledger.open_round(round_index)
+        simulation.backhaul.discard_check_ins()
+        simulation.declare_capacities(timeline.now_s)
+        self._round = VirtualRound(
+            simulation.planner, round_index + 1, simulation.settings, world.scenario.coordinator, timeline
+        )
+        self._gateways = [
+            VirtualGateway(index, world, simulation.backhaul, self._round, timeline)
+            for index in range(len(world.gateways.ids))
+        ]
+        self._check_ins = CheckInQueue(world, simulation.ledger, round_index)
+        self._meter = JobEnergyMeter(world, simulation.ledger, round_index)
+        self._job_runner = JobRunner(world, round_index, self._meter, self._gateways, timeline, self._end_s)
+        self._job_batches = [np.zeros(0, dtype=JOB_DTYPE)]
+        timeline.start_process(timeline.now_s, self._follow_capacity_changes())
+
+    def run_to_end(self) -> RoundResult:
+        while self._timeline.now_s < self._end_s:
+            now_s = self._find_next_batch_time()
+            self._timeline.run_until(now_s)
+            self._round.record_results()
+            if reports := self._check_ins.collect_reports(now_s, self._round.closed_s):
+                self._answer_check_ins(reports, now_s)
+        self._round.end_round()
+        self._meter.settle_activities()
+        published_s = self._round.published_s
+        return RoundResult(
+            round_index=self._simulation.round_index,
+            quorum=self._round.quorum,
+            publish_delay_s=None if published_s is None else published_s - self._round.opened_s,
+            round_delay_s=None if published_s is None else self._distribute_version(published_s),
+            message_energy_j=self._check_ins.message_energy_j,
+            jobs=self._finish_jobs(),
+        )
+
+    def _find_next_batch_time(self) -> float:
+        """Return the end of the next batching interval in which anything happens."""
+        now_s, opened_s = self._timeline.now_s, self._round.opened_s
+        interval_s = self._simulation.settings.batch_interval_s
+        if self._round.has_ended and now_s > opened_s + self._world.scenario.fleet.wake_window_s + interval_s:
+            interval_s = max(interval_s, IDLE_BATCH_INTERVAL_S)
+        next_s = min(self._timeline.get_next_time(), self._check_ins.get_next_time(), self._end_s)
+        return min(now_s + max(math.ceil((next_s - now_s) / interval_s), 1) * interval_s, self._end_s)
+
+    def _follow_capacity_changes(self) -> Process:
+        for change_s in self._world.events.capacity_override.list_changes(self._timeline.now_s, self._end_s):
+            yield change_s
+            self._simulation.declare_capacities(change_s)
+
+    def _answer_check_ins(self, reports: Reports, now_s: float) -> None:
+        sensors = reports.rows["sensor"].copy()
+        last_reports, times = self._simulation.last_reports, self._check_ins.times
+        last_reports["reported_j"][sensors] = reports.rows["energy_j"]
+        last_reports["measured_s"][sensors] = times.measured_s[sensors]
+        last_reports["reported_s"][sensors] = times.wake_s[sensors]
+        committed_s = now_s + self._world.scenario.coordinator.commit_s
+        heard_s = self._simulation.backhaul.send_decisions(reports.rows["gateway"], committed_s)
+        plan = self._round.decide_check_ins(reports)
+        if len(plan.assignments):
+            self._record_assignments(plan.assignments)
+        has_job = plan.decisions["mode"] != Mode.SIT_OUT
+        wake_s = heard_s + np.maximum(plan.decisions["wake_at_s"] - now_s, 0)
+        self._check_ins.schedule_polls(sensors, np.where(has_job, np.inf, wake_s))
+        if (is_started := has_job & (heard_s < self._end_s)).any():
+            self._job_runner.start_jobs(plan.decisions[is_started], wake_s[is_started])
+
+    def _record_assignments(self, assignments: Records) -> None:
+        jobs = np.zeros(len(assignments), dtype=JOB_DTYPE)
+        for name in ("sensor", "gateway", "mode", "budget_j", "estimated_j"):
+            jobs[name] = assignments[name]
+        for name in REPORT_FIELDS:
+            jobs[name] = self._simulation.last_reports[name][jobs["sensor"]]
+        jobs["capacity"] = self._simulation.gateway_profiles["capacity"][jobs["gateway"]]
+        self._job_batches.append(jobs)
+
+    def _finish_jobs(self) -> Records:
+        """Return the round's jobs with their outcomes. A job that no other outcome fits was cancelled."""
+        outcomes = np.where(self._check_ins.has_browned_out, Outcome.BROWNOUT, Outcome.CANCELLED)
+        started = self._job_runner.jobs
+        for job in started:
+            if job.loss:
+                outcomes[job.sensor] = job.loss
+            elif job.outage_s < self._round.closed_s:
+                outcomes[job.sensor] = Outcome.DROPOUT
+        outcomes[[sensor for gateway in self._gateways for sensor in gateway.stored_sensors]] = Outcome.LATE
+        outcomes[self._round.accepted_sensors] = (
+            Outcome.ABANDONED if self._round.published_s is None else Outcome.APPLIED
+        )
+        started_sensors = np.array([job.sensor for job in started], dtype=np.int64)
+        self._simulation.ledger.last_job_round_id[started_sensors] = self._simulation.round_index + 1
+        ended_s = np.full(len(outcomes), -np.inf)
+        ended_s[started_sensors] = [job.ended_s for job in started]
+        jobs = np.concatenate(self._job_batches, dtype=JOB_DTYPE)
+        jobs["outcome"] = outcomes[jobs["sensor"]]
+        jobs["ended_s"] = ended_s[jobs["sensor"]]
+        jobs["actual_j"] = self._meter.spent_j[jobs["sensor"]]
+        return jobs
+
+    def _distribute_version(self, published_s: float) -> float:
+        """Have the gateways fetch the new version, and return the round delay."""
+        world, backhaul, opened_s = self._world, self._simulation.backhaul, self._round.opened_s
+        backhaul.fetch_version(published_s)
+        ready_s = np.array(backhaul.model_ready_s)
+        is_up = ready_s <= world.events.gateway_power.find_next_zero(
+            world.gateways.farm, published_s, self._end_s
+        )
+        return compute_round_delay(
+            (ready_s[is_up] - opened_s).tolist(), published_s - opened_s, world.period_s
+        )
