@@ -46,10 +46,9 @@ class Gateway:
         check_ins = CheckInBatcher(backhaul, rounds, clock)
         delivery = UpdateDelivery(backhaul, rounds, clock)
         jobs = JobPool(self.trainer, models, delivery, check_ins, hooks)
-        channel_count = len(self.trainer.channel_names)
         self._config = config
         self._service = SensorService(
-            config, channel_count, clock, hooks, rounds, declarer, models, check_ins, jobs, delivery
+            config, self.trainer, clock, hooks, rounds, declarer, models, check_ins, jobs, delivery
         )
         resources = SensorResources(self._service)
         self._protected_site = ProtectedSite(resources)
@@ -110,6 +109,7 @@ class Gateway:
                 )
                 self.unprotected_uris[transport] = await stack.enter_async_context(listener)
                 logger.warning("listening_without_oscore", uri=self.unprotected_uris[transport])
+        logger.info("listening", uris=list(self.uris.values()), sensor_count=len(self.farm.sensors))
         self.is_listening.set()
 
     async def _run_tasks(self, store: FarmStore, data_version: int, outbox: Outbox) -> None:
@@ -119,6 +119,7 @@ class Gateway:
             tasks.create_task(service.check_ins.send_requests(self.is_declared))
             tasks.create_task(self._reload_farm(store, data_version))
             await self.is_declared.wait()  # The coordinator has now accepted the model layout.
+            logger.info("declared", round_id=service.rounds.status.round_id)
             tasks.create_task(service.rounds.watch_rounds())
             tasks.create_task(service.models.fetch_versions())
             tasks.create_task(service.delivery.deliver_batches(outbox))

@@ -31,6 +31,10 @@ class Declarer:
         self._profile = profile
         self._is_due.set()
 
+    def repeat_declaration(self) -> None:
+        """Declare again, because the coordinator may have been restored from a backup."""
+        self._is_due.set()
+
     def get_job_limit(self, round_id: int) -> int:
         """Return the most offloads that round `round_id` can have assigned: a lower capacity revokes none."""
         peak_round_id, peak_capacity = self._peak

@@ -20,6 +20,7 @@ from joulefed.protocol.sensor_messages import JobState, JobStatus
 
 MAX_BATCHES_IN_FLIGHT = 4
 DISK_RETRY_INTERVAL_S = 1.0  # Real seconds.
+MAX_SEAL_DELAY_S = 1.0  # Real seconds.
 _NO_JOB = JobStatus(0, JobState.UNKNOWN)
 
 logger = structlog.get_logger()
@@ -83,7 +84,7 @@ class UpdateDelivery:
     async def _wait_for_request_slot(self) -> None:
         """Let a slow backhaul receive larger batches, while an outage still moves updates to the disk."""
         try:
-            async with asyncio.timeout(1.0), self._request_slots:
+            async with asyncio.timeout(MAX_SEAL_DELAY_S), self._request_slots:
                 return
         except TimeoutError:
             return

@@ -1,7 +1,6 @@
 """The blocks of the newest version that a gateway's sensors use, in memory and on disk."""
 
 import asyncio
-import os
 from pathlib import Path
 from typing import NamedTuple, cast
 
@@ -14,6 +13,7 @@ from joulefed.gateway.round_tracker import RoundTracker
 from joulefed.learning.blocks import BLOCK_DTYPE, Blocks, ModelSlice, Values, parse_blocks, parse_values
 from joulefed.protocol.messages import FetchModel, ModelBlocks
 from joulefed.protocol.settings import ModelLayout
+from joulefed.storage.fsync import replace_file
 
 FORMAT_VERSION = 1
 MODEL_FILE_NAME = "model.bin"
@@ -60,12 +60,8 @@ def load_cached_model(data_directory: Path, layout: ModelLayout) -> CachedModel 
 def _save_cached_model(data_directory: Path, layout: ModelLayout, model: CachedModel) -> None:
     stored = _ModelFile(FORMAT_VERSION, layout, model.version, model.blocks.tobytes(), model.values.tobytes())
     content = msgspec.msgpack.encode(stored)
-    temporary_path = data_directory / f"{MODEL_FILE_NAME}.tmp"
-    with temporary_path.open("wb") as file:
-        file.writelines((blake3(content).digest(), content))
-        file.flush()
-        os.fsync(file.fileno())
-    temporary_path.replace(data_directory / MODEL_FILE_NAME)
+    path = data_directory / MODEL_FILE_NAME
+    replace_file(path, blake3(content).digest() + content, path.with_suffix(".tmp"))
 
 
 class ModelCache:

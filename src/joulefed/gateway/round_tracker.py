@@ -52,6 +52,9 @@ class RoundTracker:
     def get_time_to_deadline(self) -> float:
         return self._received_at_s + self.status.deadline_after_s - self._clock.get_time()
 
+    def get_time_to_next_round(self) -> float:
+        return self._received_at_s + self.status.next_round_after_s - self._clock.get_time()
+
     def is_open(self, round_id: int) -> bool:
         is_newest = self.status.round_id == round_id
         return is_newest and self.status.phase is RoundPhase.OPEN and self.get_time_to_deadline() > 0

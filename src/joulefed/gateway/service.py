@@ -18,9 +18,10 @@ from joulefed.gateway.model_cache import ModelCache
 from joulefed.gateway.round_tracker import RoundTracker
 from joulefed.learning.aggregation import Update, clip_update
 from joulefed.learning.blocks import Blocks, parse_blocks, parse_values
-from joulefed.learning.series import decode_readings
+from joulefed.learning.series import decode_observations, decode_readings
+from joulefed.learning.trainer import Trainer
 from joulefed.protocol.messages import CheckIn, Decision, RoundStatus, Row
-from joulefed.protocol.outcomes import DecisionReason, Mode
+from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 from joulefed.protocol.sensor_messages import (
     MAX_SMALL_REQUEST_BYTES,
     AirtimeReply,
@@ -56,7 +57,7 @@ class SensorService:
     """
 
     config: GatewayConfig
-    channel_count: int
+    trainer: Trainer
     clock: Clock
     hooks: GatewayHooks
     rounds: RoundTracker
@@ -67,6 +68,7 @@ class SensorService:
     delivery: UpdateDelivery
     farm: Farm = field(default_factory=Farm)
     airtime: AirtimeSchedule = field(default_factory=AirtimeSchedule)
+    polled_round_ids: dict[str, int] = field(default_factory=dict)  # By sensor that was told to poll.
 
     def get_size_limit(self, sensor: SensorRecord, request_type: type[SensorRequest]) -> int:
         """Return the most payload bytes that `sensor` may send in a request of `request_type`."""
@@ -91,19 +93,34 @@ class SensorService:
     async def _handle_check_in(self, sensor: SensorRecord, request: CheckInRequest) -> CheckInReply:
         layout = self.config.model.layout
         if request.layout != (layout.block_count, layout.block_size):
-            decision = Decision(Mode.SIT_OUT, DecisionReason.LAYOUT_MISMATCH)
-            round_id = max(self.rounds.status.round_id, 0)
-            delays_s = (0.0, LAYOUT_MISMATCH_POLL_INTERVAL_S)
-        else:
-            check_in = self._build_check_in(sensor, request)
-            if request.recent_readings:
-                decode_readings(request.recent_readings, self.channel_count)
-                self.hooks.record_readings(sensor.sensor_id, request.recent_readings)
-            decision, status = await self.check_ins.request_decision(check_in)
-            round_id = status.round_id
-            delays_s = (status.deadline_after_s, status.next_round_after_s)
+            return self._build_sit_out(
+                sensor, DecisionReason.LAYOUT_MISMATCH, LAYOUT_MISMATCH_POLL_INTERVAL_S
+            )
+        check_in = self._build_check_in(sensor, request)
+        if request.recent_readings:
+            decode_readings(request.recent_readings, len(self.trainer.channel_names))
+            self.hooks.record_readings(sensor.sensor_id, request.recent_readings)
+        # Most standby polls come after the round has closed, and need not cross the backhaul.
+        is_poll = self.polled_round_ids.pop(sensor.sensor_id, None) == self.rounds.status.round_id
+        is_closed = self.rounds.status.phase is not RoundPhase.OPEN
+        next_round_after_s = self.rounds.get_time_to_next_round()
+        if is_poll and is_closed and next_round_after_s > 0 and request.profile is None:
+            return self._build_sit_out(sensor, DecisionReason.ROUND_NOT_OPEN, next_round_after_s)
+        decision, status = await self.check_ins.request_decision(check_in)
+        if decision.reason is DecisionReason.UNREGISTERED:
+            self.declarer.repeat_declaration()
+        elif decision.mode is Mode.SIT_OUT and decision.wait_s is not None:
+            self.polled_round_ids[sensor.sensor_id] = status.round_id
         last_job = self.delivery.get_job_status(sensor.sensor_id)
-        return CheckInReply(round_id, decision, *delays_s, int(time.time()), last_job)
+        delays_s = (status.deadline_after_s, status.next_round_after_s)
+        return CheckInReply(status.round_id, decision, *delays_s, int(time.time()), last_job)
+
+    def _build_sit_out(self, sensor: SensorRecord, reason: DecisionReason, sleep_s: float) -> CheckInReply:
+        round_id = max(self.rounds.status.round_id, 0)
+        last_job = self.delivery.get_job_status(sensor.sensor_id)
+        return CheckInReply(
+            round_id, Decision(Mode.SIT_OUT, reason), 0.0, sleep_s, int(time.time()), last_job
+        )
 
     def _build_check_in(self, sensor: SensorRecord, request: CheckInRequest) -> CheckIn:
         try:
@@ -120,9 +137,17 @@ class SensorService:
             age_s=request.age_s,
             last_job_round_id=request.last_job_round_id,
             goodput_bps=request.goodput_bps,
-            has_labels=bool(self.farm.observations.get(sensor.plot_id)),
+            has_labels=self._has_labels(sensor, request.oldest_reading_unix_s),
             profile=request.profile,
         )
+
+    def _has_labels(self, sensor: SensorRecord, oldest_reading_unix_s: int) -> bool:
+        """Return False also for a new sensor whose readings start after its plot's newest observation."""
+        observations = self.farm.observations.get(sensor.plot_id)
+        if not observations or not oldest_reading_unix_s:
+            return bool(observations)
+        newest_unix_s = int(decode_observations(observations).times_s[-1])
+        return newest_unix_s >= oldest_reading_unix_s + self.trainer.history_s
 
     async def _handle_job_request(self, sensor: SensorRecord, request: JobRequest) -> Row:
         round_id = request.round_id
@@ -187,7 +212,7 @@ class SensorService:
     def _queue_job(self, sensor: SensorRecord, request: ReadingsUpload, status: RoundStatus) -> None:
         observations = self._get_observations(sensor, request.round_id)
         self._check_capacity(request.round_id)
-        decode_readings(request.readings, self.channel_count)
+        decode_readings(request.readings, len(self.trainer.channel_names))
         blocks = self._get_blocks(sensor)
         self.jobs.submit_job(OffloadedJob(status, sensor.sensor_id, blocks, request.readings, observations))
 

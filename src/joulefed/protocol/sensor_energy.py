@@ -26,7 +26,8 @@ class EnergyStorage(Settings, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if self.service_life_days is not None and None in (self.battery_capacity_j, self.installed_unix_s):
             raise ValueError(
-                f"service_life_days={self.service_life_days:g} requires battery_capacity_j and installed_unix_s"
+                f"service_life_days={self.service_life_days:g} requires "
+                "battery_capacity_j and installed_unix_s"
             )
 
     def compute_available_energy(self, level: float, unit: EnergyUnit, measured_unix_s: float) -> float:

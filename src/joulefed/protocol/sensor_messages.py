@@ -56,6 +56,7 @@ class CheckInRequest(Row, frozen=True):
     goodput_bps: Annotated[dict[Name, NonNegative], Meta(max_length=MAX_GATEWAYS_PER_FARM)]
     profile: SensorProfile | None = None
     recent_readings: Annotated[bytes, Meta(max_length=MAX_RECENT_READINGS_BYTES)] = b""
+    oldest_reading_unix_s: Counter = 0  # Of the readings that a job would use; 0 if unknown.
 
 
 class JobStatus(Row, frozen=True):

@@ -67,7 +67,7 @@ class OscoreOption(NamedTuple):
 
 
 def parse_option(message: Message) -> OscoreOption:
-    """Parse the OSCORE option, or raise DecodeError, also for the options on which `unprotect` would crash."""
+    """Parse the OSCORE option, or raise DecodeError, also for options on which `unprotect` would crash."""
     try:
         header = oscore.verify_start(message)
     except IndexError as error:

@@ -41,6 +41,9 @@ class FileSensorConfig(SensorConfig, frozen=True, kw_only=True):
 
     readings_file: Path
     state_file: Path
+    # What `sensor import` issued, so that every later gateway gets the same. The sensor reads neither.
+    plot_id: str | None = None
+    blocks: bytes | None = None
     energy_j: NonNegative | None = None  # Default, if no gauge is set: `storage_j`.
     battery_percent: Annotated[float, Meta(ge=0, le=100)] | None = None
     voltage_mv: NonNegative | None = None

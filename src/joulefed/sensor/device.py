@@ -114,6 +114,7 @@ class Sensor:
             goodput_bps=goodput_bps,
             profile=None if profile == self._declared_profile else profile,
             recent_readings=recent_readings,
+            oldest_reading_unix_s=self._hardware.get_oldest_reading_time(),
         )
         self._declared_profile = None  # Unknown until the coordinator answers.
         await self._hardware.send_message()
@@ -172,7 +173,7 @@ class Sensor:
     async def _wait_for_airtime(
         self, channel: SecureChannel, round_id: int, transfer: Transfer, byte_count: int, deadline_s: float
     ) -> None:
-        """Reserve the channel and sleep. Only this small request is retried: the budget covers one transfer."""
+        """Reserve the channel and sleep. Only this request is retried: the budget covers one transfer."""
         goodput_bps = self._hardware.measure_goodput().get(channel.gateway.gateway_id, 0.0)
         if goodput_bps <= 0:
             raise UnavailableError(f"gateway {channel.gateway.gateway_id!r} is out of reach")

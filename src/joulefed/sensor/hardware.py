@@ -59,6 +59,9 @@ class SensorHardware(Protocol):
     def read_readings(self) -> bytes:
         """Return the encoded readings of a job: at most `raw_bytes` of the profile."""
 
+    def get_oldest_reading_time(self) -> int:
+        """Return the Unix time of the first row of `read_readings`, or 0 if it is unknown."""
+
     def read_recent_readings(self) -> bytes:
         """Return at most MAX_RECENT_READINGS_BYTES of encoded readings for the forecast, or no bytes."""
 

@@ -1,0 +1,132 @@
+"""The hardware of `sensor run`: readings from a CSV file, state in a JSON file, and a constant gauge."""
+
+import random
+import time
+
+import msgspec
+import structlog
+
+from joulefed.clock import Clock
+from joulefed.errors import InputError, JoulefedError
+from joulefed.inventory.readings import load_sensor_readings
+from joulefed.learning.series import MAX_TIME_S, Readings, decode_readings, encode_readings
+from joulefed.protocol.messages import Decision, SensorProfile
+from joulefed.protocol.sensor_messages import MAX_RECENT_READINGS_BYTES, CheckInReply, JobState
+from joulefed.sensor.config import FileSensorConfig
+from joulefed.sensor.hardware import EnergyMeasurement, PersistentState
+from joulefed.storage.fsync import replace_file
+
+FORMAT_VERSION = 1
+BOOT_COUNT_EPOCH_UNIX_S = 1_735_689_600  # 2025-01-01; seconds since then fit 31 bits until 2093.
+
+logger = structlog.get_logger()
+
+
+class _StateFile(msgspec.Struct):
+    format_version: int
+    state: PersistentState
+
+
+class FileHardware:
+    """Rereads `readings_file` whenever it changes, so that a data logger can append to it."""
+
+    def __init__(self, config: FileSensorConfig, channel_names: tuple[str, ...]) -> None:
+        self._config = config
+        self._channel_names = channel_names
+        self._clock = Clock(config.time_scale)
+        self._state = PersistentState()
+        self._readings = load_sensor_readings(config.readings_file, channel_names, config.sensor_id)
+        self._modified_ns = config.readings_file.stat().st_mtime_ns
+
+    async def wait_for_power(self) -> None:
+        """Return at once: a running process has power."""
+
+    def load_state(self) -> PersistentState:
+        """Read `state_file`. The wall clock keeps `boot_count` increasing if that file is old or absent."""
+        path = self._config.state_file
+        try:
+            stored = msgspec.json.decode(path.read_bytes(), type=_StateFile)
+        except FileNotFoundError:
+            stored = _StateFile(FORMAT_VERSION, PersistentState())
+        except (OSError, msgspec.DecodeError) as error:
+            raise InputError(f"state_file={path}: {error}") from error
+        if stored.format_version != FORMAT_VERSION:
+            raise InputError(f"{path} has format version {stored.format_version}, expected {FORMAT_VERSION}")
+        boot_count = max(stored.state.boot_count, int(time.time()) - BOOT_COUNT_EPOCH_UNIX_S)
+        return msgspec.structs.replace(stored.state, boot_count=boot_count)
+
+    def save_state(self, state: PersistentState) -> None:
+        path = self._config.state_file
+        content = msgspec.json.encode(_StateFile(FORMAT_VERSION, state))
+        try:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            replace_file(path, content, path.with_name(f"{path.name}.tmp"))
+        except OSError as error:
+            raise JoulefedError(f"cannot write state_file={path}: {error.strerror}") from error
+        self._state = state
+
+    async def sleep(self, duration_s: float) -> None:
+        await self._clock.sleep(duration_s)
+
+    async def sleep_until_round(self, round_id: int, opening_after_s: float) -> None:
+        await self._clock.sleep(max(opening_after_s, 0.0) + random.uniform(0, self._config.wake_window_s))
+
+    def get_profile(self) -> SensorProfile:
+        return SensorProfile(*(getattr(self._config, name) for name in SensorProfile.__struct_fields__))
+
+    def measure_energy(self) -> EnergyMeasurement:
+        level, unit = self._config.get_energy_level()
+        return EnergyMeasurement(level, 0.0, self._state.started_round_id, unit)
+
+    def measure_goodput(self) -> dict[str, float]:
+        return {gateway.gateway_id: gateway.goodput_bps for gateway in self._config.gateways}
+
+    def read_readings(self) -> bytes:
+        return encode_readings(self._reload_readings(), self._config.raw_bytes)
+
+    def get_oldest_reading_time(self) -> int:
+        times_s = decode_readings(self.read_readings(), len(self._channel_names)).times_s
+        return int(times_s.min(initial=MAX_TIME_S))
+
+    def read_recent_readings(self) -> bytes:
+        return encode_readings(self._reload_readings(), MAX_RECENT_READINGS_BYTES)
+
+    async def send_message(self) -> None:
+        """Do nothing: the operating system drives the radio."""
+
+    async def transmit_bytes(self, gateway_id: str, byte_count: int) -> None:
+        """Do nothing: the operating system drives the radio."""
+
+    async def receive_bytes(self, gateway_id: str, byte_count: int) -> None:
+        """Do nothing: the operating system drives the radio."""
+
+    async def power_training(self) -> None:
+        """Do nothing: the processor is always on."""
+
+    def record_reply(self, reply: CheckInReply) -> None:
+        logger.info(
+            "checked_in",
+            round_id=reply.round_id,
+            mode=reply.decision.mode.name.lower(),
+            reason=reply.decision.reason.name.lower(),
+            last_job_round_id=reply.last_job.round_id,
+            last_job_state=reply.last_job.state.name.lower(),
+            last_job_detail=reply.last_job.detail,
+        )
+
+    def start_job(self, round_id: int, decision: Decision) -> None:
+        logger.info("job_started", round_id=round_id, estimated_j=decision.estimated_j)
+
+    def end_job(self, round_id: int, state: JobState) -> None:
+        logger.info("job_ended", round_id=round_id, state=state.name.lower())
+
+    def _reload_readings(self) -> Readings:
+        """Return the file's readings, or the last valid ones while it is being rewritten."""
+        path = self._config.readings_file
+        try:
+            if (modified_ns := path.stat().st_mtime_ns) != self._modified_ns:
+                self._readings = load_sensor_readings(path, self._channel_names, self._config.sensor_id)
+                self._modified_ns = modified_ns
+        except (OSError, InputError) as error:
+            logger.warning("readings_not_reloaded", error=str(error))
+        return self._readings

@@ -1,0 +1,122 @@
+import random
+import shutil
+
+import pytest
+from aiocoap import Code, Message, oscore
+
+from joulefed.errors import UnavailableError
+from joulefed.protocol.sensor_keys import compute_key_id
+from joulefed.protocol.sensor_messages import CheckInReply, KeyGenerationHint, encode_payload
+from joulefed.sensor.requests import send_request
+from tests.support.gateway_farm import CHECK_IN
+
+
+class RecordingTransport:
+    """Records the protected requests, and answers from `scripted_responses` while it has any."""
+
+    def __init__(self, transport):
+        self.transport = transport
+        self.requests = []
+        self.scripted_responses = []
+
+    async def exchange_message(self, uri, request):
+        self.requests.append(request.copy())
+        if self.scripted_responses:
+            return self.scripted_responses.pop()
+        return await self.transport.exchange_message(uri, request)
+
+
+@pytest.fixture
+def key_nonce_pairs(monkeypatch):
+    """The (key, nonce) of every encryption, by sensors and gateways."""
+    pairs = []
+    encrypt = oscore.AES_CCM.encrypt.__func__
+
+    def record_encryption(algorithm, plaintext, aad, key, nonce):
+        pairs.append((key, nonce))
+        return encrypt(algorithm, plaintext, aad, key, nonce)
+
+    monkeypatch.setattr(oscore.AES_CCM, "encrypt", classmethod(record_encryption))
+    return pairs
+
+
+@pytest.mark.parametrize("transport_name", ["udp", "tcp"])
+async def test_restarts_old_disks_and_replays_reuse_no_nonce_and_lock_nobody_out(
+    farm, key_nonce_pairs, transport_name, tmp_path
+):
+    shutil.copytree(tmp_path / "gateway", tmp_path / "old")
+    await farm.start_gateway(transports=(transport_name,))
+    recorder = RecordingTransport(farm.transport)
+    channel = farm.open_channel("a", recorder)
+    generator = random.Random(transport_name)
+    for step in range(40):
+        await send_request(channel, CHECK_IN, CheckInReply)
+        if generator.random() < 0.3:
+            channel = farm.open_channel("a", recorder)
+        if generator.random() < 0.3:
+            await farm.stop_device()
+            (tmp_path / "gateway").rename(tmp_path / f"lost-{step}")
+            shutil.copytree(tmp_path / "old", tmp_path / "gateway")
+            await farm.start_gateway(transports=(transport_name,))
+        start = generator.randrange(len(recorder.requests))
+        for request in recorder.requests[start : start + 3] + recorder.requests[-2:]:
+            await farm.transport.exchange_message(farm.get_uri(), request.copy())
+
+    assert len(farm.coordinator.list_check_ins()) == 40
+    assert len(set(key_nonce_pairs)) == len(key_nonce_pairs) > 80
+
+
+async def test_replayed_handshake_does_not_replace_the_established_context(farm):
+    await farm.start_gateway()
+    recorder = RecordingTransport(farm.transport)
+    channel = farm.open_channel("a", recorder)
+    await send_request(channel, CHECK_IN, CheckInReply)
+    for request in recorder.requests:
+        response = await farm.transport.exchange_message(farm.get_uri(), request.copy())
+    assert (response.code, response.payload) == (Code.UNAUTHORIZED, b"Replay detected")
+    await send_request(channel, CHECK_IN, CheckInReply)
+    assert len(recorder.requests) == 3
+
+
+async def test_false_generation_hint_does_not_lock_the_sensor_out(farm):
+    await farm.start_gateway()
+    recorder = RecordingTransport(farm.transport)
+    channel = farm.open_channel("a", recorder)
+    hint = Message(code=Code.BAD_REQUEST, payload=encode_payload(KeyGenerationHint(99)))
+    recorder.scripted_responses.append(hint)
+    with pytest.raises(UnavailableError, match="wrong key"):
+        await send_request(channel, CHECK_IN, CheckInReply)
+    assert (await send_request(channel, CHECK_IN, CheckInReply)).round_id == 1
+
+
+@pytest.mark.parametrize(
+    ("sensor_id", "overrides", "expected_error"),
+    [("stranger", {}, "Security context not found"), ("a", {"secret": bytes(16)}, "wrong key")],
+)
+async def test_sensor_without_the_enrolled_key_is_refused(farm, sensor_id, overrides, expected_error):
+    await farm.start_gateway()
+    with pytest.raises(UnavailableError, match=expected_error):
+        await send_request(farm.open_channel(sensor_id, **overrides), CHECK_IN, CheckInReply)
+    assert farm.coordinator.list_check_ins() == []
+
+
+@pytest.mark.parametrize(
+    ("option", "expected_code"),
+    [
+        (None, Code.UNAUTHORIZED),
+        (b"", Code.UNAUTHORIZED),
+        (b"\x10", Code.BAD_OPTION),
+        (b"\xff", Code.BAD_OPTION),
+        (b"\x09\x00" + compute_key_id("a"), Code.BAD_OPTION),
+        (b"\x19\x00\x02\x41\x00" + compute_key_id("a"), Code.BAD_OPTION),
+        (b"\x39\x00\x09\x48" + bytes(8) + compute_key_id("a"), Code.BAD_OPTION),
+        (b"\x1f" + bytes(7) + b"\x09\x48" + bytes(8) + compute_key_id("a"), Code.BAD_OPTION),
+        (b"\x19\x00\x09\x48" + bytes(8) + compute_key_id("a"), Code.BAD_REQUEST),
+    ],
+)
+async def test_missing_or_malformed_oscore_option_is_refused(farm, option, expected_code):
+    gateway = await farm.start_gateway()
+    request = Message(code=Code.POST, uri_path=("v1", "check-in"), uri_query=("sensor=a",), oscore=option)
+    request.payload = encode_payload(CHECK_IN)
+    assert (await farm.transport.exchange_message(farm.get_uri(), request)).code == expected_code
+    assert gateway.unprotected_uris == {}

@@ -1,0 +1,196 @@
+"""Crashes, damaged disks and backhaul outages of a gateway."""
+
+import shutil
+import sqlite3
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from joulefed.client.gateway import RequestRejectedError
+from joulefed.errors import InputError, JoulefedError
+from joulefed.gateway import delivery
+from joulefed.gateway.database import StorageError
+from joulefed.gateway.model_cache import load_cached_model
+from joulefed.gateway.outbox import Outbox, seal_batch
+from joulefed.learning.aggregation import Update
+from joulefed.protocol.messages import Batch, Connect, Declare, Expired, FetchModel, Message, ModelBlocks
+from joulefed.protocol.outcomes import ErrorCode, Mode
+from joulefed.protocol.sensor_messages import JobState, JobStatus, SliceReply, SliceRequest, StatusRequest
+from joulefed.sensor.requests import send_request
+from tests.support.gateway_farm import MODEL, create_update, wait_for_final_state, wait_until
+
+
+async def send_update_until_sealed(farm, **outage):
+    farm.coordinator.assign_job("a", Mode.LOCAL)
+    farm.coordinator.set_outage(**outage)
+    await farm.start_gateway()
+    await send_request(farm.open_channel("a"), create_update(), JobStatus)
+    await wait_until(lambda: farm.coordinator.list_requests(Batch))
+
+
+async def restart_gateway(farm):
+    farm.coordinator.set_outage()
+    await farm.start_gateway()
+    return farm.open_channel("a")
+
+
+def store_batch(farm, values):
+    blocks = np.array([0], "<u4")
+    updates = {name: Update(blocks, np.full((1, 256), value, "<f4"), 2.0) for name, value in values.items()}
+    with closing(Outbox(farm.directory / "gateway")) as outbox:
+        outbox.commit_changes([seal_batch(1, 0, updates)], [], {})
+
+
+async def test_state_is_saved_only_after_the_acknowledgement_arrives(farm):
+    await send_update_until_sealed(farm, unanswered_types=Batch)
+    channel = farm.open_channel("a")
+    assert (await send_request(channel, StatusRequest(1), JobStatus)).state is JobState.RECEIVED
+    farm.coordinator.set_outage()
+    assert await wait_for_final_state(channel) is JobState.SAVED
+
+
+@pytest.mark.parametrize("outage", ["blocked_types", "unanswered_types"])
+async def test_batch_is_resent_unchanged_after_a_crash(farm, outage):
+    await send_update_until_sealed(farm, **{outage: Batch})
+    await farm.stop_device()
+    assert await wait_for_final_state(await restart_gateway(farm)) is JobState.SAVED
+    first_attempt, second_attempt = farm.coordinator.list_requests(Batch)
+    assert first_attempt == second_attempt
+    assert farm.coordinator.list_saved_sensors() == ["a"]
+
+
+async def test_members_that_a_refusal_does_not_name_are_sealed_again(farm):
+    farm.coordinator.assign_job("a", Mode.LOCAL)
+    farm.coordinator.assign_job("c", Mode.LOCAL)
+    store_batch(farm, {"a": 0.125, "b": 0.25, "c": 0.5})
+    await farm.start_gateway()
+    states = [await wait_for_final_state(farm.open_channel(sensor_id)) for sensor_id in "abc"]
+    assert states == [JobState.SAVED, JobState.NOT_ASSIGNED, JobState.SAVED]
+    (batch,) = farm.coordinator.accepted_batches
+    assert set(np.frombuffer(batch.sums, "<f4")) == {2.0 * (0.125 + 0.5)}
+    with closing(Outbox(farm.directory / "gateway")) as outbox:
+        await wait_until(lambda: not outbox.load_batches())
+        assert [job.state for job in outbox.load_jobs().values()] == states
+
+
+@pytest.mark.parametrize(("reply", "expected_state"), [(None, JobState.LATE), (Expired(), JobState.EXPIRED)])
+async def test_batch_after_a_long_outage_gets_its_reason_and_later_rounds_work(farm, reply, expected_state):
+    await send_update_until_sealed(farm, blocked_types=Batch)
+    farm.coordinator.set_outage(Message)
+    farm.coordinator.update_status(round_id=900, version=850)
+    farm.coordinator.scripted_replies[Batch] = reply
+    farm.coordinator.set_outage()
+    assert await wait_for_final_state(channel := farm.open_channel("a")) is expected_state
+    await send_request(channel, create_update(round_id=900, base_version=850), JobStatus)
+    assert await wait_for_final_state(channel, 900) is JobState.SAVED
+
+
+async def test_old_disk_repeats_no_update_and_serves_no_older_version(farm, tmp_path):
+    await send_update_until_sealed(farm, blocked_types=Batch)
+    await wait_until(lambda: load_cached_model(tmp_path / "gateway", MODEL.layout))
+    await farm.stop_device()
+    shutil.copytree(tmp_path / "gateway", tmp_path / "old")
+    assert await wait_for_final_state(await restart_gateway(farm)) is JobState.SAVED
+    farm.coordinator.update_status(round_id=2, version=1)
+    await wait_until(lambda: load_cached_model(tmp_path / "gateway", MODEL.layout).version == 1)
+    await farm.stop_device()
+    (tmp_path / "gateway").rename(tmp_path / "lost")
+    (tmp_path / "old").rename(tmp_path / "gateway")
+
+    channel = await restart_gateway(farm)
+    assert (await send_request(channel, SliceRequest(2, 0), SliceReply)).version == 1
+    assert await wait_for_final_state(channel) is JobState.SAVED
+    assert farm.coordinator.list_saved_sensors() == ["a"]
+
+
+async def test_other_content_after_an_empty_disk_is_a_duplicate_and_not_saved(farm, tmp_path):
+    await send_update_until_sealed(farm)
+    assert await wait_for_final_state(farm.open_channel("a")) is JobState.SAVED
+    await farm.stop_device()
+    (tmp_path / "gateway").rename(tmp_path / "lost")
+    farm.enroll_sensors("a")
+    await send_request(channel := await restart_gateway(farm), create_update(0.02), JobStatus)
+    assert await wait_for_final_state(channel) is JobState.DUPLICATE
+    assert farm.coordinator.list_saved_sensors() == ["a"]
+
+
+@pytest.mark.parametrize("damaged_bytes", [b"SQLite format 3", np.full(4, 0.25, "<f4").tobytes()])
+async def test_damaged_outbox_sends_nothing_wrong_and_the_gateway_goes_on(farm, damaged_bytes):
+    farm.coordinator.assign_job("b", Mode.LOCAL)
+    store_batch(farm, {"b": 0.125})
+    path = farm.directory / "gateway" / "outbox.sqlite"
+    path.write_bytes(path.read_bytes().replace(damaged_bytes, bytes(len(damaged_bytes)), 1))
+    await send_update_until_sealed(farm)
+    assert await wait_for_final_state(farm.open_channel("a")) is JobState.SAVED
+    assert farm.coordinator.list_saved_sensors() == ["a"]
+
+
+async def test_batch_is_not_sent_until_the_disk_has_stored_it(farm, monkeypatch):
+    attempts = []
+
+    def fail_commit(*arguments):
+        attempts.append(arguments)
+        raise StorageError("database or disk is full")
+
+    monkeypatch.setattr(delivery, "DISK_RETRY_INTERVAL_S", 0.001)
+    farm.coordinator.assign_job("a", Mode.LOCAL)
+    await farm.start_gateway()
+    with monkeypatch.context() as patch:
+        patch.setattr(Outbox, "commit_changes", fail_commit)
+        await send_request(channel := farm.open_channel("a"), create_update(), JobStatus)
+        await wait_until(lambda: len(attempts) >= 3)
+        assert farm.coordinator.list_requests(Batch) == []
+    assert await wait_for_final_state(channel) is JobState.SAVED
+
+
+async def test_model_survives_a_restart_during_an_outage_and_never_goes_backward(farm):
+    farm.coordinator.update_status(round_id=6, version=5)
+    await farm.start_gateway()
+    await wait_until(lambda: load_cached_model(farm.directory / "gateway", MODEL.layout))
+    await farm.stop_device()
+    farm.coordinator.set_outage(Message)
+    gateway = await farm.start_gateway()
+    assert (gateway.model.version, gateway.model.values[0, 0]) == (5, 5 / 1024)
+
+    farm.coordinator.scripted_replies[FetchModel] = ModelBlocks(4, bytes(4096))
+    farm.coordinator.set_outage()
+    await wait_until(lambda: not farm.coordinator.scripted_replies)
+    assert gateway.model.version == farm.coordinator.list_requests(FetchModel)[-1].min_version == 5
+
+
+async def test_damaged_model_file_is_ignored(farm):
+    await farm.start_gateway()
+    await wait_until(lambda: load_cached_model(farm.directory / "gateway", MODEL.layout))
+    path = farm.directory / "gateway" / "model.bin"
+    path.write_bytes(path.read_bytes()[:-1] + b"\x7f")
+    assert load_cached_model(path.parent, MODEL.layout) is None
+
+
+async def test_stale_connection_is_replaced(farm):
+    farm.coordinator.scripted_replies[Declare] = RequestRejectedError(ErrorCode.STALE_CONNECTION, "stale")
+    await wait_until((await farm.start_gateway()).is_declared.is_set)
+    first, second = farm.coordinator.list_requests(Declare)
+    assert second.connection_number > first.connection_number
+
+
+async def test_rejected_layout_stops_the_gateway_with_the_reason(farm):
+    farm.coordinator.scripted_replies[Connect] = RequestRejectedError(
+        ErrorCode.LAYOUT_MISMATCH, "block_size=256"
+    )
+    with pytest.raises(RequestRejectedError, match="block_size=256"):
+        await farm.create_gateway().run()
+
+
+async def test_newer_file_format_is_refused(farm):
+    with closing(sqlite3.connect(farm.directory / "gateway" / "farm.sqlite")) as connection:
+        connection.execute("PRAGMA user_version = 99")
+    with pytest.raises(InputError, match="has format version 99, expected 1"):
+        await farm.create_gateway().run()
+
+
+@pytest.mark.parametrize("transport", ["udp", "tcp"])
+async def test_second_gateway_on_one_port_is_refused(farm, transport):
+    await farm.start_gateway(transports=(transport,))
+    with pytest.raises(JoulefedError, match=f"cannot listen on {transport} .*already in use"):
+        await farm.create_gateway(transports=(transport,)).run()

@@ -1,0 +1,165 @@
+import asyncio
+
+import numpy as np
+import pytest
+
+from joulefed.protocol.messages import Decision
+from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
+from joulefed.protocol.sensor_keys import Algorithm
+from joulefed.protocol.sensor_messages import JobState, JobStatus
+from joulefed.protocol.settings import ModelSettings
+from tests.support.gateway_farm import get_secret, wait_until
+from tests.support.scripted_hardware import ScriptedHardware
+
+
+async def run_first_round(farm, sensor_id, hardware=None, **overrides):
+    hardware = hardware or ScriptedHardware()
+    farm.start_sensor(sensor_id, hardware, **overrides)
+    await hardware.run_round()
+    return hardware
+
+
+@pytest.mark.parametrize("algorithm", Algorithm)
+@pytest.mark.parametrize("transport", ["udp", "tcp"])
+async def test_local_and_offloaded_jobs_yield_the_same_update(farm, transport, algorithm):
+    farm.enroll_sensors("a", "b", algorithm=algorithm)
+    farm.coordinator.assign_job("a", Mode.LOCAL)
+    farm.coordinator.assign_job("b", Mode.OFFLOAD)
+    await farm.start_gateway(transports=(transport,))
+    for sensor_id in "ab":
+        hardware = await run_first_round(farm, sensor_id, algorithm=algorithm)
+        assert hardware.ended_jobs == [(1, JobState.RECEIVED)]
+        await wait_until(lambda sensor_id=sensor_id: sensor_id in farm.coordinator.list_saved_sensors())
+
+    local, offloaded = farm.coordinator.accepted_batches
+    assert (local.blocks, local.weights, local.sums) == (offloaded.blocks, offloaded.weights, offloaded.sums)
+    assert any(local.sums)
+
+
+@pytest.mark.parametrize("algorithm", Algorithm)
+async def test_dense_slice_of_two_mebibytes_is_trained_locally(farm, algorithm):
+    model = ModelSettings()
+    farm.coordinator.layout = model.layout
+    farm.enroll_sensors("a", blocks=np.arange(2048, dtype="<u4").tobytes(), algorithm=algorithm)
+    farm.coordinator.assign_job("a", Mode.LOCAL)
+    await farm.start_gateway(model=model)
+    await run_first_round(farm, "a", model=model, algorithm=algorithm)
+    await wait_until(lambda: farm.coordinator.accepted_batches)
+    assert len(farm.coordinator.accepted_batches[0].sums) == 2**21
+
+
+@pytest.mark.parametrize(("mode", "expected_message_count"), [(Mode.OFFLOAD, 2), (Mode.LOCAL, 3)])
+async def test_later_round_has_no_overhead_messages_and_reports_the_last_job(
+    farm, mode, expected_message_count
+):
+    farm.coordinator.assign_job("a", mode)
+    await farm.start_gateway()
+    hardware = await run_first_round(farm, "a")
+    await wait_until(lambda: farm.coordinator.accepted_batches)
+    farm.coordinator.update_status(round_id=2, version=1)
+    hardware.calls.clear()
+    await hardware.run_round()
+
+    assert hardware.calls.count("send_message") == expected_message_count
+    assert hardware.replies[-1].last_job == JobStatus(1, JobState.SAVED)
+    assert [item.profile is None for item in farm.coordinator.list_check_ins()] == [False, True]
+
+
+@pytest.mark.parametrize("mode", [Mode.OFFLOAD, Mode.LOCAL])
+async def test_reboot_at_any_point_repeats_no_job_and_loses_no_later_round(farm, mode):
+    farm.coordinator.assign_job("a", mode)
+    farm.enroll_sensors(*(f"sensor-{index}" for index in range(40)))
+    await farm.start_gateway()
+    call_count = len((await run_first_round(farm, "a")).calls)
+    fleet = {f"sensor-{index}": ScriptedHardware(power_loss_index=index) for index in range(call_count)}
+    for sensor_id, hardware in fleet.items():
+        farm.coordinator.assign_job(sensor_id, mode)
+        await run_first_round(farm, sensor_id, hardware)
+        assert hardware.calls.count("wait_for_power") == 2
+        assert hardware.calls.count("start_job") <= 1
+
+    farm.coordinator.update_status(round_id=2, version=1)
+    for sensor_id, hardware in fleet.items():
+        await hardware.run_round()
+        assert hardware.ended_jobs[-1] == (2, JobState.RECEIVED)
+        check_ins = [item for item in farm.coordinator.list_check_ins() if item.sensor_id == sensor_id]
+        report_ids = [(item.boot_count, item.sequence) for item in check_ins]
+        assert report_ids == sorted(set(report_ids))
+
+
+async def test_local_job_survives_a_gateway_restart_during_training(farm):
+    class RestartingHardware(ScriptedHardware):
+        async def power_training(self):
+            await farm.stop_device()
+
+        async def sleep(self, duration_s):
+            if "gateway" not in farm.tasks:
+                await farm.start_gateway()
+
+    farm.coordinator.assign_job("a", Mode.LOCAL)
+    await farm.start_gateway()
+    assert (await run_first_round(farm, "a", RestartingHardware())).ended_jobs == [(1, JobState.RECEIVED)]
+    await wait_until(lambda: farm.coordinator.list_saved_sensors() == ["a"])
+
+
+async def test_closed_round_cancels_the_job_before_its_upload(farm):
+    class SlowHardware(ScriptedHardware):
+        async def power_training(self):
+            farm.coordinator.update_status(phase=RoundPhase.PUBLISHED, version=1)
+            await wait_until(lambda: gateway.model.version == 1)
+
+    farm.coordinator.assign_job("a", Mode.LOCAL)
+    gateway = await farm.start_gateway()
+    hardware = await run_first_round(farm, "a", SlowHardware())
+    assert hardware.ended_jobs == [(1, JobState.LATE)]
+    assert "transmit_bytes" not in hardware.calls
+
+
+async def test_sensor_uses_the_assigned_gateway_and_checks_in_through_any(farm):
+    farm.enroll_sensors("a", gateway_id="second")
+    await farm.start_gateway(capacity=0)
+    await farm.start_gateway("second")
+    farm.coordinator.assign_job("a", Mode.OFFLOAD, "second")
+    hardware = await run_first_round(farm, "a", ScriptedHardware(goodput_bps={"gateway": 2e9, "second": 1e9}))
+    await farm.stop_device("gateway")
+    farm.coordinator.update_status(round_id=2)
+    await hardware.run_round()
+    assert hardware.ended_jobs == [(1, JobState.RECEIVED), (2, JobState.RECEIVED)]
+
+
+async def test_standby_sensor_polls_until_it_gets_a_job(farm):
+    farm.coordinator.decisions["a"] = Decision(Mode.SIT_OUT, DecisionReason.STANDBY, wait_s=1.0)
+    await farm.start_gateway()
+    farm.start_sensor("a", hardware := ScriptedHardware())
+    await wait_until(lambda: len(hardware.replies) >= 2)
+    farm.coordinator.assign_job("a", Mode.OFFLOAD)
+    await wait_until(lambda: hardware.ended_jobs == [(1, JobState.RECEIVED)])
+
+
+async def test_unregistered_sensor_resends_its_profile(farm):
+    await farm.start_gateway()
+    hardware = await run_first_round(farm, "a")
+    farm.coordinator.decisions["a"] = Decision(Mode.SIT_OUT, DecisionReason.UNREGISTERED)
+    await hardware.run_round()
+    assert [item.profile is None for item in farm.coordinator.list_check_ins()] == [False, True, False]
+
+
+async def test_sensor_adopts_a_replacement_gateway_and_then_refuses_the_stolen_one(farm, tmp_path):
+    await farm.start_gateway()
+    hardware = await run_first_round(farm, "a")
+    await farm.stop_device()
+    (tmp_path / "gateway").rename(tmp_path / "stolen")
+    assert get_secret("a") not in (tmp_path / "stolen" / "farm.sqlite").read_bytes()
+    farm.enroll_sensors("a", key_generation=1)
+    await farm.start_gateway()
+    await hardware.run_round()
+    assert hardware.state.key_generations == {"gateway": 1}
+
+    await asyncio.gather(farm.stop_device(), farm.stop_device("a"))
+    (tmp_path / "gateway").rename(tmp_path / "replacement")
+    (tmp_path / "stolen").rename(tmp_path / "gateway")
+    await farm.start_gateway()
+    hardware.calls.clear()
+    farm.start_sensor("a", hardware)
+    await wait_until(lambda: hardware.calls.count("sleep") >= 2)
+    assert len(farm.coordinator.list_check_ins()) == 2

@@ -1,0 +1,97 @@
+"""An in-memory coordinator whose decisions and outages a gateway test controls."""
+
+import asyncio
+
+import numpy as np
+from msgspec.structs import replace
+
+from joulefed.gateway.change_signal import ChangeSignal
+from joulefed.learning.aggregation import parse_block_sums
+from joulefed.protocol import messages
+from joulefed.protocol.codec import compute_batch_digest, decode_request, encode_message
+from joulefed.protocol.outcomes import DecisionReason, Mode, RefusalReason, RoundPhase
+
+SIT_OUT = messages.Decision(Mode.SIT_OUT, DecisionReason.NOT_NEEDED)
+
+
+class FakeCoordinator:
+    """Implements `Backhaul`. Round 1 is open at first, and every parameter of version v is v / 1024."""
+
+    def __init__(self, layout):
+        self.layout = layout
+        self.status = messages.RoundStatus(1, RoundPhase.OPEN, 0, 1, 600.0, 900.0, 0.001, 10.0, 1000.0)
+        self.decisions = {}
+        self.requests = []
+        self.accepted_batches = []
+        self.blocked_types = ()  # Requests of these types do not arrive.
+        self.unanswered_types = ()  # Requests of these types take effect, but their replies do not arrive.
+        self.scripted_replies = {}  # By request type: one reply, or an exception to raise.
+        self._receipts = {}
+        self._changes = ChangeSignal()
+
+    def assign_job(self, sensor_id, mode, gateway_id="gateway"):
+        self.decisions[sensor_id] = messages.Decision(mode, DecisionReason.FASTEST, gateway_id, 1.0, 9.0, 0.0)
+
+    def update_status(self, **changes):
+        self.status = replace(self.status, revision=self.status.revision + 1, **changes)
+        self._changes.notify_waiters()
+
+    def set_outage(self, blocked_types=(), unanswered_types=()):
+        self.blocked_types, self.unanswered_types = blocked_types, unanswered_types
+        self._changes.notify_waiters()
+
+    def list_requests(self, request_type):
+        return [request for request in self.requests if isinstance(request, request_type)]
+
+    def list_check_ins(self):
+        return [item for request in self.list_requests(messages.CheckIns) for item in request.check_ins]
+
+    def list_saved_sensors(self):
+        return sorted(member.sensor_id for batch in self.accepted_batches for member in batch.members)
+
+    async def send_request(self, request):
+        request = decode_request(encode_message(request))
+        self.requests.append(request)
+        await asyncio.sleep(0)
+        if isinstance(request, messages.WatchRound) and request.timeout_s:
+            await self._changes.wait_until(lambda: self.status.revision != request.revision)
+        await self._changes.wait_until(lambda: not isinstance(request, self.blocked_types))
+        reply = self.scripted_replies.pop(type(request), None) or self._build_reply(request)
+        await self._changes.wait_until(lambda: not isinstance(request, self.unanswered_types))
+        if isinstance(reply, Exception):
+            raise reply
+        return reply
+
+    def _build_reply(self, request):
+        match request:
+            case messages.Connect():
+                return messages.Connected(len(self.requests), self.status)
+            case messages.Declare():
+                return messages.Declared(self.status)
+            case messages.WatchRound():
+                return messages.RoundChanged(self.status)
+            case messages.CheckIns():
+                decisions = [self.decisions.get(item.sensor_id, SIT_OUT) for item in request.check_ins]
+                return messages.Decisions(decisions, self.status)
+            case messages.FetchModel():
+                shape = (len(request.blocks) // 4, self.layout.block_size)
+                version = self.status.version
+                return messages.ModelBlocks(version, np.full(shape, version / 1024, "<f4").tobytes())
+        return self._judge_batch(request)
+
+    def _judge_batch(self, batch):
+        parse_block_sums(batch, self.layout, self.status.clip_norm, self.status.max_weight)
+        refusals = []
+        for member in batch.members:
+            if receipt := self._receipts.get((batch.round_id, member.sensor_id)):
+                refusals.append(messages.Refusal(member.sensor_id, RefusalReason.DUPLICATE, receipt))
+            elif (batch.round_id, RoundPhase.OPEN) != (self.status.round_id, self.status.phase):
+                refusals.append(messages.Refusal(member.sensor_id, RefusalReason.LATE))
+            elif member.sensor_id not in self.decisions:
+                refusals.append(messages.Refusal(member.sensor_id, RefusalReason.NOT_ASSIGNED))
+        if refusals:
+            return messages.Refused(refusals)
+        self.accepted_batches.append(batch)
+        receipt = messages.Receipt(batch.round_id, len(self.accepted_batches), compute_batch_digest(batch))
+        self._receipts |= {(batch.round_id, member.sensor_id): receipt for member in batch.members}
+        return messages.Accepted(receipt)
