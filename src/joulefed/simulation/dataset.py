@@ -138,9 +138,9 @@ class Dataset:
 
     def _list_scouted_days(self, sensor: int, time_s: float) -> Days:
         stop = self._get_day(time_s) - int(self._label_delays[sensor])
-        days: Days = np.arange(stop - 2 * MAX_OBSERVATION_COUNT, stop)
-        days = days[days % HELD_OUT_INTERVAL_DAYS != 0]
-        return days[-MAX_OBSERVATION_COUNT:]
+        days = np.arange(stop - 2 * MAX_OBSERVATION_COUNT, stop)
+        scouted_days: Days = days[days % HELD_OUT_INTERVAL_DAYS != 0][-MAX_OBSERVATION_COUNT:]
+        return scouted_days
 
     def _generate_readings(self, sensor: int, days: Days) -> Readings:
         values = self._weather[(days + self._weather_shifts[sensor]) % len(self._weather)]

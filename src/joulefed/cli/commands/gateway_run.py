@@ -1,18 +1,34 @@
 """`joulefed gateway run`."""
 
+from typing import Annotated
+
+import typer
+from msgspec.structs import replace
+
 from joulefed.cli.daemon import run_until_signal
 from joulefed.cli.output import ConfigOption
 from joulefed.client.gateway import GatewayClient
 from joulefed.config import load_config
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.daemon import Gateway
+from joulefed.gateway.forecast_server import ForecastServer
+from joulefed.gateway.recent_readings import RecentReadings
+from joulefed.learning.trainer import load_trainer
 from joulefed.limits import raise_open_file_limit
 from joulefed.logs import configure_logging
 
 
-def run_command(config_path: ConfigOption) -> None:
+def run_command(
+    config_path: ConfigOption,
+    forecast_port: Annotated[
+        int | None,
+        typer.Option(min=0, max=65535, help="Serve the forecast on this port. Default: the file's."),
+    ] = None,
+) -> None:
     """Run a farm's gateway."""
     config = load_config(config_path, GatewayConfig)
+    if forecast_port is not None:
+        config = replace(config, forecast_port=forecast_port)
     configure_logging(farm_id=config.farm_id, gateway_id=config.gateway_id)
     raise_open_file_limit()
     run_until_signal(_run_gateway(config))
@@ -20,4 +36,10 @@ def run_command(config_path: ConfigOption) -> None:
 
 async def _run_gateway(config: GatewayConfig) -> None:
     async with GatewayClient(config, config.farm_id) as client:
-        await Gateway(config, client).run()
+        if config.forecast_port is None:
+            await Gateway(config, client).run()
+            return
+        readings = RecentReadings(config.data_directory, load_trainer(config.model))
+        gateway = Gateway(config, client, readings)
+        async with ForecastServer(config, gateway, readings).serve_forecast():
+            await gateway.run()

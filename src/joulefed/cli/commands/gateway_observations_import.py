@@ -1,0 +1,52 @@
+"""`joulefed gateway observations import`."""
+
+import time
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from joulefed.cli.output import JsonOption, print_json
+from joulefed.cli.sensor_options import GatewayConfigOption
+from joulefed.config import load_config
+from joulefed.gateway.config import GatewayConfig
+from joulefed.gateway.farm_store import FarmStore
+from joulefed.inventory.observations import load_observations
+from joulefed.learning.trainer import load_trainer
+
+MAX_LISTED_PLOT_COUNT = 10
+
+
+def run_command(
+    file: Annotated[Path, typer.Argument(help="A CSV file with the columns plot_id, date and value.")],
+    config: GatewayConfigOption,
+    as_json: JsonOption = False,
+) -> None:
+    """Store scouting results on a gateway, running or not. A row replaces one of the same plot and time."""
+    gateway = load_config(config, GatewayConfig)
+    value_range = load_trainer(gateway.model).observation_range
+    observations = load_observations(file, gateway.farm_id, value_range, time.time())
+    with FarmStore(gateway.data_directory) as store:
+        store.add_observations(observations)
+        sensor_plots = store.load_farm().observations
+    plot_ids = {observation.plot_id for observation in observations}
+    without_sensors = sorted(plot_ids - sensor_plots.keys())
+    without_observations = sorted(plot_id for plot_id, encoded in sensor_plots.items() if not encoded)
+    if as_json:
+        print_json(
+            {
+                "observation_count": len(observations),
+                "plot_count": len(plot_ids),
+                "plots_without_sensors": without_sensors,
+                "plots_without_observations": without_observations,
+            }
+        )
+    else:
+        print(f"Stored {len(observations)} observations of {len(plot_ids)} plots.")
+        _print_plots("Plots without a sensor, whose observations are unused", without_sensors)
+        _print_plots("Plots without observations, whose sensors sit out", without_observations)
+
+
+def _print_plots(title: str, plot_ids: list[str]) -> None:
+    if plot_ids:
+        print(f"{title} ({len(plot_ids)}): {', '.join(map(repr, plot_ids[:MAX_LISTED_PLOT_COUNT]))}")

@@ -1,0 +1,56 @@
+"""`joulefed model predict`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from msgspec.structs import asdict
+
+from joulefed.cli.model_source import load_model_source
+from joulefed.cli.output import JsonOption, print_json, print_table
+from joulefed.grower.prediction import Predictor
+
+
+def run_command(
+    file: Annotated[Path, typer.Argument(help="A CSV file with sensor_id, time and the trainer's channels.")],
+    config: Annotated[
+        Path | None,
+        typer.Option(metavar="FILE", help="A gateway's TOML file, for its plots; or an operator's."),
+    ] = None,
+    model: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="An exported model. Default: the newest.")
+    ] = None,
+    trainer: Annotated[
+        str | None, typer.Option(help="module:factory. Default: the configured or built-in one.")
+    ] = None,
+    observations: Annotated[
+        Path | None, typer.Option(metavar="CSV", help="Also report the loss on these.")
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Predict each plot's risk at its newest readings in a file."""
+    source = load_model_source(config, model, trainer)
+    predictor = Predictor(source.settings, source.model, source.sensors, file)
+    forecast = predictor.compute_forecast()
+    score = predictor.compute_score(observations, source.farm_id) if observations else None
+    if as_json:
+        print_json({**asdict(forecast), "unenrolled_sensors": predictor.unenrolled_ids, "score": score})
+        return
+    print(f"Model version {forecast.model_version}")
+    print_table(
+        ("plot", "risk", "age_s", "sensors"),
+        (
+            (plot.plot_id, None if plot.risk is None else f"{plot.risk:.3f}", plot.age_s, plot.sensor_count)
+            for plot in forecast.plots
+        ),
+    )
+    if any(plot.risk is None for plot in forecast.plots):
+        print("A dash means that the plot's newest readings span too little time for a prediction.")
+    if predictor.unenrolled_ids:
+        print(
+            f"Unenrolled sensors ({len(predictor.unenrolled_ids)}) are listed by id, without plot corrections."
+        )
+    if score:
+        print(
+            f"Loss on {score.example_count} examples: {score.loss:.3f}; untrained: {score.untrained_loss:.3f}"
+        )

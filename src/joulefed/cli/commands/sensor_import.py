@@ -1,0 +1,52 @@
+"""`joulefed sensor import`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from joulefed.cli.output import JsonOption, print_json
+from joulefed.cli.sensor_options import DEFAULT_SENSOR_DIRECTORY, GatewayConfigOption, SensorDirectoryOption
+from joulefed.config import load_config
+from joulefed.errors import InputError
+from joulefed.gateway.config import GatewayConfig
+from joulefed.gateway.farm_store import FarmStore
+from joulefed.grower.enrollment import Enrollment
+from joulefed.grower.sensor_rows import load_sensor_rows
+from joulefed.sensor.config import GatewayAddress
+
+
+def run_command(
+    file: Annotated[
+        Path, typer.Argument(help="A CSV file with the columns sensor_id (or dev_eui) and plot_id.")
+    ],
+    config: GatewayConfigOption,
+    sensor_directory: SensorDirectoryOption = DEFAULT_SENSOR_DIRECTORY,
+    gateway_uri: Annotated[
+        str | None,
+        typer.Option(help="What sensors dial, such as coap://192.168.1.1. Default: the listen address."),
+    ] = None,
+    key_generation: Annotated[
+        int | None,
+        typer.Option(min=0, max=2**31 - 1, help="For a replacement gateway: above its predecessor's."),
+    ] = None,
+    readings: Annotated[Path | None, typer.Option(help="The CSV file that `sensor run` reads.")] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Issue keys and model slices to the sensors of a gateway's farm. Repeating it keeps both."""
+    gateway = load_config(config, GatewayConfig)
+    try:
+        uri = None if gateway_uri is None else GatewayAddress(gateway.gateway_id, gateway_uri).uri
+    except ValueError as error:
+        raise InputError(f"--gateway-uri: {error}") from error
+    rows = load_sensor_rows(file, gateway.farm_id)
+    with FarmStore(gateway.data_directory) as store:
+        enrollment = Enrollment(gateway, store, sensor_directory)
+        new_count = enrollment.import_sensors(rows, uri, key_generation, readings)
+    directory = enrollment.files.directory
+    if as_json:
+        print_json({"sensor_count": len(rows), "new_count": new_count, "directory": directory})
+        return
+    print(f"Enrolled {len(rows)} sensors ({new_count} new). Their files are in {directory}.")
+    if "plot_id" not in rows[0].attributes:
+        print("The file has no column plot_id, so each new sensor is a plot of its own.")

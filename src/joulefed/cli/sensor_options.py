@@ -1,0 +1,23 @@
+"""What the `sensor` commands share."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+DEFAULT_SENSOR_DIRECTORY = Path("sensors")
+
+GatewayConfigOption = Annotated[
+    Path, typer.Option("--config", metavar="FILE", help="The gateway's TOML file.")
+]
+SensorDirectoryOption = Annotated[
+    Path, typer.Option(metavar="DIR", help="The sensors' files, with their secrets. Keep it off the gateway.")
+]
+
+
+def print_remaining_gateways(gateway_ids: Sequence[str]) -> None:
+    if gateway_ids:
+        print(
+            f"Unless already done, repeat this command on the gateways {', '.join(map(repr, gateway_ids))}."
+        )

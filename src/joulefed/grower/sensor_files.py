@@ -1,0 +1,65 @@
+"""The operator's directory of sensor configurations, which hold the sensors' secrets."""
+
+import hashlib
+from pathlib import Path
+from urllib.parse import quote
+
+from joulefed.config import load_config, save_config
+from joulefed.errors import InputError, JoulefedError
+from joulefed.sensor.config import FileSensorConfig
+from joulefed.storage.fsync import sync_path
+
+MAX_NAME_LENGTH = 128
+
+
+class SensorFiles:
+    """The files `root`/<farm_id>/<sensor_id>.toml."""
+
+    def __init__(self, root: Path, farm_id: str) -> None:
+        self.directory = root / _encode_file_name(farm_id)
+
+    def get_path(self, sensor_id: str, suffix: str = ".toml") -> Path:
+        return self.directory / f"{_encode_file_name(sensor_id)}{suffix}"
+
+    def find_config(self, sensor_id: str, *, include_retired: bool = False) -> FileSensorConfig | None:
+        path = self.get_path(sensor_id)
+        if include_retired and not path.exists():
+            path = self.get_path(sensor_id, ".retired")
+        if not path.exists():
+            return None
+        config = load_config(path, FileSensorConfig)
+        if config.sensor_id != sensor_id:
+            raise InputError(f"{path} has sensor_id={config.sensor_id!r}, expected {sensor_id!r}")
+        return config
+
+    def store_config(self, config: FileSensorConfig) -> None:
+        """Write `config` atomically, durably and with mode 0600."""
+        if self.find_config(config.sensor_id) == config:  # Also detects ids that the file system conflates.
+            return
+        temporary_path = self.get_path(config.sensor_id, ".tmp")
+        try:
+            self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            temporary_path.touch(mode=0o600)
+            save_config(temporary_path, config)
+            sync_path(temporary_path)
+            temporary_path.replace(self.get_path(config.sensor_id))
+            sync_path(self.directory)
+        except OSError as error:
+            raise JoulefedError(f"{self.directory}: {error.strerror}") from error
+
+    def retire_config(self, sensor_id: str) -> None:
+        """Rename the sensor's file, if it has one, so that no later import enrolls its secret again."""
+        try:
+            self.get_path(sensor_id).replace(self.get_path(sensor_id, ".retired"))
+        except FileNotFoundError:
+            return
+        except OSError as error:
+            raise JoulefedError(f"{self.directory}: {error.strerror}") from error
+        sync_path(self.directory)
+
+
+def _encode_file_name(text: str) -> str:
+    name = quote(text, safe="").replace(".", "%2E")
+    if len(name) > MAX_NAME_LENGTH:
+        return f"{name[:64]}+{hashlib.sha256(text.encode()).hexdigest()[:32]}"
+    return name
