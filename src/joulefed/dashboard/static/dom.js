@@ -1,0 +1,61 @@
+// Elements and text formats. Strings become text nodes only, so no name is ever parsed as HTML.
+
+const countFormat = new Intl.NumberFormat("en");
+
+export const getElement = (id) => document.getElementById(id);
+export const formatCount = (count) => countFormat.format(count);
+export const formatEnergy = (joules) => (joules === null ? "–" : `${joules.toFixed(2)} J`);
+
+export function formatDuration(seconds) {
+  if (seconds === null) return "–";
+  if (seconds < 1000) return `${Number(Math.max(seconds, 0).toFixed(seconds < 100 ? 1 : 0))} s`;
+  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+}
+
+export function createElement(tag, attributes, ...children) {
+  return fillElement(document.createElement(tag), attributes, children);
+}
+
+export function createSvgElement(tag, attributes, ...children) {
+  return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+}
+
+function fillElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+export const createNote = (text) => createElement("p", { class: "muted" }, text);
+export const createLabel = (text, style) => createElement("span", { class: style }, text);
+
+export function createMeter(value, maximum, label) {
+  const fill = createElement("div", {});
+  fill.style.width = `${maximum > 0 ? Math.min(100, (100 * value) / maximum) : 0}%`;
+  const description = { role: "meter", title: label, "aria-valuenow": value, "aria-valuemax": maximum };
+  return createElement("div", { class: "meter", ...description }, fill);
+}
+
+export function createTable(header, rows) {
+  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
+  const body = createElement("tbody", {}, ...rows.map((cells) => createRow("td", cells)));
+  return createElement("table", {}, createElement("thead", {}, createRow("th", header)), body);
+}
+
+/** Replace the content of the element `id`. Unchanged nodes stay, and so do focus and selections in them. */
+export function setContent(id, ...children) {
+  updateChildren(getElement(id), createElement("div", {}, ...children));
+}
+
+function updateChildren(current, expected) {
+  const nodes = [...expected.childNodes];
+  const oldNodes = [...current.childNodes];
+  oldNodes.slice(nodes.length).forEach((node) => node.remove());
+  nodes.forEach((node, index) => {
+    const oldNode = oldNodes[index];
+    if (!oldNode) current.append(node);
+    else if (oldNode.isEqualNode(node)) return;
+    else if (oldNode.cloneNode().isEqualNode(node.cloneNode())) updateChildren(oldNode, node);
+    else oldNode.replaceWith(node);
+  });
+}

@@ -1,0 +1,84 @@
+// The panels for the replicas, the live round, the history and the loss.
+
+import { drawBarChart, drawLineChart } from "./charts.js";
+import { createElement, createLabel, createMeter, createNote, createTable } from "./dom.js";
+import { formatCount, formatDuration, setContent } from "./dom.js";
+
+function createProgress(label, value, maximum, formatValue) {
+  const amount = createElement("strong", {}, formatValue(value));
+  const text = createElement("p", {}, amount, ` of ${formatValue(maximum)}`);
+  return createElement("div", {}, createNote(label), text, createMeter(value, maximum, label));
+}
+
+export function renderStatus(status) {
+  const isRunning = status.phase === "open" || status.phase === "closed";
+  const fleet = `${formatCount(status.sensor_count)} sensors · ${formatCount(status.gateway_count)} gateways`;
+  setContent("cluster", `model version ${status.model_version} · ${fleet} · leader ${status.leader ?? "none"}`);
+  setContent(
+    "round-title",
+    `Round ${status.round_id}: `,
+    createLabel(status.phase, status.phase === "abandoned" ? "bad" : "good"),
+    status.is_paused ? createLabel(" · the cluster is paused", "bad") : "",
+  );
+  const indicators = [
+    createProgress("Updates against the quorum", status.update_count, status.quorum, formatCount),
+    createProgress("Sensors checked in", status.check_in_count, status.sensor_count, formatCount),
+    createProgress("Jobs offloaded", status.offload_count, status.assigned_count, formatCount),
+  ];
+  if (isRunning) {
+    indicators.push(createProgress("Time against the deadline", status.elapsed_s, status.deadline_s, formatDuration));
+  } else if (!status.is_paused) {
+    indicators.push(createProgress("Next round in", status.next_round_after_s, status.settings.period_s, formatDuration));
+  }
+  setContent("round", ...indicators);
+}
+
+export function renderReplicas(replicas) {
+  const createItem = ({ name, is_ready, state, detail, partitions }) =>
+    is_ready
+      ? createElement("li", { class: "good", title: `owns partitions [${partitions}]` }, `${name}: ready`)
+      : createElement("li", { class: "bad", title: detail }, `${name}: not ready (${state})`);
+  setContent("replicas", ...replicas.map(createItem));
+}
+
+function describeOutcome(round) {
+  if (round.abandon_reason) return `abandoned: ${round.abandon_reason}`;
+  if (round.kind !== "training") return `${round.kind}: version ${round.version}`;
+  return `version ${round.version}${round.is_deadline_missed ? ", after the deadline" : ""}`;
+}
+
+export function renderHistory(rounds) {
+  const getStyle = (round) => (round.phase === "abandoned" ? "bad" : "");
+  const getDelay = (round) => round.publish_delay_s ?? round.close_delay_s;
+  const rows = rounds.map((round) => [
+    round.round_id,
+    new Date(1000 * round.opened_unix_s).toLocaleTimeString(),
+    createLabel(describeOutcome(round), getStyle(round)),
+    formatCount(round.assigned_count),
+    formatCount(round.update_count),
+    formatCount(round.quorum) + (round.is_quorum_lowered ? " (lowered)" : ""),
+    formatDuration(getDelay(round)),
+  ]);
+  setContent("history", createTable(["Round", "Opened", "Outcome", "Jobs", "Updates", "Quorum", "Delay"], rows));
+  const points = rounds
+    .filter((round) => round.kind === "training")
+    .reverse()
+    .map((round) => ({
+      label: round.round_id,
+      value: getDelay(round),
+      style: getStyle(round),
+      tooltip: `round ${round.round_id}, ${formatDuration(getDelay(round))}, ${describeOutcome(round)}`,
+    }));
+  setContent("history-chart", points.length ? drawBarChart(points, "Delay by round") : createNote("No round has ended."));
+}
+
+export function renderLosses(losses) {
+  if (losses === null) {
+    setContent("loss", createNote("Labels stay on the farms. To plot the loss, see: joulefed dashboard --help"));
+    return;
+  }
+  const points = losses
+    .filter(([, loss]) => loss !== null)
+    .map(([version, loss]) => ({ label: version, value: loss, tooltip: `version ${version}: ${loss.toFixed(4)}` }));
+  setContent("loss", drawLineChart(points, "Held-out loss by version"));
+}
