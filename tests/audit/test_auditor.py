@@ -1,0 +1,61 @@
+import pytest
+from msgspec.structs import replace
+
+from joulefed.audit.auditor import audit_log
+from joulefed.coordinator.formats import AcceptedBatch, PlanEntry
+from joulefed.coordinator.segments import build_segment
+from joulefed.planner.types import Plan
+from joulefed.protocol.outcomes import Mode, RoundPhase
+from tests.support.memory_log import GATEWAY, start_round
+from tests.support.messages import build_check_ins, build_constant_batch
+
+
+async def find_violations(log):
+    return "\n".join((await audit_log(log.read_blob, log.view)).violations)
+
+
+@pytest.mark.parametrize(("round_limit", "expected"), [(None, (2, 4)), (1, (1, 1))])
+async def test_correct_log_has_no_violation(round_limit, expected):
+    log = start_round()
+    log.send_request(build_constant_batch(1, 0, "abc"))
+    await log.end_round()
+    log.open_round()
+    log.assign_jobs("abc")
+    log.send_request(build_constant_batch(2, 1, "a"))
+    await log.end_round()
+    report = await audit_log(log.read_blob, log.view, round_limit)
+    assert (report.violations, (report.round_count, report.update_count)) == ([], expected)
+
+
+@pytest.mark.parametrize(
+    ("sensor_ids", "falsification", "expected"),
+    [
+        ("abc", {"weight_error": 1e-5}, "differs from its recomputation"),
+        ("abc", {"version": 0}, "forward"),
+        ("abc", {"update_count": 4}, "the record counts 4 updates"),
+        ("ab", {"phase": RoundPhase.PUBLISHED, "version": 1}, "below quorum=3"),
+    ],
+)
+async def test_wrong_outcome_is_a_violation(sensor_ids, falsification, expected):
+    log = start_round()
+    log.send_request(build_constant_batch(1, 0, sensor_ids))
+    await log.end_round(**falsification)
+    assert expected in await find_violations(log)
+
+
+async def test_update_accepted_twice_is_a_violation():
+    log, batch = start_round(), build_constant_batch(1, 0, "a")
+    log.commit_fields(batches=(AcceptedBatch(log.send_request(batch).receipt, 0, [0], batch),))
+    assert "accepted twice" in await find_violations(log)
+
+
+async def test_job_over_budget_is_a_violation():
+    log = start_round()
+    log.send_request(build_check_ins("z", energy_j=0.1))
+    request = build_check_ins("z", energy_j=0.1, profile=None)
+    segment, _ = build_segment(log.partition, log.view, [(GATEWAY, request)], log.now_s)
+    reports, plan = segment.plan.unpack_arrays()
+    job = plan.decisions.copy()
+    job["mode"], job["gateway"], job["estimated_j"] = Mode.LOCAL, 0, 1.1
+    log.commit_segment(replace(segment, plan=PlanEntry.pack_arrays(reports, Plan(job, job))))
+    assert "budget:" in await find_violations(log)

@@ -1,0 +1,128 @@
+"""The HTTP API and the operator's commands, on one real replica with two partitions."""
+
+import asyncio
+import json
+
+import numpy as np
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+from typer.testing import CliRunner
+
+from joulefed.cli.main import build_app
+from joulefed.client.calls import create_session, send_http_request
+from joulefed.client.operator import OperatorClient
+from joulefed.errors import InputError
+from joulefed.modelfile import load_model
+from joulefed.protocol.codec import decode_reply, encode_message
+from joulefed.protocol.messages import FetchModel, Retry
+from joulefed.tls import create_client_context
+from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
+from tests.support.messages import build_check_ins
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    async def publish_first_round():
+        async with OperatorClient(local_cluster.client_config) as operator:
+            await operator.wait_until_ready(120)
+            async with await connect_gateway(local_cluster) as gateway:
+                await publish_round(operator, gateway)
+
+    with create_cluster(
+        tmp_path_factory.mktemp("cluster"), replica_count=1, partition_count=2
+    ) as local_cluster:
+        local_cluster.start()
+        asyncio.run(publish_first_round())
+        yield local_cluster
+
+
+def run_command(cluster, *words):
+    arguments = [*map(str, words), "--config", str(cluster.client_config_path)]
+    result = CliRunner().invoke(build_app(arguments), arguments, catch_exceptions=False)
+    assert result.exit_code == 0, result.output
+    return json.loads(result.stdout) if "--json" in words else result.stdout
+
+
+async def send_raw_request(config, path, body=None):
+    async with create_session(create_client_context(config.tls)) as session:
+        return await send_http_request(session, config.replicas[0].get_worker_url(0) + path, 60.0, body)
+
+
+def test_status_rounds_and_explain_describe_the_published_round(cluster):
+    status = run_command(cluster, "status", "--json")
+    assert (status["leader"], status["replicas"][0]["partitions"]) == ("replica-1", [0, 1])
+    assert "4 sensors, 1 gateways" in run_command(cluster, "status")
+    summaries = run_command(cluster, "rounds", "--before", 2, "--json")["rounds"]
+    assert [(item["version"], item["update_count"]) for item in summaries] == [(1, 2), (0, 0)]
+    assert "published" in run_command(cluster, "rounds")
+    explanation = run_command(cluster, "explain", "s0", "--json")
+    assert explanation["offload_j"] < explanation["local_j"] < explanation["budget_j"] <= 15.0
+
+
+def test_rollback_republishes_old_weights_and_prune_deletes_older_versions(cluster, tmp_path):
+    assert run_command(cluster, "pause", "--json")["is_paused"]
+    assert run_command(cluster, "model", "rollback", 0, "--json")["model_version"] == 2
+    assert not run_command(cluster, "resume", "--json")["is_paused"]
+    for version in range(3):
+        run_command(cluster, "model", "export", tmp_path / f"{version}.npz", "--version", version)
+    initial, trained, restored = (load_model(tmp_path / f"{version}.npz").weights for version in range(3))
+    assert np.array_equal(restored, initial)
+    assert not np.array_equal(trained, initial)
+    assert run_command(cluster, "audit") == "2 rounds, 2 updates, 0 violations\n"
+
+    run_command(cluster, "model", "prune", "--before", 2)
+    with pytest.raises(InputError, match="version=1 has been pruned"):
+        run_command(cluster, "model", "rollback", 1)
+
+
+def test_settings_change_is_stored(cluster):
+    run_command(cluster, "settings", "reserve_j=2.5")
+    assert run_command(cluster, "settings", "--json")["reserve_j"] == 2.5
+
+
+@pytest.mark.parametrize(
+    ("words", "expected"),
+    [
+        (["settings", "qorum=3"], "qorum"),
+        (["settings", "deadline_s=1000"], "deadline_s=1000 exceeds"),
+        (["settings", "reserve_j=nan"], "reserve_j"),
+        (["settings", "policy=greedy"], "for the simulator"),
+        (["explain", "unknown"], "has never checked in"),
+        (["model", "rollback", 99], "version=99 does not exist"),
+    ],
+)
+def test_bad_input_names_its_cause(cluster, words, expected):
+    with pytest.raises(InputError, match=expected):
+        run_command(cluster, *words)
+
+
+BAD_BODIES = {
+    "empty": (b"", "malformed"),
+    "nested": (b"\x81\xa1x" + b"\x91" * 200_000, "malformed"),
+    "readings": (encode_message({"type": "FetchModel", "min_version": 0, "readings": b"1"}), "malformed"),
+    "nan": (encode_message(build_check_ins("a", energy_j=float("nan"))), "malformed"),
+    "blocks": (encode_message(FetchModel(0, b"\xff" * 4)), "malformed"),
+    "oversized": (bytes(9 * 2**20), "too_large"),
+}
+
+
+@pytest.mark.parametrize("name", BAD_BODIES)
+async def test_bad_gateway_request_is_rejected(cluster, name):
+    body, expected = BAD_BODIES[name]
+    _, content = await send_raw_request(cluster.issue_gateway_config("farm", name), "/v1/gateway", body)
+    assert decode_reply(content).code == expected
+
+
+async def test_no_version_below_the_clients_is_served(cluster):
+    config = cluster.issue_gateway_config("farm", "ahead")
+    _, content = await send_raw_request(config, "/v1/gateway", encode_message(FetchModel(50)))
+    assert isinstance(decode_reply(content), Retry)
+
+
+async def test_metrics_and_openapi_are_served(cluster):
+    _, content = await send_raw_request(cluster.client_config, "/metrics")
+    families = {family.name: family for family in text_string_to_metric_families(content.decode())}
+    assert families["joulefed_sensors"].samples[0].value == 4
+    _, content = await send_raw_request(cluster.client_config, "/openapi.json")
+    parameters = json.loads(content)["paths"]["/v1/rounds"]["get"]["parameters"]
+    assert [parameter["name"] for parameter in parameters] == ["limit", "before_round_id"]

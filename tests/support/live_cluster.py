@@ -1,0 +1,56 @@
+"""A real cluster with a small model, and a client that plays one gateway."""
+
+import asyncio
+
+from joulefed.client.gateway import GatewayClient
+from joulefed.cluster.local import LocalCluster
+from joulefed.protocol.messages import Connect, Declare, WatchRound
+from joulefed.protocol.outcomes import Mode, RoundPhase
+from joulefed.protocol.settings import RoundSettings
+from tests.support.messages import GATEWAY_PROFILE, MODEL, build_check_ins, build_constant_batch
+
+SENSOR_IDS = ["s0", "s1", "s2", "s3"]
+
+
+def create_cluster(directory, **options):
+    """Return a paused cluster whose quorum is two updates."""
+    return LocalCluster(directory, RoundSettings(quorum=2), model=MODEL, start_paused=True, **options)
+
+
+async def connect_gateway(cluster, farm_id="farm"):
+    gateway = GatewayClient(cluster.issue_gateway_config(farm_id, "g"), farm_id)
+    connected = await gateway.send_request(Connect(MODEL.layout))
+    await gateway.send_request(Declare(connected.connection_number, 0, GATEWAY_PROFILE))
+    await gateway.send_request(build_check_ins(SENSOR_IDS))
+    return gateway
+
+
+async def wait_for_phase(gateway, phase):
+    status = (await gateway.send_request(WatchRound(0))).status
+    while status.phase is not phase:
+        status = (await gateway.send_request(WatchRound(0, status.revision))).status
+    return status
+
+
+async def prepare_batch(operator, gateway, value=0.25):
+    """Open a round, check in until two sensors have jobs, and return the batch that completes the quorum."""
+    await operator.resume(0.0)
+    status = await wait_for_phase(gateway, RoundPhase.OPEN)
+    while True:
+        reply = await gateway.send_request(
+            build_check_ins(SENSOR_IDS, sequence=status.round_id, profile=None)
+        )
+        assigned = [
+            name for name, item in zip(SENSOR_IDS, reply.decisions, strict=True) if item.mode != Mode.SIT_OUT
+        ]
+        if len(assigned) >= 2:
+            return build_constant_batch(status.round_id, status.version, assigned[:2], value)
+        await asyncio.sleep(0.1)
+
+
+async def publish_round(operator, gateway, value=0.25):
+    """Return the batch of a newly published round, and its acknowledgement."""
+    batch = await prepare_batch(operator, gateway, value)
+    accepted = await gateway.send_request(batch)
+    await wait_for_phase(gateway, RoundPhase.PUBLISHED)
+    return batch, accepted

@@ -1,0 +1,125 @@
+"""One partition and its round, driven through the pure state machines with blobs in memory."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from joulefed.coordinator import rounds
+from joulefed.coordinator.formats import Model, RoundEnd, RoundRecord, Segment
+from joulefed.coordinator.history import build_record, read_model
+from joulefed.coordinator.partition import Partition
+from joulefed.coordinator.records import Control, Head, RoundEntry, View, encode_stored
+from joulefed.coordinator.segments import build_segment
+from joulefed.planner.types import RoundSpec
+from joulefed.protocol.messages import CheckIns, Connect, Declare
+from joulefed.protocol.operator import RoundKind, RoundSummary
+from joulefed.protocol.outcomes import Mode, RoundPhase
+from joulefed.protocol.settings import RoundSettings
+from joulefed.storage.blobs import BlobKind, BlobRef, compute_digest
+from joulefed.tls import Identity, Role
+from tests.support.messages import GATEWAY_PROFILE, MODEL, build_check_ins
+
+GATEWAY = Identity(Role.GATEWAY, "g", "farm", "1")
+
+
+class MemoryLog:
+    def __init__(self, quorum=3):
+        self.blobs = {}
+        self.now_s = 0.0
+        self.partition = Partition(0, MODEL.layout)
+        settings = RoundSettings(quorum=quorum)
+        self.control = Control(partition_count=1, model=MODEL, settings=settings, is_paused=False)
+        model = self.store_model(0, 0, np.zeros(MODEL.parameter_count, np.float32))
+        common = {"round_id": 0, "phase": RoundPhase.PUBLISHED, "version": 0, "opened_unix_s": 0.0}
+        record = RoundRecord(
+            summary=RoundSummary(kind=RoundKind.INITIAL, **common), settings=settings, model=model
+        )
+        times = dict.fromkeys(["opened_at_s", "closed_at_s", "next_open_at_s"], 0.0)
+        ref = self.store_blob(BlobKind.RECORD, 0, record)
+        self.entry = RoundEntry(quorum=quorum, settings=settings, model=model, record=ref, **common, **times)
+
+    @property
+    def view(self):
+        head = Head(position=self.partition.position, outlook=self.partition.planner.get_outlook(self.now_s))
+        return View(
+            revisions={"round": 1, "control": 1}, round=self.entry, control=self.control, heads=[head]
+        )
+
+    def store_blob(self, kind, round_id, value):
+        data = encode_stored(value)
+        ref = BlobRef(0, kind, round_id, compute_digest(data))
+        self.blobs[ref] = data
+        return ref
+
+    def store_model(self, round_id, version, weights):
+        model = Model(round_id=round_id, version=version, layout=MODEL.layout, values=weights.tobytes())
+        return self.store_blob(BlobKind.MODEL, round_id, model)
+
+    async def read_blob(self, ref):
+        return self.blobs[ref]
+
+    def commit_segment(self, segment):
+        self.partition.apply_segment(segment, self.store_blob(BlobKind.SEGMENT, segment.round_id, segment))
+
+    def commit_fields(self, **fields):
+        previous = self.partition.position.newest
+        self.commit_segment(
+            Segment(round_id=self.entry.round_id, previous=previous, now_s=self.now_s, **fields)
+        )
+
+    def send_requests(self, requests, sender=GATEWAY):
+        """Commit `requests` as one segment, and return their replies."""
+        pairs = [(sender, request) for request in requests]
+        segment, outcomes = build_segment(self.partition, self.view, pairs, self.now_s)
+        if not segment.is_empty:
+            self.commit_segment(segment)
+        return [self.send_request(item, sender) if isinstance(item, CheckIns) else item for item in outcomes]
+
+    def send_request(self, request, sender=GATEWAY):
+        return self.send_requests([request], sender)[0]
+
+    def connect_gateway(self, sender=GATEWAY):
+        number = self.send_request(Connect(MODEL.layout), sender).connection_number
+        self.send_request(Declare(number, 0, GATEWAY_PROFILE), sender)
+        return number
+
+    def open_round(self):
+        self.now_s = self.entry.next_open_at_s
+        self.entry = entry = rounds.open_round(self.view, self.now_s, 0.0)
+        self.commit_fields(opened=RoundSpec(entry.round_id, self.now_s, entry.quorum, entry.settings))
+
+    def assign_jobs(self, sensor_ids):
+        """Poll until each of `sensor_ids` has a job."""
+        for _ in range(100):
+            reply = self.send_request(build_check_ins(sensor_ids, sequence=self.entry.round_id))
+            if all(decision.mode != Mode.SIT_OUT for decision in reply.decisions):
+                return reply.decisions
+            self.now_s += 5.0
+        raise AssertionError(reply)
+
+    async def end_round(self, weight_error=0.0, **summary_changes):
+        """Close and end the round. The parameters falsify the outcome, for tests of the audit."""
+        self.entry = entry = rounds.close_round(self.view, self.now_s)
+        summary = replace(rounds.summarize_round(self.view, self.now_s), **summary_changes)
+        is_published, model = summary.phase is RoundPhase.PUBLISHED, entry.model
+        if is_published:
+            base = (await read_model(self.read_blob, model)).get_weights()
+            weights = self.partition.accumulator.compute_version(base) + np.float32(weight_error)
+            model = self.store_model(entry.round_id, summary.version, weights)
+        record = await build_record(self.read_blob, entry, summary, model)
+        ref = self.store_blob(BlobKind.RECORD, entry.round_id, record)
+        self.entry = replace(entry, phase=summary.phase, version=summary.version, model=model, record=ref)
+        self.commit_fields(ended=RoundEnd(is_published, self.now_s))
+        checkpoint = self.partition.build_checkpoint(None, 0)
+        self.partition.apply_checkpoint(
+            checkpoint, self.store_blob(BlobKind.CHECKPOINT, entry.round_id, checkpoint)
+        )
+        return summary
+
+
+def start_round(sensor_ids=("a", "b", "c")):
+    """Return a log in round 1, in which each of `sensor_ids` has a job."""
+    log = MemoryLog(quorum=len(sensor_ids))
+    log.connect_gateway()
+    log.open_round()
+    log.assign_jobs(sensor_ids)
+    return log
