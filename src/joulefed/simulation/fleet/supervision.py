@@ -1,0 +1,81 @@
+"""The demo's list of processes, their CPU time, and its reaction when one is killed."""
+
+import asyncio
+import json
+from collections.abc import Callable
+from contextlib import suppress
+from typing import NoReturn
+
+import psutil
+
+from joulefed.cluster.local import LocalCluster
+from joulefed.cluster.processes import wait_for_first
+from joulefed.simulation.fleet.processes import FleetProcesses, HostProcess
+from joulefed.simulation.fleet.progress import DemoProgress
+from joulefed.simulation.fleet.reports import Report
+
+POLL_INTERVAL_S = 0.2
+
+
+class Supervision:
+    def __init__(self, cluster: LocalCluster, fleet: FleetProcesses, progress: DemoProgress) -> None:
+        self._cluster = cluster
+        self._fleet = fleet
+        self._progress = progress
+
+    def start_replicas(self) -> None:
+        """Start the replicas that are not running, and replace `processes.json` atomically."""
+        self._cluster.start()
+        rows = [("replica", name, process.pid) for name, process in self._cluster.processes.items()]
+        rows += [(host.spec.role, host.spec.name, host.pid) for host in self._fleet.hosts]
+        entries = [{"role": role, "name": name, "pid": pid} for role, name, pid in rows]
+        temporary_path = self._cluster.directory / "processes.tmp"
+        temporary_path.write_text(json.dumps(entries, indent=1) + "\n")
+        temporary_path.replace(temporary_path.with_suffix(".json"))
+
+    async def watch_processes(self, record_report: Callable[[Report], None]) -> NoReturn:
+        """Pass the fleet's reports to `record_report`. Raise JoulefedError if a device fails."""
+        await wait_for_first(
+            self._watch_replicas(), *(self._watch_host(host, record_report) for host in self._fleet.hosts)
+        )
+
+    def measure_replica_cpu(self) -> float:
+        """Return the CPU seconds of the running replicas, etcd included."""
+        names = filter(self._cluster.is_running, self._cluster.processes)
+        return _sum_cpu_time([self._cluster.processes[name].pid for name in names], include_children=True)
+
+    def measure_fleet_cpu(self) -> float:
+        return _sum_cpu_time([host.pid for host in self._fleet.hosts], include_children=False)
+
+    async def _watch_replicas(self) -> NoReturn:
+        """Leave a stopped minority stopped, to show the failover. Restart a stopped majority."""
+        reported_names: set[str] = set()
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            stopped_names = {name for name in self._cluster.processes if not self._cluster.is_running(name)}
+            for name in stopped_names - reported_names:
+                exit_code = self._cluster.processes[name].returncode
+                self._progress.print_warning(f"{name} has stopped with exit code {exit_code}")
+            reported_names = stopped_names
+            if 2 * len(stopped_names) > len(self._cluster.processes):
+                self._progress.print_line(
+                    f"no majority is left: restarting {', '.join(sorted(stopped_names))}"
+                )
+                self.start_replicas()
+
+    async def _watch_host(self, host: HostProcess, record_report: Callable[[Report], None]) -> NoReturn:
+        await self._fleet.receive_reports(host, record_report)
+        await asyncio.sleep(POLL_INTERVAL_S)  # A SIGTERM to the process group ends the demo first.
+        self._progress.print_warning(f"{host.spec.name} was killed; its devices stay off")
+        await asyncio.Future[NoReturn]()
+
+
+def _sum_cpu_time(pids: list[int], include_children: bool) -> float:
+    total_s = 0.0
+    for pid in pids:
+        with suppress(psutil.Error):
+            root = psutil.Process(pid)
+            for process in [root, *(root.children() if include_children else ())]:
+                times = process.cpu_times()
+                total_s += times.user + times.system + times.children_user + times.children_system
+    return round(total_s, 2)
