@@ -59,6 +59,12 @@ class Arrivals:
                 return True
         return _is_silent(self._times_s[-1], self.arrived_count, elapsed_s)
 
+    def estimate_remaining_window(self, elapsed_s: float) -> float:
+        """Return the time within which the missing known sensors should check in."""
+        if self.learned_window_s is not None:
+            return abs(self.learned_window_s - elapsed_s)
+        return elapsed_s * self.missing_count / max(self.known_count - self.missing_count, 1)
+
     def extend_window_history(self) -> list[float]:
         """Return the past wake windows followed by this round's."""
         if not self._times_s:

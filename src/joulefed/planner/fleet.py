@@ -8,6 +8,8 @@ from joulefed.planner.table import Table
 from joulefed.planner.types import Floats, Indexes, Records
 from joulefed.protocol.messages import SensorProfile
 
+DEFAULT_LATENCY_S = 0.5
+
 
 class SensorTable(Table):
     COLUMNS: ClassVar = {"farm": ("i8", 0), **dict.fromkeys(SensorProfile.__struct_fields__, ("f8", 0.0))}
@@ -32,7 +34,7 @@ class GatewayTable(Table):
         "job_cpu_s": ("f8", 0.0),
         "job_count": ("i8", 0),
         "previous_job_count": ("i8", 0),
-        "latency_s": ("f8", 0.5),
+        "latency_s": ("f8", DEFAULT_LATENCY_S),
     }
     farm: Indexes
     slot: Indexes
@@ -48,6 +50,12 @@ class GatewayTable(Table):
         counts: Indexes = np.maximum(self.capacity[gateways] - self.job_count[gateways], 0)
         return counts
 
+    def copy_without_jobs(self) -> "GatewayTable":
+        table = GatewayTable()
+        table.load_columns(self.get_columns())
+        table.job_count[:] = 0
+        return table
+
 
 class FarmTable(Table):
     COLUMNS: ClassVar = {"gateways": ("i8", -1, 1)}
@@ -60,8 +68,10 @@ class Fleet:
         # Row 0 exists from the start, so that masked lookups of gateway -1 are always in range.
         self.gateways = GatewayTable(1)
         self.farms = FarmTable()
+        self.gateway_revision = 0  # Counts the calls of `declare_gateways`.
 
     def declare_gateways(self, gateways: Records) -> None:
+        self.gateway_revision += 1
         self._upsert_rows(self.gateways, gateways, "gateway")
         self.farms.ensure_width("gateways", int(gateways["slot"].max(initial=0)) + 1)
         self.farms.gateways[gateways["farm"], gateways["slot"]] = gateways["gateway"]

@@ -6,7 +6,7 @@ import numpy as np
 
 from joulefed.planner.options import Options
 from joulefed.planner.queues import Queues
-from joulefed.planner.types import Floats, Indexes
+from joulefed.planner.types import Floats, Indexes, Mask
 
 
 class Pool(NamedTuple):
@@ -16,100 +16,127 @@ class Pool(NamedTuple):
     offload_airtime_s: Floats
     local_airtime_s: Floats
     train_s: Floats
-    offload_ready_at_s: Floats
-    local_ready_at_s: Floats
-    weights: Floats  # How many sensors the row stands for; fractional in a forecast.
+    ready_at_s: Floats
     priority_scales: Floats  # Multiplies the airtime in the order of service.
 
 
+class FinishTimes(NamedTuple):
+    """Infinite where the option is infeasible, or where better sensors take the capacity."""
+
+    local_at_s: Floats
+    offload_at_s: Floats
+
+
+class _Classes(NamedTuple):
+    is_local: Mask
+    is_offload: Mask
+    local_at_s: Floats  # Without competition.
+    offload_at_s: Floats
+    keys: Floats
+
+
 def build_pool(options: Options, now_s: float) -> Pool:
-    """Return the pool in which every sensor of `options` is ready at `now_s`."""
-    gateways, airtime_s, _ = options.get_home_offloads()
-    ready_at_s, ones = np.full(len(gateways), now_s), np.ones(len(gateways))
-    return Pool(
-        gateways, airtime_s, options.local_airtime_s, options.train_s, ready_at_s, ready_at_s, ones, ones
-    )
+    """Return the pool in which every sensor of `options` is at its home gateway and ready at `now_s`."""
+    gateways, airtime_s = options.get_home_offloads()
+    ready_at_s, scales = np.full(len(gateways), now_s), np.ones(len(gateways))
+    return Pool(gateways, airtime_s, options.local_airtime_s, options.train_s, ready_at_s, scales)
 
 
 class Ranking:
-    """The pool in order of service per gateway, with running totals of airtime and offloads.
+    """A pool in order of service per gateway, with running totals of airtime and offloads.
 
     Shortest airtime first maximizes the updates that a channel delivers by any given time. Two things
-    depend on `target_at_s`, the time by which updates are useful: a sensor that can train locally by then
-    leaves the cores to those that cannot, and a sensor that is ready too late delays nobody.
+    depend on `target_at_s`, the time by which updates are useful. A sensor that is ready too late delays
+    nobody. A sensor that can train locally in time gets only the cores that the others leave spare.
+    `upload_survival` is the fraction of offloads that reach a core.
     """
 
-    def __init__(self, pool: Pool, queues: Queues, now_s: float, target_at_s: float) -> None:
-        table, all_gateways = queues.gateways, np.arange(queues.row_count)
+    def __init__(
+        self, pool: Pool, queues: Queues, now_s: float, target_at_s: float, upload_survival: float
+    ) -> None:
+        table, gateways = queues.gateways, np.arange(queues.row_count)
         self.gateway_count = queues.row_count
+        self.target_at_s = target_at_s
         self._queues = queues.copy()
+        self._upload_survival = upload_survival
         self._channel_at_s = np.maximum(queues.channel_free_at_s, now_s)
-        self._free_slot_counts = table.count_free_slots(all_gateways)
-        self._cpu_s, self._latency_s = table.job_cpu_s.copy(), table.latency_s.copy()
+        self._slices_at_s = np.maximum(queues.slices_free_at_s, now_s)
+        self._free_slot_counts = table.count_free_slots(gateways)
+        self._offload_tail_s = table.job_cpu_s + table.latency_s
+        self._local_overhead_s = queues.estimate_local_overhead(gateways, now_s)
 
-        gateways = pool.gateways
-        local_tail_s = pool.train_s + queues.estimate_local_overhead(all_gateways, now_s)[gateways]
-        local_start_at_s = np.maximum(pool.local_ready_at_s, queues.slices_free_at_s[gateways])
-        local_at_s = local_start_at_s + pool.local_airtime_s + local_tail_s
-        offload_tail_s = (self._cpu_s + self._latency_s)[gateways]
-        offload_at_s = pool.offload_ready_at_s + pool.offload_airtime_s + offload_tail_s
-        is_offload = offload_at_s <= target_at_s
-        is_local = (local_at_s <= target_at_s) & ~(
-            is_offload & (pool.offload_airtime_s < pool.local_airtime_s)
-        )
-        is_offload &= ~is_local
-        is_local_only = is_local | (pool.offload_airtime_s == np.inf)
-        airtime_s = np.where(is_local_only, pool.local_airtime_s, pool.offload_airtime_s)
-
-        keys = _build_keys(gateways, airtime_s * pool.priority_scales)
-        order = keys.argsort()
-        self._keys = keys[order]
-        self._starts = self._keys.searchsorted(all_gateways)
-        channel_load_s = np.where(is_local | is_offload, airtime_s, 0.0) * pool.weights
-        self._total_airtime_s = np.concatenate(([0.0], channel_load_s[order].cumsum()))
-        self._total_counts = np.concatenate(([0.0], (is_offload * pool.weights)[order].cumsum()))
+        classes = self._classify_sensors(pool)
+        order = classes.keys.argsort()
+        self._keys = classes.keys[order]
+        self._starts = self._keys.searchsorted(np.arange(queues.row_count + 1))
+        self._counts = _accumulate_in_order(classes.is_offload, order)
+        airtime_s = np.where(classes.is_offload, pool.offload_airtime_s, 0.0)
+        np.copyto(airtime_s, pool.local_airtime_s, where=classes.is_local)
+        self._airtime_s = _accumulate_in_order(airtime_s, order)
+        has_both = classes.is_local & (classes.offload_at_s <= target_at_s)
+        self._spare_counts = _accumulate_in_order(has_both, order)
+        self._spare_airtime_s = _accumulate_in_order(np.where(has_both, pool.offload_airtime_s, 0.0), order)
 
         positions = np.empty(len(order), np.int64)
         positions[order] = np.arange(len(order))
-        count_ahead, airtime_ahead_s = self._sum_ahead(gateways, positions)
-        queued_at_s = self._estimate_finish(gateways, pool.offload_airtime_s, count_ahead, airtime_ahead_s)
-        # The downloads ahead, half of the airtime, precede training; all transfers precede the upload.
-        slices_at_s = np.maximum(queues.slices_free_at_s, now_s)[gateways] + pool.local_airtime_s
-        slices_at_s += np.maximum(airtime_ahead_s / 2 + local_tail_s, airtime_ahead_s)
-        self.local_finish_at_s: Floats = np.where(
-            is_local_only, np.maximum(local_at_s, slices_at_s), local_at_s
+        self.finish_times = self._estimate_at_positions(pool, classes, positions)
+
+    def estimate_finish_times(self, pool: Pool) -> FinishTimes:
+        """Rank the sensors of `pool` among those of the ranking, in time proportional to `pool`."""
+        classes = self._classify_sensors(pool)
+        return self._estimate_at_positions(pool, classes, self._keys.searchsorted(classes.keys))
+
+    def _classify_sensors(self, pool: Pool) -> _Classes:
+        gateways = pool.gateways
+        local_at_s = pool.ready_at_s + pool.local_airtime_s + pool.train_s + self._local_overhead_s[gateways]
+        offload_at_s = pool.ready_at_s + pool.offload_airtime_s + self._offload_tail_s[gateways]
+        is_offload = offload_at_s <= self.target_at_s
+        is_local = local_at_s <= self.target_at_s
+        is_local &= ~is_offload | (pool.local_airtime_s < pool.offload_airtime_s)
+        priorities_s = np.where(is_local, pool.local_airtime_s, pool.offload_airtime_s) * pool.priority_scales
+        keys = gateways + (0.5 - 0.5 / (1.0 + priorities_s))  # Sorts by (gateway, priority).
+        return _Classes(is_local, is_offload & ~is_local, local_at_s, offload_at_s, keys)
+
+    def _estimate_at_positions(self, pool: Pool, classes: _Classes, positions: Indexes) -> FinishTimes:
+        starts = self._starts[pool.gateways]
+        count_ahead = self._counts[positions] - self._counts[starts]
+        airtime_ahead_s = self._airtime_s[positions] - self._airtime_s[starts]
+        local_at_s = classes.local_at_s
+        if len(rows := classes.is_local.nonzero()[0]):
+            gateways, ahead_s = pool.gateways[rows], airtime_ahead_s[rows]
+            # The downloads ahead, half of the airtime, precede training; all transfers precede the upload.
+            queued_s = np.maximum(ahead_s / 2 + pool.train_s[rows], ahead_s) + pool.local_airtime_s[rows]
+            local_at_s[rows] = np.maximum(local_at_s[rows], self._slices_at_s[gateways] + queued_s)
+            starts, ends, positions = starts[rows], self._starts[gateways + 1], positions[rows]
+            for ahead, totals, spare_totals in (
+                (count_ahead, self._counts, self._spare_counts),
+                (airtime_ahead_s, self._airtime_s, self._spare_airtime_s),
+            ):
+                ahead[rows] = totals[ends] - totals[starts] + spare_totals[positions] - spare_totals[starts]
+        queued_at_s = self._estimate_offloads(
+            pool.gateways, count_ahead, airtime_ahead_s + pool.offload_airtime_s
         )
-        self.offload_finish_at_s: Floats = np.where(is_local, np.inf, np.maximum(offload_at_s, queued_at_s))
-        self.finish_at_s: Floats = np.minimum(self.local_finish_at_s, self.offload_finish_at_s)
+        return FinishTimes(local_at_s, np.maximum(classes.offload_at_s, queued_at_s))
 
-    def estimate_offload_finish(self, gateways: Indexes, airtime_s: Floats, priorities_s: Floats) -> Floats:
-        """Return when offloads would finish behind the pool's sensors with lower `priorities_s`."""
-        positions = self._keys.searchsorted(_build_keys(gateways, priorities_s))
-        return self._estimate_finish(gateways, airtime_s, *self._sum_ahead(gateways, positions))
-
-    def _sum_ahead(self, gateways: Indexes, positions: Indexes) -> tuple[Floats, Floats]:
-        starts = self._starts[gateways]
-        counts, airtime_s = self._total_counts, self._total_airtime_s
-        return counts[positions] - counts[starts], airtime_s[positions] - airtime_s[starts]
-
-    def _estimate_finish(
-        self, gateways: Indexes, airtime_s: Floats, count_ahead: Floats, airtime_ahead_s: Floats
-    ) -> Floats:
+    def _estimate_offloads(self, gateways: Indexes, count_ahead: Floats, total_airtime_s: Floats) -> Floats:
         queues = self._queues
-        ranks = (count_ahead + 0.5).astype(np.int64)
-        core_count, cpu_s = queues.core_count[gateways], self._cpu_s[gateways]
-        turns, offsets = np.divmod(ranks, core_count)
-        cores = (queues.core_job_count[gateways] + offsets) % core_count
-        channel_at_s, total_airtime_s = self._channel_at_s[gateways], airtime_ahead_s + airtime_s
+        core_count = queues.core_count[gateways]
+        ranks = np.rint(count_ahead * self._upload_survival)
+        turns = np.floor(ranks / core_count)
+        offsets = ranks - turns * core_count
+        channel_at_s = self._channel_at_s[gateways]
         first_input_at_s = channel_at_s + total_airtime_s * (offsets + 1) / (ranks + 1)
-        core_free_at_s = queues.core_free_at_s.take(gateways * queues.core_free_at_s.shape[1] + cores)
-        core_at_s = np.maximum(core_free_at_s, first_input_at_s) + turns * cpu_s
-        finish_at_s = (
-            np.maximum(channel_at_s + total_airtime_s, core_at_s) + cpu_s + self._latency_s[gateways]
+        core_at_s = np.maximum(
+            queues.get_core_free_times(gateways, offsets.astype(np.int64)), first_input_at_s
         )
-        return np.where(ranks < self._free_slot_counts[gateways], finish_at_s, np.inf)
+        core_at_s += turns * queues.gateways.job_cpu_s[gateways]
+        finish_at_s = np.maximum(channel_at_s + total_airtime_s, core_at_s) + self._offload_tail_s[gateways]
+        return np.where(count_ahead < self._free_slot_counts[gateways], finish_at_s, np.inf)
 
 
-def _build_keys(gateways: Indexes, priorities_s: Floats) -> Floats:
-    """Return one float per row that sorts by (gateway, priority). A priority may be infinite."""
-    return gateways + (0.5 - 0.5 / (1.0 + priorities_s))
+def _accumulate_in_order(values: Floats | Mask, order: Indexes) -> Floats:
+    """Return the totals of the first 0, 1, ..., n of `values[order]`."""
+    totals = np.zeros(len(order) + 1)
+    if values.any():
+        values[order].cumsum(out=totals[1:])
+    return totals

@@ -1,6 +1,6 @@
 """What the planner has learned from earlier rounds."""
 
-from typing import ClassVar
+from typing import ClassVar, NamedTuple
 
 import msgspec
 
@@ -28,6 +28,14 @@ class SensorHistory(Table):
     gateway: Indexes
 
 
+class Survival(NamedTuple):
+    """Probabilities that a job passes a stage."""
+
+    upload: float = 0.9  # The gateway does not report the offload as lost.
+    gateway: float = 0.99  # Such an offload yields an update.
+    local: float = 0.9
+
+
 class Statistics(msgspec.Struct):
     """Partition-wide values that persist between rounds."""
 
@@ -35,4 +43,6 @@ class Statistics(msgspec.Struct):
     round_number: int = 0
     round_id: int = 0
     wake_windows_s: list[float] = []  # Of the newest rounds, oldest first.
+    close_delay_s: float | None = None  # Of the last published round.
+    survival: Survival = Survival()
     reachable_count: float | None = None  # Forecast of the next round's updates.

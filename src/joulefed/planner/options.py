@@ -1,8 +1,9 @@
 """The jobs that each sensor can afford and finish in time, and the reason if there is none."""
 
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
 from joulefed.planner.arrays import hash_to_unit_interval
 from joulefed.planner.budget import Balances
@@ -10,6 +11,8 @@ from joulefed.planner.costs import compute_costs
 from joulefed.planner.fleet import Fleet, GatewayTable
 from joulefed.planner.types import Floats, Indexes, Mask
 from joulefed.protocol.outcomes import DecisionReason
+
+Scalar = TypeVar("Scalar", bound=np.generic)
 
 ROUNDING_MARGIN_J = 1e-9  # Keeps `cost <= budget - reserve` true in any order of evaluation.
 # A gateway that takes 10% longer per job attracts 1.1 ** -12, about a third, as many sensors.
@@ -39,21 +42,24 @@ class Options(NamedTuple):
     def select_rows(self, rows: Indexes) -> "Options":
         return Options._make(column.take(rows, axis=0) for column in self)
 
-    def get_home_offloads(self) -> tuple[Indexes, Floats, Floats]:
-        """Return the gateway, airtime and energy of each sensor's offload to its home gateway."""
-        cells = _flatten_slots(self.home_slots, self.gateways.shape[1])
-        return self.gateways.take(cells), self.offload_airtime_s.take(cells), self.offload_j.take(cells)
+    def get_home_offloads(self) -> tuple[Indexes, Floats]:
+        """Return the gateway and airtime of each sensor's offload to its home gateway."""
+        return _select_slots(self.gateways, self.home_slots), _select_slots(
+            self.offload_airtime_s, self.home_slots
+        )
 
 
-def build_options(fleet: Fleet, balances: Balances, reserve_j: float, remaining_s: float) -> Options:
-    """Return the options that fit each budget and, on an idle gateway, take at most `remaining_s`."""
-    costs, table = compute_costs(fleet, balances), fleet.gateways
+def build_options(
+    fleet: Fleet, table: GatewayTable, balances: Balances, reserve_j: float, remaining_s: float
+) -> Options:
+    """Return the options that fit each budget and the capacity in `table`, and take at most `remaining_s`."""
+    costs = compute_costs(fleet, balances)
     spendable_j = balances.budget_j - (reserve_j + ROUNDING_MARGIN_J)
     train_s = fleet.sensors.train_s[balances.sensors]
     slot_count = costs.gateways.shape[1]
     local_slots = np.where(costs.local_j < np.inf, costs.local_airtime_s, np.inf).argmin(axis=1)
-    cells = _flatten_slots(local_slots, slot_count)
-    local_j, local_airtime_s = costs.local_j.take(cells), costs.local_airtime_s.take(cells)
+    local_j = _select_slots(costs.local_j, local_slots)
+    local_airtime_s = _select_slots(costs.local_airtime_s, local_slots)
 
     affords_local = (local_j <= spendable_j) & balances.has_labels
     affords_offload = (costs.offload_j <= spendable_j[:, None]) & balances.has_labels[:, None]
@@ -82,7 +88,7 @@ def build_options(fleet: Fleet, balances: Balances, reserve_j: float, remaining_
         offload_j=costs.offload_j,
         offload_airtime_s=offload_airtime_s,
         home_slots=home_slots,
-        local_gateways=costs.gateways.take(cells),
+        local_gateways=_select_slots(costs.gateways, local_slots),
         local_j=local_j,
         local_airtime_s=np.where(can_train, local_airtime_s, np.inf),
         train_s=train_s,
@@ -104,5 +110,5 @@ def _choose_home_slots(
     return slots
 
 
-def _flatten_slots(slots: Indexes, slot_count: int) -> Indexes:
-    return np.arange(0, len(slots) * slot_count, slot_count) + slots
+def _select_slots(values: NDArray[Scalar], slots: Indexes) -> NDArray[Scalar]:
+    return values[:, 0] if values.shape[1] == 1 else values[np.arange(len(slots)), slots]

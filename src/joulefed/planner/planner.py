@@ -16,6 +16,7 @@ from joulefed.planner.options import Options
 from joulefed.planner.policies.base import Policy
 from joulefed.planner.policies.batch import BatchPolicy
 from joulefed.planner.policies.greedy import GreedyPolicy
+from joulefed.planner.policies.incremental import IncrementalPolicy
 from joulefed.planner.policies.local_only import FedCsPolicy, RandomPolicy
 from joulefed.planner.round_state import JobStatus, RoundState
 from joulefed.planner.table import Table
@@ -33,6 +34,7 @@ class Planner:
     """`build_plan` proposes and `apply_plan` commits. Replay calls every mutator, but not `build_plan`."""
 
     POLICIES: ClassVar[Mapping[PolicyName, type[Policy]]] = {
+        PolicyName.INCREMENTAL: IncrementalPolicy,
         PolicyName.BATCH: BatchPolicy,
         PolicyName.RANDOM: RandomPolicy,
         PolicyName.FEDCS: FedCsPolicy,
@@ -56,7 +58,7 @@ class Planner:
         self._observation = None
         self.fleet.declare_gateways(gateways)
         if self.round_state:
-            self.round_state.queues.load_declarations()
+            self.round_state.load_declarations()
 
     def declare_sensors(self, sensors: Records) -> None:
         """Insert or replace `sensors` (SENSOR_DTYPE). A sensor is declared before its first report."""
@@ -69,7 +71,7 @@ class Planner:
         self._history.seen_round_number[old_count:] = self._statistics.round_number
         self._history.served_round_number[old_count:] = self._statistics.round_number
         if self.round_state:
-            self.round_state.sensors.ensure_rows(sensor_count)
+            self.round_state.load_declarations()
 
     def open_round(self, spec: RoundSpec) -> None:
         self._observation = None
@@ -86,9 +88,11 @@ class Planner:
         """Learn from the round, which closed at `now_s`. Does nothing between rounds."""
         if self._policy is None:
             return
+        state, history, jobs = self._policy.state, self._history, self._policy.state.jobs
+        self._statistics.wake_windows_s = state.arrivals.extend_window_history()
         self._policy.end_round(now_s)
-        history, jobs = self._history, self._policy.state.jobs
         if is_published:
+            self._statistics.close_delay_s = float(state.get_elapsed_time(now_s))
             served = jobs.decisions["sensor"][jobs.status == JobStatus.ACCEPTED.value]
             history.served_round_number[served] = self._statistics.round_number
         for reason in (DecisionReason.STANDBY, DecisionReason.AWAITING_PLAN):

@@ -48,6 +48,16 @@ class Queues(Table):
         queues.load_columns(self.get_columns())
         return queues
 
+    def get_core_free_times(self, gateways: Indexes, offsets: Indexes | int) -> Floats:
+        """Return when the core becomes free that serves each gateway's job number `offsets` from now."""
+        cores = (self.core_job_count[gateways] + offsets) % self.core_count[gateways]
+        return self.core_free_at_s.take(gateways * self.core_free_at_s.shape[1] + cores)
+
+    def estimate_backlog(self, gateways: Indexes, now_s: float) -> Floats:
+        """Return the time until each gateway has both an idle channel and an idle core."""
+        free_at_s = np.maximum(self.channel_free_at_s[gateways], self.get_core_free_times(gateways, 0))
+        return np.maximum(free_at_s - now_s, 0.0)
+
     def estimate_local_overhead(self, gateways: Indexes, now_s: float) -> Floats:
         """Return what a local job spends behind offloads that have requested airtime, and in transit."""
         backlog_s = self.channel_free_at_s[gateways] - np.maximum(self.slices_free_at_s[gateways], now_s)

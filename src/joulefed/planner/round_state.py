@@ -48,6 +48,12 @@ class RoundSensors(Table):
     has_arrived: Mask
 
 
+class RoundFarms(Table):
+    COLUMNS: ClassVar = {"known_count": ("i8", 0), "contact_at_s": ("f8", 0.0)}
+    known_count: Indexes
+    contact_at_s: Floats  # Of the last check-in, update or loss.
+
+
 class RoundState:
     def __init__(
         self, spec: RoundSpec, fleet: Fleet, ledger: Ledger, history: SensorHistory, statistics: Statistics
@@ -63,17 +69,37 @@ class RoundState:
         self.sensors = RoundSensors(fleet.sensors.row_count)
         self.sensors.is_known[:] = history.seen_round_number >= statistics.round_number - KNOWN_ROUND_COUNT
         self.arrivals = Arrivals(int(self.sensors.is_known.sum()), statistics.wake_windows_s)
+        self.farms = RoundFarms(fleet.farms.row_count)
+        self.farms.known_count[:] = self.count_missing_sensors()
+        self.farms.contact_at_s[:] = spec.opened_at_s
 
     def get_elapsed_time(self, now_s: float) -> float:
         return max(now_s - self.spec.opened_at_s, 0.0)
 
     def build_options(self, balances: Balances, now_s: float) -> Options:
-        return build_options(self.fleet, balances, self.spec.settings.reserve_j, self.limit_at_s - now_s)
+        reserve_j = self.spec.settings.reserve_j
+        return build_options(self.fleet, self.fleet.gateways, balances, reserve_j, self.limit_at_s - now_s)
+
+    def build_opening_options(self, balances: Balances) -> Options:
+        """Return the options at the opening of a round with the same settings."""
+        settings, gateways = self.spec.settings, self.fleet.gateways.copy_without_jobs()
+        return build_options(self.fleet, gateways, balances, settings.reserve_j, settings.close_after_s)
+
+    def load_declarations(self) -> None:
+        self.sensors.ensure_rows(self.fleet.sensors.row_count)
+        self.farms.ensure_rows(self.fleet.farms.row_count)
+        self.queues.load_declarations()
+
+    def count_missing_sensors(self) -> Indexes:
+        """Return each farm's number of known sensors that have not checked in."""
+        farms = self.fleet.sensors.farm[self.sensors.is_known & ~self.sensors.has_arrived]
+        return np.bincount(farms, minlength=self.farms.row_count)
 
     def record_arrivals(self, sensors: Indexes, now_s: float) -> Mask:
         """Return which of `sensors` check in for the first time in this round."""
         is_first = ~self.sensors.has_arrived[sensors]
         self.sensors.has_arrived[sensors] = True
+        self.farms.contact_at_s[self.fleet.sensors.farm[sensors]] = now_s
         self.arrivals.record_arrivals(self.sensors.is_known[sensors[is_first]], self.get_elapsed_time(now_s))
         return is_first
 
@@ -101,7 +127,8 @@ class RoundState:
         self.sensors.job_index[sensors] = indexes
 
     def end_jobs(self, sensors: Indexes, status: JobStatus, now_s: float) -> None:
-        """Set the status of the jobs of `sensors`. An update overrides a loss; nothing overrides an update."""
+        """Set the status of the jobs of `sensors`. An update overrides a loss, and is final."""
+        self.farms.contact_at_s[self.fleet.sensors.farm[sensors]] = now_s
         jobs, indexes = self.jobs, self.sensors.job_index[sensors]
         indexes = indexes[indexes >= 0]
         previous = jobs.status[indexes]

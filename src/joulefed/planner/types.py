@@ -85,7 +85,11 @@ class Outlook(msgspec.Struct, frozen=True, array_like=True):
     accepted_count: int = 0
     expected_count: float = 0.0  # Accepted updates plus those expected from running jobs.
     reachable_count: float = 0.0  # Most updates that the round, or between rounds the next, can reach here.
-    has_forecast: bool = False  # False until the partition has opened a round.
+    has_forecast: bool = False  # Whether `reachable_count` may be used to lower the next quorum.
+    created_at_s: float = 0.0
+    arrived_count: int = 0  # Sensors that have checked in.
+    variance: float = 0.0  # Of the number of updates by the target time.
+    supply_curve: bytes = b""  # See forecast/curve.py.
 
 
 class Explanation(msgspec.Struct, frozen=True):

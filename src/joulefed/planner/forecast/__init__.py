@@ -1,0 +1,1 @@
+"""What the `incremental` policy predicts during a round."""

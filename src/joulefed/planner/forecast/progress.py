@@ -1,0 +1,109 @@
+"""Predicts when the assigned jobs finish and how many of them survive."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from joulefed.planner.arrays import simulate_fifo
+from joulefed.planner.fleet import DEFAULT_LATENCY_S
+from joulefed.planner.history import Survival
+from joulefed.planner.queues import Queues
+from joulefed.planner.round_state import JobStatus, RoundState
+from joulefed.planner.types import Floats, Indexes, Mask
+from joulefed.protocol.outcomes import Mode
+
+# Earlier rounds count as this many jobs, so a large fleet notices a jump in loss within seconds.
+PRIOR_JOB_COUNT = 60.0
+PRIOR_DECAY = 0.05  # Per round, towards the defaults, so that an estimate without new evidence expires.
+LOSS_REPORT_DELAY_S = (
+    2.5  # A gateway reports a broken upload this long, plus half its airtime, after its end.
+)
+# A finish time is logistic around its prediction, with this scale plus a fraction of the job's duration.
+FINISH_SCALE_S = 0.4
+FINISH_SCALE_FRACTION = 0.06
+OVERDUE_SCALE_COUNT = 3.0
+MIN_SILENT_LOSS = 0.02  # Bounds how long an overdue job is still expected.
+LATENCY_GAIN = 0.5
+LATENCY_DECAY = 0.2  # Per round without an update, so that a gateway that was slow is tried again.
+
+
+class Progress(NamedTuple):
+    """One row per job of the round."""
+
+    queues: Queues
+    gateways: Indexes
+    is_local: Mask
+    finish_at_s: Floats
+    scale_s: Floats
+    is_upload_due: Mask  # An offload whose loss would have been reported by now.
+    is_overdue: Mask
+
+
+def simulate_jobs(state: RoundState, now_s: float) -> Progress:
+    """Rebuild the queues from the round's jobs. A lost upload keeps its airtime and takes no core."""
+    jobs, table = state.jobs, state.fleet.gateways
+    gateways, wake_at_s = jobs.decisions["gateway"].copy(), jobs.decisions["wake_at_s"].copy()
+    is_local = jobs.decisions["mode"] == Mode.LOCAL.value
+    period_s = 2 * state.spec.settings.period_s
+    order = (gateways + np.clip((wake_at_s - state.spec.opened_at_s) / period_s, 0, 0.5)).argsort(
+        kind="stable"
+    )
+    sent_at_s = np.empty(len(order))
+    sent_at_s[order] = simulate_fifo(gateways[order], wake_at_s[order], jobs.airtime_s[order])
+
+    queues = Queues(table)
+    np.maximum.at(queues.channel_free_at_s, gateways, sent_at_s)
+    np.maximum.at(queues.slices_free_at_s, gateways[is_local], sent_at_s[is_local])
+    latency_s = table.latency_s[gateways]
+    finish_at_s = sent_at_s + state.fleet.sensors.train_s[jobs.decisions["sensor"]] + latency_s
+    rows = order[(~is_local & (jobs.status != JobStatus.LOST.value))[order]]
+    finish_at_s[rows] = queues.admit_core_jobs(gateways[rows], sent_at_s[rows], np.inf)[1]
+
+    scale_s = FINISH_SCALE_S + FINISH_SCALE_FRACTION * (finish_at_s - wake_at_s)
+    is_upload_due = ~is_local & (sent_at_s + jobs.airtime_s / 2 + latency_s < now_s - LOSS_REPORT_DELAY_S)
+    is_overdue = finish_at_s + OVERDUE_SCALE_COUNT * scale_s < now_s
+    return Progress(queues, gateways, is_local, finish_at_s, scale_s, is_upload_due, is_overdue)
+
+
+def estimate_survival(state: RoundState, progress: Progress, prior: Survival, is_counted: Mask) -> Survival:
+    """Update `prior` with the outcomes of the jobs in `is_counted` that are due."""
+    is_kept = state.jobs.status != JobStatus.LOST.value
+    is_accepted = state.jobs.status == JobStatus.ACCEPTED.value
+    is_due = progress.is_overdue & is_counted
+    upload = _update_rate(prior.upload, is_kept, progress.is_upload_due & is_counted)
+    gateway = _update_rate(prior.gateway, is_accepted, is_due & is_kept & progress.is_upload_due)
+    # A lost local job stays unnoticed for minutes, so a change in upload loss is applied to local jobs too.
+    local_prior = min(prior.local * upload / prior.upload, max(prior.local, upload))
+    return Survival(upload, gateway, _update_rate(local_prior, is_accepted, is_due & progress.is_local))
+
+
+def estimate_pending_fractions(state: RoundState, progress: Progress, rates: Floats, now_s: float) -> Floats:
+    """Return the factor by which each job's survival in `rates` has fallen, as its update has not arrived."""
+    lateness = np.clip((now_s - progress.finish_at_s) / progress.scale_s, -30, 30)
+    fractions: Floats = 1 / (1 + np.maximum(1 - rates, MIN_SILENT_LOSS) * np.exp(lateness))
+    fractions *= state.jobs.status == JobStatus.RUNNING.value
+    return fractions
+
+
+def learn_from_jobs(state: RoundState, now_s: float) -> None:
+    """Store the survival and each gateway's latency of the round that closed at `now_s`."""
+    progress, statistics, table = simulate_jobs(state, now_s), state.statistics, state.fleet.gateways
+    survival = estimate_survival(state, progress, statistics.survival, np.ones(state.jobs.row_count, bool))
+    decay = PRIOR_DECAY * PRIOR_JOB_COUNT / (PRIOR_JOB_COUNT + int(progress.is_overdue.sum()))
+    statistics.survival = Survival._make(
+        rate + decay * (default - rate) for rate, default in zip(survival, Survival(), strict=True)
+    )
+
+    rows = ((state.jobs.status == JobStatus.ACCEPTED.value) & ~progress.is_local).nonzero()[0]
+    counts = np.bincount(progress.gateways[rows], minlength=table.row_count)
+    errors_s = state.jobs.ended_at_s[rows] - progress.finish_at_s[rows]
+    mean_errors_s = np.bincount(progress.gateways[rows], errors_s, table.row_count) / (counts + 1)
+    decay_s = LATENCY_DECAY * (DEFAULT_LATENCY_S - table.latency_s)
+    table.latency_s[:] = np.maximum(
+        table.latency_s + np.where(counts, LATENCY_GAIN * mean_errors_s, decay_s), 0
+    )
+
+
+def _update_rate(prior: float, is_success: Mask, is_trial: Mask) -> float:
+    success_count = np.count_nonzero(is_success & is_trial) + PRIOR_JOB_COUNT * prior
+    return float(success_count / (np.count_nonzero(is_trial) + PRIOR_JOB_COUNT))

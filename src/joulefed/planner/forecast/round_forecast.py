@@ -1,0 +1,165 @@
+"""Keeps the forecast of a round current, at a bounded number of recomputations."""
+
+from collections.abc import Sequence
+from typing import ClassVar
+
+import numpy as np
+
+from joulefed.planner.arrays import hash_to_unit_interval
+from joulefed.planner.fairness import choose_overdue_sensors
+from joulefed.planner.forecast.curve import TimeGrid, encode_curve
+from joulefed.planner.forecast.sensors import OptionTable, SensorForecast
+from joulefed.planner.forecast.supply import Supply
+from joulefed.planner.forecast.target import Target, find_target
+from joulefed.planner.greedy import Pool
+from joulefed.planner.options import Options
+from joulefed.planner.round_state import RoundState
+from joulefed.planner.types import Floats, Indexes, Mask, Outlook, Records
+from joulefed.protocol.outcomes import DecisionReason, Mode
+
+MIN_REFRESH_INTERVAL_S = 1.0
+MIN_REFRESH_FRACTION = 0.04  # Of the elapsed time.
+REFRESH_FRACTION = 0.2  # Of the time until the target.
+MAX_RANKING_COUNT = 4  # Per refresh: the ranking depends on the target, and the target on the ranking.
+TARGET_TOLERANCE = 0.04
+FAIRNESS_PRIORITY_SCALE = 1e-3
+TIE_BREAK_SCALE = 1e-3
+# While unknown sensors arrive, the fleet is assumed to be at least these multiples of the quorum and of
+# the sensors seen so far.
+FLEET_PER_QUORUM = 3.0
+FLEET_PER_ARRIVAL = 1.3
+MAX_SAMPLED_COUNT = 1_000_000
+
+
+class Candidates(OptionTable):
+    """Each sensor's options at its last check-in."""
+
+    COLUMNS: ClassVar = {
+        **OptionTable.COLUMNS,
+        "poll_at_s": ("f8", np.inf),
+        "priority_scale": ("f8", 1.0),
+        "job_reason": ("i1", DecisionReason.FASTEST.value),
+    }
+    poll_at_s: Floats  # Infinite unless the sensor is on standby, or in the batch being decided.
+    priority_scale: Floats
+    job_reason: Indexes  # The reason that a job assigned now would have.
+
+
+class RoundForecast:
+    def __init__(self, state: RoundState) -> None:
+        self._state = state
+        self._grid = TimeGrid(state.spec.opened_at_s, state.limit_at_s)
+        self.sensors = SensorForecast(state)
+        self.candidates = Candidates()
+        self._add_declared_sensors()
+        overdue = choose_overdue_sensors(state, self.sensors.affordable)
+        self.candidates.priority_scale[overdue] *= FAIRNESS_PRIORITY_SCALE
+        self.candidates.job_reason[overdue] = DecisionReason.FAIRNESS.value
+        self._supply: Supply | None = None
+        self._peers: Sequence[Outlook] = ()
+        self._refresh_at_s = state.spec.opened_at_s
+        self._refresh_arrival_count = 0
+        self._refresh_conditions = (False, 0)
+
+    def record_check_ins(self, options: Options, is_first: Mask, now_s: float) -> None:
+        self._add_declared_sensors()
+        self.candidates.store_options(options, slice(None))
+        self.candidates.poll_at_s[options.sensors] = now_s
+        self.candidates.job_reason[options.sensors[~is_first]] = DecisionReason.TOP_UP.value
+        self.sensors.record_first_check_ins(options, is_first)
+
+    def record_decisions(self, decisions: Records, jobs: Records) -> None:
+        is_waiting = decisions["mode"] == Mode.SIT_OUT.value
+        self.candidates.poll_at_s[decisions["sensor"]] = np.where(is_waiting, decisions["wake_at_s"], np.inf)
+        if self._supply and len(jobs):
+            self._supply.record_jobs(jobs)
+
+    def update_target(self, now_s: float, peers: Sequence[Outlook]) -> tuple[Supply, Target]:
+        """Return the supply and the target. Most calls reuse the supply, and take constant time."""
+        self._peers, supply = peers, self._supply
+        if supply and not self._is_stale(supply, now_s):
+            target = find_target(self._state, self._grid, supply, peers, now_s)
+            is_recent = now_s < supply.now_s + MIN_REFRESH_INTERVAL_S
+            if is_recent or self._is_consistent(supply, target, 4 * TARGET_TOLERANCE):
+                return supply, target
+        return self._refresh_supply(now_s)
+
+    def build_outlook(self, now_s: float) -> Outlook:
+        state = self._state
+        supply, target = self.update_target(now_s, self._peers)
+        curve = np.maximum(supply.curve, supply.committed_curve)
+        has_curve = curve[-1] > 0 or state.arrivals.arrived_count > 0 or state.statistics.round_number > 1
+        is_unknown = state.arrivals.expects_unknown_sensors(state.get_elapsed_time(now_s))
+        return Outlook(
+            round_id=state.spec.round_id,
+            accepted_count=state.accepted_count,
+            expected_count=max(float(supply.committed_curve[-1]), state.accepted_count),
+            reachable_count=max(supply.reachable_count, state.spec.quorum if is_unknown else 0),
+            created_at_s=now_s,
+            variance=max(float(supply.variance_curve[target.grid_index]), 0.0),
+            supply_curve=encode_curve(curve, target.grid_index) if has_curve else b"",
+            arrived_count=state.arrivals.arrived_count,
+        )
+
+    def _add_declared_sensors(self) -> None:
+        old_count, sensor_count = self.candidates.row_count, self._state.sensors.row_count
+        if old_count < sensor_count:
+            self.candidates.ensure_rows(sensor_count)
+            draws = hash_to_unit_interval(np.arange(old_count, sensor_count), self._state.salt)
+            self.candidates.priority_scale[old_count:] += TIE_BREAK_SCALE * draws
+
+    def _get_conditions(self, now_s: float) -> tuple[bool, int]:
+        state = self._state
+        return state.arrivals.is_complete(state.get_elapsed_time(now_s)), state.fleet.gateway_revision
+
+    def _is_stale(self, supply: Supply, now_s: float) -> bool:
+        return (
+            not supply.now_s - MIN_REFRESH_INTERVAL_S < now_s < self._refresh_at_s
+            or self._state.arrivals.arrived_count > self._refresh_arrival_count
+            or self._get_conditions(now_s) != self._refresh_conditions
+        )
+
+    def _is_consistent(self, supply: Supply, target: Target, tolerance: float) -> bool:
+        difference_s = abs(target.at_s - supply.ranking.target_at_s)
+        return difference_s <= tolerance * (target.at_s - self._state.spec.opened_at_s)
+
+    def _refresh_supply(self, now_s: float) -> tuple[Supply, Target]:
+        state = self._state
+        target_at_s = min(
+            state.spec.opened_at_s + (state.statistics.close_delay_s or np.inf), state.limit_at_s
+        )
+        if self._supply:
+            target_at_s = self._supply.ranking.target_at_s
+        self._supply = supply = Supply(state, self._grid, self._build_pool(now_s), now_s)
+        for _ in range(MAX_RANKING_COUNT):
+            supply.rank_pool(target_at_s)
+            target = find_target(state, self._grid, supply, self._peers, now_s)
+            if self._is_consistent(supply, target, TARGET_TOLERANCE):
+                break
+            target_at_s = target.at_s
+        elapsed_s = state.get_elapsed_time(now_s)
+        interval_s = min(REFRESH_FRACTION * (target.at_s - now_s), 2 * elapsed_s)
+        self._refresh_at_s = now_s + max(interval_s, MIN_REFRESH_INTERVAL_S, MIN_REFRESH_FRACTION * elapsed_s)
+        self._refresh_arrival_count = 4 * state.arrivals.arrived_count
+        self._refresh_conditions = self._get_conditions(now_s)
+        return supply, target
+
+    def _build_pool(self, now_s: float) -> Pool:
+        state, candidates = self._state, self.candidates
+        self._add_declared_sensors()
+        waiting = ((candidates.poll_at_s < np.inf) & (state.sensors.job_index < 0)).nonzero()[0]
+        # A poll that is overdue is expected to stay away as long again.
+        ready_at_s = now_s + np.abs(candidates.poll_at_s[waiting] - now_s)
+        pools = [candidates.build_pool(state, waiting, ready_at_s, candidates.priority_scale[waiting])]
+        pools += self.sensors.build_pools(now_s, candidates.priority_scale, self._estimate_unknown_ratio())
+        return Pool._make(np.concatenate(columns) for columns in zip(*pools, strict=True))
+
+    def _estimate_unknown_ratio(self) -> float:
+        """Return the sensors to come per sensor seen, for a fleet whose size is not known yet."""
+        spec, own_count = self._state.spec, max(self._state.arrivals.arrived_count, 1)
+        total_count = own_count + sum(
+            peer.arrived_count if peer.round_id == spec.round_id and peer.supply_curve else own_count
+            for peer in self._peers
+        )
+        ratio = max(FLEET_PER_QUORUM * spec.quorum / total_count, FLEET_PER_ARRIVAL) - 1
+        return min(ratio, MAX_SAMPLED_COUNT / own_count)
