@@ -48,6 +48,9 @@ class CheckInBatch:
                 if earlier is None or get_report_order(check_in) > get_report_order(earlier[0]):
                     self._reports[sensor] = (check_in, farm, gateway)
 
+    def count_first_check_ins(self) -> int:
+        return len(set(self._reports) - self._partition.checked_in)
+
     def build_plan(self) -> PlanEntry | None:
         if not self._reports:
             return None

@@ -78,6 +78,7 @@ class Segment(LogEntry, frozen=True, kw_only=True):
     now_s: float
     opened: RoundSpec | None = None
     plan: PlanEntry | None = None
+    first_check_in_count: int = 0  # Sensors of `plan` that had not yet checked in during the round.
     batches: tuple[AcceptedBatch, ...] = ()
     lost_sensors: tuple[int, ...] = ()
     gateways: tuple[GatewayEntry, ...] = ()

@@ -22,9 +22,9 @@ def advance_position(position: LogPosition, segment: Segment, ref: BlobRef) -> L
         position = replace(position, round_id=segment.round_id, counts=Counts(), update_segment=None)
     counts = Counts(update_count=sum(len(accepted.sensors) for accepted in segment.batches))
     if segment.plan is not None:
-        reports, plan = segment.plan.unpack_arrays()
+        _, plan = segment.plan.unpack_arrays()
         offload_count = int(np.count_nonzero(plan.assignments["mode"] == Mode.OFFLOAD.value))
-        counts += Counts(len(reports.rows), len(plan.assignments), offload_count)
+        counts += Counts(segment.first_check_in_count, len(plan.assignments), offload_count)
     return replace(
         position,
         sequence=position.sequence + 1,
@@ -52,6 +52,7 @@ class Partition:
         self.is_round_active = False
         # The state of one round, from its opening until the checkpoint that follows its end.
         self.spec: RoundSpec | None = None
+        self.checked_in: set[int] = set()
         self.receipts: dict[int, Receipt] = {}
         self.batch_members: list[tuple[Receipt, list[int]]] = []
         self.accumulator = Accumulator(layout)
@@ -72,10 +73,12 @@ class Partition:
             self.spec, self.is_round_active = segment.opened, True
             self.accumulator = Accumulator(self.layout)
             self.registry.update_counts.clear()
+            self.checked_in = set()
             self.planner.open_round(segment.opened)
         if segment.plan is not None:
             reports, plan = segment.plan.unpack_arrays()
             self.planner.apply_plan(reports, plan, now_s)
+            self.checked_in.update(reports.rows["sensor"].tolist())
             for gateway in set(reports.rows["gateway"].tolist()):
                 self.registry.last_check_in_at_s[gateway] = now_s
         if segment.batches:

@@ -87,7 +87,7 @@ class Control(Stored, frozen=True, kw_only=True):
 class Counts(msgspec.Struct, frozen=True, array_like=True):
     """Totals of one round."""
 
-    check_in_count: int = 0
+    check_in_count: int = 0  # Distinct sensors.
     assigned_count: int = 0
     offload_count: int = 0
     update_count: int = 0

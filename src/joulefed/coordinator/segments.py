@@ -62,6 +62,7 @@ def build_segment(
         previous=partition.position.newest,
         now_s=now_s,
         plan=plan,
+        first_check_in_count=check_ins.count_first_check_ins() if is_open else 0,
         batches=tuple(validator.accepted),
         lost_sensors=_find_lost_sensors(partition, list(planned.values())) if is_open else (),
         gateways=tuple(declarations.gateways.values()),
