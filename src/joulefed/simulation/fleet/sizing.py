@@ -48,7 +48,8 @@ def check_resources(scenario: Scenario, process_count: int, time_scale: float) -
     if not 0 < time_scale <= MAX_TIME_SCALE:
         raise InputError(f"--time-scale={time_scale:g} must be above 0 and at most {MAX_TIME_SCALE}")
     sensor_count, gateway_count = scenario.sensor_count, count_gateways(scenario)
-    if not 1 <= process_count <= (device_count := sensor_count + gateway_count):
+    device_count = sensor_count + gateway_count
+    if not 1 <= process_count <= device_count:
         raise InputError(f"--processes={process_count} must be between 1 and {device_count}, one per device")
     fleet = f"{sensor_count:,} sensors and {gateway_count:,} gateways with --processes={process_count}"
     needed_bytes = sensor_count * SENSOR_BYTES + gateway_count * GATEWAY_BYTES + process_count * PROCESS_BYTES
