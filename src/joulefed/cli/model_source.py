@@ -62,7 +62,7 @@ def _load_cluster_source(config_path: Path, model_path: Path | None) -> ModelSou
     if model_path is not None:
         return ModelSource(settings, _load_file(model_path, settings))
     return ModelSource(
-        settings, _wrap_weights(*call_cluster(config_path, lambda client: client.fetch_model()))
+        settings, wrap_weights(*call_cluster(config_path, lambda client: client.fetch_model()))
     )
 
 
@@ -73,13 +73,13 @@ def _load_file_source(model_path: Path) -> ModelSource:
             f"{model_path}: weights have shape {weights.shape}, expected (block_count, block_size)"
         )
     settings = ModelSettings(parameter_count=weights.size, block_size=weights.shape[1])
-    return ModelSource(settings, _wrap_weights(version, weights))
+    return ModelSource(settings, wrap_weights(version, weights))
 
 
 def _load_file(model_path: Path, settings: ModelSettings) -> CachedModel:
     weights, version = load_model(model_path)
-    return _wrap_weights(version, reshape_weights(weights, settings.layout, str(model_path)))
+    return wrap_weights(version, reshape_weights(weights, settings.layout, str(model_path)))
 
 
-def _wrap_weights(version: int | None, weights: Values) -> CachedModel:
+def wrap_weights(version: int | None, weights: Values) -> CachedModel:
     return CachedModel(version or 0, np.arange(len(weights), dtype=np.uint32), weights)

@@ -5,9 +5,8 @@ from enum import StrEnum
 import msgspec
 import numpy as np
 
-from joulefed.planner.types import Floats, Indexes
+from joulefed.planner.types import Floats, Indexes, Mask
 from joulefed.protocol.outcomes import Mode
-from joulefed.simulation.events import Mask
 from joulefed.simulation.measures import Outcome, RoundResult
 from joulefed.simulation.world import World
 

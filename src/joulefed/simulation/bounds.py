@@ -38,9 +38,8 @@ def compute_publish_delay_bound(world: World, round_index: int, quorum: int) -> 
     """
     opened_s, columns = round_index * world.period_s, world.sensors
     noise = world.draw_job_noise(round_index)
-    dropout = world.events.dropout_probability
-    times_s = [opened_s, *dropout.list_changes(opened_s, opened_s + world.period_s)]
-    probability = np.min([dropout.get_values(columns.farm, time_s) for time_s in times_s], axis=0)
+    probabilities = world.events.dropout_probability.list_values(opened_s, opened_s + world.period_s)
+    probability = probabilities.min(axis=0)[columns.farm]
     if len(sensors := np.flatnonzero(noise.dropout_draw >= probability)) < quorum:
         return None
     wake_s = world.draw_report_times(round_index).wake_s - opened_s
@@ -88,8 +87,8 @@ def compute_published_count_bound(world: World) -> int:
     """
     scenario, columns = world.scenario, world.sensors
     quorum = scenario.build_round_settings().lowest_quorum
-    dropout = world.events.dropout_probability.get_extremes()[0]
-    best_link_scale = world.events.link_scale.get_extremes()[1]
+    dropout = float(world.events.dropout_probability.list_values().min())
+    best_link_scale = world.events.link_scale.list_values().max(initial=1.0)
     job_j = np.maximum(world.cheapest_job_j / best_link_scale * (1 - dropout / 2), 1e-12)
     floor_j = np.maximum(scenario.round.reserve_j - columns.gauge_bias_j, 0)
     idle_ledger = EnergyLedger(world)  # A sensor that never works holds the most energy.

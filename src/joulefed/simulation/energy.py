@@ -4,8 +4,7 @@ import math
 
 import numpy as np
 
-from joulefed.planner.types import Floats, Indexes
-from joulefed.simulation.events import Mask
+from joulefed.planner.types import Floats, Indexes, Mask
 from joulefed.simulation.scenario import get_bounds
 from joulefed.simulation.world import World
 
@@ -108,7 +107,7 @@ class EnergyLedger:
         spent_j: Floats = np.minimum(self.energy_j[sensors], message_j) * np.isinf(lost_s)
         self._remove_energy(sensors, spent_j)
         np.minimum(lost_s, start_s, out=lost_s, where=~self.is_live[sensors])
-        if np.any(duration_s):
+        if np.count_nonzero(duration_s):
             lost_s = np.minimum(
                 lost_s, self.advance(sensors, start_s + duration_s, power_w * np.isinf(lost_s))
             )

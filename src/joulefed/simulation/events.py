@@ -1,18 +1,15 @@
 """A scenario's events as step functions of farm and time. Time 0 is the opening of round 0."""
 
 import math
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
 
-from joulefed.planner.types import Floats, Indexes
+from joulefed.planner.types import Floats, Indexes, Mask
 from joulefed.simulation.sampling import Sampler
 from joulefed.simulation.scenario import EventKind, Scenario
-
-Mask = NDArray[np.bool_]
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,10 +46,6 @@ class StepFunction:
     def get_values(self, farms: Indexes, times_s: Floats | float) -> Floats:
         return self._values[self._times_s.searchsorted(times_s, side="right"), farms]
 
-    def get_extremes(self) -> tuple[float, float]:
-        """Return the lowest and the highest value of any farm at any time."""
-        return float(self._values.min()), float(self._values.max())
-
     def find_finish_time(self, farm: int, start_s: float, duration_s: float) -> float:
         """Return when work of `duration_s` at scale 1 ends if it starts at `start_s`; infinity if never."""
         times_s = self.change_times_s
@@ -65,6 +58,26 @@ class StepFunction:
                 duration_s -= (end_s - start_s) * scale
             start_s = end_s
         return math.inf
+
+    def find_finish_times(self, farms: Indexes, start_s: Floats, duration_s: Floats) -> Floats:
+        """Return `find_finish_time` of each element."""
+        finish_s = start_s + duration_s
+        if self.change_times_s:
+            has_change = self._times_s.searchsorted(start_s) != self._times_s.searchsorted(finish_s)
+            for row in np.flatnonzero(has_change | (self.get_values(farms, start_s) != 1)).tolist():
+                finish_s[row] = self.find_finish_time(
+                    farms.item(row), start_s.item(row), duration_s.item(row)
+                )
+        return finish_s
+
+    def has_changed(self, earlier_s: float, later_s: float) -> bool:
+        return bisect_right(self.change_times_s, earlier_s) != bisect_right(self.change_times_s, later_s)
+
+    def list_values(self, start_s: float = 0.0, end_s: float = math.inf) -> Floats:
+        """Return the values (step_count, farm_count) of every step that overlaps [`start_s`, `end_s`)."""
+        return self._values[
+            bisect_right(self.change_times_s, start_s) : bisect_left(self.change_times_s, end_s) + 1
+        ]
 
     def find_next_zero(self, farms: Indexes, start_s: float, end_s: float) -> Floats:
         """Return each farm's first time in [`start_s`, `end_s`) with the value 0; infinity if none."""

@@ -1,11 +1,18 @@
 """A world whose sensors and gateways come from spreadsheets. A scenario supplies what they leave out."""
 
+import time
 import zlib
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 
+from joulefed.inventory.energy import (
+    GAUGE_COLUMNS,
+    STORAGE_COLUMNS,
+    parse_available_energy,
+    parse_energy_storages,
+)
 from joulefed.inventory.spreadsheet import Spreadsheet, read_spreadsheet
 from joulefed.planner.types import Floats, Indexes
 from joulefed.protocol.fields import MAX_QUANTITY
@@ -58,8 +65,8 @@ def import_fleet(
     scenario: Scenario, sensors_path: Path, gateways_path: Path | None = None, quorum: int | None = None
 ) -> ImportedFleet:
     """Replace the fleet of `scenario` with the listed devices. `quorum` overrides the scenario's."""
-    optional = [*SENSOR_LIMITS, "goodput_bps", "distance_m", "report_age_s"]
-    sheet = read_spreadsheet(sensors_path, ["sensor_id", "farm_id", "energy_j"], optional)
+    optional = [*SENSOR_LIMITS, "goodput_bps", "distance_m", "report_age_s", *GAUGE_COLUMNS, *STORAGE_COLUMNS]
+    sheet = read_spreadsheet(sensors_path, ["sensor_id", "farm_id"], optional)
     sensor_ids = sheet.parse_ids("sensor_id", is_unique=True)
     farm_indexes: dict[str, int] = {}
     sensor_farms = np.array(
@@ -93,10 +100,16 @@ def import_fleet(
 
 def _import_energy(sheet: Spreadsheet, sensors: Sensors) -> Floats:
     """Apply the sheet's attributes to `sensors`, and return `energy_j`, which sets the initial charge."""
-    energy_j = sheet.parse_numbers("energy_j")
+    if not (gauges := [column for column in GAUGE_COLUMNS if column in sheet]):
+        raise InputError(f"{sheet.path}: no column {' or '.join(GAUGE_COLUMNS)} in the header")
+    if gauges == ["energy_j"] and "service_life_days" not in sheet:
+        energy_j = sheet.parse_numbers("energy_j")
+    else:
+        energy_j = np.array(parse_available_energy(sheet, parse_energy_storages(sheet), time.time()))
+        sheet.check_cells(gauges[0], ~np.isnan(energy_j), "is missing")
     np.maximum(sensors.storage_j, energy_j, out=sensors.storage_j)
     _replace_attributes(sheet, SENSOR_LIMITS, sensors, np.arange(sheet.row_count))
-    sheet.check_cells("energy_j", energy_j <= sensors.storage_j, "exceeds the row's storage_j")
+    sheet.check_cells("storage_j", energy_j <= sensors.storage_j, "is below the row's energy")
     sensors.initial_charge[:] = energy_j / sensors.storage_j
     return energy_j
 

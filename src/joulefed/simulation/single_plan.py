@@ -60,7 +60,7 @@ def plan_round(fleet: ImportedFleet) -> SinglePlan:
 
 
 def _decide_jobs(fleet: ImportedFleet) -> Records:
-    """Return every sensor's decision under `batch`: with all reports at hand, there is nothing to forecast."""
+    """Return the decisions under `batch`: with all reports at hand, nothing is left to forecast."""
     world = fleet.world
     settings = world.scenario.build_round_settings(PolicyName.BATCH)
     planner = Planner(seed=world.scenario.seed)

@@ -12,9 +12,9 @@ from itertools import pairwise
 import numpy as np
 from numpy.typing import NDArray
 
-from joulefed.planner.types import GATEWAY_DTYPE, SENSOR_DTYPE, Floats, Indexes, Records
+from joulefed.planner.types import GATEWAY_DTYPE, SENSOR_DTYPE, Floats, Indexes, Mask, Records
 from joulefed.simulation.devices import Devices, draw_devices
-from joulefed.simulation.events import EventSchedule, Mask
+from joulefed.simulation.events import EventSchedule
 from joulefed.simulation.sampling import Sampler
 from joulefed.simulation.scenario import Scenario
 from joulefed.simulation.weather import load_weather

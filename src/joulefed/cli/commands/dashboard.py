@@ -1,16 +1,25 @@
 """`joulefed dashboard`: the live view of a cluster."""
 
 import asyncio
-from contextlib import suppress
+from collections.abc import Callable
+from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from joulefed.cli.connection import load_client_config
+from joulefed.cli.daemon import run_until_signal
+from joulefed.cli.model_source import load_model_source, wrap_weights
 from joulefed.cli.output import ConfigOption
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig
+from joulefed.dashboard.losses import track_losses
 from joulefed.dashboard.server import serve_dashboard
+from joulefed.errors import InputError
+from joulefed.grower.prediction import Predictor
+from joulefed.learning.blocks import Values
+
+LossFunction = Callable[[Values], float]
 
 
 def run_command(
@@ -18,13 +27,39 @@ def run_command(
     port: Annotated[
         int, typer.Option(min=0, max=65535, help="Port on 127.0.0.1; 0 picks a free one.")
     ] = 8080,
+    readings: Annotated[
+        Path | None,
+        typer.Option(metavar="CSV", help="Held-out readings, as in `model predict`, to plot the loss."),
+    ] = None,
+    observations: Annotated[Path | None, typer.Option(metavar="CSV", help="Held-out observations.")] = None,
+    gateway_config: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="The gateway that knows the held-out sensors' plots.")
+    ] = None,
 ) -> None:
     """Serve a read-only live view of the cluster on localhost."""
-    with suppress(KeyboardInterrupt):
-        asyncio.run(_serve_forever(load_client_config(config), port))
+    compute_loss = None
+    if readings and observations:
+        compute_loss = _create_loss_function(gateway_config or config, readings, observations)
+    elif readings or observations or gateway_config:
+        raise InputError("the held-out loss requires both --readings and --observations")
+    run_until_signal(_serve_forever(load_client_config(config), port, compute_loss))
 
 
-async def _serve_forever(config: ClientConfig, port: int) -> None:
-    async with OperatorClient(config) as client, serve_dashboard(client, port) as url:
+def _create_loss_function(config: Path, readings: Path, observations: Path) -> LossFunction:
+    source = load_model_source(config, None, None)
+
+    def compute_loss(weights: Values) -> float:
+        predictor = Predictor(source.settings, wrap_weights(None, weights), source.sensors, readings)
+        return predictor.compute_score(observations, source.farm_id).loss
+
+    return compute_loss
+
+
+async def _serve_forever(config: ClientConfig, port: int, compute_loss: LossFunction | None) -> None:
+    losses: dict[int, float] = {}
+    async with (
+        OperatorClient(config) as client,
+        serve_dashboard(client, port, losses if compute_loss else None) as url,
+    ):
         print(url, flush=True)
-        await asyncio.Event().wait()
+        await (track_losses(client, compute_loss, losses) if compute_loss else asyncio.Event().wait())

@@ -14,7 +14,7 @@ from joulefed.simulation.imported_fleet import import_fleet
 from joulefed.simulation.scenario import load_scenario
 from joulefed.simulation.single_plan import Assignment, SinglePlan, plan_round
 
-SENSORS_HELP = "Columns: sensor_id (or dev_eui), farm_id, energy_j; optionally train_j, goodput_bps or distance_m, and more."
+SENSORS_HELP = "Columns: sensor_id (or dev_eui), farm_id, energy_j; optionally train_j, distance_m and more."
 
 
 def run_command(

@@ -15,42 +15,21 @@ class Backhaul:
 
     def __init__(self, world: World) -> None:
         self._world = world
-        self._scale = world.events.backhaul_scale
-        self._farms: list[int] = world.gateways.farm.tolist()
-        self._byte_s: list[float] = (8 / world.gateways.backhaul_bps).tolist()
-        self.latency_s: list[float] = (world.gateways.backhaul_rtt_s / 2).tolist()
-        self.model_ready_s = [0.0] * len(self._farms)  # When each gateway holds the newest version.
-        self._batches_sent_s = [0.0] * len(self._farms)
-        self._check_ins_sent_s = np.zeros(len(self._farms))
-        self._block_bytes = world.scenario.block_bytes + BLOCK_HEADER_BYTES
-        self._pool_size = world.scenario.model.layout.block_count - 1
-        self._miss_probability = 1 - (world.scenario.slice_block_count - 1) / max(self._pool_size, 1)
+        self.latency_s: Floats = world.gateways.backhaul_rtt_s / 2
+        self.model_ready_s: Floats = np.zeros(len(self.latency_s))  # When each holds the newest version.
+        self._batches_sent_s = np.zeros(len(self.latency_s))
+        self._check_ins_sent_s = np.zeros(len(self.latency_s))
 
-    def compute_block_bytes(self, slice_count: int) -> float:
-        """Return the expected bytes of the distinct blocks of `slice_count` slices."""
-        return self._block_bytes * (1 + self._pool_size * (1 - self._miss_probability**slice_count))
-
-    def send_batch(self, gateway: int, member_count: int, now_s: float) -> float:
-        """Return when a batch that is sealed at `now_s` reaches the coordinator."""
-        byte_count = self.compute_block_bytes(member_count) + MEMBER_BYTES * member_count
-        start_s = max(now_s, self._batches_sent_s[gateway])
-        sent_s = self._scale.find_finish_time(
-            self._farms[gateway], start_s, byte_count * self._byte_s[gateway]
-        )
-        self._batches_sent_s[gateway] = sent_s
-        return sent_s + self.latency_s[gateway]
+    def send_batches(self, gateways: Indexes, now_s: float) -> Floats:
+        """Return when updates reach the coordinator if `gateways`, one per update, seal them at `now_s`."""
+        member_counts = np.bincount(gateways)[gateways]
+        byte_counts = self._compute_block_bytes(member_counts) + MEMBER_BYTES * member_counts
+        return self._send_on_stream(self._batches_sent_s, gateways, byte_counts, now_s)
 
     def send_decisions(self, gateways: Indexes, now_s: float) -> Floats:
         """Return when the decisions that are committed at `now_s` reach `gateways`, one per check-in."""
-        columns = self._world.gateways
-        byte_counts = CHECK_IN_BYTES * np.bincount(gateways)[gateways]
-        with np.errstate(divide="ignore"):
-            byte_s = 8 / (
-                columns.backhaul_bps[gateways] * self._scale.get_values(columns.farm[gateways], now_s)
-            )
-        sent_s: Floats = np.maximum(self._check_ins_sent_s[gateways], now_s) + byte_counts * byte_s
-        self._check_ins_sent_s[gateways] = np.where(np.isinf(sent_s), now_s, sent_s)
-        return sent_s + columns.backhaul_rtt_s[gateways] / 2
+        byte_counts = float(CHECK_IN_BYTES) * np.bincount(gateways)[gateways]
+        return self._send_on_stream(self._check_ins_sent_s, gateways, byte_counts, now_s)
 
     def discard_check_ins(self) -> None:
         """Drop the check-ins that are still queued, as their senders have timed out."""
@@ -58,8 +37,28 @@ class Backhaul:
 
     def fetch_version(self, published_s: float) -> None:
         """Set `model_ready_s` for a new version: a notification, a request, then the farm's blocks."""
-        sensor_counts = self._world.farms.sensor_count.tolist()
-        for gateway, farm in enumerate(self._farms):
-            duration_s = self.compute_block_bytes(sensor_counts[farm]) * self._byte_s[gateway]
-            start_s = published_s + 3 * self.latency_s[gateway]
-            self.model_ready_s[gateway] = self._scale.find_finish_time(farm, start_s, duration_s)
+        world = self._world
+        byte_counts = self._compute_block_bytes(world.farms.sensor_count[world.gateways.farm])
+        requested_s = published_s + 2 * self.latency_s
+        self.model_ready_s = self._send_on_stream(
+            requested_s, np.arange(len(byte_counts)), byte_counts, published_s
+        )
+
+    def _compute_block_bytes(self, slice_counts: Indexes) -> Floats:
+        """Return the expected bytes of the distinct blocks of so many slices."""
+        scenario = self._world.scenario
+        pool_size = scenario.model.layout.block_count - 1
+        miss_probability = 1 - (scenario.slice_block_count - 1) / max(pool_size, 1)
+        block_counts: Floats = 1 + pool_size * (1 - miss_probability**slice_counts)
+        return (scenario.block_bytes + BLOCK_HEADER_BYTES) * block_counts
+
+    def _send_on_stream(self, free_s: Floats, gateways: Indexes, byte_counts: Floats, now_s: float) -> Floats:
+        """Return the arrival of one message per distinct gateway, and advance the stream's `free_s`."""
+        columns = self._world.gateways
+        sent_s = self._world.events.backhaul_scale.find_finish_times(
+            columns.farm[gateways],
+            np.maximum(free_s[gateways], now_s),
+            8 * byte_counts / columns.backhaul_bps[gateways],
+        )
+        free_s[gateways] = sent_s
+        return sent_s + self.latency_s[gateways]

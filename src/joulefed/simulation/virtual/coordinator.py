@@ -7,78 +7,74 @@ import numpy as np
 from joulefed.planner.guard import check_plan
 from joulefed.planner.planner import Planner
 from joulefed.planner.quorum import choose_quorum
-from joulefed.planner.types import Plan, Reports, RoundSpec
+from joulefed.planner.types import Floats, Indexes, Plan, Reports, RoundSpec
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.protocol.settings import RoundSettings
 from joulefed.simulation.scenario import CoordinatorTable
-from joulefed.simulation.virtual.timeline import Process, Timeline
+from joulefed.simulation.virtual.due_queue import DueQueue
 
 
 class VirtualRound:
-    """One round, which opens at the timeline's current time and closes at its quorum or its deadline."""
+    """One round, which closes at its quorum, or in time for its deadline."""
 
     def __init__(
-        self,
-        planner: Planner,
-        round_id: int,
-        settings: RoundSettings,
-        latencies: CoordinatorTable,
-        timeline: Timeline,
+        self, planner: Planner, round_index: int, settings: RoundSettings, latencies: CoordinatorTable
     ) -> None:
         self._planner = planner
-        self._timeline = timeline
-        self._publish_s = latencies.publish_s
+        self._latencies = latencies
         self._is_guarded = settings.policy is not PolicyName.GREEDY
-        self.opened_s = timeline.now_s
+        self._updates, self._losses = DueQueue(), DueQueue()
+        self.opened_s = round_index * settings.period_s
+        self._latest_close_s = self.opened_s + settings.close_after_s
         self.quorum = choose_quorum(settings, [planner.get_outlook(self.opened_s)])
         self.closed_s = math.inf
         self.published_s: float | None = None
         self.has_ended = False
         self.accepted_sensors: list[int] = []
-        self._recorded_count = 0
-        self._lost_sensors: list[int] = []
-        planner.open_round(RoundSpec(round_id, self.opened_s, self.quorum, settings))
-        timeline.start_process(self.opened_s + settings.close_after_s, self._close_round())
+        planner.open_round(RoundSpec(round_index + 1, self.opened_s, self.quorum, settings))
 
-    def decide_check_ins(self, reports: Reports) -> Plan:
-        now_s = self._timeline.now_s
+    def receive_updates(self, sensors: Indexes, arrival_s: Floats) -> None:
+        self._updates.push_events(sensors, arrival_s + self._latencies.commit_s)
+
+    def receive_losses(self, sensors: Indexes, arrival_s: Floats) -> None:
+        self._losses.push_events(sensors, arrival_s + self._latencies.commit_s)
+
+    def get_next_time(self) -> float:
+        if self.closed_s == math.inf:
+            return min(self._updates.next_due_s, self._latest_close_s)
+        return math.inf if self.has_ended else self.closed_s + self._latencies.publish_s
+
+    def advance(self, now_s: float) -> None:
+        """Commit what has arrived by `now_s`, and close or end the round if that is due."""
+        if self.closed_s == math.inf:
+            self._commit_results(min(now_s, self._latest_close_s))
+        if self.closed_s + self._latencies.publish_s <= now_s:
+            self.end_round(now_s)
+
+    def decide_check_ins(self, reports: Reports, now_s: float) -> Plan:
         plan = self._planner.build_plan(reports, now_s, is_open=now_s < self.closed_s)
         if self._is_guarded:
             check_plan(self._planner, reports, plan, now_s)
         self._planner.apply_plan(reports, plan, now_s)
         return plan
 
-    def commit_batch(self, sensors: list[int]) -> None:
-        """Accept the updates of `sensors`, unless the round has closed."""
-        if self._timeline.now_s < self.closed_s:
-            self.accepted_sensors += sensors
-            if len(self.accepted_sensors) >= self.quorum:
-                self._timeline.start_process(self._timeline.now_s, self._close_round())
-
-    def report_lost_job(self, sensor: int) -> None:
-        if self._timeline.now_s < self.closed_s:
-            self._lost_sensors.append(sensor)
-
-    def record_results(self) -> None:
-        """Tell the planner of the updates and losses since the last call."""
-        if sensors := self.accepted_sensors[self._recorded_count :]:
-            self._planner.record_updates(np.array(sensors), self._timeline.now_s)
-            self._recorded_count = len(self.accepted_sensors)
-        if self._lost_sensors:
-            self._planner.record_lost_jobs(np.array(self._lost_sensors), self._timeline.now_s)
-            self._lost_sensors.clear()
-
-    def end_round(self) -> None:
+    def end_round(self, now_s: float) -> None:
         """Publish or abandon the closed round, unless it has ended."""
         if not self.has_ended:
             self.has_ended = True
             if len(self.accepted_sensors) >= self.quorum:
-                self.published_s = self._timeline.now_s
+                self.published_s = min(self.closed_s + self._latencies.publish_s, now_s)
             self._planner.end_round(self.published_s is not None, self.closed_s)
 
-    def _close_round(self) -> Process:
-        if self.closed_s == math.inf:
-            self.closed_s = self._timeline.now_s
-            self.record_results()
-            yield self.closed_s + self._publish_s
-            self.end_round()
+    def _commit_results(self, now_s: float) -> None:
+        if now_s == self._latest_close_s:
+            self.closed_s = now_s
+        if self._updates.next_due_s <= now_s:
+            sensors, committed_s = self._updates.pop_due(now_s)
+            if len(sensors) >= (missing_count := self.quorum - len(self.accepted_sensors)):
+                self.closed_s = now_s = float(np.sort(committed_s)[missing_count - 1])
+                sensors = sensors[committed_s <= now_s]
+            self.accepted_sensors += sensors.tolist()
+            self._planner.record_updates(sensors, now_s)
+        if self._losses.next_due_s <= now_s:
+            self._planner.record_lost_jobs(self._losses.pop_due(now_s)[0], now_s)

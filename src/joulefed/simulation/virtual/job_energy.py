@@ -1,7 +1,5 @@
 """Charges the activities of one round's jobs to the energy ledger."""
 
-import math
-
 import numpy as np
 
 from joulefed.planner.types import Floats, Indexes
@@ -11,40 +9,50 @@ from joulefed.simulation.world import World
 
 
 class JobEnergyMeter:
-    """A ledger call costs about 60 µs for one sensor or for hundreds. So only jobs that could brown out are
-    charged as they run; the others are charged together by `settle_activities`, with the same result."""
+    """Only jobs that could brown out are charged as they run, since each ledger call has a fixed cost.
+
+    `settle_activities` charges the others together, with the same result.
+    """
 
     def __init__(self, world: World, ledger: EnergyLedger, round_index: int) -> None:
         self._ledger = ledger
         self._worst_loss_j = world.sensors.idle_j.copy()
         for sensors, _, drain_j in world.draw_drains(round_index):
             self._worst_loss_j[sensors] += drain_j
-        self._at_risk_sensors: set[int] = set()
-        self._deferred_values: list[float] = []
+        self._is_at_risk = np.ones(len(world.all_sensors), dtype=np.bool_)
+        self._activities: list[Floats] = [np.zeros((5, 0))]
         self.spent_j = np.zeros(len(world.all_sensors))
 
     def admit_jobs(self, sensors: Indexes, cost_j: Floats) -> None:
         """Declare that `sensors` begin jobs that will spend at most `cost_j`."""
-        is_at_risk = self._ledger.energy_j[sensors] <= (cost_j + self._worst_loss_j[sensors]) * (1 + 1e-9)
-        self._at_risk_sensors.update(sensors[is_at_risk].tolist())
+        worst_loss_j = (cost_j + self._worst_loss_j[sensors]) * (1 + 1e-9)
+        self._is_at_risk[sensors] = self._ledger.energy_j[sensors] <= worst_loss_j
 
-    def charge_activity(
-        self, sensor: int, start_s: float, duration_s: float, power_w: float, message_j: float
-    ) -> float:
-        """Charge as `EnergyLedger.consume` does, and return the time of a brown-out, or infinity."""
-        if sensor in self._at_risk_sensors:
-            spent_j, lost_s = self._ledger.consume(
-                np.array([sensor]), start_s, duration_s, power_w, message_j
-            )
-            self.spent_j[sensor] += spent_j[0]
-            return lost_s.item(0)
-        self._deferred_values += (sensor, start_s, duration_s, power_w, message_j)
-        return math.inf
+    def charge_activities(
+        self,
+        sensors: Indexes,
+        start_s: Floats,
+        duration_s: Floats | float,
+        power_w: Floats | float,
+        message_j: Floats | float,
+    ) -> Floats:
+        """Charge as `EnergyLedger.consume` does, and return the times of brown-outs (infinity if none)."""
+        activities = np.empty((5, len(sensors)))
+        for row, values in enumerate((sensors, start_s, duration_s, power_w, message_j)):
+            activities[row] = values
+        self._activities.append(activities)
+        lost_s = np.full(len(sensors), np.inf)
+        if len(at_risk := self._is_at_risk[sensors].nonzero()[0]):
+            spent_j, lost_s[at_risk] = self._ledger.consume(sensors[at_risk], *activities[1:, at_risk])
+            self.spent_j[sensors[at_risk]] += spent_j
+        return lost_s
 
     def settle_activities(self) -> None:
-        activities = np.array(self._deferred_values).reshape(-1, 5)
-        sensors = activities[:, 0].astype(np.int64)
-        ranks = rank_within_groups(sensors)
+        activities = np.concatenate(self._activities, axis=1)
+        sensors = activities[0].astype(np.int64)
+        ranks = np.where(self._is_at_risk[sensors], -1, rank_within_groups(sensors))
         for rank in range(ranks.max(initial=-1) + 1):
-            rows = np.flatnonzero(ranks == rank)
-            self.spent_j[sensors[rows]] += self._ledger.consume(sensors[rows], *activities[rows, 1:].T)[0]
+            columns = np.flatnonzero(ranks == rank)
+            self.spent_j[sensors[columns]] += self._ledger.consume(
+                sensors[columns], *activities[1:, columns]
+            )[0]

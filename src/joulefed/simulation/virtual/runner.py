@@ -12,10 +12,9 @@ from joulefed.simulation.measures import JOB_DTYPE, Outcome, RoundResult, comput
 from joulefed.simulation.virtual.backhaul import Backhaul
 from joulefed.simulation.virtual.check_ins import CheckInQueue
 from joulefed.simulation.virtual.coordinator import VirtualRound
-from joulefed.simulation.virtual.gateway import VirtualGateway
+from joulefed.simulation.virtual.gateways import VirtualGateways
 from joulefed.simulation.virtual.job_energy import JobEnergyMeter
 from joulefed.simulation.virtual.jobs import JobRunner
-from joulefed.simulation.virtual.timeline import Process, Timeline
 from joulefed.simulation.world import World
 
 # Once a round has ended and the fleet has woken, no decision depends on timing, so batches can be longer.
@@ -61,32 +60,33 @@ class RoundRunner:
         world, round_index = simulation.world, simulation.round_index
         self._simulation = simulation
         self._world = world
-        self._timeline = timeline = Timeline(round_index * world.period_s)
         self._end_s = (round_index + 1 - PERIOD_MARGIN) * world.period_s
+        opened_s = round_index * world.period_s
         simulation.ledger.open_round(round_index)
         simulation.backhaul.discard_check_ins()
-        simulation.declare_capacities(timeline.now_s)
+        simulation.declare_capacities(opened_s)
         self._round = VirtualRound(
-            simulation.planner, round_index + 1, simulation.settings, world.scenario.coordinator, timeline
+            simulation.planner, round_index, simulation.settings, world.scenario.coordinator
         )
-        self._gateways = [
-            VirtualGateway(index, world, simulation.backhaul, self._round, timeline)
-            for index in range(len(world.gateways.ids))
-        ]
+        self._gateways = VirtualGateways(world, simulation.backhaul, self._round)
         self._check_ins = CheckInQueue(world, simulation.ledger, round_index)
         self._meter = JobEnergyMeter(world, simulation.ledger, round_index)
-        self._job_runner = JobRunner(world, round_index, self._meter, self._gateways, timeline, self._end_s)
+        self._job_runner = JobRunner(world, round_index, self._meter, self._gateways, self._end_s)
         self._job_batches = [np.zeros(0, dtype=JOB_DTYPE)]
-        timeline.start_process(timeline.now_s, self._follow_capacity_changes())
 
     def run_to_end(self) -> RoundResult:
-        while self._timeline.now_s < self._end_s:
-            now_s = self._find_next_batch_time()
-            self._timeline.run_until(now_s)
-            self._round.record_results()
+        now_s = self._round.opened_s
+        while now_s < self._end_s:
+            previous_s, now_s = now_s, self._find_next_batch_time(now_s)
+            if self._world.events.capacity_override.has_changed(previous_s, now_s):
+                self._simulation.declare_capacities(now_s)
+            # Nothing that happens within an interval reaches the coordinator before the interval's end.
+            self._round.advance(now_s)
+            self._job_runner.advance(now_s)
+            self._gateways.send_batches(now_s)
             if reports := self._check_ins.collect_reports(now_s, self._round.closed_s):
                 self._answer_check_ins(reports, now_s)
-        self._round.end_round()
+        self._round.end_round(now_s)
         self._meter.settle_activities()
         published_s = self._round.published_s
         return RoundResult(
@@ -98,19 +98,20 @@ class RoundRunner:
             jobs=self._finish_jobs(),
         )
 
-    def _find_next_batch_time(self) -> float:
+    def _find_next_batch_time(self, now_s: float) -> float:
         """Return the end of the next batching interval in which anything happens."""
-        now_s, opened_s = self._timeline.now_s, self._round.opened_s
+        opened_s = self._round.opened_s
         interval_s = self._simulation.settings.batch_interval_s
         if self._round.has_ended and now_s > opened_s + self._world.scenario.fleet.wake_window_s + interval_s:
             interval_s = max(interval_s, IDLE_BATCH_INTERVAL_S)
-        next_s = min(self._timeline.get_next_time(), self._check_ins.get_next_time(), self._end_s)
+        next_s = min(
+            self._round.get_next_time(),
+            self._job_runner.get_next_time(),
+            self._gateways.unsealed.next_due_s,
+            self._check_ins.get_next_time(),
+            self._end_s,
+        )
         return min(now_s + max(math.ceil((next_s - now_s) / interval_s), 1) * interval_s, self._end_s)
-
-    def _follow_capacity_changes(self) -> Process:
-        for change_s in self._world.events.capacity_override.list_changes(self._timeline.now_s, self._end_s):
-            yield change_s
-            self._simulation.declare_capacities(change_s)
 
     def _answer_check_ins(self, reports: Reports, now_s: float) -> None:
         sensors = reports.rows["sensor"].copy()
@@ -120,14 +121,14 @@ class RoundRunner:
         last_reports["reported_s"][sensors] = times.wake_s[sensors]
         committed_s = now_s + self._world.scenario.coordinator.commit_s
         heard_s = self._simulation.backhaul.send_decisions(reports.rows["gateway"], committed_s)
-        plan = self._round.decide_check_ins(reports)
+        plan = self._round.decide_check_ins(reports, now_s)
         if len(plan.assignments):
             self._record_assignments(plan.assignments)
-        has_job = plan.decisions["mode"] != Mode.SIT_OUT
+        has_job = plan.decisions["mode"] != Mode.SIT_OUT.value
         wake_s = heard_s + np.maximum(plan.decisions["wake_at_s"] - now_s, 0)
         self._check_ins.schedule_polls(sensors, np.where(has_job, np.inf, wake_s))
         if (is_started := has_job & (heard_s < self._end_s)).any():
-            self._job_runner.start_jobs(plan.decisions[is_started], wake_s[is_started])
+            self._job_runner.start_jobs(plan.decisions[is_started], wake_s[is_started], now_s)
 
     def _record_assignments(self, assignments: Records) -> None:
         jobs = np.zeros(len(assignments), dtype=JOB_DTYPE)
@@ -136,25 +137,20 @@ class RoundRunner:
         for name in REPORT_FIELDS:
             jobs[name] = self._simulation.last_reports[name][jobs["sensor"]]
         jobs["capacity"] = self._simulation.gateway_profiles["capacity"][jobs["gateway"]]
+        is_offload = jobs["mode"] == Mode.OFFLOAD.value
+        self._gateways.count_offloads(jobs["gateway"][is_offload], jobs["capacity"][is_offload])
         self._job_batches.append(jobs)
 
     def _finish_jobs(self) -> Records:
         """Return the round's jobs with their outcomes. A job that no other outcome fits was cancelled."""
-        outcomes = np.where(self._check_ins.has_browned_out, Outcome.BROWNOUT, Outcome.CANCELLED)
-        started = self._job_runner.jobs
-        for job in started:
-            if job.loss:
-                outcomes[job.sensor] = job.loss
-            elif job.outage_s < self._round.closed_s:
-                outcomes[job.sensor] = Outcome.DROPOUT
-        outcomes[[sensor for gateway in self._gateways for sensor in gateway.stored_sensors]] = Outcome.LATE
-        outcomes[self._round.accepted_sensors] = (
-            Outcome.ABANDONED if self._round.published_s is None else Outcome.APPLIED
-        )
-        started_sensors = np.array([job.sensor for job in started], dtype=np.int64)
-        self._simulation.ledger.last_job_round_id[started_sensors] = self._simulation.round_index + 1
-        ended_s = np.full(len(outcomes), -np.inf)
-        ended_s[started_sensors] = [job.ended_s for job in started]
+        outcomes, ended_s = self._job_runner.outcomes, self._job_runner.ended_s
+        is_interrupted = self._job_runner.outage_s < self._round.closed_s
+        outcomes[(outcomes == Outcome.CANCELLED) & is_interrupted] = Outcome.DROPOUT
+        outcomes[self._check_ins.has_browned_out] = Outcome.BROWNOUT
+        outcomes[self._gateways.select_stored_updates(self._world.all_sensors)] = Outcome.LATE
+        is_abandoned = self._round.published_s is None
+        outcomes[self._round.accepted_sensors] = Outcome.ABANDONED if is_abandoned else Outcome.APPLIED
+        self._simulation.ledger.last_job_round_id[np.isfinite(ended_s)] = self._simulation.round_index + 1
         jobs = np.concatenate(self._job_batches, dtype=JOB_DTYPE)
         jobs["outcome"] = outcomes[jobs["sensor"]]
         jobs["ended_s"] = ended_s[jobs["sensor"]]

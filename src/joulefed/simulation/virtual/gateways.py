@@ -1,0 +1,92 @@
+"""The gateways during one round, in virtual time: their channels, cores and outboxes."""
+
+import numpy as np
+
+from joulefed.planner.arrays import find_group_starts, simulate_fifo
+from joulefed.planner.types import Floats, Indexes
+from joulefed.simulation.virtual.backhaul import Backhaul
+from joulefed.simulation.virtual.coordinator import VirtualRound
+from joulefed.simulation.virtual.due_queue import DueQueue
+from joulefed.simulation.world import World
+
+
+class FifoServers:
+    """Channels or cores. Each serves its jobs in order, and an outage empties its queue."""
+
+    def __init__(self, server_count: int, max_duration_s: float) -> None:
+        self._free_s = np.zeros(server_count)
+        self._max_duration_s = max_duration_s  # Keeps one huge duration from absorbing the others' digits.
+
+    def reserve_time(self, servers: Indexes, ready_s: Floats, duration_s: Floats, outage_s: Floats) -> Floats:
+        """Queue jobs on the sorted `servers`, and return their start times."""
+        duration_s = np.minimum(duration_s, self._max_duration_s)
+        end_s = simulate_fifo(servers, np.maximum(ready_s, self._free_s[servers]), duration_s)
+        np.maximum.at(self._free_s, servers, np.minimum(end_s, outage_s))
+        return end_s - duration_s
+
+
+class VirtualGateways:
+    def __init__(self, world: World, backhaul: Backhaul, round_: VirtualRound) -> None:
+        self._world = world
+        self._backhaul = backhaul
+        self._round = round_
+        columns, sensor_count = world.gateways, len(world.all_sensors)
+        self._core_counts = np.minimum(columns.core_count, world.farms.sensor_count[columns.farm])
+        self._first_cores = np.cumsum(self._core_counts) - self._core_counts
+        self._cores = FifoServers(int(self._core_counts.sum()), world.period_s)
+        self.channels = FifoServers(len(columns.ids), world.period_s)
+        self._offload_counts = np.zeros(len(columns.ids), dtype=np.int64)
+        self._queued_counts = np.zeros(len(columns.ids), dtype=np.int64)
+        self._job_s = columns.job_cpu_s.copy()
+        self.unsealed = DueQueue()
+        self.job_gateways: Indexes = np.zeros(sensor_count, dtype=np.int64)  # By sensor.
+        # By sensor: unless the gateway learns of the close before this time, it stores the update.
+        self._irrevocable_s = np.full(sensor_count, np.inf)
+        self.model_ready_s = backhaul.model_ready_s
+
+    def count_offloads(self, gateways: Indexes, capacities: Indexes) -> None:
+        """Count newly assigned offloads, which slow a gateway's jobs once they exceed its capacity."""
+        np.add.at(self._offload_counts, gateways, 1)
+        load = self._offload_counts[gateways] / np.maximum(capacities, 1)
+        self._job_s[gateways] = self._world.gateways.job_cpu_s[gateways] * np.maximum(load, 1) ** 2
+
+    def get_close_times(self, gateways: Indexes) -> Floats:
+        """Return when `gateways` learn that the round has closed; infinity while it is open."""
+        return self._round.closed_s + self._backhaul.latency_s[gateways]
+
+    def queue_offloads(self, sensors: Indexes, uploaded_s: Floats, outage_s: Floats) -> None:
+        """Queue uploads, sorted by gateway and time, for the cores. A job must end before `outage_s`."""
+        gateways = self.job_gateways[sensors]
+        # A gateway's jobs take equally long, so dealing them to its cores in turn is FIFO.
+        positions = self._queued_counts[gateways] + np.arange(len(sensors)) - find_group_starts(gateways)
+        np.add.at(self._queued_counts, gateways, 1)
+        cores = self._first_cores[gateways] + positions % self._core_counts[gateways]
+        order = cores.argsort(kind="stable")
+        sensors, outage_s, job_s = sensors[order], outage_s[order], self._job_s[gateways]
+        ready_s = np.maximum(uploaded_s[order], self.model_ready_s[gateways])
+        start_s = self._cores.reserve_time(cores[order], ready_s, job_s, outage_s)
+        finish_s = start_s + job_s
+        is_finished = finish_s < outage_s
+        self.store_updates(sensors[is_finished], finish_s[is_finished], start_s[is_finished])
+
+    def store_updates(
+        self, sensors: Indexes, stored_s: Floats, irrevocable_s: Floats | float = -np.inf
+    ) -> None:
+        self._irrevocable_s[sensors] = irrevocable_s
+        self.unsealed.push_events(sensors, stored_s)
+
+    def select_stored_updates(self, sensors: Indexes) -> Indexes:
+        """Return those of `sensors` whose job yields an update, given that the close drops queued jobs."""
+        return sensors[self._irrevocable_s[sensors] < self.get_close_times(self.job_gateways[sensors])]
+
+    def report_lost_jobs(self, sensors: Indexes, detected_s: Floats) -> None:
+        self._round.receive_losses(sensors, detected_s + self._backhaul.latency_s[self.job_gateways[sensors]])
+
+    def send_batches(self, now_s: float) -> None:
+        """Seal each gateway's stored updates into one batch."""
+        if self.unsealed.next_due_s <= now_s:
+            sensors, _ = self.unsealed.pop_due(now_s)
+            sensors = self.select_stored_updates(sensors)
+            self._round.receive_updates(
+                sensors, self._backhaul.send_batches(self.job_gateways[sensors], now_s)
+            )
