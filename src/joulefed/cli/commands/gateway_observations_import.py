@@ -37,12 +37,14 @@ def run_command(
             {
                 "observation_count": len(observations),
                 "plot_count": len(plot_ids),
+                "local_time_zone": time.tzname[0],
                 "plots_without_sensors": without_sensors,
                 "plots_without_observations": without_observations,
             }
         )
     else:
         print(f"Stored {len(observations)} observations of {len(plot_ids)} plots.")
+        print(f"Any time without a UTC offset was read as local time ({time.tzname[0]}).")
         _print_plots("Plots without a sensor, whose observations are unused", without_sensors)
         _print_plots("Plots without observations, whose sensors sit out", without_observations)
 

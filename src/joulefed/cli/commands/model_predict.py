@@ -48,7 +48,7 @@ def run_command(
         print("A dash means that the plot's newest readings span too little time for a prediction.")
     if predictor.unenrolled_ids:
         print(
-            f"Unenrolled sensors ({len(predictor.unenrolled_ids)}) are listed by id, without plot corrections."
+            f"Unenrolled sensors ({len(predictor.unenrolled_ids)}) appear by id, without plot corrections."
         )
     if score:
         print(

@@ -1,0 +1,60 @@
+import math
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from joulefed.errors import InputError
+from joulefed.modelfile import save_model
+
+ARGUMENTS = ("model", "predict", "readings.csv")
+
+
+@pytest.fixture(autouse=True)
+def create_files(run_command):
+    """Create a model whose risk is 0.75 with block 0 alone, and 0.9 with any three other blocks."""
+    weights = np.zeros((2048, 256), np.float32)
+    weights[:, 0] = math.log(3) / math.sqrt(3)
+    weights[0, 0] = math.log(3)
+    save_model(Path("model.npz"), weights, 7)
+    Path("sensors.csv").write_text("sensor_id,plot_id\ns,north\nshort,south\n")
+    run_command("sensor", "import", "sensors.csv")
+    rows = [f"{name},2025-06-30 {hour}:00,20,95" for name in ("s", "unknown") for hour in range(24)]
+    header = "sensor_id,time,temperature_c,humidity_percent"
+    Path("readings.csv").write_text("\n".join([header, "short,2025-06-30,20,95", *rows]))
+
+
+def get_risks(result):
+    return {plot["plot_id"]: plot["risk"] for plot in result["plots"]}
+
+
+def test_gateway_supplies_plots_and_slices(run_command):
+    result = run_command(*ARGUMENTS, "--model", "model.npz")
+    assert get_risks(result) == pytest.approx({"north": 0.9, "unknown": 0.75, "south": None})
+    assert (result["model_version"], result["unenrolled_sensors"]) == (7, ["unknown"])
+
+
+def test_exported_model_needs_no_configuration(run_command):
+    result = run_command(*ARGUMENTS, "--model", "model.npz", gateway=None)
+    assert get_risks(result) == pytest.approx({"s": 0.75, "unknown": 0.75, "short": None})
+
+
+def test_score_is_the_log_loss_on_covered_observations(run_command):
+    Path("labels.csv").write_text("plot_id,time,value\nnorth,2025-06-30 20:00,0\nnorth,2025-05-01,1\n")
+    score = run_command(*ARGUMENTS, "--model", "model.npz", "--observations", "labels.csv")["score"]
+    assert score == pytest.approx({"example_count": 1, "loss": math.log(10), "untrained_loss": math.log(2)})
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ((), "holds no model yet"),
+        (("--model", "small.npz"), r"shape \(4, 4\), expected \(2048, 256\)"),
+        (("--model", "model.npz", "--observations", "labels.csv"), "no observation"),
+    ],
+)
+def test_unusable_input_is_explained(run_command, options, message):
+    save_model(Path("small.npz"), np.zeros((4, 4)), 1)
+    Path("labels.csv").write_text("plot_id,time,value\nnorth,2025-05-01,1\n")
+    with pytest.raises(InputError, match=message):
+        run_command(*ARGUMENTS, *options)
