@@ -1,0 +1,93 @@
+"""The most check-ins per second that a cluster commits, with requests of a fixed size in a closed loop.
+
+The fleet and the partition count grow with `--cores`, so that every core has the same work.
+"""
+
+import argparse
+import asyncio
+import itertools
+import time
+from collections.abc import Iterable
+
+from load.command_line import parse_count, parse_duration, report_progress, run_benchmark
+from load.farms import FarmGateway, connect_fleet, scale_reference_fleet
+from load.resources import measure_cpu_time
+from load.testbed import REPLICA_COUNT, add_testbed_options, start_testbed
+
+from joulefed.protocol.messages import MAX_ITEMS_PER_REQUEST, CheckIns
+
+SENSORS_PER_CORE = 125_000
+WARM_UP_S = 5.0
+
+
+class SaturatingGateway(FarmGateway):
+    async def register_sensors(self) -> None:
+        self.farm.start_period()
+        sensors = range(len(self.farm.sensor_ids))
+        for start in sensors[::MAX_ITEMS_PER_REQUEST]:
+            await self._send_check_ins(sensors[start : start + MAX_ITEMS_PER_REQUEST])
+
+    async def send_continuously(self, request_size: int, start_s: float, end_s: float) -> int:
+        """Return the number of check-ins answered between `start_s` and `end_s`.
+
+        A larger farm has more requests in flight. No sensor is in two of them, which the coordinator
+        would merge.
+        """
+        sensors = range(len(self.farm.sensor_ids))
+        group_count = max(1, len(sensors) // (2 * request_size))
+
+        async def send_group(group: range) -> int:
+            answered_count, cycle = 0, itertools.cycle(group)
+            while time.monotonic() < end_s:
+                count = await self._send_check_ins(itertools.islice(cycle, min(request_size, len(group))))
+                answered_count += count * (start_s <= time.monotonic() < end_s)
+            return answered_count
+
+        return sum(
+            await asyncio.gather(*(send_group(sensors[start::group_count]) for start in range(group_count)))
+        )
+
+    async def _send_check_ins(self, sensors: Iterable[int]) -> int:
+        request = CheckIns(self.status.version, self.farm.build_check_ins(sensors))
+        return len((await self.client.send_request(request)).decisions)
+
+
+async def measure_check_in_rate(options: argparse.Namespace) -> dict:
+    core_count = options.cores or 1
+    scenario = scale_reference_fleet(options.sensors or SENSORS_PER_CORE * core_count, options.seed)
+    settings = scenario.build_round_settings()
+    async with start_testbed(options, settings, scenario.model, REPLICA_COUNT * core_count) as testbed:
+        generators = testbed.generators
+        await connect_fleet(testbed, scenario, SaturatingGateway)
+        await generators.call_gateways(SaturatingGateway.register_sensors)
+        _, opening_s = await testbed.schedule_round()
+        report_progress(f"sending for {WARM_UP_S + options.duration:g} s")
+        start_s = opening_s + WARM_UP_S
+        sending = asyncio.create_task(
+            generators.call_gateways(
+                SaturatingGateway.send_continuously, options.request_size, start_s, start_s + options.duration
+            )
+        )
+        await asyncio.sleep(start_s - time.monotonic())
+        start_cpu_s = measure_cpu_time(generators.processes)
+        with testbed.monitor_replicas() as usages:
+            await asyncio.sleep(options.duration)
+        generator_cpu_s = measure_cpu_time(generators.processes) - start_cpu_s
+        return {
+            "sensor_count": scenario.sensor_count,
+            "partition_count": testbed.cluster.client_config.partition_count,
+            "check_ins_per_s": sum(await sending) / options.duration,
+            "generator_utilization": generator_cpu_s / options.duration / len(generators.processes),
+            "replicas": usages,
+            "audit": await testbed.run_audit(),
+        }
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--sensors", type=parse_count, help=f"default: {SENSORS_PER_CORE} times --cores")
+    parser.add_argument("--request-size", type=parse_count, default=64, help="check-ins per request")
+    parser.add_argument("--duration", type=parse_duration, default=10.0, help="measured seconds")
+    parser.add_argument("--seed", type=parse_count, default=1)
+    add_testbed_options(parser)
+    run_benchmark(parser, measure_check_in_rate)

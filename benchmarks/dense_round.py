@@ -1,0 +1,64 @@
+"""Rounds in which every client fetches the whole model and returns a dense update, on joulefed and Flower."""
+
+import argparse
+import statistics
+import subprocess
+import sys
+
+import msgspec
+from load.command_line import parse_count, run_benchmark
+from load.dense_flower import measure_flower_rounds
+from load.dense_joulefed import measure_joulefed_rounds
+from load.testbed import add_testbed_options
+
+from joulefed.errors import InputError
+from joulefed.protocol.settings import ModelSettings
+
+WARM_UP_ROUND_COUNT = 2
+
+
+def get_flower_version(python: str) -> str:
+    script = "import importlib.metadata as metadata; print(metadata.version('flwr'))"
+    try:
+        return subprocess.check_output([python, "-c", script], text=True, stderr=subprocess.DEVNULL).strip()
+    except (OSError, subprocess.CalledProcessError) as error:
+        raise InputError(f"--flower-python={python} has no Flower: run pip install -e '.[bench]'") from error
+
+
+def summarize_rounds(rounds: list[dict[str, float]]) -> dict:
+    """Return the medians of the rounds after the warm-up, and the peak memory of the whole run."""
+    measured = rounds[WARM_UP_ROUND_COUNT:]
+    return {
+        **{key: statistics.median(figures[key] for figures in measured) for key in measured[0]},
+        "peak_rss_bytes": max(figures["peak_rss_bytes"] for figures in rounds),
+        "round_times_s": [round(figures["round_s"], 3) for figures in measured],
+    }
+
+
+async def measure_dense_rounds(options: argparse.Namespace) -> dict:
+    flower_version = get_flower_version(options.flower_python)
+    try:
+        model = msgspec.convert({"parameter_count": options.parameters}, ModelSettings)
+    except msgspec.ValidationError as error:
+        raise InputError(f"--parameters={options.parameters}: {error}") from error
+    round_count = WARM_UP_ROUND_COUNT + options.rounds
+    joulefed_rounds, audit = await measure_joulefed_rounds(options, model, round_count)
+    return {
+        "gateway_count": options.gateways,
+        "update_bytes": 4 * options.parameters,
+        "joulefed": {**summarize_rounds(joulefed_rounds), "audit": audit},
+        "flower": {
+            **summarize_rounds(measure_flower_rounds(options, round_count)),
+            "version": flower_version,
+        },
+    }
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--gateways", type=parse_count, default=100, help="number of clients")
+    parser.add_argument("--parameters", type=parse_count, default=ModelSettings().parameter_count)
+    parser.add_argument("--rounds", type=parse_count, default=3, help="measured rounds, after the warm-up")
+    parser.add_argument("--flower-python", default=sys.executable, help="an interpreter that has Flower")
+    add_testbed_options(parser)
+    run_benchmark(parser, measure_dense_rounds)

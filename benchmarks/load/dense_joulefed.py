@@ -1,0 +1,98 @@
+"""Dense rounds on joulefed: each gateway has one sensor, whose slice is the whole model."""
+
+import argparse
+import asyncio
+from functools import partial
+
+import numpy as np
+
+from joulefed.config import ClientConfig
+from joulefed.errors import JoulefedError
+from joulefed.protocol.messages import CheckIn, CheckIns, GatewayProfile, SensorProfile
+from joulefed.protocol.outcomes import Mode
+from joulefed.protocol.settings import ModelLayout, ModelSettings, RoundSettings
+from load.command_line import report_progress
+from load.gateway import GeneratedGateway
+from load.testbed import REPLICA_COUNT, start_testbed
+from load.updates import UpdateSource, UpdateTotals
+
+GATEWAY_ID = "gateway"
+GOODPUT_BPS = 1e10
+
+
+class DenseGateway(GeneratedGateway):
+    def __init__(self, index: int, config: ClientConfig, layout: ModelLayout) -> None:
+        self._sensor_id = f"sensor-{index}"
+        updates = UpdateSource(
+            [self._sensor_id], np.arange(layout.block_count, dtype="<u4")[None], layout, index
+        )
+        super().__init__(config, f"farm-{index}", GatewayProfile(1, 1, 0.0), layout, updates)
+        self._sensor_profile: SensorProfile | None = SensorProfile(
+            train_j=1.0,
+            train_s=0.001,
+            tx_power_w=1.0,
+            rx_power_w=1.0,
+            idle_power_w=0.0,
+            message_j=0.0,
+            storage_j=100.0,
+            raw_bytes=1000,
+            slice_bytes=4 * layout.block_count * layout.block_size,
+        )
+
+    async def play_round(self, round_id: int) -> tuple[float, UpdateTotals]:
+        """Return the monotonic time at which the gateway heard of the round's end, and its saved update."""
+        self.updates.draw_updates()
+        await self.wait_for_status(lambda status: status.round_id == round_id)
+        await asyncio.gather(self._obtain_job(round_id), self.fetch_version())
+        is_saved = await self.deliver_batch(self.status, [0])
+        return await self.wait_for_round_end(round_id), self.updates.sum_updates([0] if is_saved else [])
+
+    async def _obtain_job(self, round_id: int) -> None:
+        while True:
+            links = {GATEWAY_ID: GOODPUT_BPS}
+            check_in = CheckIn(
+                self._sensor_id, 0, round_id, 100.0, 0.0, round_id - 1, links, True, self._sensor_profile
+            )
+            (decision,) = (
+                await self.client.send_request(CheckIns(self.status.version, [check_in]))
+            ).decisions
+            self._sensor_profile = None
+            if decision.mode is not Mode.SIT_OUT:
+                return
+            if decision.wait_s is None:
+                raise JoulefedError(f"{self._sensor_id} sits out round {round_id}: {decision.reason.name}")
+            await asyncio.sleep(decision.wait_s)
+
+
+def _create_gateways(layout: ModelLayout, configs: list[tuple[int, ClientConfig]]) -> list[DenseGateway]:
+    return [DenseGateway(index, config, layout) for index, config in configs]
+
+
+async def measure_joulefed_rounds(
+    options: argparse.Namespace, model: ModelSettings, round_count: int
+) -> tuple[list[dict[str, float]], dict[str, int]]:
+    """Return the figures of each round, and the audit's counts."""
+    rounds = []
+    async with start_testbed(
+        options, RoundSettings(quorum=options.gateways), model, REPLICA_COUNT
+    ) as testbed:
+        issue_config = testbed.cluster.issue_gateway_config
+        configs = [(index, issue_config(f"farm-{index}", GATEWAY_ID)) for index in range(options.gateways)]
+        await testbed.generators.create_gateways(partial(_create_gateways, model.layout), configs)
+        await testbed.generators.call_gateways(DenseGateway.connect)
+        for _ in range(round_count):
+            round_id, opening_s = await testbed.schedule_round()
+            with testbed.monitor_replicas() as usages:
+                results = await testbed.generators.call_gateways(DenseGateway.play_round, round_id)
+            end_times_s, acknowledged = zip(*results, strict=True)
+            await testbed.verify_round(round_id, options.gateways, acknowledged)
+            rounds.append(
+                {
+                    "round_s": max(end_times_s) - opening_s,
+                    "cpu_s": max(usage["cpu_s"] for usage in usages.values()),
+                    "total_cpu_s": sum(usage["cpu_s"] for usage in usages.values()),
+                    "peak_rss_bytes": max(usage["peak_rss_bytes"] for usage in usages.values()),
+                }
+            )
+            report_progress(f"joulefed round {round_id}: {rounds[-1]['round_s']:.2f} s")
+        return rounds, await testbed.run_audit()

@@ -1,0 +1,90 @@
+"""One farm's part in a round, in real time: check-ins, polls, jobs, batches and the new version."""
+
+import asyncio
+import math
+import time
+from array import array
+from dataclasses import dataclass, field
+from functools import partial
+
+from joulefed.protocol.messages import CheckIns, LostJob, RoundStatus
+from joulefed.protocol.outcomes import Mode, RoundPhase
+from load.batching import Arrival, Batcher
+from load.farms import FarmGateway
+from load.jobs import JobTimeline
+from load.updates import UpdateTotals
+
+
+@dataclass
+class RoundRecord:
+    """What one gateway observed. Times are on the monotonic clock, which all processes share."""
+
+    check_in_times_s: array = field(default_factory=partial(array, "d"))  # Pairs: arrival, answer.
+    update_times_s: array = field(default_factory=partial(array, "d"))  # Pairs: arrival, acknowledgement.
+    late_update_count: int = 0
+    request_count: int = 0
+    version_fetched_at_s: float = math.nan
+    acknowledged: UpdateTotals | None = None
+
+
+class StormGateway(FarmGateway):
+    async def prepare_round(self) -> None:
+        """Do the generator's own work before the round opens."""
+        self.farm.start_period()
+        self._jobs = JobTimeline(self.farm, self._add_update)
+        self._record = RoundRecord()
+        self._saved_sensors: list[int] = []
+        self._open_status: RoundStatus
+
+    async def play_round(self, round_id: int, opening_s: float) -> RoundRecord:
+        farm, record = self.farm, self._record
+        window_end_s = opening_s + farm.scenario.fleet.wake_window_s
+        wake_times_s = farm.random.uniform(opening_s, window_end_s, len(farm.sensor_ids)).tolist()
+        async with asyncio.TaskGroup() as tasks:
+            self._check_ins = Batcher(self.status.batch_interval_s, self._send_check_ins, tasks)
+            self._batches = Batcher(self.status.batch_interval_s, self._send_batch, tasks)
+            self._check_ins.add_arrivals((wake_s, sensor) for sensor, wake_s in enumerate(wake_times_s))
+            ended_at_s = await self.wait_for_round_end(round_id)
+            self._jobs.cancel_jobs()
+            tasks.create_task(self._check_ins.drain_arrivals(max(window_end_s, ended_at_s)))
+            tasks.create_task(self._batches.drain_arrivals(ended_at_s))
+            await self.fetch_version()
+            record.version_fetched_at_s = time.monotonic()
+        record.request_count = self._check_ins.request_count + self._batches.request_count
+        record.acknowledged = self.updates.sum_updates(self._saved_sensors)
+        return record
+
+    def _add_update(self, finish_s: float, sensor: int) -> None:
+        self._batches.add_arrivals([(finish_s, sensor)])
+
+    async def _send_check_ins(self, arrivals: list[Arrival]) -> None:
+        farm, lost_offloads = self.farm, self._jobs.lost_offloads
+        lost_jobs = tuple(
+            LostJob(self._open_status.round_id, farm.sensor_ids[sensor]) for sensor in lost_offloads
+        )
+        lost_offloads.clear()
+        check_ins = farm.build_check_ins([sensor for _, sensor in arrivals])
+        reply = await self.client.send_request(CheckIns(self.status.version, check_ins, lost_jobs))
+        now_s = time.monotonic()
+        polls = []
+        for (arrival_s, sensor), decision in zip(arrivals, reply.decisions, strict=True):
+            self._record.check_in_times_s.extend((arrival_s, now_s))
+            if decision.mode is Mode.SIT_OUT:
+                if decision.wait_s is not None:
+                    polls.append((now_s + decision.wait_s, sensor))
+            elif reply.status.phase is RoundPhase.OPEN:
+                self._open_status = reply.status
+                farm.charge_job(sensor, reply.status.round_id, decision.estimated_j)
+                self._jobs.start_job(sensor, decision)
+        if polls and not self._jobs.is_cancelled:
+            self._check_ins.add_arrivals(polls)
+
+    async def _send_batch(self, arrivals: list[Arrival]) -> None:
+        sensors = [sensor for _, sensor in arrivals]
+        if not await self.deliver_batch(self._open_status, sensors):
+            self._record.late_update_count += len(sensors)
+            return
+        now_s = time.monotonic()
+        self._saved_sensors += sensors
+        for arrival_s, _ in arrivals:
+            self._record.update_times_s.extend((arrival_s, now_s))

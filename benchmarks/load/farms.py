@@ -1,0 +1,116 @@
+"""The sensors of each farm, drawn from the simulator's world."""
+
+from collections.abc import Iterable
+from functools import partial
+
+import msgspec
+import numpy as np
+
+from joulefed.config import ClientConfig
+from joulefed.errors import InputError
+from joulefed.protocol.messages import CheckIn, GatewayProfile, SensorProfile
+from joulefed.simulation.devices import draw_devices, draw_farm_sizes
+from joulefed.simulation.scenario import FleetTable, Scenario
+from joulefed.simulation.world import World
+from load.command_line import report_progress
+from load.gateway import GeneratedGateway
+from load.testbed import Testbed
+from load.updates import UpdateSource
+
+
+def scale_reference_fleet(sensor_count: int, seed: int, **fleet_overrides: float) -> Scenario:
+    """Return the reference scenario with `sensor_count` sensors and the same mean farm size."""
+    reference = FleetTable()
+    farm_count = max(1, round(sensor_count * reference.farm_count / reference.sensor_count))
+    try:
+        return Scenario(seed=seed, fleet=FleetTable(farm_count, sensor_count, **fleet_overrides))
+    except ValueError as error:
+        raise InputError(str(error)) from error
+
+
+class Farm:
+    """One farm with one gateway. A sensor is an index into its columns."""
+
+    def __init__(self, world: World, index: int, rows: np.ndarray, profiles: np.ndarray) -> None:
+        gateways, sensors = world.gateways, world.sensors
+        self.scenario = scenario = world.scenario
+        self.farm_id = world.farms.ids[index]
+        self.gateway_profile = GatewayProfile(
+            gateways.capacity.item(index), gateways.core_count.item(index), gateways.job_cpu_s.item(index)
+        )
+        self.sensor_ids = [sensors.ids[row] for row in rows]
+        profile_rows = profiles[list(SensorProfile.__struct_fields__)].tolist()
+        self.profiles = msgspec.convert(profile_rows, list[SensorProfile], strict=False)
+        self.goodput_bps = sensors.goodput_bps[rows, 0].tolist()
+        self.random = np.random.default_rng([scenario.seed, index])
+        self.updates = UpdateSource(self.sensor_ids, world.draw_blocks(rows), scenario.model.layout, index)
+        self._links = [{gateways.ids[index]: rate_bps} for rate_bps in self.goodput_bps]
+        self._storage_j = sensors.storage_j[rows]
+        self._net_harvest_j = sensors.harvest_j[rows] - sensors.idle_j[rows]
+        self._energy_j = sensors.initial_charge[rows] * self._storage_j
+        self._last_job_round_ids = [0] * len(rows)
+        self._unsent_profiles = dict(enumerate(self.profiles))
+        self._sequence = 0
+        self._reports: list[tuple[float, float, int]] = []
+
+    def start_period(self) -> None:
+        """Add one period's harvest, and take a new measurement of every sensor."""
+        self._energy_j = np.clip(self._energy_j + self._net_harvest_j, 0, self._storage_j)
+        ages_s = self.random.uniform(*self.scenario.sensor.report_age_s, len(self.sensor_ids))
+        self._reports = list(
+            zip(self._energy_j.tolist(), ages_s.tolist(), self._last_job_round_ids, strict=True)
+        )
+        self.updates.draw_updates()
+
+    def build_check_ins(self, sensors: Iterable[int]) -> list[CheckIn]:
+        """Return a check-in for each of `sensors`. A sensor's first one carries its profile."""
+        self._sequence += 1
+        return [
+            CheckIn(
+                self.sensor_ids[sensor],
+                0,
+                self._sequence,
+                *self._reports[sensor],
+                self._links[sensor],
+                True,
+                self._unsent_profiles.pop(sensor, None),
+            )
+            for sensor in sensors
+        ]
+
+    def charge_job(self, sensor: int, round_id: int, energy_j: float) -> None:
+        self._energy_j[sensor] -= energy_j
+        self._last_job_round_ids[sensor] = round_id
+
+
+class FarmGateway(GeneratedGateway):
+    def __init__(self, config: ClientConfig, farm: Farm) -> None:
+        super().__init__(config, farm.farm_id, farm.gateway_profile, farm.scenario.model.layout, farm.updates)
+        self.farm = farm
+
+
+async def connect_fleet(testbed: Testbed, scenario: Scenario, gateway_type: type[FarmGateway]) -> None:
+    """Create and connect one `gateway_type` per farm of `scenario`."""
+    report_progress(f"connecting {scenario.farm_count} gateways")
+    devices = draw_devices(scenario, np.arange(1))
+    # By descending size, so that dealing the farms out balances the generator processes.
+    configs = [
+        (farm, testbed.cluster.issue_gateway_config(devices.farms.ids[farm], devices.gateways.ids[farm]))
+        for farm in np.argsort(-devices.farms.sensor_count).tolist()
+    ]
+    await testbed.generators.create_gateways(partial(_create_gateways, scenario, gateway_type), configs)
+    await testbed.generators.call_gateways(gateway_type.connect)
+
+
+def _create_gateways(
+    scenario: Scenario, gateway_type: type[FarmGateway], configs: list[tuple[int, ClientConfig]]
+) -> list[FarmGateway]:
+    sensor_farms = np.repeat(np.arange(scenario.farm_count), draw_farm_sizes(scenario))
+    fleet_indexes = np.flatnonzero(np.isin(sensor_farms, [farm for farm, _ in configs]))
+    world = World(scenario, draw_devices(scenario, fleet_indexes))
+    profiles = world.build_sensor_profiles()
+    gateways = []
+    for farm, config in configs:
+        rows = np.arange(*world.sensors.farm.searchsorted([farm, farm + 1]))
+        gateways.append(gateway_type(config, Farm(world, farm, rows, profiles[rows])))
+    return gateways

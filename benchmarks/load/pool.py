@@ -1,0 +1,85 @@
+"""Generator processes. Each runs many gateways on one event loop."""
+
+import asyncio
+import gc
+import multiprocessing
+import os
+import threading
+from collections.abc import Callable, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
+from typing import Any, Self
+
+import psutil
+import uvloop
+
+from joulefed.cluster.processes import set_parent_death_signal
+from joulefed.errors import JoulefedError
+
+# The state of a generator process.
+_loop: asyncio.AbstractEventLoop
+_gateways: list[Any] = []
+
+
+class GeneratorPool:
+    """One process per element of `cores`. Each may run on any of them."""
+
+    def __init__(self, cores: Sequence[int]) -> None:
+        context = multiprocessing.get_context("spawn")
+        self._executors = [ProcessPoolExecutor(1, context, _initialize_process, (cores,)) for _ in cores]
+        process_ids = [executor.submit(os.getpid) for executor in self._executors]
+        self.processes = [psutil.Process(process_id.result()) for process_id in process_ids]
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for process, executor in zip(self.processes, self._executors, strict=True):
+            with suppress(psutil.NoSuchProcess):
+                process.kill()
+            executor.shutdown()
+
+    async def create_gateways(self, factory: Callable[[list], list], specifications: list) -> None:
+        """Deal `specifications` to the processes, each of which passes its share to `factory`."""
+        step = len(self._executors)
+        await asyncio.gather(
+            *(
+                asyncio.wrap_future(executor.submit(_create_gateways, factory, specifications[index::step]))
+                for index, executor in enumerate(self._executors[: len(specifications)])
+            )
+        )
+
+    async def call_gateways(self, method: Callable, *arguments: object) -> list:
+        """Run the coroutine function `method` on every gateway concurrently, and return all results."""
+        calls = [executor.submit(_call_gateways, method, arguments) for executor in self._executors]
+        return [
+            result for share in await asyncio.gather(*map(asyncio.wrap_future, calls)) for result in share
+        ]
+
+
+def _initialize_process(cores: Sequence[int]) -> None:
+    global _loop
+    set_parent_death_signal()
+    os.sched_setaffinity(0, cores)
+    gc.set_threshold(100_000)  # A full collection would stall the loop, and count as the cluster's latency.
+    # The loop has its own thread, so that connections stay alive between calls.
+    _loop = uvloop.new_event_loop()
+    threading.Thread(target=_loop.run_forever, daemon=True).start()
+
+
+def _create_gateways(factory: Callable[[list], list], specifications: list) -> None:
+    async def run_factory() -> None:
+        _gateways.extend(factory(specifications))
+
+    asyncio.run_coroutine_threadsafe(run_factory(), _loop).result()
+
+
+def _call_gateways(method: Callable, arguments: tuple) -> list:
+    async def gather_results() -> list:
+        return await asyncio.gather(*(method(gateway, *arguments) for gateway in _gateways))
+
+    gc.freeze()
+    try:
+        return asyncio.run_coroutine_threadsafe(gather_results(), _loop).result()
+    except JoulefedError as error:
+        raise JoulefedError(str(error)) from error  # Not every subclass can be unpickled.

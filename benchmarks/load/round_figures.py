@@ -1,0 +1,46 @@
+"""The figures of one round, from the gateways' records and the coordinator's summary."""
+
+import time
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+from joulefed.protocol.operator import RoundSummary
+from load.farm_round import RoundRecord
+
+
+def compute_round_figures(summary: RoundSummary, records: Sequence[RoundRecord], opening_s: float) -> dict:
+    """`opening_s` is the monotonic time at which the published round of `summary` was due to open."""
+    check_in_times_s = _join_pairs(record.check_in_times_s for record in records) - opening_s
+    update_times_s = _join_pairs(record.update_times_s for record in records) - opening_s
+    check_in, update = _describe_latency(check_in_times_s), _describe_latency(update_times_s)
+    # The quorum is reached at the acknowledgement that completes it, before the leader notices it.
+    quorum_s = float(np.sort(update_times_s[:, 1])[summary.quorum - 1])
+    opening_lag_s = summary.opened_unix_s - (time.time() - time.monotonic() + opening_s)
+    publish_delay_s = opening_lag_s + summary.publish_delay_s
+    quorum_to_publish_s = publish_delay_s - min(quorum_s, opening_lag_s + summary.close_delay_s)
+    round_delay_s = float(np.quantile([record.version_fetched_at_s for record in records], 0.99)) - opening_s
+    return {
+        "round_id": summary.round_id,
+        "coordinator_delay_fraction": (check_in["p99_s"] + update["p99_s"] + quorum_to_publish_s)
+        / round_delay_s,
+        "round_delay_s": round_delay_s,
+        "publish_delay_s": publish_delay_s,
+        "quorum_to_publish_s": quorum_to_publish_s,
+        **{f"check_in_{key}": value for key, value in check_in.items()},
+        **{f"update_{key}": value for key, value in update.items()},
+        "quorum": summary.quorum,
+        "assigned_count": summary.assigned_count,
+        "late_update_count": sum(record.late_update_count for record in records),
+        "request_count": sum(record.request_count for record in records),
+        "answered_check_ins_by_second": np.bincount(check_in_times_s[:, 1].astype(int)).tolist(),
+    }
+
+
+def _join_pairs(arrays: Iterable[Sequence[float]]) -> np.ndarray:
+    return np.concatenate(list(arrays)).reshape(-1, 2)
+
+
+def _describe_latency(times_s: np.ndarray) -> dict[str, float]:
+    p50_s, p99_s, max_s = np.quantile(times_s[:, 1] - times_s[:, 0], [0.5, 0.99, 1]).tolist()
+    return {"p50_s": p50_s, "p99_s": p99_s, "max_s": max_s, "count": len(times_s)}

@@ -1,0 +1,133 @@
+"""Three replicas with TLS and fsync, and the generator processes beside them."""
+
+import argparse
+import os
+import tempfile
+import time
+from collections.abc import AsyncIterator, Iterable, Iterator
+from contextlib import ExitStack, asynccontextmanager, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from joulefed.audit.auditor import audit_cluster
+from joulefed.client.operator import OperatorClient
+from joulefed.cluster.local import LocalCluster
+from joulefed.errors import InputError, JoulefedError
+from joulefed.limits import raise_open_file_limit
+from joulefed.protocol.operator import RoundSummary
+from joulefed.protocol.outcomes import RoundPhase
+from joulefed.protocol.settings import ModelSettings, RoundSettings
+from load.command_line import parse_count, parse_duration, report_progress
+from load.pool import GeneratorPool
+from load.resources import ReplicaMonitor
+from load.updates import UpdateTotals, verify_version
+
+REPLICA_COUNT = 3
+READY_TIMEOUT_S = 300.0
+OPENING_DELAY_S = 1.0
+TOOLS_DIRECTORY = Path(__file__).parents[2] / ".tools" / "bin"  # `make setup` installs etcd there.
+
+
+def add_testbed_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--cores", type=parse_count, help="pin each replica to this many cores of its own")
+    parser.add_argument("--partitions", type=parse_count, help="default: derived from the load")
+    parser.add_argument("--commit-interval", type=parse_duration, help="seconds; default: the replica's")
+    parser.add_argument("--data-dir", type=Path, help="keep data and logs here; default: a temporary one")
+
+
+def divide_cores(count_per_replica: int | None) -> tuple[list[list[int]], list[int]]:
+    """Return the cores of each replica and the generator's. Without a count, they all share every core."""
+    cores = sorted(os.sched_getaffinity(0))
+    if count_per_replica is None:
+        return [cores] * REPLICA_COUNT, cores
+    reserved_count = REPLICA_COUNT * count_per_replica
+    if reserved_count >= len(cores):
+        raise InputError(f"--cores={count_per_replica} leaves none of {len(cores)} cores for the generator")
+    starts = range(0, reserved_count, count_per_replica)
+    return [cores[start : start + count_per_replica] for start in starts], cores[reserved_count:]
+
+
+def build_pinning_prefix(cores: Iterable[int]) -> list[str]:
+    return ["taskset", "--cpu-list", ",".join(map(str, cores))]
+
+
+@dataclass(frozen=True)
+class Testbed:
+    cluster: LocalCluster
+    operator: OperatorClient
+    generators: GeneratorPool
+
+    async def schedule_round(self) -> tuple[int, float]:
+        """Schedule the next round. Return its id and its opening time on the monotonic clock."""
+        await self.operator.pause()
+        status = await self.operator.resume(OPENING_DELAY_S)
+        return status.round_id + 1, time.monotonic() + status.next_round_after_s
+
+    @contextmanager
+    def monitor_replicas(self) -> Iterator[dict[str, dict[str, float]]]:
+        """Yield a dictionary that holds each replica's resource usage once the context has ended."""
+        usages: dict[str, dict[str, float]] = {}
+        with ExitStack() as stack:
+            monitors = {
+                name: stack.enter_context(
+                    ReplicaMonitor(self.cluster.processes[name].pid, config.data_directory)
+                )
+                for name, config in self.cluster.replica_configs.items()
+            }
+            yield usages
+        usages.update({name: monitor.summarize_usage() for name, monitor in monitors.items()})
+
+    async def verify_round(
+        self, round_id: int, acknowledged_count: int, acknowledged: Iterable[UpdateTotals]
+    ) -> RoundSummary:
+        """Raise JoulefedError unless the round published exactly the `acknowledged` updates."""
+        (summary,) = await self.operator.list_rounds(1, before_round_id=round_id + 1)
+        if summary.phase is not RoundPhase.PUBLISHED or summary.update_count != acknowledged_count:
+            raise JoulefedError(f"{acknowledged_count} updates were acknowledged, but the round is {summary}")
+        _, base = await self.operator.fetch_model(summary.version - 1)
+        _, published = await self.operator.fetch_model(summary.version)
+        verify_version(base, published, acknowledged)
+        return summary
+
+    async def run_audit(self) -> dict[str, int]:
+        """Audit the stored log, and raise JoulefedError unless it is clean."""
+        report_progress("auditing")
+        report = await audit_cluster(self.cluster.client_config)
+        if report.violation_count:
+            raise JoulefedError(
+                f"the audit found {report.violation_count} violations: {report.violations[:3]}"
+            )
+        return {"round_count": report.round_count, "violation_count": report.violation_count}
+
+
+@asynccontextmanager
+async def start_testbed(
+    options: argparse.Namespace, settings: RoundSettings, model: ModelSettings, default_partition_count: int
+) -> AsyncIterator[Testbed]:
+    """Start a paused cluster and idle generator processes."""
+    replica_cores, generator_cores = divide_cores(options.cores)
+    command_prefixes = {
+        f"replica-{number}": build_pinning_prefix(cores) for number, cores in enumerate(replica_cores, 1)
+    }
+    raise_open_file_limit()
+    os.environ["PATH"] += os.pathsep + str(TOOLS_DIRECTORY)
+    with (
+        tempfile.TemporaryDirectory(prefix="joulefed-benchmark-") as temporary_directory,
+        LocalCluster(
+            options.data_dir or Path(temporary_directory),
+            settings,
+            partition_count=options.partitions or default_partition_count,
+            model=model,
+            command_prefixes=command_prefixes,
+            start_paused=True,
+            **({"commit_interval_s": options.commit_interval} if options.commit_interval else {}),
+        ) as cluster,
+    ):
+        report_progress(
+            f"starting {REPLICA_COUNT} replicas of {cluster.client_config.partition_count} partitions"
+        )
+        cluster.start()
+        with GeneratorPool(generator_cores) as generators:
+            async with OperatorClient(cluster.client_config, timeout_s=60.0) as operator:
+                await operator.wait_until_ready(READY_TIMEOUT_S)
+                yield Testbed(cluster, operator, generators)
