@@ -9,12 +9,11 @@ import itertools
 import time
 from collections.abc import Iterable
 
+from joulefed.protocol.messages import MAX_ITEMS_PER_REQUEST, CheckIns
 from load.command_line import parse_count, parse_duration, report_progress, run_benchmark
 from load.farms import FarmGateway, connect_fleet, scale_reference_fleet
 from load.resources import measure_cpu_time
 from load.testbed import REPLICA_COUNT, add_testbed_options, start_testbed
-
-from joulefed.protocol.messages import MAX_ITEMS_PER_REQUEST, CheckIns
 
 SENSORS_PER_CORE = 125_000
 WARM_UP_S = 5.0

@@ -6,13 +6,13 @@ import subprocess
 import sys
 
 import msgspec
+
+from joulefed.errors import InputError
+from joulefed.protocol.settings import ModelSettings
 from load.command_line import parse_count, run_benchmark
 from load.dense_flower import measure_flower_rounds
 from load.dense_joulefed import measure_joulefed_rounds
 from load.testbed import add_testbed_options
-
-from joulefed.errors import InputError
-from joulefed.protocol.settings import ModelSettings
 
 WARM_UP_ROUND_COUNT = 2
 

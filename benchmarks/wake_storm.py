@@ -5,18 +5,18 @@ The first round also registers every sensor. The top-level figures are those of 
 
 import argparse
 import asyncio
-import math
 import time
 
+from msgspec.structs import replace
+
+from joulefed.cluster.specification import choose_partition_count
+from joulefed.protocol.outcomes import PolicyName
 from load.command_line import parse_count, parse_duration, report_progress, run_benchmark
 from load.farm_round import StormGateway
 from load.farms import connect_fleet, scale_reference_fleet
 from load.resources import measure_cpu_time
 from load.round_figures import compute_round_figures
 from load.testbed import READY_TIMEOUT_S, Testbed, add_testbed_options, start_testbed
-from msgspec.structs import replace
-
-from joulefed.protocol.outcomes import PolicyName
 
 
 async def kill_leader(testbed: Testbed, kill_at_s: float) -> str:
@@ -58,7 +58,7 @@ async def measure_wake_storm(options: argparse.Namespace) -> dict:
     if options.batch_interval:
         settings = replace(settings, batch_interval_s=options.batch_interval)
     async with start_testbed(
-        options, settings, scenario.model, math.ceil(options.sensors / 62_500)
+        options, settings, scenario.model, choose_partition_count(options.sensors)
     ) as testbed:
         await connect_fleet(testbed, scenario, StormGateway)
         rounds = [await measure_round(testbed, None) for _ in range(options.rounds - 1)]
