@@ -58,12 +58,12 @@ async def measure_check_in_rate(options: argparse.Namespace) -> dict:
     async with start_testbed(options, settings, scenario.model, REPLICA_COUNT * core_count) as testbed:
         generators = testbed.generators
         await connect_fleet(testbed, scenario, SaturatingGateway)
-        await generators.call_gateways(SaturatingGateway.register_sensors)
+        await generators.call_actors(SaturatingGateway.register_sensors)
         _, opening_s = await testbed.schedule_round()
         report_progress(f"sending for {WARM_UP_S + options.duration:g} s")
         start_s = opening_s + WARM_UP_S
         sending = asyncio.create_task(
-            generators.call_gateways(
+            generators.call_actors(
                 SaturatingGateway.send_continuously, options.request_size, start_s, start_s + options.duration
             )
         )

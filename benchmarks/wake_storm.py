@@ -29,11 +29,11 @@ async def kill_leader(testbed: Testbed, kill_at_s: float) -> str:
 
 async def measure_round(testbed: Testbed, kill_after_s: float | None) -> dict:
     generators = testbed.generators
-    await generators.call_gateways(StormGateway.prepare_round)
+    await generators.call_actors(StormGateway.prepare_round)
     start_cpu_s = measure_cpu_time(generators.processes)
     with testbed.monitor_replicas() as usages:
         round_id, opening_s = await testbed.schedule_round()
-        playing = asyncio.create_task(generators.call_gateways(StormGateway.play_round, round_id, opening_s))
+        playing = asyncio.create_task(generators.call_actors(StormGateway.play_round, round_id, opening_s))
         killed_replica = await kill_leader(testbed, opening_s + kill_after_s) if kill_after_s else None
         records = await playing
     update_count = sum(len(record.update_times_s) // 2 for record in records)

@@ -3,11 +3,16 @@
 import argparse
 import asyncio
 import math
+import os
 import sys
 from collections.abc import Callable, Coroutine, Iterator
+from pathlib import Path
 
 from joulefed.cli.output import print_json, print_table
 from joulefed.errors import InputError, JoulefedError
+from joulefed.limits import raise_open_file_limit
+
+TOOLS_DIRECTORY = Path(__file__).parents[2] / ".tools" / "bin"  # `make setup` installs etcd there.
 
 
 def parse_count(text: str) -> int:
@@ -32,6 +37,9 @@ def run_benchmark(
     """Parse the command line, and print the result of `measure` as a table or as JSON."""
     parser.add_argument("--json", action="store_true", help="print one JSON object on standard output")
     options = parser.parse_args()
+    raise_open_file_limit()
+    os.environ["PATH"] += os.pathsep + str(TOOLS_DIRECTORY)
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
     try:
         result = asyncio.run(measure(options))
     except JoulefedError as error:

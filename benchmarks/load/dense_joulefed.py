@@ -78,12 +78,12 @@ async def measure_joulefed_rounds(
     ) as testbed:
         issue_config = testbed.cluster.issue_gateway_config
         configs = [(index, issue_config(f"farm-{index}", GATEWAY_ID)) for index in range(options.gateways)]
-        await testbed.generators.create_gateways(partial(_create_gateways, model.layout), configs)
-        await testbed.generators.call_gateways(DenseGateway.connect)
+        await testbed.generators.create_actors(partial(_create_gateways, model.layout), configs)
+        await testbed.generators.call_actors(DenseGateway.connect)
         for _ in range(round_count):
             round_id, opening_s = await testbed.schedule_round()
             with testbed.monitor_replicas() as usages:
-                results = await testbed.generators.call_gateways(DenseGateway.play_round, round_id)
+                results = await testbed.generators.call_actors(DenseGateway.play_round, round_id)
             end_times_s, acknowledged = zip(*results, strict=True)
             await testbed.verify_round(round_id, options.gateways, acknowledged)
             rounds.append(

@@ -98,8 +98,8 @@ async def connect_fleet(testbed: Testbed, scenario: Scenario, gateway_type: type
         (farm, testbed.cluster.issue_gateway_config(devices.farms.ids[farm], devices.gateways.ids[farm]))
         for farm in np.argsort(-devices.farms.sensor_count).tolist()
     ]
-    await testbed.generators.create_gateways(partial(_create_gateways, scenario, gateway_type), configs)
-    await testbed.generators.call_gateways(gateway_type.connect)
+    await testbed.generators.create_actors(partial(_create_gateways, scenario, gateway_type), configs)
+    await testbed.generators.call_actors(gateway_type.connect)
 
 
 def _create_gateways(

@@ -1,4 +1,4 @@
-"""Generator processes. Each runs many gateways on one event loop."""
+"""Generator processes. Each runs many actors, such as gateways, on one event loop."""
 
 import asyncio
 import gc
@@ -18,15 +18,17 @@ from joulefed.errors import JoulefedError
 
 # The state of a generator process.
 _loop: asyncio.AbstractEventLoop
-_gateways: list[Any] = []
+_actors: list[Any] = []
 
 
 class GeneratorPool:
-    """One process per element of `cores`. Each may run on any of them."""
+    """`process_count` processes, each of which may run on any of `cores`."""
 
-    def __init__(self, cores: Sequence[int]) -> None:
+    def __init__(self, cores: Sequence[int], process_count: int) -> None:
         context = multiprocessing.get_context("spawn")
-        self._executors = [ProcessPoolExecutor(1, context, _initialize_process, (cores,)) for _ in cores]
+        self._executors = [
+            ProcessPoolExecutor(1, context, _initialize_process, (cores,)) for _ in range(process_count)
+        ]
         process_ids = [executor.submit(os.getpid) for executor in self._executors]
         self.processes = [psutil.Process(process_id.result()) for process_id in process_ids]
 
@@ -39,19 +41,19 @@ class GeneratorPool:
                 process.kill()
             executor.shutdown()
 
-    async def create_gateways(self, factory: Callable[[list], list], specifications: list) -> None:
+    async def create_actors(self, factory: Callable[[list], list], specifications: list) -> None:
         """Deal `specifications` to the processes, each of which passes its share to `factory`."""
         step = len(self._executors)
         await asyncio.gather(
             *(
-                asyncio.wrap_future(executor.submit(_create_gateways, factory, specifications[index::step]))
+                asyncio.wrap_future(executor.submit(_create_actors, factory, specifications[index::step]))
                 for index, executor in enumerate(self._executors[: len(specifications)])
             )
         )
 
-    async def call_gateways(self, method: Callable, *arguments: object) -> list:
-        """Run the coroutine function `method` on every gateway concurrently, and return all results."""
-        calls = [executor.submit(_call_gateways, method, arguments) for executor in self._executors]
+    async def call_actors(self, method: Callable, *arguments: object) -> list:
+        """Run the coroutine function `method` on every actor concurrently, and return all results."""
+        calls = [executor.submit(_call_actors, method, arguments) for executor in self._executors]
         return [
             result for share in await asyncio.gather(*map(asyncio.wrap_future, calls)) for result in share
         ]
@@ -67,16 +69,16 @@ def _initialize_process(cores: Sequence[int]) -> None:
     threading.Thread(target=_loop.run_forever, daemon=True).start()
 
 
-def _create_gateways(factory: Callable[[list], list], specifications: list) -> None:
+def _create_actors(factory: Callable[[list], list], specifications: list) -> None:
     async def run_factory() -> None:
-        _gateways.extend(factory(specifications))
+        _actors.extend(factory(specifications))
 
     asyncio.run_coroutine_threadsafe(run_factory(), _loop).result()
 
 
-def _call_gateways(method: Callable, arguments: tuple) -> list:
+def _call_actors(method: Callable, arguments: tuple) -> list:
     async def gather_results() -> list:
-        return await asyncio.gather(*(method(gateway, *arguments) for gateway in _gateways))
+        return await asyncio.gather(*(method(actor, *arguments) for actor in _actors))
 
     gc.freeze()
     try:

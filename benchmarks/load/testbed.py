@@ -13,7 +13,6 @@ from joulefed.audit.auditor import audit_cluster
 from joulefed.client.operator import OperatorClient
 from joulefed.cluster.local import LocalCluster
 from joulefed.errors import InputError, JoulefedError
-from joulefed.limits import raise_open_file_limit
 from joulefed.protocol.operator import RoundSummary
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelSettings, RoundSettings
@@ -25,7 +24,6 @@ from load.updates import UpdateTotals, verify_version
 REPLICA_COUNT = 3
 READY_TIMEOUT_S = 300.0
 OPENING_DELAY_S = 1.0
-TOOLS_DIRECTORY = Path(__file__).parents[2] / ".tools" / "bin"  # `make setup` installs etcd there.
 
 
 def add_testbed_options(parser: argparse.ArgumentParser) -> None:
@@ -109,8 +107,6 @@ async def start_testbed(
     command_prefixes = {
         f"replica-{number}": build_pinning_prefix(cores) for number, cores in enumerate(replica_cores, 1)
     }
-    raise_open_file_limit()
-    os.environ["PATH"] += os.pathsep + str(TOOLS_DIRECTORY)
     with (
         tempfile.TemporaryDirectory(prefix="joulefed-benchmark-") as temporary_directory,
         LocalCluster(
@@ -127,7 +123,7 @@ async def start_testbed(
             f"starting {REPLICA_COUNT} replicas of {cluster.client_config.partition_count} partitions"
         )
         cluster.start()
-        with GeneratorPool(generator_cores) as generators:
+        with GeneratorPool(generator_cores, len(generator_cores)) as generators:
             async with OperatorClient(cluster.client_config, timeout_s=60.0) as operator:
                 await operator.wait_until_ready(READY_TIMEOUT_S)
                 yield Testbed(cluster, operator, generators)
