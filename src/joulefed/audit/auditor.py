@@ -86,6 +86,7 @@ async def audit_log(read_blob: BlobReader, view: View, round_limit: int | None =
 async def _read_records(read_blob: BlobReader, view: View, round_limit: int | None) -> list[RoundRecord]:
     """Return the records to audit, oldest first, after the one that precedes them."""
     retained_round_id = max(head.position.retained_round_id for head in view.heads)
+    retained_round_id = max(retained_round_id, view.control.restored_round_id)  # A backup has no logs.
     records = []
     async for record in iterate_records(read_blob, await read_record(read_blob, view.round.record)):
         records.append(record)

@@ -22,6 +22,7 @@ from joulefed.tls import Identity, Role
 
 ROOT_VALIDITY_DAYS = 7300
 DEFAULT_VALIDITY_DAYS = 730
+RENEWAL_DAYS = 90
 MAX_NAME_BYTES = 64  # RFC 5280's limit for a common name and an organization name.
 CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
 ROOT_NAMES = ("replica-root", "client-root")
@@ -40,7 +41,7 @@ class Credential:
 
 
 class Authority:
-    """Issues certificates, and keeps a copy of each under `directory/issued`."""
+    """Issues certificates, and records in `directory` which ones were issued and revoked."""
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
@@ -52,6 +53,7 @@ class Authority:
         """Create a new authority in `directory`, which must not exist."""
         directory.mkdir(mode=0o700, parents=True)
         (directory / "issued").mkdir()
+        (directory / "revoked").mkdir()
         for name in ROOT_NAMES:
             _create_root(name).write_files(directory / f"{name}.pem", directory / f"{name}.key")
         return cls(directory)
@@ -90,15 +92,23 @@ class Authority:
         copy_path = self.directory / "issued" / f"{certificate.serial_number:x}.pem"
         copy_path.write_bytes(certificate.public_bytes(PEM))
         output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        files = TlsFiles(*(output_directory / f"{stem}.pem" for stem in ("authority", "certificate", "key")))
+        files = get_tls_files(output_directory)
         files.authority.write_bytes(self._bundle)
         Credential(certificate, key).write_files(files.certificate, files.key)
         return files
 
-    def list_identities(self) -> list[Identity]:
-        """Return the identity in every certificate that this authority has issued."""
-        paths = sorted((self.directory / "issued").glob("*.pem"))
-        return [get_identity(load_certificates(path)[0]) for path in paths]
+    def list_certificates(self) -> list[x509.Certificate]:
+        return [load_certificates(path)[0] for path in sorted((self.directory / "issued").glob("*.pem"))]
+
+    def record_revocation(self, serial: str) -> None:
+        (self.directory / "revoked" / serial).touch()
+
+    def is_revoked(self, serial: str) -> bool:
+        return (self.directory / "revoked" / serial).exists()
+
+
+def get_tls_files(directory: Path) -> TlsFiles:
+    return TlsFiles(*(directory / f"{stem}.pem" for stem in ("authority", "certificate", "key")))
 
 
 def check_subject_name(key: str, value: str) -> None:

@@ -1,7 +1,6 @@
 """Membership changes, consistency checks and maintenance, through etcd's JSON API."""
 
 import asyncio
-import base64
 import contextlib
 import ssl
 from collections.abc import Awaitable, Callable
@@ -15,7 +14,7 @@ from joulefed.storage.etcd_store import EtcdStore
 
 RETRY_INTERVAL_S = 0.2
 MIN_DEFRAGMENT_BYTES = 16 * 2**20
-ALL_KEYS = dict.fromkeys(("key", "range_end"), base64.b64encode(b"\0").decode())
+ALL_KEYS = {"key": b"\0", "range_end": b"\0"}
 ResultT = TypeVar("ResultT")
 logger = structlog.get_logger()
 
@@ -34,7 +33,6 @@ class EtcdAdmin:
 
     def __init__(self, config: ReplicaConfig, ssl_context: ssl.SSLContext) -> None:
         self._peer_url = config.address.etcd_peer_url
-        self._other_urls = {peer.etcd_peer_url for peer in config.peers}
         self.own_store = EtcdStore([config.address.etcd_client_url], ssl_context)
         self._peer_stores = [EtcdStore([peer.etcd_client_url], ssl_context) for peer in config.peers]
         self.any_peer_store = EtcdStore([peer.etcd_client_url for peer in config.peers], ssl_context)
@@ -87,6 +85,5 @@ class EtcdAdmin:
             await self.own_store.call_api("/v3/maintenance/defragment", {})
 
     async def _find_own_member(self) -> dict[str, Any] | None:
-        """Return the member that is neither peer. A replaced machine may have had another address."""
         members = (await self.any_peer_store.call_api("/v3/cluster/member/list", {}))["members"]
-        return next((member for member in members if not self._other_urls & set(member["peerURLs"])), None)
+        return next((member for member in members if self._peer_url in member["peerURLs"]), None)

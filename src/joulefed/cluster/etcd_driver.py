@@ -63,8 +63,9 @@ class EtcdGateDriver(GateDriver):
                     await retry_until_available(self._admin.replace_with_learner)
                 return await self._run_with_member(self._promote_learner)
             case Phase.SERVING:
-                await self.workers.start(state.is_vouched)
-                return await self._run_with_member(self.workers.wait_for_exit, self._run_defragmentation)
+                return await self._run_with_member(
+                    lambda: self._supervise_workers(self._admin.own_store), self._run_defragmentation
+                )
 
     async def close(self) -> None:
         await self._admin.close()

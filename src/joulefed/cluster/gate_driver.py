@@ -1,9 +1,11 @@
 """The loop that runs the start gate's state machine."""
 
 import asyncio
+import contextlib
 import secrets
 import time
 from abc import ABC, abstractmethod
+from typing import NoReturn
 
 import structlog
 
@@ -11,11 +13,14 @@ from joulefed.cluster.gate import Event, GateState, Signal, apply_event
 from joulefed.cluster.processes import wait_for_first
 from joulefed.cluster.workers import WorkerGroup
 from joulefed.config import ReplicaConfig
+from joulefed.coordinator.records import CONTROL_KEY, Control, decode_stored
 from joulefed.errors import UnavailableError
+from joulefed.storage.metadata import MetadataStore
 
 MIN_BACKOFF_S = 0.25
 MAX_BACKOFF_S = 4.0
 BACKOFF_RESET_S = 20.0
+REVOCATION_POLL_INTERVAL_S = 1.0
 FAILURE_SIGNALS = (Signal.RESTART_NEEDED, Signal.DATA_REJECTED, Signal.WORKER_EXITED)
 logger = structlog.get_logger()
 
@@ -25,7 +30,7 @@ class GateDriver(ABC):
 
     def __init__(self, config: ReplicaConfig, workers: WorkerGroup) -> None:
         self.config = config
-        self.workers = workers
+        self._workers = workers
         self.state = GateState(generation=secrets.randbits(52))
         self.detail = ""
         self.revoked_serials: frozenset[str] = frozenset()
@@ -67,12 +72,24 @@ class GateDriver(ABC):
                 event = await wait_for_first(self._wait_for_change(), self._try_phase(state))
                 if event is not None:
                     self.submit_event(event, state.generation)
-                await self.workers.stop()
+                await self._workers.stop()
                 if event in FAILURE_SIGNALS:
                     await self._wait_for_backoff()
         finally:
-            await self.workers.stop()
+            await self._workers.stop()
             await self.close()
+
+    async def _supervise_workers(self, store: MetadataStore) -> Signal:
+        """Run the workers until one exits."""
+        await self._workers.start(self.state.is_vouched)
+        return await wait_for_first(self._workers.wait_for_exit(), self._follow_revocations(store))
+
+    async def _follow_revocations(self, store: MetadataStore) -> NoReturn:
+        while True:
+            with contextlib.suppress(UnavailableError):
+                if entry := (await store.read_snapshot()).get(CONTROL_KEY):
+                    self.revoked_serials = decode_stored(entry.value, Control).revoked_serials
+            await asyncio.sleep(REVOCATION_POLL_INTERVAL_S)
 
     async def _wait_for_change(self) -> Event | None:
         await self._state_changed.wait()

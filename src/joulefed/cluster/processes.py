@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 
 from joulefed.errors import InputError, JoulefedError
 
+LOCK_FILE_NAME = "lock"
 PR_SET_PDEATHSIG = 1
 STOP_TIMEOUT_S = 3.0
 ResultT = TypeVar("ResultT")
@@ -30,9 +31,9 @@ def lock_data_directory(directory: Path, timeout_s: float = 5.0) -> Iterator[int
     """Hold the exclusive lock on `directory`. A child that inherits the yielded descriptor holds it too."""
     try:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        file = (directory / "lock").open("a")
+        file = (directory / LOCK_FILE_NAME).open("a")
     except OSError as error:
-        raise InputError(f"data_directory={directory}: {error.strerror}") from error
+        raise InputError(f"{directory}: {error.strerror}") from error
     with file:
         deadline_s = time.monotonic() + timeout_s
         while True:
@@ -41,9 +42,19 @@ def lock_data_directory(directory: Path, timeout_s: float = 5.0) -> Iterator[int
                 break
             except BlockingIOError:
                 if time.monotonic() >= deadline_s:
-                    raise JoulefedError(f"data_directory={directory} is in use by another process") from None
+                    raise JoulefedError(f"{directory} is in use by another process") from None
                 time.sleep(0.01)
         yield file.fileno()
+
+
+def is_data_directory_locked(directory: Path) -> bool:
+    if not (directory / LOCK_FILE_NAME).exists():
+        return False
+    try:
+        with lock_data_directory(directory, timeout_s=0):
+            return False
+    except JoulefedError:
+        return True
 
 
 async def stop_process(process: asyncio.subprocess.Process) -> None:

@@ -29,8 +29,7 @@ class SqliteGateDriver(GateDriver):
                 await increment_epoch(self._store)
                 return Signal.CAUGHT_UP
             case Phase.SERVING:
-                await self.workers.start(state.is_vouched)
-                return await self.workers.wait_for_exit()
+                return await self._supervise_workers(self._store)
 
     async def close(self) -> None:
         await self._store.close()

@@ -9,6 +9,7 @@ import threading
 from pathlib import Path
 
 import uvloop
+from msgspec.structs import replace
 
 from joulefed.client.calls import create_session
 from joulefed.config import ReplicaConfig, load_config
@@ -41,6 +42,15 @@ async def run_worker(config: ReplicaConfig, partition: int, is_vouched: bool) ->
         )
 
 
+def load_replica_config(path: Path) -> ReplicaConfig:
+    """Read `path`. Like every other path in it, `model.initial_weights` is relative to its directory."""
+    config = load_config(path, ReplicaConfig)
+    if config.model.initial_weights is None:
+        return config
+    weights_path = path.parent / config.model.initial_weights
+    return replace(config, model=replace(config.model, initial_weights=str(weights_path)))
+
+
 def exit_with_supervisor() -> None:
     """Exit when standard input closes. A worker holds nothing that needs an orderly shutdown."""
     while os.read(sys.stdin.fileno(), 1):
@@ -59,7 +69,7 @@ def main() -> None:
     gc.freeze()
     gc.set_threshold(GC_ALLOCATION_THRESHOLD)
     try:
-        config = load_config(arguments.config, ReplicaConfig)
+        config = load_replica_config(arguments.config)
         configure_logging(replica=config.name, partition=arguments.partition)
         uvloop.run(run_worker(config, arguments.partition, arguments.vouched))
     except JoulefedError as error:

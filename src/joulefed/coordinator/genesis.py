@@ -11,9 +11,12 @@ from joulefed.coordinator.records import (
     ROUND_KEY,
     Control,
     RoundEntry,
+    View,
+    decode_stored,
     encode_stored,
     parse_view,
 )
+from joulefed.coordinator.restoration import BACKUP_VIEW_FILE_NAME, store_restored_round
 from joulefed.errors import InputError, UnavailableError
 from joulefed.modelfile import create_initial_weights
 from joulefed.protocol.operator import RoundKind, RoundSummary
@@ -49,6 +52,9 @@ async def load_first_snapshot(
 
 
 async def _store_initial_round(config: ReplicaConfig, blobs: ReplicatedBlobStore) -> dict[str, bytes]:
+    if (backup_path := config.data_directory / BACKUP_VIEW_FILE_NAME).exists():
+        backup_view = decode_stored(backup_path.read_bytes(), View)
+        return await store_restored_round(backup_view, blobs, config.time_scale)
     weights = create_initial_weights(config.model)
     model = Model(round_id=0, version=0, layout=config.model.layout, values=weights.tobytes())
     model_ref = await blobs.write_to_majority(BlobKind.MODEL, 0, encode_stored(model))

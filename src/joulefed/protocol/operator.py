@@ -75,7 +75,6 @@ class AbandonReason(StrEnum):
     NO_CHECK_INS = "no_check_ins"
     TOO_FEW_ELIGIBLE = "too_few_eligible"  # Fewer jobs than the quorum could be assigned.
     TOO_MANY_LOST = "too_many_lost"  # Enough jobs were assigned, but too few updates arrived in time.
-    RESTORED = "restored"  # The round was in progress in a restored backup.
 
 
 class RoundSummary(Result, frozen=True, kw_only=True):

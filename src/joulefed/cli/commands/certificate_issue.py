@@ -1,0 +1,27 @@
+"""`joulefed certificate issue`."""
+
+from typing import Annotated
+
+import typer
+
+from joulefed.cli.deployment_options import ClusterOption
+from joulefed.cli.output import JsonOption, print_json
+from joulefed.cluster.deployment import Deployment
+from joulefed.errors import InputError
+from joulefed.tls import Role
+
+
+def run_command(
+    name: Annotated[str, typer.Argument(help="The person or program that will use the kit.")],
+    cluster_directory: ClusterOption,
+    role: Annotated[str, typer.Option(help="read-only or operator.")] = Role.READ_ONLY.value,
+    as_json: JsonOption = False,
+) -> None:
+    """Write a client's kit: a configuration, a certificate and its key."""
+    if role not in (Role.READ_ONLY, Role.OPERATOR):
+        raise InputError(f"--role {role!r} must be read-only or operator")
+    path = Deployment(cluster_directory).write_client_kit(Role(role), name)
+    if as_json:
+        print_json({"name": name, "role": role, "config": path})
+    else:
+        print(f"Wrote the {role} kit {path.parent}. Use it with --config {path}.")

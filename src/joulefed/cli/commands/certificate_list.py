@@ -1,0 +1,24 @@
+"""`joulefed certificate list`."""
+
+from msgspec.structs import astuple
+
+from joulefed.cli.deployment_options import ClusterOption
+from joulefed.cli.output import JsonOption, print_json, print_table
+from joulefed.cluster.certificates import get_identity
+from joulefed.cluster.deployment import Deployment
+
+COLUMNS = ("role", "name", "farm_id", "serial", "expires_on", "is_revoked")
+
+
+def run_command(cluster_directory: ClusterOption, as_json: JsonOption = False) -> None:
+    """List every certificate that the cluster's authority has issued."""
+    authority = Deployment(cluster_directory).authority
+    rows = []
+    for certificate in authority.list_certificates():
+        identity, expiry_date = get_identity(certificate), certificate.not_valid_after_utc.date()
+        rows.append((*astuple(identity), expiry_date, authority.is_revoked(identity.serial)))
+    rows.sort()
+    if as_json:
+        print_json({"certificates": [dict(zip(COLUMNS, row, strict=True)) for row in rows]})
+    else:
+        print_table(COLUMNS, rows)

@@ -1,0 +1,27 @@
+"""`joulefed cluster backup`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from joulefed.cli.connection import call_cluster
+from joulefed.cli.output import ConfigOption, JsonOption, print_json
+from joulefed.cluster.backup import write_backup
+
+
+def run_command(
+    directory: Annotated[Path, typer.Argument(help="A new directory, or an earlier backup to update.")],
+    config_path: ConfigOption,
+    as_json: JsonOption = False,
+) -> None:
+    """Copy the running cluster's settings, round records and model versions."""
+    entry = call_cluster(config_path, lambda client: write_backup(client, directory)).round
+    if as_json:
+        print_json(
+            {"directory": directory, "round_id": entry.record.round_id, "model_version": entry.version}
+        )
+    else:
+        print(
+            f"{directory} holds the history up to round {entry.record.round_id} and version {entry.version}."
+        )

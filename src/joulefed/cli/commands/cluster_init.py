@@ -1,0 +1,72 @@
+"""`joulefed cluster init`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from joulefed.cli.deployment_options import select_given_options
+from joulefed.cli.output import JsonOption, print_json, print_table
+from joulefed.cluster.deployment import Deployment, convert_fields
+from joulefed.cluster.specification import ClusterSpecification, choose_partition_count, parse_replica_address
+from joulefed.modelfile import create_initial_weights
+
+
+def run_command(
+    directory: Annotated[Path, typer.Argument(help="A new directory for the authority and the kits.")],
+    replicas: Annotated[
+        list[str],
+        typer.Option("--replica", help="HOST, HOST:PORT or NAME=HOST:PORT, once or three times. Port: 7400."),
+    ],
+    sensor_count: Annotated[
+        int, typer.Option("--sensors", min=1, max=10**8, help="The expected number of sensors.")
+    ],
+    quorum: Annotated[int | None, typer.Option(help="Default: a quarter of --sensors.")] = None,
+    min_quorum: Annotated[int | None, typer.Option(help="Default: the quorum.")] = None,
+    period_s: Annotated[float | None, typer.Option(help="Time between rounds. Default: 900.")] = None,
+    deadline_s: Annotated[float | None, typer.Option(help="Default: two thirds of the period.")] = None,
+    reserve_j: Annotated[float | None, typer.Option(help="Energy that no job may use. Default: 2.")] = None,
+    partitions: Annotated[int | None, typer.Option(min=1, help="Default: one per 62,500 sensors.")] = None,
+    trainer: Annotated[str | None, typer.Option(help="MODULE:FACTORY. Default: the disease model.")] = None,
+    parameter_count: Annotated[int | None, typer.Option(help="Default: 524288.")] = None,
+    block_size: Annotated[int | None, typer.Option(help="Parameters per block. Default: 256.")] = None,
+    initial_weights: Annotated[Path | None, typer.Option(help="A .safetensors or .npz file.")] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Write a new cluster's certificate authority, and a kit for each replica and for the operator."""
+    if deadline_s is None and period_s is not None:
+        deadline_s = period_s * 2 / 3
+    fields = {
+        "partition_count": partitions or choose_partition_count(sensor_count),
+        "replicas": [parse_replica_address(text, f"replica-{i}") for i, text in enumerate(replicas, start=1)],
+        "round": select_given_options(
+            quorum=max(sensor_count // 4, 1) if quorum is None else quorum,
+            min_quorum=min_quorum,
+            period_s=period_s,
+            deadline_s=deadline_s,
+            reserve_j=reserve_j,
+        ),
+        "model": select_given_options(
+            trainer=trainer,
+            parameter_count=parameter_count,
+            block_size=block_size,
+            initial_weights=initial_weights,
+        ),
+    }
+    specification = convert_fields(fields, ClusterSpecification)
+    create_initial_weights(specification.model)  # Refuses a bad trainer or file before anything is written.
+    deployment = Deployment.create(directory, specification)
+    paths = {item.name: deployment.get_replica_config_path(item.name) for item in specification.replicas}
+    operator_path, partition_count = deployment.get_client_config_path(), specification.partition_count
+    if as_json:
+        print_json({"partition_count": partition_count, "replicas": paths, "operator": operator_path})
+        return
+    rows = [
+        (item.name, item.host, f"{item.port}-{item.get_worker_port(partition_count - 1)}", paths[item.name])
+        for item in specification.replicas
+    ]
+    print_table(("replica", "host", "ports", "configuration"), rows)
+    print(f"\nThe operator's configuration is {operator_path}.")
+    print(
+        "Copy each replica's kit to its machine; there, run `cluster bootstrap`, then `coordinator run`."
+    )

@@ -1,0 +1,26 @@
+"""`joulefed cluster restore`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from joulefed.cli.output import ConfigOption, JsonOption, print_json
+from joulefed.cluster.backup import restore_replica
+from joulefed.config import ReplicaConfig, load_config
+
+
+def run_command(
+    directory: Annotated[Path, typer.Argument(help="The directory of `cluster backup`.")],
+    config_path: ConfigOption,
+    as_json: JsonOption = False,
+) -> None:
+    """Initialize a stopped replica's empty data directory from a backup. Do so on every replica."""
+    config = load_config(config_path, ReplicaConfig)
+    version = restore_replica(config, directory).round.version
+    if as_json:
+        print_json({"name": config.name, "source_version": version})
+    else:
+        print(
+            f"Restored replica {config.name}. The cluster will republish version {version} and stay paused."
+        )

@@ -1,0 +1,61 @@
+"""`joulefed gateway enroll`."""
+
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from joulefed.cli.deployment_options import ClusterOption, select_given_options
+from joulefed.cli.output import JsonOption, print_json, print_table
+from joulefed.cluster.deployment import Deployment
+from joulefed.cluster.gateway_rows import parse_gateway_rows, read_gateway_spreadsheet
+from joulefed.errors import InputError
+
+
+def run_command(
+    cluster_directory: ClusterOption,
+    file: Annotated[
+        Path | None, typer.Argument(help="A CSV file with farm_id, gateway_id and any option as columns.")
+    ] = None,
+    farm_id: Annotated[str | None, typer.Option("--farm", help="The farm of a single gateway.")] = None,
+    gateway_id: Annotated[str | None, typer.Option("--gateway", help="The id of a single gateway.")] = None,
+    listen_host: Annotated[str | None, typer.Option(help="Faces the sensors. Default: 127.0.0.1.")] = None,
+    listen_port: Annotated[int | None, typer.Option(help="Default: 5683.")] = None,
+    capacity: Annotated[int | None, typer.Option(help="Offloaded jobs per round. Default: 60.")] = None,
+    core_count: Annotated[int | None, typer.Option(help="Concurrent jobs. Default: 4.")] = None,
+    job_cpu_s: Annotated[float | None, typer.Option(help="Duration of one job. Default: 4.")] = None,
+    forecast_host: Annotated[str | None, typer.Option(help="Default: 127.0.0.1.")] = None,
+    forecast_port: Annotated[int | None, typer.Option(help="Serve the forecast page on this port.")] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Write a kit for one gateway or for each row of a CSV file. Repeating it keeps valid certificates."""
+    deployment = Deployment(cluster_directory)
+    if file is not None and farm_id is None and gateway_id is None:
+        sheet = read_gateway_spreadsheet(file)
+        rows = parse_gateway_rows(sheet)
+        sys.stderr.writelines(f"{note}\n" for note in sheet.describe_ignored_columns())
+    elif file is None and farm_id is not None and gateway_id is not None:
+        rows = [{"farm_id": farm_id, "gateway_id": gateway_id}]
+    else:
+        raise InputError("pass either a CSV file, or both --farm and --gateway")
+    defaults = select_given_options(
+        listen_host=listen_host,
+        listen_port=listen_port,
+        capacity=capacity,
+        core_count=core_count,
+        job_cpu_s=job_cpu_s,
+        forecast_host=forecast_host,
+        forecast_port=forecast_port,
+    )
+    kits = deployment.enroll_gateways([defaults | row for row in rows])
+    if as_json:
+        print_json({"gateways": kits})
+    else:
+        print_table(
+            ("farm", "gateway", "certificate", "configuration"),
+            [
+                (kit.farm_id, kit.gateway_id, "new" if kit.has_new_certificate else "kept", kit.config)
+                for kit in kits
+            ],
+        )

@@ -1,0 +1,38 @@
+"""Options and steps that the deployment commands share."""
+
+import asyncio
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from joulefed.cli.connection import load_client_config
+from joulefed.cli.output import print_json
+from joulefed.cluster.deployment import Deployment
+from joulefed.cluster.revocation import revoke_serials
+
+ClusterOption = Annotated[
+    Path, typer.Option("--cluster", metavar="DIR", help="The directory that `cluster init` wrote.")
+]
+OperatorConfigOption = Annotated[
+    Path | None,
+    typer.Option("--config", metavar="FILE", help="Default: clients/operator/client.toml under --cluster."),
+]
+
+
+def select_given_options(**options: Any) -> dict[str, Any]:
+    return {name: value for name, value in options.items() if value is not None}
+
+
+def run_revocation(
+    deployment: Deployment, config_path: Path | None, serials: Sequence[str], as_json: bool
+) -> None:
+    config = load_client_config(config_path or deployment.get_client_config_path())
+    revoked_serials = asyncio.run(revoke_serials(deployment.authority, config, serials))
+    if as_json:
+        print_json({"revoked_serials": revoked_serials})
+    else:
+        print(
+            f"Revoked {len(serials)} certificate(s). The cluster refuses {len(revoked_serials)} in all."
+        )

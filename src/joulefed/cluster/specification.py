@@ -1,0 +1,62 @@
+"""The description of a cluster that `cluster init` stores, and its validation."""
+
+import ipaddress
+import math
+import re
+from itertools import combinations
+from urllib.parse import urlsplit
+
+from joulefed.config import MAX_PARTITION_COUNT, PartitionCount, ReplicaAddress
+from joulefed.errors import InputError
+from joulefed.protocol.settings import ModelSettings, RoundSettings, Settings, check_cluster_policy
+
+DEFAULT_PORT = 7400
+MAX_PORT = 65535
+SENSORS_PER_PARTITION = 62_500
+REPLICA_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,63}")
+DNS_NAME_PATTERN = re.compile(r"(?=.{1,253}$)([a-z0-9][a-z0-9_-]{0,62}\.)*[a-z][a-z0-9_-]{0,62}")
+
+
+class ClusterSpecification(Settings, frozen=True, kw_only=True):
+    partition_count: PartitionCount
+    replicas: tuple[ReplicaAddress, ...]
+    round: RoundSettings
+    model: ModelSettings
+
+    def __post_init__(self) -> None:
+        check_cluster_policy(self.round)
+        if len(self.replicas) not in (1, 3):
+            raise ValueError(f"a cluster has 1 or 3 replicas, not {len(self.replicas)}")
+        last_ports = {replica: replica.get_worker_port(self.partition_count - 1) for replica in self.replicas}
+        for replica, last_port in last_ports.items():
+            if last_port > MAX_PORT:
+                raise ValueError(f"replica {replica.name} needs ports up to {last_port}, beyond {MAX_PORT}")
+        for lower, upper in combinations(sorted(self.replicas, key=lambda replica: replica.port), 2):
+            if lower.name == upper.name:
+                raise ValueError(f"two replicas have the name {lower.name!r}")
+            if lower.host == upper.host and upper.port <= last_ports[lower]:
+                raise ValueError(
+                    f"replica {lower.name} uses ports {lower.port} to {last_ports[lower]} on {lower.host}, "
+                    f"which include port={upper.port} of replica {upper.name}"
+                )
+
+
+def choose_partition_count(sensor_count: int) -> int:
+    return min(math.ceil(sensor_count / SENSORS_PER_PARTITION), MAX_PARTITION_COUNT)
+
+
+def parse_replica_address(text: str, default_name: str) -> ReplicaAddress:
+    """Parse `[NAME=]HOST[:PORT]`. An IPv6 host is in brackets."""
+    name, _, location = text.rpartition("=")
+    try:
+        if name and not REPLICA_NAME_PATTERN.fullmatch(name):
+            raise ValueError("the name must have at most 64 letters, digits, hyphens and underscores")
+        parts = urlsplit(f"//{location}")
+        if not parts.hostname or parts.netloc != location or "@" in location or parts.port == 0:
+            raise ValueError("expected [NAME=]HOST[:PORT]")
+        host = parts.hostname
+        if not DNS_NAME_PATTERN.fullmatch(host) and ipaddress.ip_address(host).is_unspecified:
+            raise ValueError("the host must be an address that gateways and other replicas can dial")
+        return ReplicaAddress(name or default_name, host, parts.port or DEFAULT_PORT)
+    except ValueError as error:
+        raise InputError(f"--replica {text!r}: {error}") from error
