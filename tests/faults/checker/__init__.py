@@ -1,0 +1,34 @@
+"""Judges a history against the promises. Of joulefed it imports only the message and settings types."""
+
+from tests.faults.checker.budget import check_budgets, check_capacities, check_single_jobs
+from tests.faults.checker.devices import check_device_batches, check_job_states, check_nonces, check_readings
+from tests.faults.checker.evidence import Evidence, Violation
+from tests.faults.checker.forward import check_fetched_blocks, check_round_statuses, check_version_order
+from tests.faults.checker.saved import check_majority_sync, check_receipts, check_versions
+from tests.faults.checker.whole import check_acceptances, check_final_answers, check_quorums, check_refusals
+from tests.faults.history import History
+
+_CHECKS = (
+    check_single_jobs,
+    check_budgets,
+    check_capacities,
+    check_majority_sync,
+    check_receipts,
+    check_versions,
+    check_version_order,
+    check_fetched_blocks,
+    check_round_statuses,
+    check_quorums,
+    check_acceptances,
+    check_refusals,
+    check_final_answers,
+    check_job_states,
+    check_device_batches,
+    check_nonces,
+    check_readings,
+)
+
+
+def check_history(history: History) -> list[Violation]:
+    evidence = Evidence(history)
+    return [violation for check in _CHECKS for violation in check(evidence)]

@@ -1,0 +1,71 @@
+"""Promise 3: versions only move forward, and every client sees the same history."""
+
+from bisect import bisect_left
+from collections.abc import Iterator
+from itertools import accumulate
+
+import numpy as np
+
+from joulefed.protocol.messages import FetchModel, ModelBlocks, Reply
+from joulefed.protocol.outcomes import RoundPhase
+from tests.faults.checker.evidence import Evidence, Violation
+
+
+def check_version_order(evidence: Evidence) -> Iterator[Violation]:
+    """No reply is below the request's `min_version`, and no fetch is below what any client had seen."""
+    exchanges = [item for item in evidence.history.exchanges if _get_version(item.reply) is not None]
+    exchanges.sort(key=lambda item: item.received_at_s)
+    times_s = [exchange.received_at_s for exchange in exchanges]
+    highest_versions = list(accumulate((_get_version(item.reply) for item in exchanges), max, initial=0))
+    for exchange in exchanges:
+        version, min_version = _get_version(exchange.reply), getattr(exchange.request, "min_version", 0)
+        subject = f"{exchange.replica} answered {exchange.gateway_id} with {version=}"
+        if version < min_version:
+            yield Violation("forward.below_min_version", f"{subject}, below {min_version=}")
+        seen_version = highest_versions[bisect_left(times_s, exchange.sent_at_s)]
+        if isinstance(exchange.reply, ModelBlocks) and version < seen_version:
+            yield Violation("forward.stale_read", f"{subject} after a client had seen version {seen_version}")
+
+
+def check_fetched_blocks(evidence: Evidence) -> Iterator[Violation]:
+    """A block of a version has the same bytes in every reply and in the final export."""
+    layout = evidence.history.layout
+    known_blocks = {
+        (version, block): values.tobytes()
+        for version, model in evidence.history.models.items()
+        for block, values in enumerate(np.frombuffer(model, "<f4").reshape(-1, layout.block_size))
+    }
+    for exchange in evidence.history.select_exchanges(FetchModel, ModelBlocks):
+        selection, version = exchange.request.blocks, exchange.reply.version
+        blocks = range(layout.block_count) if selection is None else np.frombuffer(selection, "<u4").tolist()
+        rows = np.frombuffer(exchange.reply.values, "<f4").reshape(len(blocks), layout.block_size)
+        if any(
+            known_blocks.setdefault((version, block), row.tobytes()) != row.tobytes()
+            for block, row in zip(blocks, rows, strict=True)
+        ):
+            detail = f"{exchange.replica} sent {exchange.gateway_id} other values for {version=}"
+            yield Violation("forward.changed_version", detail)
+
+
+def check_round_statuses(evidence: Evidence) -> Iterator[Violation]:
+    """A round has one outcome, whoever reports it, and published rounds have increasing versions."""
+    statuses = [item.reply.status for item in evidence.history.exchanges if hasattr(item.reply, "status")]
+    outcomes = {
+        (status.round_id, status.phase.value, status.version)
+        for status in (*statuses, *evidence.history.rounds)
+        if status.phase in (RoundPhase.PUBLISHED, RoundPhase.ABANDONED)
+    }
+    previous = (-1, "", -1)
+    for outcome in sorted(outcomes):
+        round_id, phase, version = outcome
+        if round_id == previous[0]:
+            yield Violation("forward.two_outcomes", f"one round ended as {previous} and as {outcome}")
+        elif version < previous[2] + (phase == RoundPhase.PUBLISHED):
+            yield Violation("forward.reused_version", f"round {outcome} follows round {previous}")
+        if evidence.rounds and round_id > 0 and round_id not in evidence.rounds:
+            yield Violation("forward.lost_round", f"round {outcome} is missing from the final list")
+        previous = outcome
+
+
+def _get_version(reply: Reply | None) -> int | None:
+    return getattr(getattr(reply, "status", reply), "version", None)

@@ -1,0 +1,81 @@
+"""Promise 2: an acknowledged update is on a majority, and in exactly one version if its round publishes."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+import numpy as np
+
+from joulefed.protocol.messages import Batch, Expired, Retry
+from joulefed.protocol.outcomes import RoundPhase
+from joulefed.protocol.settings import ModelLayout
+from tests.faults.checker.evidence import Evidence, Violation
+from tests.faults.markers import find_markers
+
+_TOLERANCE = 1e-6  # float32 rounding. One missing update changes its blocks by about 1e-2.
+
+
+def check_majority_sync(evidence: Evidence) -> Iterator[Violation]:
+    """An fsync of a marked batch's payload returned on a majority before its acknowledgement arrived."""
+    history = evidence.history
+    for upload in evidence.acknowledged:
+        for marker in find_markers(upload.batch.sums[:8]):
+            replicas = [
+                replica
+                for replica, times_s in history.sync_times_s.items()
+                if times_s.get(marker, float("inf")) < upload.acknowledged_at_s
+            ]
+            if 2 * len(replicas) <= history.replica_count:
+                yield Violation("saved.no_majority", f"{upload} was acknowledged when synced on {replicas}")
+
+
+def check_receipts(evidence: Evidence) -> Iterator[Violation]:
+    """Every retry of an acknowledged batch gets its one receipt, and no update is in two such batches."""
+    uploads_by_update = defaultdict(list)
+    for upload in evidence.acknowledged:
+        receipts = {receipt for _, receipt in upload.acknowledgements}
+        if len(receipts) > 1:
+            sequences = sorted(receipt.sequence for receipt in receipts)
+            yield Violation("saved.stored_twice", f"{upload} has receipts with {sequences=}")
+        acknowledged_attempts = [attempt for attempt, _ in upload.acknowledgements]
+        for attempt in upload.attempts:
+            has_outcome = attempt.reply and not isinstance(attempt.reply, Retry | Expired)
+            is_later = attempt.sent_at_s > upload.acknowledged_at_s
+            if has_outcome and is_later and attempt not in acknowledged_attempts:
+                yield Violation("saved.lost_update", f"{upload} was acknowledged, then got {attempt.reply}")
+        for member in upload.batch.members:
+            uploads_by_update[upload.batch.round_id, member.sensor_id].append(str(upload))
+    for (_, sensor_id), uploads in uploads_by_update.items():
+        if len(uploads) > 1:
+            yield Violation("saved.stored_twice", f"{sensor_id} was acknowledged in {uploads}")
+
+
+def check_versions(evidence: Evidence) -> Iterator[Violation]:
+    """Each version is its predecessor plus the weighted average of exactly the acknowledged batches."""
+    history = evidence.history
+    for outcome in history.rounds:
+        if outcome.phase != RoundPhase.PUBLISHED or outcome.round_id in (0, *evidence.unresolved_round_ids):
+            continue
+        subject = f"version {outcome.version} of round {outcome.round_id}"
+        if not {outcome.version, outcome.version - 1} <= history.models.keys():
+            yield Violation("saved.missing_version", f"{subject}, or its predecessor, cannot be fetched")
+            continue
+        batches = evidence.acknowledged_by_round[outcome.round_id]
+        if any(batch.base_version != outcome.version - 1 for batch in batches):
+            yield Violation("saved.wrong_base", f"{subject} contains an update of another base version")
+        base = np.frombuffer(history.models[outcome.version - 1], "<f4")
+        expected = base + _compute_average(batches, history.layout).ravel()
+        actual = np.frombuffer(history.models[outcome.version], "<f4")
+        if not np.allclose(actual, expected, rtol=_TOLERANCE, atol=_TOLERANCE):
+            error = np.abs(actual - expected).max()
+            yield Violation("saved.wrong_version", f"{subject} differs from the recomputation by {error:g}")
+
+
+def _compute_average(batches: list[Batch], layout: ModelLayout) -> np.ndarray:
+    """Return float64 (block_count, block_size), with zeros in the blocks that no batch touches."""
+    sums = np.zeros((layout.block_count, layout.block_size))
+    weights = np.zeros((layout.block_count, 1))
+    for batch in batches:
+        blocks = np.frombuffer(batch.blocks, "<u4")
+        sums[blocks] += np.frombuffer(batch.sums, "<f4").reshape(len(blocks), -1)
+        weights[blocks, 0] += np.frombuffer(batch.weights, "<f8")
+    return sums / np.where(weights > 0, weights, 1.0)

@@ -1,0 +1,124 @@
+"""Promise 4: a round publishes with its quorum or not at all, and every refusal has a true reason."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+import numpy as np
+
+from joulefed.protocol.messages import (
+    Accepted,
+    Batch,
+    CheckIns,
+    Decisions,
+    Expired,
+    Refusal,
+    Refused,
+    Rejected,
+)
+from joulefed.protocol.outcomes import RefusalReason, RoundPhase
+from joulefed.protocol.settings import RoundSettings
+from tests.faults.checker.evidence import Evidence, Violation
+from tests.faults.history import Exchange
+
+
+def check_quorums(evidence: Evidence) -> Iterator[Violation]:
+    """Every round has ended, and is published if and only if its acknowledged updates reach its quorum."""
+    settings = evidence.history.settings
+    for outcome in evidence.history.rounds:
+        if outcome.round_id == 0:
+            continue
+        update_count = sum(len(batch.members) for batch in evidence.acknowledged_by_round[outcome.round_id])
+        detail = f"{outcome} has {update_count} acknowledged updates"
+        if outcome.phase == RoundPhase.PUBLISHED:
+            if outcome.round_id in evidence.unresolved_round_ids:
+                update_count = max(update_count, outcome.update_count)
+            if update_count < max(outcome.quorum, settings.lowest_quorum):
+                yield Violation("whole.below_quorum", detail)
+            if update_count != outcome.update_count:
+                yield Violation("whole.wrong_update_count", detail)
+        elif outcome.phase != RoundPhase.ABANDONED:
+            yield Violation("whole.round_not_ended", detail)
+        elif update_count >= outcome.quorum:
+            yield Violation("whole.quorum_abandoned", detail)
+
+
+def check_acceptances(evidence: Evidence) -> Iterator[Violation]:
+    """An acknowledged batch is valid, was assigned to its sender, and was never refused."""
+    for upload in evidence.acknowledged:
+        if not _is_valid(upload.batch, evidence.history.settings):
+            yield Violation("whole.invalid_accepted", str(upload))
+        for member in upload.batch.members:
+            job = evidence.jobs[member.sensor_id].get(upload.batch.round_id)
+            if job is None or job.decision.gateway_id != upload.attempts[0].gateway_id:
+                yield Violation("whole.unassigned_accepted", f"{member.sensor_id} in {upload}")
+        acknowledged_attempts = [attempt for attempt, _ in upload.acknowledgements]
+        for attempt in upload.attempts:
+            is_earlier = attempt.sent_at_s < upload.acknowledged_at_s
+            if isinstance(attempt.reply, Refused) and is_earlier and attempt not in acknowledged_attempts:
+                yield Violation("whole.refused_and_accepted", f"{upload} also got {attempt.reply}")
+
+
+def check_refusals(evidence: Evidence) -> Iterator[Violation]:
+    open_until_s: dict[int, float] = defaultdict(float)
+    for exchange in evidence.history.select_exchanges(CheckIns, Decisions):
+        if exchange.reply.status.phase == RoundPhase.OPEN:
+            round_id = exchange.reply.status.round_id
+            open_until_s[round_id] = max(open_until_s[round_id], exchange.sent_at_s)
+    for upload in evidence.uploads.values():
+        for attempt in upload.attempts:
+            if not isinstance(attempt.reply, Refused):
+                continue
+            if not attempt.reply.refusals:
+                yield Violation("whole.false_refusal", f"{upload} was refused without a reason")
+            for refusal in attempt.reply.refusals:
+                if not _is_justified(evidence, attempt, refusal, open_until_s[upload.batch.round_id]):
+                    yield Violation("whole.false_refusal", f"{upload} got {refusal}")
+
+
+def check_final_answers(evidence: Evidence) -> Iterator[Violation]:
+    """A valid batch is not rejected, expired within retention, or acknowledged with another's receipt."""
+    history = evidence.history
+    for upload in evidence.uploads.values():
+        for reply in (attempt.reply for attempt in upload.attempts):
+            if (
+                (isinstance(reply, Expired) and not history.may_expire)
+                or (isinstance(reply, Rejected) and _is_valid(upload.batch, history.settings))
+                or (isinstance(reply, Accepted) and reply.receipt.batch_digest != upload.digest)
+            ):
+                yield Violation("whole.wrong_answer", f"{upload} got {reply}")
+
+
+def _is_valid(batch: Batch, settings: RoundSettings) -> bool:
+    """Whether clipped updates of distinct sensors can have the sums of `batch`. NaN fails each bound."""
+    weights = [member.weight for member in batch.members]
+    norm = np.linalg.norm(np.frombuffer(batch.sums, "<f4").astype(float))
+    return bool(
+        len({member.sensor_id for member in batch.members}) == len(weights)
+        and all(0 < weight <= settings.max_weight for weight in weights)
+        and norm <= 1.001 * settings.clip_norm * sum(weights)
+    )
+
+
+def _is_justified(evidence: Evidence, attempt: Exchange, refusal: Refusal, open_until_s: float) -> bool:
+    batch = attempt.request
+    job = evidence.jobs[refusal.sensor_id].get(batch.round_id)
+    match refusal.reason:
+        case RefusalReason.DUPLICATE:
+            original = refusal.receipt and evidence.uploads.get(refusal.receipt.batch_digest)
+            return bool(
+                original
+                and original.batch.round_id == batch.round_id
+                and any(member.sensor_id == refusal.sensor_id for member in original.batch.members)
+            )
+        case RefusalReason.LATE:
+            return attempt.received_at_s > open_until_s
+        case RefusalReason.NOT_ASSIGNED:
+            return (
+                job is None
+                or job.exchange.received_at_s > attempt.sent_at_s
+                or job.decision.gateway_id != attempt.gateway_id
+            )
+        case RefusalReason.STALE_MODEL:
+            return job is None or job.exchange.reply.status.version != batch.base_version
+        case RefusalReason.INVALID_UPDATE:
+            return not _is_valid(batch, evidence.history.settings)

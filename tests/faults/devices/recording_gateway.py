@@ -1,0 +1,79 @@
+"""Runs the joulefed command line, and writes its backhaul messages and OSCORE nonces to standard output."""
+
+import contextlib
+import hashlib
+import itertools
+import time
+from collections.abc import Callable, Iterator
+from unittest import mock
+
+import msgspec
+from aiocoap import oscore
+
+from joulefed.cli.main import main
+from joulefed.client.transport import GatewayTransport
+from joulefed.protocol.messages import Reply, Request
+from tests.faults.injection.patching import wrap_method
+
+
+class RequestSent(msgspec.Struct, tag=True):
+    number: int
+    time_s: float
+    worker_url: str
+    request: Request
+
+
+class ReplyReceived(msgspec.Struct, tag=True):
+    number: int
+    time_s: float
+    reply: Reply
+
+
+class NonceUsed(msgspec.Struct, tag=True):
+    digest: bytes
+
+
+Event = RequestSent | ReplyReceived | NonceUsed
+
+
+def parse_event(line: bytes) -> Event:
+    return msgspec.msgpack.decode(bytes.fromhex(line.decode()), type=Event)
+
+
+@contextlib.contextmanager
+def observe_nonces(record_digest: Callable[[bytes], None]) -> Iterator[None]:
+    """Pass the digest of the key and the nonce of each OSCORE encryption to `record_digest`."""
+
+    def wrap_encrypt(original):
+        def encrypt(cipher, plaintext, additional_data, key, nonce):
+            record_digest(hashlib.sha256(key + nonce).digest()[:16])
+            return original(cipher, plaintext, additional_data, key, nonce)
+
+        return classmethod(encrypt)
+
+    with contextlib.ExitStack() as stack:
+        for cipher in (oscore.AES_CCM, oscore.AES_GCM):
+            stack.enter_context(mock.patch.object(cipher, "encrypt", wrap_encrypt(cipher.encrypt.__func__)))
+        yield
+
+
+def _write_event(event: Event) -> None:
+    print(msgspec.msgpack.encode(event).hex(), flush=True)
+
+
+def _record_exchanges() -> None:
+    numbers = itertools.count()
+
+    @wrap_method(GatewayTransport)
+    async def exchange(original, transport, worker_url, request, *arguments, **options):
+        number = next(numbers)
+        _write_event(RequestSent(number, time.monotonic(), worker_url, request))
+        reply = await original(transport, worker_url, request, *arguments, **options)
+        _write_event(ReplyReceived(number, time.monotonic(), reply))
+        return reply
+
+
+if __name__ == "__main__":
+    _record_exchanges()
+    with observe_nonces(lambda digest: _write_event(NonceUsed(digest))):
+        main()

@@ -1,0 +1,220 @@
+"""A real cluster with fault injectors and a recording fleet."""
+
+import asyncio
+import contextlib
+import itertools
+import random
+import sys
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+
+from joulefed.client.operator import OperatorClient
+from joulefed.cluster.local import LocalCluster
+from joulefed.config import ClientConfig
+from joulefed.errors import UnavailableError
+from joulefed.protocol.codec import compute_partition
+from joulefed.protocol.messages import Decisions, RoundChanged, RoundStatus
+from joulefed.protocol.outcomes import PolicyName, RoundPhase
+from joulefed.protocol.settings import ModelSettings, RoundSettings
+from tests.faults.devices.farm import DeviceFarm
+from tests.faults.history import History, RoundOutcome
+from tests.faults.injection.disk import Disk
+from tests.faults.injection.image_disk import ImageDisk
+from tests.faults.injection.network import BACKEND_HOST, Network, Service, route_as_client
+from tests.faults.injection.replica import Replica
+from tests.faults.injection.sockets import has_socket
+from tests.faults.workload.fleet import Fleet, FleetShape
+
+ResultT = TypeVar("ResultT")
+_POLL_INTERVAL_S = 0.2
+_RESTART_DELAY_S = 1.0
+
+
+class Setup(msgspec.Struct, frozen=True):
+    """By default a round takes about 1.5 real seconds, and its deadline of 8 leaves time for a failover."""
+
+    seed: int = 0
+    replica_count: int = 3
+    partition_count: int = 2
+    policy: PolicyName = PolicyName.INCREMENTAL
+    deadline_s: float = 600.0
+    time_scale: float = 75.0
+    parameter_count: int = 16384
+    fleet: FleetShape = FleetShape()
+    replica_overrides: dict[str, Any] = {}
+    retention_s: float | None = None  # Default: longer than any run.
+    has_devices: bool = False
+    uses_proxies: bool = True
+    uses_disk_images: bool = False
+    planted_bug: str = ""
+
+
+class ProxiedCluster(LocalCluster):
+    def issue_client_config(self, *arguments, **options) -> ClientConfig:
+        return route_as_client(super().issue_client_config(*arguments, **options))
+
+
+class Harness:
+    def __init__(self, cluster: LocalCluster, history: History, setup: Setup) -> None:
+        self.cluster = cluster
+        self.history = history
+        self.replicas: dict[str, Replica] = {}
+        self.network = Network(self._find_socket_owner)
+        self.fleet = Fleet(cluster, history, setup.fleet, setup.seed)
+        self.device_farm = DeviceFarm(cluster, history, self.fleet)
+        self.operator = OperatorClient(cluster.client_config)
+        self.disk_loss_lock = asyncio.Lock()
+        self.corrupt_replica: Replica | None = None
+        self._owners_by_pid: dict[int, str] = {}
+        self.opens_rounds_early = True
+
+    def log_event(self, text: str) -> None:
+        with (self.cluster.directory / "events.log").open("a") as file:
+            wall_time = f"{time.strftime('%H:%M:%S')}.{int(time.time() % 1 * 1000):03d}"
+            print(f"{wall_time} {time.monotonic():.3f} {text}", file=file)
+
+    def find_leader(self) -> Replica:
+        """Return the replica that last decided a check-in of partition 0, without asking the cluster."""
+        partition_count = self.cluster.client_config.partition_count
+        for exchange in reversed(self.history.exchanges):
+            if (
+                isinstance(exchange.reply, Decisions)
+                and compute_partition(exchange.farm_id, partition_count) == 0
+            ):
+                return self.replicas[exchange.replica]
+        raise LookupError("no check-in of partition 0 has been answered")
+
+    async def wait_for_status(self, *phases: RoundPhase) -> RoundStatus:
+        """Return the next status in one of `phases` that is new to the gateway that receives it."""
+        exchange = await self.fleet.wait_for_exchange(
+            lambda item: (
+                isinstance(item.reply, RoundChanged)
+                and item.reply.status.phase in phases
+                and item.reply.status.revision != item.request.revision
+            )
+        )
+        return exchange.reply.status
+
+    async def wait_for_new_versions(self, version_count: int = 1) -> None:
+        """Wait for the publication of `version_count` rounds that open after this call."""
+        base_version = (await self.wait_for_status(RoundPhase.OPEN)).version
+        while (await self.wait_for_status(*RoundPhase)).version < base_version + version_count:
+            pass
+
+    async def wait_until_ready(self, *names: str) -> None:
+        """Wait until the replicas `names` answer clients, which they do only after they have caught up."""
+        while not all(item.is_ready for item in await self.operator.get_replicas() if item.name in names):
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+    async def start_rounds(self) -> None:
+        """Start the replicas and the fleet, and open each round as soon as the previous one has ended."""
+        self.cluster.start()
+        await self.wait_until_ready(*self.replicas)
+        await self.fleet.start()
+        self.fleet.context.start_task(self._open_rounds())
+        self.fleet.context.start_task(self._restart_exited_replicas())
+
+    async def complete_history(self) -> None:
+        """End the last round, stop the fleet, and add the cluster's final state to the history."""
+        await retry_until_available(self.operator.pause)
+        await self.fleet.stop()
+        await self.fleet.resend_batches()
+        await record_outcomes(self.operator, self.history)
+
+    async def _open_rounds(self) -> None:
+        while self.opens_rounds_early:
+            await retry_until_available(lambda: self.operator.resume(open_after_s=0.0))
+            await self.wait_for_status(RoundPhase.PUBLISHED, RoundPhase.ABANDONED)
+
+    async def _restart_exited_replicas(self) -> None:
+        """Act as the service manager."""
+        while True:
+            await asyncio.sleep(_RESTART_DELAY_S)
+            for name, replica in self.replicas.items():
+                if not replica.lock.locked() and not self.cluster.is_running(name):
+                    self.log_event(f"restarting {name}, whose supervisor exited")
+                    replica.start()
+
+    def _find_socket_owner(self, inode: int) -> str | None:
+        for _ in range(2 if inode else 0):
+            for pid, owner in self._owners_by_pid.items():
+                if has_socket(pid, inode):
+                    return owner
+            self._owners_by_pid = {
+                process.pid: name
+                for name, replica in self.replicas.items()
+                for process in replica.list_processes()
+            }
+        return None
+
+
+async def retry_until_available(operation: Callable[[], Awaitable[ResultT]]) -> ResultT:
+    while True:
+        with contextlib.suppress(UnavailableError):
+            return await operation()
+        await asyncio.sleep(_POLL_INTERVAL_S)
+
+
+async def record_outcomes(operator: OperatorClient, history: History) -> None:
+    """Add every round and every version to `history`."""
+    summaries = await operator.list_rounds(limit=sys.maxsize)
+    history.rounds = msgspec.convert(summaries, list[RoundOutcome], from_attributes=True)
+    for version in {0} | {outcome.version for outcome in history.rounds}:
+        history.models[version] = (await operator.fetch_model(version))[1].tobytes()
+
+
+@contextlib.asynccontextmanager
+async def open_harness(directory: Path, setup: Setup) -> AsyncIterator[Harness]:
+    """Yield a harness whose replicas are not started yet."""
+    settings = RoundSettings(
+        quorum=setup.fleet.sensor_count // 4,
+        period_s=setup.deadline_s,
+        deadline_s=setup.deadline_s,
+        policy=setup.policy,
+    )
+    model = ModelSettings(parameter_count=setup.parameter_count)
+    cluster = (ProxiedCluster if setup.uses_proxies else LocalCluster)(
+        directory,
+        settings,
+        replica_count=setup.replica_count,
+        partition_count=setup.partition_count,
+        model=model,
+        start_paused=True,
+        time_scale=setup.time_scale,
+        listen_host=BACKEND_HOST if setup.uses_proxies else None,
+        retention_s=setup.retention_s or 7 * 86400.0,
+        **setup.replica_overrides,
+    )
+    history = History(
+        settings, model.layout, setup.time_scale, setup.replica_count, may_expire=bool(setup.retention_s)
+    )
+    harness = Harness(cluster, history, setup)
+    async with contextlib.AsyncExitStack() as stack:
+        for name in cluster.replica_configs:
+            replica = harness.replicas[name] = Replica(
+                cluster, name, ImageDisk if setup.uses_disk_images else Disk
+            )
+            stack.callback(replica.disk.close)
+            replica.control.planted_bug = setup.planted_bug.encode()
+            # Separate machines have unrelated monotonic clocks.
+            replica.control.monotonic_offset_s = random.Random(f"{setup.seed}/{name}").uniform(0, 1e5)
+        stack.enter_context(cluster)
+        stack.push_async_callback(harness.network.close)
+        for replica in harness.replicas.values():
+            stack.callback(replica.kill)
+        await stack.enter_async_context(harness.operator)
+        stack.push_async_callback(harness.device_farm.close)
+        stack.push_async_callback(harness.fleet.close)
+        if setup.uses_proxies:
+            services = [*Service, *[Service.WORKER] * (setup.partition_count - 1)]
+            for address, (offset, service) in itertools.product(
+                cluster.client_config.replicas, enumerate(services)
+            ):
+                await harness.network.add_proxy(address.name, service, address.host, address.port + offset)
+        yield harness
+    for name, replica in harness.replicas.items():
+        harness.history.sync_times_s[name] = replica.disk.read_sync_times()

@@ -1,0 +1,1 @@
+"""Fault injectors. They act on unmodified joulefed processes from outside."""

@@ -1,0 +1,40 @@
+"""The shared memory through which the harness controls the hooks in one replica's Python processes."""
+
+import ctypes
+import mmap
+import os
+from pathlib import Path
+
+DIRECTORY_VARIABLE = "JOULEFED_FAULT_DIRECTORY"
+SYNC_LOG_NAME = "syncs.jsonl"
+REPOSITORY_DIRECTORY = Path(__file__).absolute().parents[3]
+_STARTUP_DIRECTORY = Path(__file__).absolute().with_name("startup")
+
+
+class Control(ctypes.Structure):
+    _fields_ = (
+        ("fsync_errno", ctypes.c_int),  # 0: fsync succeeds.
+        ("fsync_delay_s", ctypes.c_double),
+        ("wall_clock_offset_s", ctypes.c_double),
+        ("monotonic_offset_s", ctypes.c_double),  # Never decreases while a process runs.
+        ("monotonic_drift", ctypes.c_double),  # The clock's rate minus 1.
+        ("breakpoint", ctypes.c_char * 16),  # A worker waits after writing a blob of this kind to a majority.
+        ("is_at_breakpoint", ctypes.c_bool),
+        ("planted_bug", ctypes.c_char * 32),
+    )
+
+
+def map_control(directory: Path) -> Control:
+    with (directory / "control").open("a+b") as file:
+        file.truncate(ctypes.sizeof(Control))
+        return Control.from_buffer(mmap.mmap(file.fileno(), 0))
+
+
+def create_environment(directory: Path) -> dict[str, str]:
+    """Return the variables that make a Python process, and its children, install the hooks at startup."""
+    search_paths = [_STARTUP_DIRECTORY, REPOSITORY_DIRECTORY, os.environ.get("PYTHONPATH")]
+    return {
+        DIRECTORY_VARIABLE: str(directory),
+        "PYTHONPATH": os.pathsep.join(str(path) for path in search_paths if path),
+        "OPENBLAS_NUM_THREADS": "1",
+    }

@@ -1,0 +1,83 @@
+"""Hooks that run inside a replica's Python processes: fsync, clocks, breakpoints and planted bugs."""
+
+import json
+import os
+import stat
+import sys
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from tests.faults.injection.control import DIRECTORY_VARIABLE, SYNC_LOG_NAME, Control, map_control
+from tests.faults.injection.patching import wrap_method
+from tests.faults.markers import find_markers
+
+_get_real_time = time.monotonic
+
+
+def install_hooks() -> None:
+    directory = Path(os.environ[DIRECTORY_VARIABLE])
+    control = map_control(directory)
+    log_descriptor = os.open(directory / SYNC_LOG_NAME, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+    os.fsync = _wrap_fsync(os.fsync, control, log_descriptor)
+    os.fdatasync = _wrap_fsync(os.fdatasync, control, log_descriptor)
+    _skew_clocks(control)
+    if "joulefed.coordinator" in sys.orig_argv:
+        _install_breakpoint(control)
+    if control.planted_bug:
+        from tests.faults.injection.planted_bugs import PLANTED_BUGS
+
+        PLANTED_BUGS[control.planted_bug.decode()]()
+
+
+def _wrap_fsync(fsync: Callable[[int], None], control: Control, log_descriptor: int) -> Callable[[int], None]:
+    """Return an fsync that can be slow or fail, and logs what each successful call made durable."""
+
+    def run_fsync(file) -> None:
+        descriptor = file if isinstance(file, int) else file.fileno()
+        path, status = Path(f"/proc/self/fd/{descriptor}"), os.fstat(descriptor)
+        if stat.S_ISDIR(status.st_mode):
+            entry = {"names": os.listdir(path)}  # noqa: PTH208
+        else:
+            markers = [marker.hex() for marker in find_markers(path.read_bytes())]
+            entry = {"size": status.st_size, "markers": markers}
+        time.sleep(control.fsync_delay_s)
+        if error_number := control.fsync_errno:
+            raise OSError(error_number, os.strerror(error_number))
+        fsync(descriptor)
+        line = json.dumps({"inode": status.st_ino, "time_s": _get_real_time(), **entry})
+        os.write(log_descriptor, f"{line}\n".encode())
+
+    return run_fsync
+
+
+def _skew_clocks(control: Control) -> None:
+    get_real_wall_time = time.time
+    lock = threading.RLock()
+    previous_s = skewed_s = _get_real_time()
+
+    def get_monotonic_time() -> float:
+        nonlocal previous_s, skewed_s
+        with lock:
+            now_s = _get_real_time()
+            skewed_s += (now_s - previous_s) * (1 + control.monotonic_drift)
+            previous_s = now_s
+            return skewed_s + control.monotonic_offset_s
+
+    time.monotonic = get_monotonic_time
+    time.time = lambda: get_real_wall_time() + control.wall_clock_offset_s
+
+
+def _install_breakpoint(control: Control) -> None:
+    import asyncio
+
+    from joulefed.storage.replication import ReplicatedBlobStore
+
+    @wrap_method(ReplicatedBlobStore)
+    async def write_to_majority(original, store, kind, *arguments, **options):
+        reference = await original(store, kind, *arguments, **options)
+        while control.breakpoint.decode() == kind:
+            control.is_at_breakpoint = True
+            await asyncio.sleep(0.005)
+        return reference

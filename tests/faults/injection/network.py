@@ -1,0 +1,142 @@
+"""Loopback TCP proxies in front of every port of every replica.
+
+A replica advertises 127.0.0.1, where the proxies listen, and binds the same ports on `BACKEND_HOST`.
+Blocked bytes are held and delivered when the rule ends, even if their sender has timed out, so a request
+can take effect long after its sender gave up. TLS passes through unchanged.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from enum import StrEnum
+
+from msgspec.structs import replace
+
+from joulefed.config import ClientConfig
+from tests.faults.injection.sockets import find_socket_inode
+
+BACKEND_HOST = "127.0.0.2"
+CLIENT = "client"
+_CHUNK_BYTES = 2**18
+_CLIENT_PORT_OFFSET = 32  # Within the block of ports that `LocalCluster` reserves for a replica.
+
+
+class Service(StrEnum):
+    SUPERVISOR = "supervisor"
+    ETCD_PEER = "etcd_peer"
+    ETCD_CLIENT = "etcd_client"
+    WORKER = "worker"
+
+
+@dataclass(frozen=True)
+class Flow:
+    """One direction of a connection. `sender` and `receiver` are replica names or `CLIENT`."""
+
+    sender: str
+    receiver: str
+    service: Service
+    is_reply: bool
+
+
+@dataclass(eq=False)
+class Rule:
+    matches: Callable[[Flow], bool]
+    delay_s: float | None = None  # Per chunk. None holds the bytes until the rule ends.
+    resets: bool = False  # After the delay, discard the bytes and reset the connection.
+    hit_count: int = 0
+
+
+def route_as_client(config: ClientConfig) -> ClientConfig:
+    """Return `config` with the proxies' ports for clients, which need no search for the sending process."""
+    replicas = tuple(replace(item, port=item.port + _CLIENT_PORT_OFFSET) for item in config.replicas)
+    return replace(config, replicas=replicas)
+
+
+class Network:
+    def __init__(self, find_owner: Callable[[int], str | None]) -> None:
+        """`find_owner` maps a socket's inode to a replica's name, or to None if it is closed."""
+        self._find_owner = find_owner
+        self._rules: dict[Rule, asyncio.Event] = {}
+        self._servers: list[asyncio.Server] = []
+        self._connections: set[asyncio.Task] = set()
+
+    async def add_proxy(self, replica: str, service: Service, host: str, port: int) -> None:
+        def accept_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            task = asyncio.create_task(self._relay_connection(reader, writer, replica, service, port))
+            self._connections.add(task)
+            task.add_done_callback(self._connections.discard)
+
+        for offset in (0, _CLIENT_PORT_OFFSET):
+            self._servers.append(
+                await asyncio.start_server(accept_connection, host, port + offset, backlog=1024)
+            )
+
+    @contextlib.contextmanager
+    def apply_rule(self, rule: Rule) -> Iterator[None]:
+        self._rules[rule] = asyncio.Event()
+        try:
+            yield
+        finally:
+            self._rules.pop(rule).set()
+
+    async def close(self) -> None:
+        for server in self._servers:
+            server.close()
+        for task in self._connections:
+            task.cancel()
+        await asyncio.gather(*self._connections, return_exceptions=True)
+
+    async def _relay_connection(
+        self,
+        reader: asyncio.StreamReader,
+        writer: asyncio.StreamWriter,
+        replica: str,
+        service: Service,
+        port: int,
+    ) -> None:
+        writers = [writer]
+        try:
+            peer, address = writer.get_extra_info("peername"), writer.get_extra_info("sockname")
+            source = peer and (
+                self._find_owner(find_socket_inode(peer, address)) if address[1] == port else CLIENT
+            )
+            if not source:
+                return
+            backend_reader, backend_writer = await asyncio.open_connection(BACKEND_HOST, port)
+            writers.append(backend_writer)
+            async with asyncio.TaskGroup() as group:
+                group.create_task(
+                    self._relay_flow(reader, backend_writer, Flow(source, replica, service, False))
+                )
+                group.create_task(
+                    self._relay_flow(backend_reader, writer, Flow(replica, source, service, True))
+                )
+        except* (OSError, RuntimeError):  # uvloop raises RuntimeError for a write to a closed transport.
+            pass
+        finally:
+            for open_writer in writers:
+                open_writer.close()
+
+    async def _relay_flow(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, flow: Flow
+    ) -> None:
+        while True:
+            data = await reader.read(_CHUNK_BYTES)
+            await self._enforce_rules(flow)
+            if not data:
+                writer.write_eof()
+                return
+            writer.write(data)
+            await writer.drain()
+
+    async def _enforce_rules(self, flow: Flow) -> None:
+        enforced = set()
+        while rule := next(
+            (item for item in self._rules if item not in enforced and item.matches(flow)), None
+        ):
+            enforced.add(rule)
+            rule.hit_count += 1
+            await (self._rules[rule].wait() if rule.delay_s is None else asyncio.sleep(rule.delay_s))
+            if rule.resets:
+                raise ConnectionResetError

@@ -1,0 +1,55 @@
+"""Bugs that the hooks plant in a replica's processes, to show that the checker reports them."""
+
+import asyncio
+
+from joulefed.cluster.etcd_driver import EtcdGateDriver
+from joulefed.cluster.gate import Signal
+from joulefed.coordinator.batches import BatchValidator
+from joulefed.coordinator.log_writer import LogWriter
+from joulefed.coordinator.views import ViewTracker
+from joulefed.protocol.outcomes import RefusalReason
+from joulefed.storage.blobs import BlobKind, BlobRef, compute_digest
+from joulefed.storage.replication import ReplicatedBlobStore
+from tests.faults.injection.patching import wrap_method
+
+
+def acknowledge_before_replication() -> None:
+    writes = []
+
+    @wrap_method(ReplicatedBlobStore)
+    async def write_to_majority(original, store, kind, round_id, data):
+        if kind != BlobKind.SEGMENT:
+            return await original(store, kind, round_id, data)
+        ref = BlobRef(store._local.partition, kind, round_id, compute_digest(data))
+        await store._local.write_blob(ref, data)
+        writes.append(asyncio.create_task(original(store, kind, round_id, data)))
+        return ref
+
+
+def remove_fence() -> None:
+    @wrap_method(ViewTracker)
+    async def swap_values(original, tracker, expected, values):
+        is_head = any(key.startswith("partition/") for key in values)
+        return await original(tracker, {} if is_head else expected, values)
+
+    @wrap_method(LogWriter)
+    def check_ownership(original, writer):
+        pass
+
+
+def remove_duplicate_check() -> None:
+    @wrap_method(BatchValidator)
+    def _find_refusals(original, *arguments):
+        return [refusal for refusal in original(*arguments) if refusal.reason != RefusalReason.DUPLICATE]
+
+
+def remove_start_gate() -> None:
+    @wrap_method(EtcdGateDriver)
+    async def _wait_for_permission(original, driver, state):
+        return Signal.VOUCHED if state.position else await original(driver, state)
+
+
+PLANTED_BUGS = {
+    function.__name__: function
+    for function in (acknowledge_before_replication, remove_fence, remove_duplicate_check, remove_start_gate)
+}

@@ -1,0 +1,80 @@
+"""One replica's processes, disk and hooks."""
+
+import asyncio
+import contextlib
+import resource
+import signal
+from collections.abc import Callable, Iterator
+
+import psutil
+
+from joulefed.cluster.local import LocalCluster
+from joulefed.errors import InputError
+from tests.faults.injection.control import create_environment, map_control
+from tests.faults.injection.disk import Disk
+
+_FULL_DISK_FILE_BYTES = 100
+
+
+class Replica:
+    def __init__(self, cluster: LocalCluster, name: str, disk_type: type[Disk]) -> None:
+        directory = cluster.directory / name / "hooks"
+        directory.mkdir()
+        self.name = name
+        self.control = map_control(directory)
+        self.disk = disk_type(cluster.replica_configs[name].data_directory, directory, self.control)
+        self.lock = asyncio.Lock()  # Held by a fault that stops the processes or changes the disk.
+        self._cluster = cluster
+        cluster.environments[name] = create_environment(directory)
+
+    def start(self) -> None:
+        self._cluster.start_replica(self.name)
+
+    def kill(self) -> None:
+        with contextlib.suppress(InputError):  # A failed disk has no lock file to wait for.
+            self._cluster.kill_replica(self.name)
+
+    def send_signal(self, signal_number: int) -> None:
+        if self._cluster.is_running(self.name):
+            self._cluster.signal_replica(self.name, signal_number)
+
+    def list_processes(self) -> list[psutil.Process]:
+        """Return the supervisor, followed by etcd and the workers."""
+        if not self._cluster.is_running(self.name):
+            return []
+        supervisor = psutil.Process(self._cluster.processes[self.name].pid)
+        return [supervisor, *supervisor.children()]
+
+    @contextlib.contextmanager
+    def keep_stopped(self) -> Iterator[None]:
+        self.kill()
+        yield
+        self.start()
+
+    @contextlib.contextmanager
+    def keep_paused(self) -> Iterator[None]:
+        self.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.send_signal(signal.SIGCONT)
+
+    def keep_disk_full(self) -> contextlib.AbstractContextManager:
+        return fail_writes(lambda: [process.pid for process in self.list_processes()])
+
+
+@contextlib.contextmanager
+def fail_writes(list_pids: Callable[[], list[int]]) -> Iterator[None]:
+    """Make the processes' writes fail past a file's first bytes. This reaches etcd, SQLite and log files."""
+
+    def limit_file_size(size_bytes: int) -> None:
+        for _ in range(2):  # The second pass finds a child that inherited the old limit during the first.
+            for pid in list_pids():
+                with contextlib.suppress(ProcessLookupError):
+                    resource.prlimit(pid, resource.RLIMIT_FSIZE, (size_bytes, resource.RLIM_INFINITY))
+
+    limit_file_size(_FULL_DISK_FILE_BYTES)
+    try:
+        yield
+    finally:
+        limit_file_size(resource.RLIM_INFINITY)

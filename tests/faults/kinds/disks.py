@@ -1,0 +1,153 @@
+"""Disk faults."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Callable
+
+from tests.faults.injection.network import Rule
+from tests.faults.kinds.fault import Fault
+from tests.faults.kinds.networks import is_peer_flow
+from tests.faults.kinds.processes import kill_at_once, restart_repeatedly, start_in_random_order
+
+_STALE_MAJORITY_S = 8.0  # Longer than a restart, an election and a failover together.
+
+
+async def cut_power(fault: Fault) -> None:
+    async with fault.target.lock:
+        with fault.target.keep_stopped():
+            await asyncio.to_thread(fault.target.disk.drop_unsynced_writes, fault.generator)
+            await fault.sleep_for_duration()
+
+
+async def cut_all_power(fault: Fault) -> None:
+    async with fault.lock_all_replicas() as replicas:
+        kill_at_once(replicas)
+        for replica in replicas:
+            await asyncio.to_thread(replica.disk.drop_unsynced_writes, fault.generator)
+        await start_in_random_order(fault, replicas)
+
+
+async def fill_disk(fault: Fault) -> None:
+    async with fault.target.lock:
+        with fault.target.keep_disk_full():
+            await fault.sleep_for_duration()
+
+
+async def fill_all_disks(fault: Fault) -> None:
+    async with fault.lock_all_replicas() as replicas:
+        with contextlib.ExitStack() as stack:
+            for replica in replicas:
+                stack.enter_context(replica.keep_disk_full())
+            await fault.sleep_for_duration()
+
+
+async def slow_down_disk(fault: Fault) -> None:
+    async with fault.target.lock:
+        await fault.target.disk.delay_syncs(fault.generator.choice((0.05, 0.4, 2.5)), fault.duration_s)
+
+
+async def fail_fsync(fault: Fault) -> None:
+    """Fail every fsync. What a failed fsync covered is lost at the reboot that follows."""
+    async with fault.target.lock:
+        with fault.target.disk.fail_syncs():
+            await fault.sleep_for_duration()
+        with fault.target.keep_stopped():
+            await asyncio.to_thread(fault.target.disk.drop_unsynced_writes, fault.generator)
+
+
+async def erase_disk(fault: Fault) -> None:
+    async with _allow_disk_loss(fault), fault.target.lock:
+        with fault.target.keep_stopped():
+            fault.target.disk.erase()
+            await fault.sleep_for_duration()
+
+
+async def erase_disk_and_kill_repeatedly(fault: Fault) -> None:
+    async with _allow_disk_loss(fault), fault.target.lock:
+        fault.target.kill()
+        fault.target.disk.erase()
+        await restart_repeatedly(fault)
+
+
+async def restore_old_disk(fault: Fault) -> None:
+    """The old disk is a copy from the start of the schedule."""
+    async with _allow_disk_loss(fault), fault.target.lock:
+        with fault.target.keep_stopped():
+            await asyncio.to_thread(fault.target.disk.restore_copy)
+            await fault.sleep_for_duration()
+
+
+async def corrupt_blobs(fault: Fault) -> None:
+    """Damage files under the running replica, then make its successors and itself read them."""
+    async with _allow_disk_loss(fault), fault.lock_all_replicas() as replicas:
+        fault.harness.corrupt_replica = fault.target
+        with fault.target.keep_paused():
+            fault.target.disk.corrupt_files("blobs/*/*/*", 0.5, fault.generator)
+        await fault.sleep_for_duration()
+        kill_at_once(replicas)
+        await start_in_random_order(fault, replicas)
+
+
+async def corrupt_etcd_files(fault: Fault) -> None:
+    async with _allow_disk_loss(fault), fault.lock_all_replicas() as replicas:
+        fault.harness.corrupt_replica = fault.target
+        stopped_replicas = fault.generator.choice(([fault.target], replicas))
+        kill_at_once(stopped_replicas)
+        pattern = fault.generator.choice(("etcd/member/wal/*.wal", "etcd/member/snap/db"))
+        fault.target.disk.corrupt_files(pattern, 1.0, fault.generator)
+        await start_in_random_order(fault, stopped_replicas)
+
+
+async def leave_majority_with_empty_disk(fault: Fault) -> None:
+    async with _allow_disk_loss(fault):
+        await _leave_stale_majority(fault, fault.target.disk.erase)
+
+
+async def leave_majority_with_old_disk(fault: Fault) -> None:
+    async with _allow_disk_loss(fault):
+        await _leave_stale_majority(fault, fault.target.disk.restore_copy)
+
+
+async def _leave_stale_majority(fault: Fault, lose_disk: Callable[[], None]) -> None:
+    """Publish without one replica, then leave only that one and the target, which has lost its disk."""
+    harness = fault.harness
+    lagging, witness = fault.shuffle_peers()
+    async with fault.lock_all_replicas():
+        with harness.network.apply_rule(Rule(lambda flow: is_peer_flow(flow, lagging.name), resets=True)):
+            await fault.wait_for_progress()
+            kill_at_once([fault.target, witness])
+        await asyncio.to_thread(lose_disk)
+        fault.target.start()
+        await asyncio.sleep(_STALE_MAJORITY_S + fault.duration_s)
+        witness.start()
+
+
+@contextlib.asynccontextmanager
+async def _allow_disk_loss(fault: Fault) -> AsyncIterator[None]:
+    """Keep to the fault model, in which at most one replica at a time lacks data that it had stored."""
+    async with fault.harness.disk_loss_lock:
+        # No API tells when the scrub has repaired the last corrupt file.
+        fault.target = fault.harness.corrupt_replica or fault.target
+        fault.harness.log_event(f"{fault.target.name} loses data")
+        yield
+        await fault.harness.wait_until_ready(fault.target.name)
+
+
+REPLICATED_KINDS = (
+    erase_disk,
+    erase_disk_and_kill_repeatedly,
+    restore_old_disk,
+    corrupt_blobs,
+    corrupt_etcd_files,
+    leave_majority_with_empty_disk,
+    leave_majority_with_old_disk,
+)
+FAULT_KINDS = (
+    cut_power,
+    cut_all_power,
+    fill_disk,
+    fill_all_disks,
+    slow_down_disk,
+    fail_fsync,
+    *REPLICATED_KINDS,
+)

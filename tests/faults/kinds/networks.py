@@ -1,0 +1,120 @@
+"""Partitions, lost replies and delays. Clients still reach a replica that is cut off from its peers."""
+
+from collections.abc import Callable
+
+from tests.faults.injection.network import CLIENT, Flow, Rule, Service
+from tests.faults.kinds.fault import Fault
+
+_LOSS_PROBABILITY = 0.2
+
+
+def is_peer_flow(flow: Flow, replica: str) -> bool:
+    """Whether `flow` runs between `replica` and another replica, in either direction."""
+    ends = {flow.sender, flow.receiver}
+    return replica in ends and len(ends) == 2 and CLIENT not in ends
+
+
+async def isolate_replica(fault: Fault) -> None:
+    await _block_flows(fault, lambda flow: is_peer_flow(flow, fault.target.name))
+
+
+async def isolate_all_replicas(fault: Fault) -> None:
+    await _block_flows(fault, lambda flow: is_peer_flow(flow, flow.sender))
+
+
+async def cut_one_link(fault: Fault) -> None:
+    ends = {fault.target.name, fault.shuffle_peers()[0].name}
+    await _block_flows(fault, lambda flow: {flow.sender, flow.receiver} == ends)
+
+
+async def block_outbound(fault: Fault) -> None:
+    name = fault.target.name
+    await _block_flows(fault, lambda flow: is_peer_flow(flow, name) and flow.sender == name)
+
+
+async def block_inbound(fault: Fault) -> None:
+    name = fault.target.name
+    await _block_flows(fault, lambda flow: is_peer_flow(flow, name) and flow.receiver == name)
+
+
+async def block_blob_traffic(fault: Fault) -> None:
+    await _block_flows(
+        fault, lambda flow: is_peer_flow(flow, fault.target.name) and flow.service == Service.WORKER
+    )
+
+
+async def block_raft_traffic(fault: Fault) -> None:
+    name = fault.target.name
+    await _block_flows(fault, lambda flow: is_peer_flow(flow, name) and flow.service == Service.ETCD_PEER)
+
+
+async def delay_swaps(fault: Fault) -> None:
+    """Hold the replica's etcd requests past their timeout, then deliver them."""
+
+    def matches(flow: Flow) -> bool:
+        return flow.service == Service.ETCD_CLIENT and flow.sender == fault.target.name and not flow.is_reply
+
+    await _apply_rule(fault, Rule(matches))
+
+
+async def lose_peer_replies(fault: Fault) -> None:
+    """Reset connections in place of some replies of etcd and of peers, so that outcomes are unknown."""
+
+    def matches(flow: Flow) -> bool:
+        is_candidate = (
+            flow.is_reply and flow.receiver == fault.target.name and flow.service != Service.ETCD_PEER
+        )
+        return is_candidate and fault.generator.random() < _LOSS_PROBABILITY
+
+    await _apply_rule(fault, Rule(matches, delay_s=0.0, resets=True))
+
+
+async def lose_client_replies(fault: Fault) -> None:
+    def matches(flow: Flow) -> bool:
+        return flow.receiver == CLIENT and fault.generator.random() < _LOSS_PROBABILITY
+
+    await _apply_rule(fault, Rule(matches, delay_s=0.0, resets=True))
+
+
+async def cut_backhaul(fault: Fault) -> None:
+    await _block_flows(fault, lambda flow: CLIENT in (flow.sender, flow.receiver))
+
+
+async def hide_replica_from_clients(fault: Fault) -> None:
+    await _block_flows(fault, lambda flow: {flow.sender, flow.receiver} == {CLIENT, fault.target.name})
+
+
+async def slow_down_network(fault: Fault) -> None:
+    delay_s = fault.generator.uniform(0.05, 0.8)
+    await _apply_rule(fault, Rule(lambda flow: flow.sender == fault.target.name != flow.receiver, delay_s))
+
+
+async def _block_flows(fault: Fault, matches: Callable[[Flow], bool]) -> None:
+    """At the end, the held bytes are delivered, or lost with their connections."""
+    await _apply_rule(fault, Rule(matches, resets=fault.generator.random() < 0.3))
+
+
+async def _apply_rule(fault: Fault, rule: Rule) -> None:
+    with fault.harness.network.apply_rule(rule):
+        await fault.sleep_for_duration()
+    fault.harness.log_event(f"the network rule had hit_count={rule.hit_count}")
+
+
+REPLICATED_KINDS = (
+    isolate_replica,
+    isolate_all_replicas,
+    cut_one_link,
+    block_outbound,
+    block_inbound,
+    block_blob_traffic,
+    block_raft_traffic,
+    delay_swaps,
+    lose_peer_replies,
+)
+FAULT_KINDS = (
+    *REPLICATED_KINDS,
+    lose_client_replies,
+    cut_backhaul,
+    hide_replica_from_clients,
+    slow_down_network,
+)

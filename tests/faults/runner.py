@@ -1,0 +1,146 @@
+"""Runs one fault schedule and judges its history."""
+
+import asyncio
+import random
+import time
+from collections import Counter
+from collections.abc import Awaitable
+from pathlib import Path
+
+import msgspec
+
+from joulefed.audit.auditor import audit_cluster
+from joulefed.errors import JoulefedError
+from joulefed.protocol.messages import Accepted, Decisions, Refused
+from joulefed.protocol.outcomes import RoundPhase
+from tests.faults.checker import check_history
+from tests.faults.checker.evidence import Violation
+from tests.faults.harness import Harness, open_harness
+from tests.faults.history import History, save_history
+from tests.faults.kinds import FAULT_KINDS
+from tests.faults.kinds.fault import Fault
+from tests.faults.schedules import Schedule
+from tests.faults.triggers import wait_for_trigger
+
+# A stage that takes longer has stalled. This is no performance limit: CI shares two cores.
+STAGE_TIMEOUT_S = 120.0
+
+
+class Result(msgspec.Struct):
+    seed: int
+    violations: list[Violation] = []
+    errors: list[str] = []  # Stalls, replies that a client cannot use, and findings of `joulefed audit`.
+    counts: dict[str, int] = {}
+    recovery_s: float | None = None  # From the last healing until a new round has published.
+    duration_s: float = 0.0
+
+    @property
+    def has_passed(self) -> bool:
+        return not self.violations and not self.errors
+
+    def format_report(self) -> str:
+        """Return the verdict, the first violation of each rule, and the first errors."""
+        verdict = f"seed {self.seed} {'passed' if self.has_passed else 'FAILED'} in {self.duration_s:.0f} s"
+        counts = Counter(violation.rule for violation in self.violations)
+        examples = [
+            f"{rule} ({counts[rule]}): {detail}" for rule, detail in dict(self.violations[::-1]).items()
+        ]
+        return "\n  ".join([verdict, *examples, *list(dict.fromkeys(self.errors))[:5]])
+
+
+class StageError(Exception):
+    """A stage of the schedule did not complete."""
+
+
+async def run_schedule(schedule: Schedule, directory: Path) -> Result:
+    """Leave the logs and `history.msgpack` in `directory`."""
+    result = Result(schedule.setup.seed, counts=Counter())
+    started_at_s = time.monotonic()
+    async with open_harness(directory, schedule.setup) as harness:
+        try:
+            await run_stage(harness, "start", _publish_first_round(harness, schedule.setup.has_devices))
+            await _inject_faults(harness, schedule, result.counts)
+            healed_at_s = time.monotonic()
+            harness.opens_rounds_early = False  # The cluster must recover without an operator's call.
+            await run_stage(harness, "publish after healing", harness.wait_for_new_versions())
+            result.recovery_s = time.monotonic() - healed_at_s
+            await run_stage(harness, "rejoin after healing", harness.wait_until_ready(*harness.replicas))
+            await run_stage(harness, "check in after healing", harness.device_farm.wait_for_check_ins())
+            await run_stage(harness, "read outcomes", harness.complete_history())
+            report = await run_stage(harness, "audit", audit_cluster(harness.cluster.client_config))
+            result.errors += [f"audit: {violation}" for violation in report.violations]
+        except StageError as error:
+            result.errors.append(str(error))
+        result.errors += [f"client: {error!r}" for error in harness.fleet.context.errors]
+    save_history(directory / "history.msgpack", harness.history)
+    result.violations = check_history(harness.history)
+    result.counts = dict(result.counts + count_outcomes(harness.history))
+    result.duration_s = time.monotonic() - started_at_s
+    return result
+
+
+async def run_stage(harness: Harness, name: str, stage: Awaitable):
+    harness.log_event(f"stage: {name}")
+    try:
+        return await asyncio.wait_for(stage, STAGE_TIMEOUT_S)
+    except (TimeoutError, JoulefedError) as error:
+        raise StageError(f"{name}: {error!r}") from error
+
+
+def count_outcomes(history: History) -> Counter:
+    counts = Counter(f"rounds.{outcome.phase}" for outcome in history.rounds if outcome.round_id)
+    for exchange in history.exchanges:
+        counts[f"replies.{type(exchange.reply).__name__ if exchange.reply else 'unknown'}"] += 1
+        match exchange.reply:
+            case Accepted():
+                counts["updates.accepted"] += len(exchange.request.members)
+            case Refused(refusals):
+                counts.update(f"updates.{refusal.reason}" for refusal in refusals)
+            case Decisions(decisions):
+                counts.update(f"decisions.{decision.reason.name.lower()}" for decision in decisions)
+    for sensor in history.device_sensors.values():
+        jobs = {job.round_id: job.state for _, job in sensor.job_statuses if job.round_id}
+        counts.update(f"device_jobs.{state.name.lower()}" for state in jobs.values())
+        counts["faults.sensor_power_loss"] += sensor.power_loss_count
+    return counts
+
+
+async def _publish_first_round(harness: Harness, has_devices: bool) -> None:
+    await harness.start_rounds()
+    if has_devices:
+        await harness.device_farm.start(lambda: harness.wait_for_status(RoundPhase.OPEN))
+    await harness.wait_for_new_versions()
+    for replica in harness.replicas.values():
+        with replica.keep_paused():
+            await asyncio.to_thread(replica.disk.save_copy)
+
+
+async def _inject_faults(harness: Harness, schedule: Schedule, counts: Counter) -> None:
+    async def inject_fault(kind: str, fault: Fault) -> None:
+        await FAULT_KINDS[kind](fault)
+        harness.log_event(f"healed: {kind} on {fault.target.name}")
+
+    tasks = []
+    try:
+        for index, step in enumerate(schedule.steps):
+            generator = random.Random(f"{schedule.setup.seed}/{index}")
+            replica = await wait_for_trigger(harness, step.trigger, generator)
+            fault = Fault(harness, replica or harness.find_leader(), step.duration_s, generator)
+            if step.targets_peer:
+                fault.target = next(iter(fault.shuffle_peers()), fault.target)
+            trigger = step.trigger if replica else "outage"
+            counts.update((f"faults.{step.kind}", f"triggers.{trigger}"))
+            harness.log_event(
+                f"fault: {step.kind} on {fault.target.name} at {trigger}, {step.duration_s:.1f} s"
+            )
+            tasks.append(asyncio.create_task(inject_fault(step.kind, fault)))
+            if step.next_after_s is not None:
+                await asyncio.sleep(step.next_after_s)
+            elif index + 1 < len(schedule.steps):
+                await run_stage(harness, f"heal {step.kind}", tasks[-1])
+                await run_stage(harness, f"publish after {step.kind}", harness.wait_for_new_versions())
+        await run_stage(harness, "heal", asyncio.gather(*tasks))
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)

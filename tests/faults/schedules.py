@@ -1,0 +1,65 @@
+"""Fault schedules, and their derivation from a seed.
+
+A seed fixes the setup and the steps. It does not fix the interleaving of the processes.
+"""
+
+import random
+
+import msgspec
+
+from joulefed.protocol.outcomes import PolicyName
+from tests.faults.harness import Setup
+from tests.faults.kinds import CLUSTER_KINDS, GATEWAY_KINDS, REPLICATED_KINDS
+from tests.faults.triggers import Trigger
+
+
+class Step(msgspec.Struct, frozen=True):
+    kind: str  # A key of FAULT_KINDS.
+    trigger: Trigger
+    duration_s: float = 3.5
+    targets_peer: bool = False  # Otherwise the target is the leader, or the replica at the breakpoint.
+    # When the next step starts to wait for its trigger. None: after this fault and a new version.
+    next_after_s: float | None = None
+
+
+class Schedule(msgspec.Struct, frozen=True):
+    setup: Setup
+    steps: list[Step]
+
+
+def create_schedule(seed: int) -> Schedule:
+    """Every third seed repeats one kind of fault alone, taking the kinds in turn. The others mix kinds.
+
+    Every fourth seed adds real gateway daemons and sensors, and their faults.
+    """
+    generator = random.Random(seed)
+    is_mix = seed % 3 != 0
+    setup = Setup(
+        seed=seed,
+        replica_count=1 if is_mix and generator.random() < 0.08 else 3,
+        partition_count=generator.choice((1, 2, 2, 3)),
+        policy=generator.choice((PolicyName.INCREMENTAL, PolicyName.INCREMENTAL, PolicyName.BATCH)),
+        deadline_s=generator.choice((300.0, 600.0)),
+        replica_overrides={"commit_interval_s": generator.choice((0.15, 1.5))},
+        retention_s=900.0 if generator.random() < 0.2 else None,
+        has_devices=seed % 4 == 1,
+    )
+    kinds = [kind for kind in CLUSTER_KINDS if setup.replica_count > 1 or kind not in REPLICATED_KINDS]
+    step_kinds = generator.sample(kinds, 5) if is_mix else [kinds[seed // 3 % len(kinds)]] * 3
+    steps = [
+        Step(
+            kind=kind,
+            trigger=generator.choice(
+                (*Trigger, Trigger.WAKE_STORM, Trigger.UPLOAD_PEAK, Trigger.UPLOAD_PEAK)
+            ),
+            duration_s=generator.uniform(0.1, 5.0),
+            targets_peer=generator.random() < 0.3,
+            next_after_s=generator.uniform(0.4, 3.0) if is_mix else None,
+        )
+        for kind in step_kinds
+    ]
+    for kind in generator.sample(GATEWAY_KINDS, 3) if setup.has_devices else ():
+        trigger = generator.choice((Trigger.WAKE_STORM, Trigger.UPLOAD_PEAK))
+        step = Step(kind, trigger, generator.uniform(0.1, 5.0), next_after_s=generator.uniform(0.0, 2.0))
+        steps.insert(generator.randrange(len(steps)), step)
+    return Schedule(setup, steps)

@@ -1,0 +1,65 @@
+"""The moments of a round at which a fault starts."""
+
+import asyncio
+import contextlib
+import random
+from enum import StrEnum
+
+from joulefed.protocol.messages import Accepted
+from joulefed.protocol.outcomes import RoundPhase
+from tests.faults.harness import Harness
+from tests.faults.injection.replica import Replica
+from tests.faults.workload.gateway import WAKE_WINDOW_S
+
+_TRIGGER_TIMEOUT_S = 6.0
+_BREAKPOINT_POLL_INTERVAL_S = 0.005
+_MAX_BREAKPOINT_HOLD_S = 0.3
+
+
+class Trigger(StrEnum):
+    WAKE_STORM = "wake_storm"
+    UPLOAD_PEAK = "upload_peak"
+    PUBLISHED = "published"  # The first gateway has just heard of a new version.
+    # A worker has stored a blob of this kind on a majority, and has not made the swap that commits it.
+    SEGMENT_WRITTEN = "segment_written"
+    CHECKPOINT_WRITTEN = "checkpoint_written"
+    MODEL_WRITTEN = "model_written"
+    RECORD_WRITTEN = "record_written"
+
+
+async def wait_for_trigger(harness: Harness, trigger: Trigger, generator: random.Random) -> Replica | None:
+    """Return the leader or the replica at the breakpoint; None if earlier faults have stalled the rounds."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(_TRIGGER_TIMEOUT_S):
+            match trigger:
+                case Trigger.WAKE_STORM:
+                    await harness.wait_for_status(RoundPhase.OPEN)
+                    await harness.fleet.context.clock.sleep(generator.uniform(0, WAKE_WINDOW_S))
+                case Trigger.UPLOAD_PEAK:
+                    for _ in range(generator.randint(1, 25)):
+                        await harness.fleet.wait_for_exchange(lambda item: isinstance(item.reply, Accepted))
+                case Trigger.PUBLISHED:
+                    await harness.wait_for_status(RoundPhase.PUBLISHED)
+                case _:
+                    return await _wait_for_breakpoint(harness, trigger.removesuffix("_written"), generator)
+            return harness.find_leader()
+    return None
+
+
+async def _wait_for_breakpoint(harness: Harness, blob_kind: str, generator: random.Random) -> Replica:
+    """Return the first replica at the breakpoint. It continues shortly after, when the fault is in force."""
+    replicas = harness.replicas.values()
+
+    def set_breakpoints(value: bytes) -> None:
+        for replica in replicas:
+            replica.control.is_at_breakpoint = False
+            replica.control.breakpoint = value
+
+    set_breakpoints(blob_kind.encode())
+    try:
+        while not (waiting := [replica for replica in replicas if replica.control.is_at_breakpoint]):
+            await asyncio.sleep(_BREAKPOINT_POLL_INTERVAL_S)
+        return waiting[0]
+    finally:
+        hold_s = generator.uniform(0.02, _MAX_BREAKPOINT_HOLD_S)
+        asyncio.get_running_loop().call_later(hold_s, set_breakpoints, b"")

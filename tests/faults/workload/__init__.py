@@ -1,0 +1,1 @@
+"""Recording clients that play gateways and their sensors, including their mistakes."""

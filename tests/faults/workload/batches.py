@@ -1,0 +1,66 @@
+"""Valid batches with random content, and defective variants of them."""
+
+import itertools
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from joulefed.protocol.messages import Batch, Member
+from joulefed.protocol.settings import ModelLayout
+from tests.faults.markers import create_marker
+
+_OWN_BLOCK_COUNT = 3
+_UPDATE_SCALE = 0.05
+
+
+class BatchFactory:
+    def __init__(self, layout: ModelLayout, seed: int) -> None:
+        self._layout = layout
+        self._generator = np.random.default_rng(seed)
+        self._serials = itertools.count()
+
+    def create_batch(self, round_id: int, base_version: int, sensor_ids: Sequence[str]) -> Batch:
+        """Return a batch with new content, which starts with a unique marker."""
+        members = [Member(sensor_id, self._generator.uniform(2.0, 50.0)) for sensor_id in sensor_ids]
+        sums: dict[int, np.ndarray] = {}
+        weights: dict[int, float] = {}
+        for member in members:
+            own_blocks = self._generator.integers(self._layout.block_count, size=_OWN_BLOCK_COUNT)
+            for block in {0, *own_blocks.tolist()}:
+                update = self._generator.uniform(-_UPDATE_SCALE, _UPDATE_SCALE, self._layout.block_size)
+                sums[block] = sums.get(block, 0.0) + member.weight * update
+                weights[block] = weights.get(block, 0.0) + member.weight
+        blocks = sorted(sums)
+        marker = create_marker(next(self._serials))
+        return Batch(
+            round_id=round_id,
+            base_version=base_version,
+            members=members,
+            blocks=np.array(blocks, "<u4").tobytes(),
+            weights=np.array([weights[block] for block in blocks], "<f8").tobytes(),
+            sums=marker + np.array([sums[block] for block in blocks], "<f4").tobytes()[len(marker) :],
+        )
+
+
+def _replace_last_sum(batch: Batch, value: float) -> Batch:
+    return replace(batch, sums=batch.sums[:-4] + np.array(value, "<f4").tobytes())
+
+
+def _replace_first_weight(batch: Batch, weight: float) -> Batch:
+    return replace(batch, members=[Member(batch.members[0].sensor_id, weight), *batch.members[1:]])
+
+
+# Each returns a batch that the coordinator must not accept.
+DEFECTS = (
+    lambda batch: _replace_last_sum(batch, float("nan")),
+    lambda batch: _replace_last_sum(batch, float("-inf")),
+    lambda batch: _replace_last_sum(batch, 3e38),
+    lambda batch: _replace_last_sum(batch, 1e7),
+    lambda batch: _replace_first_weight(batch, float("nan")),
+    lambda batch: _replace_first_weight(batch, 1e300),
+    lambda batch: _replace_first_weight(batch, -1.0),
+    lambda batch: replace(batch, members=[*batch.members, batch.members[0]]),
+    lambda batch: replace(batch, members=[*batch.members, Member("unregistered", 1.0)]),
+    lambda batch: replace(batch, base_version=abs(batch.base_version - 1)),
+)

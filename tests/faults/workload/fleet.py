@@ -1,0 +1,117 @@
+"""A fleet of scripted gateways on farms of uneven size."""
+
+import asyncio
+import random
+from collections.abc import Callable
+
+import msgspec
+
+from joulefed.clock import Clock
+from joulefed.cluster.local import LocalCluster
+from joulefed.protocol.messages import Batch
+from tests.faults.history import Exchange, History
+from tests.faults.workload.batches import BatchFactory
+from tests.faults.workload.client import ProbingClient, ProductClient, Recorder
+from tests.faults.workload.erratic_gateway import ErraticGateway
+from tests.faults.workload.gateway import FleetContext, ScriptedGateway
+from tests.faults.workload.sensor import ScriptedSensor
+
+_FARM_SIZE_SIGMA = 0.7
+_READ_INTERVAL_S = 0.1
+
+
+class FleetShape(msgspec.Struct, frozen=True):
+    sensor_count: int = 480
+    farm_count: int = 10  # Every fourth farm has two gateways.
+    capacity: int = 18
+    is_erratic: bool = True  # False: gateways make no mistakes, and use the product's client.
+
+
+class Fleet:
+    def __init__(self, cluster: LocalCluster, history: History, shape: FleetShape, seed: int) -> None:
+        generator = random.Random(seed)
+        batches = BatchFactory(history.layout, seed)
+        self.context = FleetContext(
+            history.layout, Clock(history.time_scale), generator, batches, shape.capacity
+        )
+        self._cluster = cluster
+        self._history = history
+        self._shape = shape
+        self._clients: dict[str, ProbingClient | ProductClient] = {}
+        self._waiters: dict[asyncio.Future, Callable[[Exchange], bool]] = {}
+        shares = [generator.lognormvariate(0, _FARM_SIZE_SIGMA) for _ in range(shape.farm_count)]
+        for index, share in enumerate(shares):
+            gateway_ids = [f"gateway-{index}{suffix}" for suffix in ("a" if index % 4 else "ab")]
+            sensor_count = round(shape.sensor_count * share / sum(shares) / len(gateway_ids))
+            for gateway_id in gateway_ids:
+                sensor_ids = [f"sensor-{number}@{gateway_id}" for number in range(sensor_count)]
+                sensors = [ScriptedSensor(sensor_id, gateway_ids, generator) for sensor_id in sensor_ids]
+                self._add_gateway(f"farm-{index}", gateway_id, sensors)
+
+    async def start(self) -> None:
+        gateways = list(self.context.gateways.values())
+        await asyncio.gather(*(gateway.register(self._shape.capacity) for gateway in gateways))
+        for gateway in gateways:
+            self.context.start_task(gateway.follow_rounds())
+        if self._shape.is_erratic:
+            for replica in self._cluster.replica_configs:
+                self.context.start_task(self._read_versions(replica))
+
+    async def stop(self) -> None:
+        while self.context.tasks:
+            for task in self.context.tasks:
+                task.cancel()
+            await asyncio.wait(self.context.tasks, timeout=1.0)
+
+    async def close(self) -> None:
+        await self.stop()
+        await asyncio.gather(*(client.close() for client in self._clients.values()))
+
+    async def resend_batches(self) -> None:
+        """Send every batch again, which resolves unknown outcomes and shows whether others have changed."""
+        uploads = {
+            (item.gateway_id, id(item.request)): item for item in self._history.select_exchanges(Batch)
+        }
+        limits = {gateway_id: asyncio.Semaphore(16) for gateway_id in self._clients}
+
+        async def resend_batch(exchange: Exchange) -> None:
+            async with limits[exchange.gateway_id]:
+                await self._clients[exchange.gateway_id].send_request(exchange.request)
+
+        await asyncio.gather(*map(resend_batch, uploads.values()))
+
+    async def wait_for_exchange(self, matches: Callable[[Exchange], bool]) -> Exchange:
+        """Return the next answered exchange that `matches`."""
+        future = asyncio.get_running_loop().create_future()
+        self._waiters[future] = matches
+        try:
+            return await future
+        finally:
+            del self._waiters[future]
+
+    def add_client(self, farm_id: str, gateway_id: str) -> ProbingClient | ProductClient:
+        config = self._cluster.issue_gateway_config(farm_id, gateway_id)
+        recorder = Recorder(self._history, farm_id, gateway_id, self._notify_waiters)
+        if self._shape.is_erratic:
+            self._clients[gateway_id] = ProbingClient(config, recorder, self.context.generator)
+        else:
+            self._clients[gateway_id] = ProductClient(config, recorder)
+        return self._clients[gateway_id]
+
+    def _add_gateway(self, farm_id: str, gateway_id: str, sensors: list[ScriptedSensor]) -> None:
+        gateway_type = ErraticGateway if self._shape.is_erratic else ScriptedGateway
+        client = self.add_client(farm_id, gateway_id)
+        self.context.gateways[gateway_id] = gateway_type(self.context, client, sensors)
+
+    def _notify_waiters(self, exchange: Exchange) -> None:
+        for future, matches in self._waiters.items():
+            if not future.done() and matches(exchange):
+                future.set_result(exchange)
+
+    async def _read_versions(self, replica: str) -> None:
+        """Fetch from `replica` like a gateway with a new disk, which `min_version` does not protect."""
+        gateways = list(self.context.gateways.values())
+        while True:
+            gateway = self.context.generator.choice(gateways)
+            self.context.start_task(gateway.client.send_attempt(replica, gateway.create_fetch(min_version=0)))
+            await asyncio.sleep(_READ_INTERVAL_S)

@@ -1,0 +1,166 @@
+"""A scripted gateway that follows the protocol."""
+
+import asyncio
+import random
+from collections import defaultdict
+from collections.abc import Coroutine
+from dataclasses import dataclass, field
+
+from joulefed.clock import Clock
+from joulefed.protocol.messages import (
+    Batch,
+    CheckIns,
+    Connect,
+    Decisions,
+    Declare,
+    FetchModel,
+    GatewayProfile,
+    LostJob,
+    Refused,
+    WatchRound,
+)
+from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
+from joulefed.protocol.settings import ModelLayout
+from tests.faults.workload.batches import BatchFactory
+from tests.faults.workload.client import ProbingClient, ProductClient
+from tests.faults.workload.sensor import JOB_CPU_S, ScriptedSensor
+
+WAKE_WINDOW_S = 30.0
+_MIN_BATCH_INTERVAL_S = 0.02  # Real seconds.
+_DROPOUT_PROBABILITY = 0.05
+
+
+@dataclass
+class FleetContext:
+    """What the gateways of one fleet share."""
+
+    layout: ModelLayout
+    clock: Clock
+    generator: random.Random
+    batches: BatchFactory
+    capacity: int
+    gateways: dict[str, "ScriptedGateway"] = field(default_factory=dict)
+    tasks: set[asyncio.Task] = field(default_factory=set)
+    errors: list[BaseException] = field(default_factory=list)
+    drops_updates: bool = False
+
+    def start_task(self, coroutine: Coroutine) -> None:
+        task = asyncio.create_task(coroutine)
+        self.tasks.add(task)
+        task.add_done_callback(self._finish_task)
+
+    def _finish_task(self, task: asyncio.Task) -> None:
+        self.tasks.discard(task)
+        if not task.cancelled() and task.exception():
+            self.errors.append(task.exception())
+
+
+class ScriptedGateway:
+    watch_timeout_s = 25.0
+
+    def __init__(
+        self, context: FleetContext, client: ProbingClient | ProductClient, sensors: list[ScriptedSensor]
+    ) -> None:
+        self.context = context
+        self.client = client
+        self._sensors = sensors
+        self._version = 0
+        self._waiting_sensors: dict[ScriptedSensor, asyncio.Future] = {}
+        self._lost_jobs: list[LostJob] = []
+        self._finished_sensors: dict[tuple[int, int], list[str]] = defaultdict(list)
+        self._has_work = asyncio.Event()
+
+    async def register(self, capacity: int) -> Declare:
+        connected = await self.client.send_request(Connect(self.context.layout))
+        declaration = Declare(connected.connection_number, 1, GatewayProfile(capacity, 4, JOB_CPU_S))
+        await self.client.send_request(declaration)
+        return declaration
+
+    async def follow_rounds(self) -> None:
+        revision = round_id = 0
+        while True:
+            request = WatchRound(self._version, revision, self.watch_timeout_s)
+            status = (await self.client.send_request(request)).status
+            if revision == 0:
+                self.context.start_task(self._flush_queues(status.batch_interval_s))
+            revision = status.revision
+            if status.version > self._version:
+                self._version = status.version
+                self.context.start_task(self.fetch_model(self._version))
+            if status.phase == RoundPhase.OPEN and status.round_id != round_id:
+                round_id = status.round_id
+                self.start_round()
+
+    def start_round(self) -> None:
+        for sensor in self._sensors:
+            if not sensor.is_awake:
+                sensor.is_awake = True
+                self.context.start_task(self._run_sensor(sensor))
+
+    def create_fetch(self, min_version: int) -> FetchModel:
+        block = self.context.generator.randrange(1, self.context.layout.block_count)
+        return FetchModel(min_version, bytes(4) + block.to_bytes(4, "little"))
+
+    async def fetch_model(self, min_version: int) -> None:
+        await self.client.send_request(self.create_fetch(min_version))
+
+    async def send_check_ins(self, request: CheckIns) -> Decisions:
+        return await self.client.send_request(request)
+
+    async def upload_updates(self, round_id: int, version: int, sensor_ids: list[str]) -> None:
+        await self.send_batch(self.context.batches.create_batch(round_id, version, sensor_ids))
+
+    async def send_batch(self, batch: Batch) -> None:
+        """Send `batch`, and seal again the members that a refusal does not name."""
+        reply = await self.client.send_request(batch)
+        if isinstance(reply, Refused) and reply.refusals:
+            refused_ids = {refusal.sensor_id for refusal in reply.refusals}
+            for member in batch.members:
+                if member.sensor_id not in refused_ids:
+                    self.queue_update(batch.round_id, batch.base_version, member.sensor_id)
+
+    def queue_update(self, round_id: int, version: int, sensor_id: str) -> None:
+        self._finished_sensors[round_id, version].append(sensor_id)
+        self._has_work.set()
+
+    async def _run_sensor(self, sensor: ScriptedSensor) -> None:
+        context = self.context
+        await context.clock.sleep(context.generator.uniform(0, WAKE_WINDOW_S))
+        sensor.wake_up(context.clock.get_time())
+        while True:
+            answer = self._waiting_sensors[sensor] = asyncio.get_running_loop().create_future()
+            self._has_work.set()
+            decision, status = await answer
+            sensor.is_registered = decision.reason != DecisionReason.UNREGISTERED
+            if decision.mode != Mode.SIT_OUT or decision.wait_s is None or status.phase != RoundPhase.OPEN:
+                break
+            await context.clock.sleep(min(decision.wait_s, WAKE_WINDOW_S))
+        if decision.mode != Mode.SIT_OUT and status.round_id > sensor.last_job_round_id:
+            await context.clock.sleep(sensor.run_job(status.round_id, decision))
+            gateway = context.gateways[decision.gateway_id]
+            if not context.drops_updates and context.generator.random() > _DROPOUT_PROBABILITY:
+                gateway.queue_update(status.round_id, status.version, sensor.sensor_id)
+            elif decision.mode == Mode.OFFLOAD:
+                gateway._lost_jobs.append(LostJob(status.round_id, sensor.sensor_id))
+        sensor.is_awake = False
+
+    async def _flush_queues(self, batch_interval_s: float) -> None:
+        while True:
+            await self._has_work.wait()
+            await asyncio.sleep(max(batch_interval_s / self.context.clock.time_scale, _MIN_BATCH_INTERVAL_S))
+            self._has_work.clear()
+            if self._waiting_sensors:
+                self.context.start_task(self._relay_check_ins(self._waiting_sensors, tuple(self._lost_jobs)))
+                self._waiting_sensors, self._lost_jobs = {}, []
+            while self._finished_sensors:
+                (round_id, version), sensor_ids = self._finished_sensors.popitem()
+                self.context.start_task(self.upload_updates(round_id, version, sensor_ids))
+
+    async def _relay_check_ins(
+        self, answers: dict[ScriptedSensor, asyncio.Future], lost_jobs: tuple[LostJob, ...]
+    ) -> None:
+        check_ins = [sensor.create_check_in(self.context.clock.get_time()) for sensor in answers]
+        reply = await self.send_check_ins(CheckIns(self._version, check_ins, lost_jobs))
+        for answer, decision in zip(answers.values(), reply.decisions, strict=True):
+            if not answer.cancelled():
+                answer.set_result((decision, reply.status))
