@@ -51,9 +51,8 @@ def _create_application(client: OperatorClient, losses: Mapping[int, float] | No
         return None if losses is None else sorted(losses.items())[-HISTORY_ROUND_COUNT - 1 :]
 
     async def find_sensors(request: web.Request) -> object:
-        return await client.call_endpoint(
-            endpoints.SENSORS, msgspec.convert(dict(request.query), SensorQuery, strict=False)
-        )
+        query = msgspec.convert(dict(request.query), SensorQuery, strict=False)
+        return await client.call_endpoint(endpoints.SENSORS, query)
 
     queries: dict[str, Callable[[web.Request], Awaitable[object]]] = {
         "status": lambda _: client.get_status(include_replicas=False),

@@ -24,7 +24,10 @@ def load_readings(path: Path, channel_names: Sequence[str], default_sensor_id: s
         sheet.parse_ids("sensor_id") if "sensor_id" in sheet else [default_sensor_id] * sheet.row_count
     )
     times_s = parse_times(sheet, find_time_column(sheet))
-    channels = [sheet.parse_numbers(name, -MAX_QUANTITY, default=math.nan) for name in channel_names]
+    channels = [
+        sheet.parse_numbers(name, -MAX_QUANTITY, default=math.nan, has_missing_markers=True)
+        for name in channel_names
+    ]
     values = np.stack(channels, axis=1, dtype=np.float32)
     sensor_rows = defaultdict(list)
     for row in times_s.argsort(kind="stable").tolist():

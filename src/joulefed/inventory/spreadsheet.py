@@ -19,6 +19,7 @@ from joulefed.protocol.fields import MAX_QUANTITY
 MAX_FILE_BYTES = 128 * 2**20
 MAX_ROW_COUNT = 2_000_000
 MAX_ID_LENGTH = 64
+MISSING_MARKERS = frozenset(("nan", "na", "n/a", "#n/a", "null"))
 # What a spreadsheet leaves of a long numeric id, such as 7.03457E+15.
 ROUNDED_ID = re.compile(r"^\d(?:[.,]\d+)?E\+\d\d$", re.MULTILINE)
 ValueT = TypeVar("ValueT")
@@ -51,7 +52,11 @@ class Spreadsheet:
 
     def parse_cells(self, column: str, parse_cell: Callable[[str], ValueT]) -> list[ValueT]:
         """Parse each distinct cell once. The text of a ValueError continues a sentence about the cell."""
-        cells = self.get_texts(column)
+        return self._parse_texts(column, self.get_texts(column), parse_cell)
+
+    def _parse_texts(
+        self, column: str, cells: list[str], parse_cell: Callable[[str], ValueT]
+    ) -> list[ValueT]:
         values = {}
         for cell in dict.fromkeys(cells):
             try:
@@ -89,12 +94,21 @@ class Spreadsheet:
         *,
         default: float | None = None,
         is_integer: bool = False,
+        has_missing_markers: bool = False,
     ) -> NDArray[np.float64]:
-        """Return the values of `column`. An empty cell takes `default`, which may be NaN, or is an error."""
+        """Return the values of `column`. An empty cell takes `default`, which may be NaN, or is an error.
+
+        With `has_missing_markers`, a logger's `NaN` or `n/a` counts as an empty cell.
+        """
         if default is not None and column not in self:
             return np.full(self.row_count, default)
-        values = np.array(self._convert_numbers(column))
-        is_defaulted = np.array([not cell for cell in self.get_texts(column)]) & (default is not None)
+        cells = self.get_texts(column)
+        if column.endswith("_percent"):
+            cells = [cell.removesuffix("%").rstrip() for cell in cells]
+        if has_missing_markers:
+            cells = ["" if cell.lower() in MISSING_MARKERS else cell for cell in cells]
+        values = np.array(self._convert_numbers(column, cells))
+        is_defaulted = np.array([not cell for cell in cells]) & (default is not None)
         self.check_cells(column, np.isfinite(values) | is_defaulted, "is not a finite number")
         self.check_cells(column, (values >= minimum) | is_defaulted, f"is below the minimum {minimum:g}")
         self.check_cells(column, (values <= maximum) | is_defaulted, f"is above the maximum {maximum:g}")
@@ -115,20 +129,18 @@ class Spreadsheet:
         detail = f"{cell[:80]!r} {problem}" if cell else "the cell is empty"
         return InputError(f"{self.path}: row {self._row_numbers[row]}, column {column}: {detail}")
 
-    def _convert_numbers(self, column: str) -> list[float]:
-        cells = self.get_texts(column)
+    def _convert_numbers(self, column: str, cells: list[str]) -> list[float]:
         text = "\n".join(cells)
         is_ambiguous = AMBIGUOUS_NUMBER.search(text) is not None
-        decimal_mark = self._choose_decimal_mark(column) if is_ambiguous else None
+        decimal_mark = self._choose_decimal_mark(cells) if is_ambiguous else None
         if not is_ambiguous or {mark for mark in ".," if mark in text} == {decimal_mark}:
             # The usual column has no digit groups, and needs no regular expression per cell.
             with suppress(ValueError):
                 return [float(cell.replace(",", ".") or "nan") for cell in cells]
-        return self.parse_cells(column, lambda cell: parse_number(cell or "nan", decimal_mark))
+        return self._parse_texts(column, cells, lambda cell: parse_number(cell or "nan", decimal_mark))
 
-    def _choose_decimal_mark(self, column: str) -> str | None:
+    def _choose_decimal_mark(self, cells: list[str]) -> str | None:
         """Return the mark that the column's cells prove, else the file's, else the delimiter's convention."""
-        cells = self.get_texts(column)
         marks = find_decimal_marks(cells) or find_decimal_marks(
             cell for name, others in self._columns.items() if not name.endswith("_id") for cell in others
         )

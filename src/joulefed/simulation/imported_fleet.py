@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 
+from joulefed.errors import InputError
 from joulefed.inventory.energy import (
     GAUGE_COLUMNS,
     STORAGE_COLUMNS,

@@ -28,7 +28,7 @@ class Backhaul:
 
     def send_decisions(self, gateways: Indexes, now_s: float) -> Floats:
         """Return when the decisions that are committed at `now_s` reach `gateways`, one per check-in."""
-        byte_counts = float(CHECK_IN_BYTES) * np.bincount(gateways)[gateways]
+        byte_counts = CHECK_IN_BYTES * np.bincount(gateways)[gateways].astype(np.float64)
         return self._send_on_stream(self._check_ins_sent_s, gateways, byte_counts, now_s)
 
     def discard_check_ins(self) -> None:
