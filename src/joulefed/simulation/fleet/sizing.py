@@ -13,9 +13,9 @@ from joulefed.simulation.fleet.host import HostSpec
 from joulefed.simulation.scenario import Scenario
 
 MAX_TIME_SCALE = 100_000
-MIN_REAL_PERIOD_S = 10.0  # Leaves time for a failover within a round.
+MIN_REAL_PERIOD_S = 15.0  # Leaves time within a round for a failover, or for other load on the machine.
 # Measured costs, rounded up: journal/stand-in-fleet.md.
-SENSOR_CPU_S = 0.005  # Of all processes, for one sensor and one round.
+SENSOR_CPU_S = 0.01  # Of all processes, for one sensor and one round.
 SENSOR_BYTES = 40_000
 GATEWAY_BYTES = 4_000_000
 PROCESS_BYTES = 25_000_000
