@@ -10,9 +10,9 @@ from joulefed.planner.types import Floats, Indexes, Mask, Reports, RoundSpec
 
 JOB_HISTORY_LENGTH = 6
 ROUND_HISTORY_LENGTH = 256
-# A report with a lower (boot_count, sequence) replaces the recorded one only if it was measured this much
-# later. No retry can satisfy that, and a device whose counters were erased can register again.
-COUNTER_RESET_AFTER_S = 6 * 3600.0
+# A round has expired for a measurement only if the clock says so, and this many rounds plus twice the
+# measurement's age in periods have opened since. A clock jump alone therefore expires nothing.
+EXPIRY_ROUND_COUNT = 24
 
 
 class Balances(NamedTuple):
@@ -29,6 +29,7 @@ class LedgerUpdate(NamedTuple):
     """The effect of a batch of reports, which `Ledger.apply_update` stores."""
 
     reports: Reports
+    previous_balances: Balances
     balances: Balances
     is_newer: Mask
     pending_j: Floats
@@ -38,6 +39,7 @@ class ReportTable(Table):
     COLUMNS: ClassVar = {
         "boot_count": ("i8", -1),
         "sequence": ("i8", -1),
+        "recorded_round_id": ("i8", 0),
         "energy_j": ("f8", np.nan),
         "measured_at_s": ("f8", np.nan),
         "pending_j": ("f8", 0.0),
@@ -48,6 +50,7 @@ class ReportTable(Table):
     }
     boot_count: Indexes
     sequence: Indexes
+    recorded_round_id: Indexes
     energy_j: Floats
     measured_at_s: Floats
     pending_j: Floats  # Cost of the jobs that may have run after the measurement.
@@ -62,9 +65,10 @@ class ReportTable(Table):
 class ExpiryTable(Table):
     """The newest rounds, oldest first, with the time after which none of their jobs can be running."""
 
-    COLUMNS: ClassVar = {"round_id": ("i8", 0), "expires_at_s": ("f8", -np.inf)}
+    COLUMNS: ClassVar = {"round_id": ("i8", 0), "expires_at_s": ("f8", -np.inf), "period_s": ("f8", np.inf)}
     round_id: Indexes
     expires_at_s: Floats
+    period_s: Floats
 
 
 class Ledger:
@@ -80,6 +84,7 @@ class Ledger:
         expires_at_s = spec.opened_at_s + spec.settings.deadline_s + spec.settings.period_s
         table = self.expiries  # Row 0 is a sentinel that precedes every measurement.
         table.round_id[1:] = np.append(table.round_id[2:], spec.round_id)
+        table.period_s[1:] = np.append(table.period_s[2:], spec.settings.period_s)
         table.expires_at_s[1:] = np.append(table.expires_at_s[2:], max(expires_at_s, table.expires_at_s[-1]))
 
     def get_balances(self, sensors: Indexes, now_s: float) -> Balances:
@@ -101,10 +106,11 @@ class Ledger:
         measured_at_s = now_s - rows["age_s"]
         boot_step = rows["boot_count"] - table.boot_count[sensors]
         step = np.where(boot_step, boot_step, rows["sequence"] - table.sequence[sensors])
-        is_reset = (step < 0) & (measured_at_s > balances.measured_at_s + COUNTER_RESET_AFTER_S)
-        is_newer = (step > 0) | is_reset
+        expired_round_id = self._find_expired_rounds(measured_at_s, rows["age_s"])
+        # A device whose counters were erased registers again once its recorded report has expired.
+        is_newer = (step > 0) | ((step < 0) & (table.recorded_round_id[sensors] < expired_round_id))
+        previous = balances._replace(budget_j=balances.budget_j.copy(), measured_at_s=balances.measured_at_s.copy())
 
-        expired_round_id = self.expiries.round_id[self.expiries.expires_at_s.searchsorted(measured_at_s) - 1]
         settled_round_id = np.maximum(rows["last_job_round_id"], expired_round_id)
         is_pending = table.job_round_ids.take(sensors, axis=0) > settled_round_id[:, None]
         pending_j = np.einsum("ij,ij->i", table.job_costs_j.take(sensors, axis=0), is_pending)
@@ -117,7 +123,7 @@ class Ledger:
         np.copyto(balances.has_labels, rows["has_labels"] != 0, where=is_current)
         np.copyto(balances.goodput_bps[:, :slot_count], reports.goodput_bps, where=is_current[:, None])
         np.copyto(balances.goodput_bps[:, slot_count:], 0.0, where=is_current[:, None])
-        return LedgerUpdate(reports, balances, is_newer, pending_j)
+        return LedgerUpdate(reports, previous, balances, is_newer, pending_j)
 
     def apply_update(self, update: LedgerUpdate) -> None:
         table, balances = self.reports, update.balances
@@ -128,6 +134,7 @@ class Ledger:
         sensors = balances.sensors[update.is_newer]
         table.boot_count[sensors] = rows["boot_count"]
         table.sequence[sensors] = rows["sequence"]
+        table.recorded_round_id[sensors] = self.expiries.round_id[-1]
         table.energy_j[sensors] = rows["energy_j"]
         table.pending_j[sensors] = update.pending_j[update.is_newer]
 
@@ -139,6 +146,14 @@ class Ledger:
         round_ids[:, :-1], history_j[:, :-1] = round_ids[:, 1:], history_j[:, 1:]
         round_ids[:, -1], history_j[:, -1] = round_id, costs_j
         table.job_round_ids[sensors], table.job_costs_j[sensors] = round_ids, history_j
+
+    def _find_expired_rounds(self, measured_at_s: Floats, age_s: Floats) -> Indexes:
+        """Return the id of the newest round whose jobs all ended before each measurement; 0 if none."""
+        table = self.expiries
+        by_count = ROUND_HISTORY_LENGTH - EXPIRY_ROUND_COUNT - age_s * (2 / table.period_s.min())
+        ends = np.minimum(table.expires_at_s.searchsorted(measured_at_s), np.maximum(by_count, 1))
+        round_ids: Indexes = table.round_id[ends.astype(np.int64) - 1]
+        return round_ids
 
     def _compute_idle_energy(self, sensors: Indexes, duration_s: Floats) -> Floats:
         # A clock that steps back must not credit energy.
