@@ -1,28 +1,54 @@
 """One attempt at a gateway request."""
 
+import asyncio
 import ssl
+from contextlib import suppress
 
 import msgspec
 
 from joulefed.client.calls import create_session, send_http_request
+from joulefed.client.stream import Stream, StreamRefusedError
 from joulefed.errors import UnavailableError
 from joulefed.protocol.codec import decode_reply, encode_message
-from joulefed.protocol.endpoints import GATEWAY_PATH
-from joulefed.protocol.messages import Reply, Request
+from joulefed.protocol.endpoints import GATEWAY_PATH, GATEWAY_STREAM_PATH, MAX_STREAM_REQUEST_BYTES
+from joulefed.protocol.messages import FetchModel, Reply, Request
+
+MAX_STREAM_FETCH_BLOCK_COUNT = 1024
 
 
 class GatewayTransport:
+    """Small messages share one stream per worker. A large one is a POST request, so it blocks no other."""
+
     def __init__(self, ssl_context: ssl.SSLContext) -> None:
         self._session = create_session(ssl_context)
+        self._streams: dict[str, Stream] = {}
 
     async def exchange(self, worker_url: str, request: Request, timeout_s: float) -> Reply:
         """Send `request` once. After `UnavailableError`, it may or may not have taken effect."""
-        url = worker_url + GATEWAY_PATH
-        status, content = await send_http_request(self._session, url, timeout_s, encode_message(request))
         try:
-            return decode_reply(content)
+            return decode_reply(await self._send_message(worker_url, request, timeout_s))
         except msgspec.DecodeError as error:
-            raise UnavailableError(f"{url}: HTTP status {status} without a reply") from error
+            raise UnavailableError(f"{worker_url}: the response is not a reply: {error}") from error
 
     async def close(self) -> None:
+        for stream in self._streams.values():
+            stream.close()
+        await asyncio.gather(*(stream.reader for stream in self._streams.values()), return_exceptions=True)
         await self._session.close()
+
+    async def _send_message(self, worker_url: str, request: Request, timeout_s: float) -> bytes | memoryview:
+        message = encode_message(request)
+        if len(message) <= MAX_STREAM_REQUEST_BYTES and not _has_large_reply(request):
+            stream = self._streams.get(worker_url)
+            if stream is None or stream.is_closed:
+                stream = self._streams[worker_url] = Stream(self._session, worker_url + GATEWAY_STREAM_PATH)
+            with suppress(StreamRefusedError):  # The response to the POST request names the cause.
+                return await stream.exchange(message, timeout_s)
+        _, content = await send_http_request(self._session, worker_url + GATEWAY_PATH, timeout_s, message)
+        return content
+
+
+def _has_large_reply(request: Request) -> bool:
+    if not isinstance(request, FetchModel):
+        return False
+    return request.blocks is None or len(request.blocks) // 4 > MAX_STREAM_FETCH_BLOCK_COUNT

@@ -1,17 +1,18 @@
-"""The gateways' HTTP endpoint."""
+"""The gateways' endpoints: a stream for small messages, and a POST request for each large one."""
 
 import asyncio
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
+from functools import partial
 
-from aiohttp import web
+from aiohttp import WSMsgType, web
 
-from joulefed.coordinator.gateway_service import GatewayService
+from joulefed.coordinator.gateway_service import MAX_REQUESTS_PER_GATEWAY, GatewayService
 from joulefed.protocol.codec import encode_message
+from joulefed.protocol.endpoints import MAX_STREAM_REQUEST_BYTES, REQUEST_ID_BYTES
 from joulefed.protocol.messages import Rejected, Reply
 from joulefed.protocol.outcomes import ErrorCode
 from joulefed.tls import Identity
 
-LARGE_REQUEST_BYTES = 2**19
 MAX_LARGE_REQUEST_COUNT = 48
 BODY_TIMEOUT_S = 600.0
 
@@ -33,7 +34,36 @@ class GatewayApi:
         if size_bytes > limit:
             detail = f"the request has {size_bytes} bytes; the limit is {limit}"
             return build_gateway_response(Rejected(ErrorCode.TOO_LARGE, detail), 413)
-        async with self._large_requests if size_bytes >= LARGE_REQUEST_BYTES else nullcontext():
+        async with self._large_requests if size_bytes > MAX_STREAM_REQUEST_BYTES else nullcontext():
             async with asyncio.timeout(BODY_TIMEOUT_S):
                 reply = self._service.submit_message(sender, await request.content.read())
             return build_gateway_response(await reply)
+
+    async def handle_stream(self, request: web.Request, sender: Identity) -> web.StreamResponse:
+        socket = web.WebSocketResponse(compress=False, max_msg_size=2 * MAX_STREAM_REQUEST_BYTES)
+        await socket.prepare(request)
+        replies: asyncio.Queue[tuple[bytes, asyncio.Future[Reply]]] = asyncio.Queue()
+
+        def queue_reply(request_id: bytes, reply: asyncio.Future[Reply]) -> None:
+            replies.put_nowait((request_id, reply))
+
+        async def send_replies() -> None:
+            with suppress(ConnectionError, RuntimeError):  # uvloop raises RuntimeError on a closed transport.
+                while True:
+                    await socket.send_bytes(_encode_frame(*await replies.get()))
+
+        writer = asyncio.create_task(send_replies())
+        try:
+            async for message in socket:
+                # A gateway that sends requests and reads no replies loses its stream.
+                if message.type is not WSMsgType.BINARY or replies.qsize() > 4 * MAX_REQUESTS_PER_GATEWAY:
+                    break
+                reply = self._service.submit_message(sender, memoryview(message.data)[REQUEST_ID_BYTES:])
+                reply.add_done_callback(partial(queue_reply, message.data[:REQUEST_ID_BYTES]))
+        finally:
+            writer.cancel()
+        return socket
+
+
+def _encode_frame(request_id: bytes, reply: asyncio.Future[Reply]) -> bytes:
+    return request_id + encode_message(reply.result())

@@ -16,7 +16,7 @@ from joulefed.coordinator.openapi import build_openapi_description
 from joulefed.coordinator.operator_api import OPERATIONS, OperatorApi
 from joulefed.coordinator.worker import Worker
 from joulefed.errors import InputError, JoulefedError, UnavailableError
-from joulefed.protocol.endpoints import GATEWAY_PATH, Endpoint
+from joulefed.protocol.endpoints import GATEWAY_PATH, GATEWAY_STREAM_PATH, Endpoint
 from joulefed.protocol.messages import Rejected, Retry
 from joulefed.protocol.operator import ErrorBody
 from joulefed.protocol.outcomes import ErrorCode, RetryCause
@@ -36,6 +36,7 @@ class Server:
     ) -> None:
         app = web.Application(middlewares=[self._guard_request], client_max_size=MAX_JSON_BYTES)
         app.router.add_post(GATEWAY_PATH, self._handle_gateway_post)
+        app.router.add_get(GATEWAY_STREAM_PATH, self._handle_gateway_stream)
         app.router.add_get("/openapi.json", _handle_openapi)
         for endpoint in OPERATIONS:
             app.router.add_route(endpoint.method, endpoint.path, partial(self._handle_operation, endpoint))
@@ -64,6 +65,9 @@ class Server:
 
     async def _handle_gateway_post(self, request: web.Request) -> web.StreamResponse:
         return await self._get_apis()[0].handle_post(request, self._access.get_identity(request))
+
+    async def _handle_gateway_stream(self, request: web.Request) -> web.StreamResponse:
+        return await self._get_apis()[0].handle_stream(request, self._access.get_identity(request))
 
     async def _handle_operation(self, endpoint: Endpoint[Any, Any], request: web.Request) -> web.Response:
         return await self._get_apis()[1].handle_request(endpoint, request)

@@ -6,6 +6,10 @@ from typing import Generic, Literal, TypeVar
 from joulefed.protocol import operator
 
 GATEWAY_PATH = "/v1/gateway"
+# A WebSocket whose binary messages are a request id, which the reply repeats, and then a gateway message.
+GATEWAY_STREAM_PATH = "/v1/gateway/stream"
+REQUEST_ID_BYTES = 4
+MAX_STREAM_REQUEST_BYTES = 2**19  # A larger request is the body of a POST to `GATEWAY_PATH`.
 MIN_VERSION_HEADER = "Joulefed-Min-Version"
 
 ParametersT = TypeVar("ParametersT", bound=operator.Parameters)
