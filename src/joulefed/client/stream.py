@@ -6,7 +6,7 @@ import itertools
 import aiohttp
 
 from joulefed.errors import UnavailableError
-from joulefed.protocol.endpoints import REQUEST_ID_BYTES
+from joulefed.protocol.endpoints import REPLY_CHUNK_BYTES, REQUEST_ID_BYTES
 from joulefed.storage.timeouts import limit_wait
 
 CLOSE_TIMEOUT_S = 0.5
@@ -24,15 +24,16 @@ class Stream:
         self._socket: aiohttp.ClientWebSocketResponse | None = None
         self._is_settled = asyncio.Event()  # The socket is open, or will never be.
         self._request_numbers = itertools.count()
-        self._replies: dict[bytes, asyncio.Future[memoryview | None]] = {}
+        self._replies: dict[bytes, asyncio.Future[bytes | None]] = {}
+        self._chunks: list[bytes] = []
         self._error_type = UnavailableError
         self._cause = "the connection closed"
         self.is_closed = False
         self.reader = asyncio.create_task(self._receive_replies(session))
 
-    async def exchange(self, request: bytes, timeout_s: float) -> memoryview:
+    async def exchange(self, request: bytes, timeout_s: float) -> bytes:
         request_id = (next(self._request_numbers) % 256**REQUEST_ID_BYTES).to_bytes(REQUEST_ID_BYTES)
-        reply = self._replies[request_id] = asyncio.Future[memoryview | None]()
+        reply = self._replies[request_id] = asyncio.Future[bytes | None]()
         try:
             async with limit_wait(timeout_s):
                 await self._is_settled.wait()
@@ -72,12 +73,18 @@ class Stream:
                 self._socket = socket
                 self._is_settled.set()
                 while (message := await socket.receive()).type is aiohttp.WSMsgType.BINARY:
-                    reply = self._replies.get(message.data[:REQUEST_ID_BYTES])
-                    if reply is not None and not reply.done():
-                        reply.set_result(memoryview(message.data)[REQUEST_ID_BYTES:])
+                    self._add_chunk(message.data[:REQUEST_ID_BYTES], message.data[REQUEST_ID_BYTES:])
         except aiohttp.WSServerHandshakeError:
             self._error_type = StreamRefusedError
         except (aiohttp.ClientError, OSError) as error:
             self._cause = str(error)
         finally:
             self.close()
+
+    def _add_chunk(self, request_id: bytes, chunk: bytes) -> None:
+        self._chunks.append(chunk)
+        if len(chunk) < REPLY_CHUNK_BYTES:
+            reply = self._replies.get(request_id)
+            if reply is not None and not reply.done():
+                reply.set_result(b"".join(self._chunks))
+            self._chunks.clear()

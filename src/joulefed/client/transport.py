@@ -36,7 +36,7 @@ class GatewayTransport:
         await asyncio.gather(*(stream.reader for stream in self._streams.values()), return_exceptions=True)
         await self._session.close()
 
-    async def _send_message(self, worker_url: str, request: Request, timeout_s: float) -> bytes | memoryview:
+    async def _send_message(self, worker_url: str, request: Request, timeout_s: float) -> bytes:
         message = encode_message(request)
         if len(message) <= MAX_STREAM_REQUEST_BYTES and not _has_large_reply(request):
             stream = self._streams.get(worker_url)

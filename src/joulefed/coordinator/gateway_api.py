@@ -8,17 +8,18 @@ from aiohttp import WSMsgType, web
 
 from joulefed.coordinator.gateway_service import MAX_REQUESTS_PER_GATEWAY, GatewayService
 from joulefed.protocol.codec import encode_message
-from joulefed.protocol.endpoints import MAX_STREAM_REQUEST_BYTES, REQUEST_ID_BYTES
-from joulefed.protocol.messages import Rejected, Reply
+from joulefed.protocol.endpoints import MAX_STREAM_REQUEST_BYTES, REPLY_CHUNK_BYTES, REQUEST_ID_BYTES
+from joulefed.protocol.messages import ModelBlocks, Rejected, Reply
 from joulefed.protocol.outcomes import ErrorCode
 from joulefed.tls import Identity
 
 MAX_LARGE_REQUEST_COUNT = 48
 BODY_TIMEOUT_S = 600.0
+CONTENT_TYPE = "application/msgpack"
 
 
 def build_gateway_response(reply: Reply, status: int = 200) -> web.Response:
-    return web.Response(body=encode_message(reply), status=status, content_type="application/msgpack")
+    return web.Response(body=encode_message(reply), status=status, content_type=CONTENT_TYPE)
 
 
 class GatewayApi:
@@ -26,6 +27,7 @@ class GatewayApi:
         self._service = service
         # Further large bodies stay in their senders' TCP buffers, so a dense round needs bounded memory.
         self._large_requests = asyncio.Semaphore(MAX_LARGE_REQUEST_COUNT)
+        self._encoded_model: tuple[ModelBlocks, bytes] | None = None
 
     async def handle_post(self, request: web.Request, sender: Identity) -> web.StreamResponse:
         size_bytes, limit = request.content_length, self._service.max_request_bytes
@@ -36,8 +38,26 @@ class GatewayApi:
             return build_gateway_response(Rejected(ErrorCode.TOO_LARGE, detail), 413)
         async with self._large_requests if size_bytes > MAX_STREAM_REQUEST_BYTES else nullcontext():
             async with asyncio.timeout(BODY_TIMEOUT_S):
-                reply = self._service.submit_message(sender, await request.content.read())
-            return build_gateway_response(await reply)
+                outcome = self._service.submit_message(sender, await request.content.read())
+            reply = await outcome
+        return (
+            await self._send_model(request, reply)
+            if isinstance(reply, ModelBlocks)
+            else build_gateway_response(reply)
+        )
+
+    async def _send_model(self, request: web.Request, reply: ModelBlocks) -> web.StreamResponse:
+        """Fetches of the whole model share one encoding, and each buffers a chunk of it at a time."""
+        if self._encoded_model is None or self._encoded_model[0] != reply:
+            self._encoded_model = (reply, encode_message(reply))
+        body = self._encoded_model[1]
+        response = web.StreamResponse(
+            headers={"Content-Type": CONTENT_TYPE, "Content-Length": str(len(body))}
+        )
+        await response.prepare(request)
+        for chunk in _split_chunks(body):
+            await response.write(chunk)
+        return response
 
     async def handle_stream(self, request: web.Request, sender: Identity) -> web.StreamResponse:
         socket = web.WebSocketResponse(compress=False, max_msg_size=2 * MAX_STREAM_REQUEST_BYTES)
@@ -50,7 +70,7 @@ class GatewayApi:
         async def send_replies() -> None:
             with suppress(ConnectionError, RuntimeError):  # uvloop raises RuntimeError on a closed transport.
                 while True:
-                    await socket.send_bytes(_encode_frame(*await replies.get()))
+                    await _send_reply(socket, *await replies.get())
 
         writer = asyncio.create_task(send_replies())
         try:
@@ -65,5 +85,12 @@ class GatewayApi:
         return socket
 
 
-def _encode_frame(request_id: bytes, reply: asyncio.Future[Reply]) -> bytes:
-    return request_id + encode_message(reply.result())
+async def _send_reply(socket: web.WebSocketResponse, request_id: bytes, reply: asyncio.Future[Reply]) -> None:
+    for chunk in _split_chunks(encode_message(reply.result())):
+        await socket.send_bytes(request_id + chunk)
+
+
+def _split_chunks(data: bytes) -> list[memoryview]:
+    """Return full chunks and then one shorter chunk, which may be empty."""
+    view = memoryview(data)
+    return [view[start : start + REPLY_CHUNK_BYTES] for start in range(0, len(data) + 1, REPLY_CHUNK_BYTES)]

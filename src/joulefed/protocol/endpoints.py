@@ -10,6 +10,9 @@ GATEWAY_PATH = "/v1/gateway"
 GATEWAY_STREAM_PATH = "/v1/gateway/stream"
 REQUEST_ID_BYTES = 4
 MAX_STREAM_REQUEST_BYTES = 2**19  # A larger request is the body of a POST to `GATEWAY_PATH`.
+# A reply is split into messages of this size after the id; the first shorter message ends it. A TLS
+# connection keeps a buffer as large as its largest write, which thousands of connections multiply.
+REPLY_CHUNK_BYTES = 2**15
 MIN_VERSION_HEADER = "Joulefed-Min-Version"
 
 ParametersT = TypeVar("ParametersT", bound=operator.Parameters)
