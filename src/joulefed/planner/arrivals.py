@@ -4,7 +4,7 @@ import statistics
 
 import numpy as np
 
-from joulefed.planner.types import Mask
+from joulefed.planner.types import Floats, Mask
 
 WINDOW_HISTORY_LENGTH = 5
 MIN_SILENCE_S = 1.0
@@ -16,14 +16,12 @@ class Arrivals:
     """All times are seconds since the round opened. A known sensor was seen in a recent round."""
 
     def __init__(self, known_count: int, past_windows_s: list[float]) -> None:
-        self._past_windows_s = past_windows_s
         self.known_count = known_count
         self.missing_count = known_count
         self.unknown_count = 0
         self.learned_window_s = statistics.median_low(past_windows_s) if past_windows_s else None
         self._last_unknown_s = 0.0
-        self._times_s: list[float] = []
-        self._counts: list[int] = []
+        self._last_arrival_s = 0.0
 
     @property
     def arrived_count(self) -> int:
@@ -36,8 +34,7 @@ class Arrivals:
             self.unknown_count += len(is_known) - known_count
             self._last_unknown_s = elapsed_s
         if len(is_known):
-            self._times_s.append(elapsed_s)
-            self._counts.append(len(is_known))
+            self._last_arrival_s = elapsed_s
 
     def expects_unknown_sensors(self, elapsed_s: float) -> bool:
         """Return whether a significant stream of sensors without recent history is still arriving."""
@@ -46,7 +43,7 @@ class Arrivals:
 
     def is_complete(self, elapsed_s: float) -> bool:
         """Return whether the wake window has ended. Further arrivals can make this false again."""
-        if not self._times_s:
+        if not self.arrived_count:
             return elapsed_s >= (self.learned_window_s or 0.0) + MIN_SILENCE_S
         if self.expects_unknown_sensors(elapsed_s):
             return False
@@ -57,7 +54,7 @@ class Arrivals:
                 return False
             if self.missing_count <= (1 - COMPLETE_FRACTION) * self.known_count:
                 return True
-        return _is_silent(self._times_s[-1], self.arrived_count, elapsed_s)
+        return _is_silent(self._last_arrival_s, self.arrived_count, elapsed_s)
 
     def estimate_remaining_window(self, elapsed_s: float) -> float:
         """Return the time within which the missing known sensors should check in."""
@@ -65,14 +62,14 @@ class Arrivals:
             return abs(self.learned_window_s - elapsed_s)
         return elapsed_s * self.missing_count / max(self.known_count - self.missing_count, 1)
 
-    def extend_window_history(self) -> list[float]:
-        """Return the past wake windows followed by this round's."""
-        if not self._times_s:
-            return self._past_windows_s
-        times_s = np.repeat(self._times_s, self._counts)
-        # The unbiased estimate for uniform arrivals, capped so that a few stragglers do not stretch it.
-        window_s = min(times_s.max(), 1.3 * np.quantile(times_s, 0.8, method="higher"))
-        return [*self._past_windows_s, float(window_s) * (1 + 1 / len(times_s))][-WINDOW_HISTORY_LENGTH:]
+
+def extend_window_history(past_windows_s: list[float], arrival_times_s: Floats) -> list[float]:
+    """Return `past_windows_s` followed by the window of the round with `arrival_times_s`."""
+    if not len(arrival_times_s):
+        return past_windows_s
+    # The unbiased estimate for uniform arrivals, capped so that a few stragglers do not stretch it.
+    window_s = min(arrival_times_s.max(), 1.3 * np.quantile(arrival_times_s, 0.8, method="higher"))
+    return [*past_windows_s, float(window_s) * (1 + 1 / len(arrival_times_s))][-WINDOW_HISTORY_LENGTH:]
 
 
 def _is_silent(last_arrival_s: float, arrival_count: int, elapsed_s: float) -> bool:

@@ -109,7 +109,9 @@ class Ledger:
         expired_round_id = self._find_expired_rounds(measured_at_s, rows["age_s"])
         # A device whose counters were erased registers again once its recorded report has expired.
         is_newer = (step > 0) | ((step < 0) & (table.recorded_round_id[sensors] < expired_round_id))
-        previous = balances._replace(budget_j=balances.budget_j.copy(), measured_at_s=balances.measured_at_s.copy())
+        previous = balances._replace(
+            budget_j=balances.budget_j.copy(), measured_at_s=balances.measured_at_s.copy()
+        )
 
         settled_round_id = np.maximum(rows["last_job_round_id"], expired_round_id)
         is_pending = table.job_round_ids.take(sensors, axis=0) > settled_round_id[:, None]

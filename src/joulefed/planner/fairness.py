@@ -3,9 +3,9 @@
 import numpy as np
 
 from joulefed.planner.arrays import find_group_starts, hash_to_unit_interval, sum_preceding
-from joulefed.planner.forecast.sensors import OptionTable
+from joulefed.planner.forecast.option_table import OptionTable
 from joulefed.planner.round_state import RoundState
-from joulefed.planner.types import Indexes
+from joulefed.planner.types import Indexes, Mask
 
 CYCLE_ROUND_COUNT = 90  # Every sensor should have an update applied within this many rounds.
 MIN_WAIT_ROUND_COUNT = 3  # A sensor that was served more recently is probably selected on merit.
@@ -37,6 +37,6 @@ def choose_overdue_sensors(state: RoundState, options: OptionTable) -> Indexes:
     window_s = max(state.arrivals.learned_window_s or 0.0, 1e-9)
     probabilities = np.minimum((horizon_s[gateways] - airtime_s) / window_s, 1.0)
     dither = hash_to_unit_interval(gateways, state.salt + 4) * probabilities
-    is_due = sum_preceding(probabilities, starts) + dither < rates[gateways]
+    is_due: Mask = sum_preceding(probabilities, starts) + dither < rates[gateways]
     is_due &= sum_preceding(probabilities * airtime_s, starts) < MAX_SHARE * horizon_s[gateways]
     return sensors[is_due]

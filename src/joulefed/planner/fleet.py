@@ -35,6 +35,8 @@ class GatewayTable(Table):
         "job_count": ("i8", 0),
         "previous_job_count": ("i8", 0),
         "latency_s": ("f8", DEFAULT_LATENCY_S),
+        "send_s": ("f8", 0.0),
+        "observed_send_s": ("f8", 0.0),
     }
     farm: Indexes
     slot: Indexes
@@ -44,6 +46,8 @@ class GatewayTable(Table):
     job_count: Indexes  # Offloads assigned in the current or last round.
     previous_job_count: Indexes
     latency_s: Floats  # Learned delay that batching, the backhaul and commits add to a job.
+    send_s: Floats  # Learned backhaul time per update, where the backhaul is the bottleneck; otherwise 0.
+    observed_send_s: Floats  # The last round's sample of `send_s`.
 
     def count_free_slots(self, gateways: Indexes) -> Indexes:
         """Return how many more offloads each of `gateways` may be assigned in this round."""

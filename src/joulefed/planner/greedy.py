@@ -16,6 +16,8 @@ class Pool(NamedTuple):
     offload_airtime_s: Floats
     local_airtime_s: Floats
     train_s: Floats
+    offload_release_at_s: Floats  # An option ranks as if it finished no earlier than this.
+    local_release_at_s: Floats
     ready_at_s: Floats
     priority_scales: Floats  # Multiplies the airtime in the order of service.
 
@@ -37,9 +39,18 @@ class _Classes(NamedTuple):
 
 def build_pool(options: Options, now_s: float) -> Pool:
     """Return the pool in which every sensor of `options` is at its home gateway and ready at `now_s`."""
-    gateways, airtime_s = options.get_home_offloads()
+    gateways, airtime_s, _ = options.get_home_offloads()
     ready_at_s, scales = np.full(len(gateways), now_s), np.ones(len(gateways))
-    return Pool(gateways, airtime_s, options.local_airtime_s, options.train_s, ready_at_s, scales)
+    return Pool(
+        gateways,
+        airtime_s,
+        options.local_airtime_s,
+        options.train_s,
+        ready_at_s,
+        ready_at_s,
+        ready_at_s,
+        scales,
+    )
 
 
 class Ranking:
@@ -62,7 +73,7 @@ class Ranking:
         self._channel_at_s = np.maximum(queues.channel_free_at_s, now_s)
         self._slices_at_s = np.maximum(queues.slices_free_at_s, now_s)
         self._free_slot_counts = table.count_free_slots(gateways)
-        self._offload_tail_s = table.job_cpu_s + table.latency_s
+        self._offload_tail_s = queues.service_s + queues.delivery_s
         self._local_overhead_s = queues.estimate_local_overhead(gateways, now_s)
 
         classes = self._classify_sensors(pool)
@@ -90,6 +101,8 @@ class Ranking:
         gateways = pool.gateways
         local_at_s = pool.ready_at_s + pool.local_airtime_s + pool.train_s + self._local_overhead_s[gateways]
         offload_at_s = pool.ready_at_s + pool.offload_airtime_s + self._offload_tail_s[gateways]
+        np.maximum(local_at_s, pool.local_release_at_s, out=local_at_s)
+        np.maximum(offload_at_s, pool.offload_release_at_s, out=offload_at_s)
         is_offload = offload_at_s <= self.target_at_s
         is_local = local_at_s <= self.target_at_s
         is_local &= ~is_offload | (pool.local_airtime_s < pool.offload_airtime_s)
@@ -129,7 +142,7 @@ class Ranking:
         core_at_s = np.maximum(
             queues.get_core_free_times(gateways, offsets.astype(np.int64)), first_input_at_s
         )
-        core_at_s += turns * queues.gateways.job_cpu_s[gateways]
+        core_at_s += turns * queues.service_s[gateways]
         finish_at_s = np.maximum(channel_at_s + total_airtime_s, core_at_s) + self._offload_tail_s[gateways]
         return np.where(count_ahead < self._free_slot_counts[gateways], finish_at_s, np.inf)
 

@@ -24,6 +24,7 @@ class Options(NamedTuple):
 
     sensors: Indexes
     budget_j: Floats
+    measured_at_s: Floats
     reasons: Indexes  # NOT_NEEDED if an option is feasible; otherwise why none is.
     gateways: Indexes  # (n, slot_count)
     offload_j: Floats  # (n, slot_count)
@@ -42,10 +43,12 @@ class Options(NamedTuple):
     def select_rows(self, rows: Indexes) -> "Options":
         return Options._make(column.take(rows, axis=0) for column in self)
 
-    def get_home_offloads(self) -> tuple[Indexes, Floats]:
-        """Return the gateway and airtime of each sensor's offload to its home gateway."""
-        return _select_slots(self.gateways, self.home_slots), _select_slots(
-            self.offload_airtime_s, self.home_slots
+    def get_home_offloads(self) -> tuple[Indexes, Floats, Floats]:
+        """Return the gateway, airtime and energy of each sensor's offload to its home gateway."""
+        return (
+            _select_slots(self.gateways, self.home_slots),
+            _select_slots(self.offload_airtime_s, self.home_slots),
+            _select_slots(self.offload_j, self.home_slots),
         )
 
 
@@ -83,6 +86,7 @@ def build_options(
     return Options(
         sensors=balances.sensors,
         budget_j=balances.budget_j,
+        measured_at_s=balances.measured_at_s,
         reasons=reasons,
         gateways=costs.gateways,
         offload_j=costs.offload_j,

@@ -6,6 +6,7 @@ from typing import ClassVar, NamedTuple, Self
 import numpy as np
 
 from joulefed.planner.arrays import match_keys
+from joulefed.planner.arrivals import extend_window_history
 from joulefed.planner.budget import Ledger, LedgerUpdate
 from joulefed.planner.checkpoint import decode_checkpoint, encode_checkpoint
 from joulefed.planner.costs import compute_costs
@@ -75,8 +76,12 @@ class Planner:
 
     def open_round(self, spec: RoundSpec) -> None:
         self._observation = None
-        self._statistics.round_number += 1
-        self._statistics.round_id = spec.round_id
+        statistics, arrival_s = self._statistics, self._history.arrival_s
+        arrival_times_s = arrival_s[arrival_s < spec.settings.period_s]
+        statistics.wake_windows_s = extend_window_history(statistics.wake_windows_s, arrival_times_s)
+        arrival_s[:] = np.inf
+        statistics.round_number += 1
+        statistics.round_id, statistics.opened_at_s = spec.round_id, float(spec.opened_at_s)
         self.ledger.record_round(spec)
         gateways = self.fleet.gateways
         gateways.previous_job_count[:] = gateways.job_count
@@ -89,7 +94,6 @@ class Planner:
         if self._policy is None:
             return
         state, history, jobs = self._policy.state, self._history, self._policy.state.jobs
-        self._statistics.wake_windows_s = state.arrivals.extend_window_history()
         self._policy.end_round(now_s)
         if is_published:
             self._statistics.close_delay_s = float(state.get_elapsed_time(now_s))
@@ -127,9 +131,13 @@ class Planner:
         update = self._observe_reports(reports, now_s).update
         self._observation = None
         self.ledger.apply_update(update)
-        self._history.seen_round_number[update.balances.sensors] = self._statistics.round_number
+        history, sensors = self._history, update.balances.sensors
+        history.seen_round_number[sensors] = self._statistics.round_number
+        if self._statistics.opened_at_s is not None:
+            elapsed_s = max(now_s - self._statistics.opened_at_s, 0.0)
+            history.arrival_s[sensors] = np.minimum(history.arrival_s[sensors], elapsed_s)
         # A poll after the round has closed does not replace the explanation of that round's decision.
-        is_repeated = self._history.decided_round_id[update.balances.sensors] == self._statistics.round_id
+        is_repeated = history.decided_round_id[sensors] == self._statistics.round_id
         is_closed = plan.decisions["reason"] == DecisionReason.ROUND_NOT_OPEN.value
         self._record_explanations(plan.decisions.compress(~(is_repeated & is_closed)))
         if self._policy:
@@ -161,7 +169,10 @@ class Planner:
             return self._policy.get_outlook(now_s)
         count = self._statistics.reachable_count
         return Outlook(
-            self._statistics.round_id, reachable_count=count or 0.0, has_forecast=count is not None
+            self._statistics.round_id,
+            reachable_count=count or 0.0,
+            has_forecast=count is not None,
+            sustainable_count=self._statistics.sustainable_count,
         )
 
     def explain_sensor(self, sensor: int, now_s: float) -> Explanation:

@@ -24,12 +24,16 @@ class Queues(Table):
         "slices_free_at_s": ("f8", -np.inf),
         "core_free_at_s": ("f8", -np.inf, 1),
         "core_count": ("i8", 1),
+        "service_s": ("f8", 0.0),
+        "delivery_s": ("f8", 0.0),
         "core_job_count": ("i8", 0),
     }
     channel_free_at_s: Floats
     slices_free_at_s: Floats  # The channel as local jobs see it.
     core_free_at_s: Floats  # (gateway_count, core_count)
     core_count: Indexes
+    service_s: Floats  # Of one job on one core.
+    delivery_s: Floats  # From the end of service to the update's arrival.
     core_job_count: Indexes  # Jobs take equal time, so FIFO service visits the cores in rotation.
 
     def __init__(self, gateways: GatewayTable) -> None:
@@ -38,8 +42,15 @@ class Queues(Table):
         self.load_declarations()
 
     def load_declarations(self) -> None:
-        self.ensure_rows(self.gateways.row_count)
-        self.core_count[:] = np.minimum(self.gateways.core_count, MAX_MODELLED_CORE_COUNT)
+        table = self.gateways
+        self.ensure_rows(table.row_count)
+        # Of two FIFO stages in series only the slower queues, so a slow backhaul is modelled as one core.
+        is_backhaul_bound = table.send_s * table.core_count > table.job_cpu_s
+        self.core_count[:] = np.where(
+            is_backhaul_bound, 1, np.minimum(table.core_count, MAX_MODELLED_CORE_COUNT)
+        )
+        self.service_s[:] = np.where(is_backhaul_bound, table.send_s, table.job_cpu_s)
+        self.delivery_s[:] = np.maximum(table.job_cpu_s + table.latency_s - self.service_s, 0.0)
         self.ensure_width("core_free_at_s", int(self.core_count.max()))
 
     def copy(self) -> "Queues":
@@ -55,7 +66,9 @@ class Queues(Table):
 
     def estimate_backlog(self, gateways: Indexes, now_s: float) -> Floats:
         """Return the time until each gateway has both an idle channel and an idle core."""
-        free_at_s = np.maximum(self.channel_free_at_s[gateways], self.get_core_free_times(gateways, 0))
+        free_at_s: Floats = np.maximum(
+            self.channel_free_at_s[gateways], self.get_core_free_times(gateways, 0)
+        )
         return np.maximum(free_at_s - now_s, 0.0)
 
     def estimate_local_overhead(self, gateways: Indexes, now_s: float) -> Floats:
@@ -94,9 +107,9 @@ class Queues(Table):
         order = cores.argsort(kind="stable")
         ready_at_s = np.maximum(sent_at_s, core_free_at_s[cores])
         done_at_s = np.empty(len(gateways))
-        cpu_s = self.gateways.job_cpu_s[gateways]  # `order` permutes only within a gateway.
-        done_at_s[order] = simulate_fifo(cores[order], ready_at_s[order], cpu_s)
-        finish_at_s = done_at_s + self.gateways.latency_s[gateways]
+        service_s = self.service_s[gateways]  # `order` permutes only within a gateway.
+        done_at_s[order] = simulate_fifo(cores[order], ready_at_s[order], service_s)
+        finish_at_s = done_at_s + self.delivery_s[gateways]
         is_admitted = finish_at_s <= limit_at_s
         np.maximum.at(core_free_at_s, cores[is_admitted], done_at_s[is_admitted])
         np.add.at(self.core_job_count, gateways[is_admitted], 1)

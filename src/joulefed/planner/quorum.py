@@ -13,5 +13,6 @@ def choose_quorum(settings: RoundSettings, outlooks: Sequence[Outlook]) -> int:
     """
     if not any(outlook.has_forecast for outlook in outlooks):
         return settings.quorum
-    reachable_count = int(sum(outlook.reachable_count for outlook in outlooks))
-    return max(settings.lowest_quorum, min(settings.quorum, reachable_count))
+    if sum(outlook.reachable_count for outlook in outlooks) >= settings.quorum:
+        return settings.quorum
+    return max(settings.lowest_quorum, int(sum(outlook.sustainable_count for outlook in outlooks)))

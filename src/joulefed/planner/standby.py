@@ -11,8 +11,8 @@ from joulefed.planner.types import Floats
 
 MIN_POLL_INTERVAL_S = 1.5
 MIN_POLL_FRACTION = 0.08  # Of the elapsed time.
-OFFLOAD_WAIT_FRACTION = 0.85  # Of the time until the sensor's turn, which losses bring forward.
-OFFLOAD_LEAD_S = 1.0
+OFFLOAD_WAIT_FRACTION = 0.7  # Of the time until the sensor's turn, which losses bring forward.
+OFFLOAD_LEAD_S = 1.5
 LOCAL_DURATION_FRACTION = 0.3
 LOCAL_LATENESS_FRACTION = 0.5
 LAST_POLL_SLACK = 1.25  # The last poll leaves this multiple of the job's duration before the round closes.

@@ -86,6 +86,7 @@ class Outlook(msgspec.Struct, frozen=True, array_like=True):
     expected_count: float = 0.0  # Accepted updates plus those expected from running jobs.
     reachable_count: float = 0.0  # Most updates that the round, or between rounds the next, can reach here.
     has_forecast: bool = False  # Whether `reachable_count` may be used to lower the next quorum.
+    sustainable_count: float = 0.0  # Between rounds: the updates that several more rounds can each reach.
     created_at_s: float = 0.0
     arrived_count: int = 0  # Sensors that have checked in.
     variance: float = 0.0  # Of the number of updates by the target time.

@@ -39,4 +39,5 @@ def encode_curve(curve: Floats, target_index: int) -> bytes:
 
 def decode_curve(data: bytes) -> Floats:
     points = np.frombuffer(data, POINT_DTYPE)
-    return np.interp(np.arange(GRID_POINT_COUNT), points["index"], points["count"])
+    curve: Floats = np.interp(np.arange(GRID_POINT_COUNT), points["index"], points["count"])
+    return curve

@@ -5,35 +5,50 @@ import math
 import numpy as np
 
 from joulefed.planner.arrays import hash_to_unit_interval
-from joulefed.planner.forecast.sensors import OptionTable, SensorForecast, read_ledger_options
+from joulefed.planner.forecast.option_table import OptionTable, read_ledger_options
+from joulefed.planner.forecast.sensors import SensorForecast
 from joulefed.planner.greedy import Ranking
 from joulefed.planner.queues import Queues
 from joulefed.planner.round_state import RoundState
+from joulefed.planner.types import Indexes
 
 SAFETY_FRACTION = 0.05
 SAFETY_SIGMA_COUNT = 2.0
 # The part of the supply that the ledger does not show, mostly harvest, is the least certain.
 UNRECORDED_SUPPLY_FRACTION = 0.8
+# While the supply falls, a lowered quorum is less than it by this many times the fall, which spreads the
+# remaining energy over more rounds.
+DECLINE_ROUND_COUNT = 4.0
 
 
-def forecast_reachable_count(state: RoundState, sensors: SensorForecast) -> float:
-    """Return the supply that the ledger shows, corrected by the error of that figure in this round."""
+def forecast_next_round(state: RoundState, sensors: SensorForecast) -> tuple[float, float]:
+    """Return the reachable and the sustainable number of updates.
+
+    They follow from the supply that the ledger shows, corrected by the error of that figure in this round.
+    """
     next_opening_s = state.spec.opened_at_s + state.spec.settings.period_s
+    present = (state.sensors.has_arrived | state.sensors.is_known).nonzero()[0]
+    job_count = float(_count_jobs(state, read_ledger_options(state, present, next_opening_s), present))
     arrived = state.sensors.has_arrived.nonzero()[0]
-    job_count = float(_count_jobs(state, read_ledger_options(state, arrived, next_opening_s)))
-    actual_count = _count_jobs(state, sensors.first_options)
-    if state.arrivals.learned_window_s is not None:
-        error = actual_count - _count_jobs(state, sensors.affordable)
-        corrected_count = job_count + min(error, UNRECORDED_SUPPLY_FRACTION * error)
-        job_count = min(corrected_count, max(job_count, actual_count))
+    actual_count = _count_jobs(state, sensors.first_options, arrived)
+    error = actual_count - _count_jobs(state, sensors.affordable, arrived)
+    job_count = min(job_count + min(error, UNRECORDED_SUPPLY_FRACTION * error), max(job_count, actual_count))
+    sustainable_count = job_count - DECLINE_ROUND_COUNT * max(actual_count - job_count, 0)
+    # The first round can end before the sensors that wake last have ever reported.
+    is_cut_short = state.statistics.round_number == 1
+    reachable_count = max(_estimate_updates(state, job_count), state.accepted_count * is_cut_short)
+    return reachable_count, _estimate_updates(state, sustainable_count)
+
+
+def _estimate_updates(state: RoundState, job_count: float) -> float:
     survival = state.statistics.survival
     update_count = max(job_count, 0) * min(survival.upload * survival.gateway, survival.local)
     return max(update_count * (1 - SAFETY_FRACTION) - SAFETY_SIGMA_COUNT * math.sqrt(update_count / 4), 0.0)
 
 
-def _count_jobs(state: RoundState, options: OptionTable) -> int:
-    """Count the jobs that the sensors that checked in could finish in an empty round."""
-    sensors = state.sensors.has_arrived[: options.row_count].nonzero()[0]
+def _count_jobs(state: RoundState, options: OptionTable, sensors: Indexes) -> int:
+    """Count the jobs that `sensors` could finish in an empty round."""
+    sensors = sensors[sensors < options.row_count]
     opened_at_s, windows_s = state.spec.opened_at_s, state.statistics.wake_windows_s
     ready_at_s = opened_at_s + min(windows_s, default=0.0) * hash_to_unit_interval(sensors, 0)
     pool = options.build_pool(state, sensors, ready_at_s, np.ones(len(sensors)))

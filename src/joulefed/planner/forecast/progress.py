@@ -5,7 +5,6 @@ from typing import NamedTuple
 import numpy as np
 
 from joulefed.planner.arrays import simulate_fifo
-from joulefed.planner.fleet import DEFAULT_LATENCY_S
 from joulefed.planner.history import Survival
 from joulefed.planner.queues import Queues
 from joulefed.planner.round_state import JobStatus, RoundState
@@ -23,8 +22,6 @@ FINISH_SCALE_S = 0.4
 FINISH_SCALE_FRACTION = 0.06
 OVERDUE_SCALE_COUNT = 3.0
 MIN_SILENT_LOSS = 0.02  # Bounds how long an overdue job is still expected.
-LATENCY_GAIN = 0.5
-LATENCY_DECAY = 0.2  # Per round without an update, so that a gateway that was slow is tried again.
 
 
 class Progress(NamedTuple):
@@ -85,22 +82,13 @@ def estimate_pending_fractions(state: RoundState, progress: Progress, rates: Flo
     return fractions
 
 
-def learn_from_jobs(state: RoundState, now_s: float) -> None:
-    """Store the survival and each gateway's latency of the round that closed at `now_s`."""
-    progress, statistics, table = simulate_jobs(state, now_s), state.statistics, state.fleet.gateways
+def store_survival(state: RoundState, progress: Progress) -> None:
+    statistics = state.statistics
     survival = estimate_survival(state, progress, statistics.survival, np.ones(state.jobs.row_count, bool))
-    decay = PRIOR_DECAY * PRIOR_JOB_COUNT / (PRIOR_JOB_COUNT + int(progress.is_overdue.sum()))
+    trial_counts = progress.is_upload_due.sum(), progress.is_upload_due.sum(), progress.is_local.sum()
     statistics.survival = Survival._make(
-        rate + decay * (default - rate) for rate, default in zip(survival, Survival(), strict=True)
-    )
-
-    rows = ((state.jobs.status == JobStatus.ACCEPTED.value) & ~progress.is_local).nonzero()[0]
-    counts = np.bincount(progress.gateways[rows], minlength=table.row_count)
-    errors_s = state.jobs.ended_at_s[rows] - progress.finish_at_s[rows]
-    mean_errors_s = np.bincount(progress.gateways[rows], errors_s, table.row_count) / (counts + 1)
-    decay_s = LATENCY_DECAY * (DEFAULT_LATENCY_S - table.latency_s)
-    table.latency_s[:] = np.maximum(
-        table.latency_s + np.where(counts, LATENCY_GAIN * mean_errors_s, decay_s), 0
+        rate + (default - rate) * PRIOR_DECAY * PRIOR_JOB_COUNT / (PRIOR_JOB_COUNT + int(trial_count))
+        for rate, default, trial_count in zip(survival, Survival(), trial_counts, strict=True)
     )
 
 

@@ -8,7 +8,9 @@ import numpy as np
 from joulefed.planner.arrays import hash_to_unit_interval
 from joulefed.planner.fairness import choose_overdue_sensors
 from joulefed.planner.forecast.curve import TimeGrid, encode_curve
-from joulefed.planner.forecast.sensors import OptionTable, SensorForecast
+from joulefed.planner.forecast.drains import DrainModel
+from joulefed.planner.forecast.option_table import OptionTable
+from joulefed.planner.forecast.sensors import SensorForecast
 from joulefed.planner.forecast.supply import Supply
 from joulefed.planner.forecast.target import Target, find_target
 from joulefed.planner.greedy import Pool
@@ -24,10 +26,12 @@ MAX_RANKING_COUNT = 4  # Per refresh: the ranking depends on the target, and the
 TARGET_TOLERANCE = 0.04
 FAIRNESS_PRIORITY_SCALE = 1e-3
 TIE_BREAK_SCALE = 1e-3
-# While unknown sensors arrive, the fleet is assumed to be at least these multiples of the quorum and of
-# the sensors seen so far.
-FLEET_PER_QUORUM = 3.0
+# Priors for a fleet without history. The wake window lasts this fraction of the deadline, unless the fleet
+# would then exceed both this multiple of the quorum and this multiple of the sensors seen so far.
+WINDOW_PER_DEADLINE = 0.05
+FLEET_PER_QUORUM = 4.0
 FLEET_PER_ARRIVAL = 1.3
+MAX_SAMPLES_PER_ARRIVAL = 200
 MAX_SAMPLED_COUNT = 1_000_000
 
 
@@ -49,7 +53,8 @@ class RoundForecast:
     def __init__(self, state: RoundState) -> None:
         self._state = state
         self._grid = TimeGrid(state.spec.opened_at_s, state.limit_at_s)
-        self.sensors = SensorForecast(state)
+        self.drains = DrainModel(state)
+        self.sensors = SensorForecast(state, self.drains)
         self.candidates = Candidates()
         self._add_declared_sensors()
         overdue = choose_overdue_sensors(state, self.sensors.affordable)
@@ -63,10 +68,11 @@ class RoundForecast:
 
     def record_check_ins(self, options: Options, is_first: Mask, now_s: float) -> None:
         self._add_declared_sensors()
-        self.candidates.store_options(options, slice(None))
+        self.candidates.store_options(options)
+        self.candidates.store_release_times(options, self.drains, now_s)
         self.candidates.poll_at_s[options.sensors] = now_s
         self.candidates.job_reason[options.sensors[~is_first]] = DecisionReason.TOP_UP.value
-        self.sensors.record_first_check_ins(options, is_first)
+        self.sensors.record_first_check_ins(self.candidates, options.sensors[is_first])
 
     def record_decisions(self, decisions: Records, jobs: Records) -> None:
         is_waiting = decisions["mode"] == Mode.SIT_OUT.value
@@ -151,15 +157,21 @@ class RoundForecast:
         # A poll that is overdue is expected to stay away as long again.
         ready_at_s = now_s + np.abs(candidates.poll_at_s[waiting] - now_s)
         pools = [candidates.build_pool(state, waiting, ready_at_s, candidates.priority_scale[waiting])]
-        pools += self.sensors.build_pools(now_s, candidates.priority_scale, self._estimate_unknown_ratio())
+        pools += self.sensors.build_pools(
+            now_s, candidates.priority_scale, self._estimate_unknown_ratio(now_s)
+        )
         return Pool._make(np.concatenate(columns) for columns in zip(*pools, strict=True))
 
-    def _estimate_unknown_ratio(self) -> float:
+    def _estimate_unknown_ratio(self, now_s: float) -> float:
         """Return the sensors to come per sensor seen, for a fleet whose size is not known yet."""
-        spec, own_count = self._state.spec, max(self._state.arrivals.arrived_count, 1)
+        state, spec = self._state, self._state.spec
+        own_count = max(state.arrivals.arrived_count, 1)
         total_count = own_count + sum(
             peer.arrived_count if peer.round_id == spec.round_id and peer.supply_curve else own_count
             for peer in self._peers
         )
-        ratio = max(FLEET_PER_QUORUM * spec.quorum / total_count, FLEET_PER_ARRIVAL) - 1
-        return min(ratio, MAX_SAMPLED_COUNT / own_count)
+        growth = max(FLEET_PER_QUORUM * spec.quorum / total_count, FLEET_PER_ARRIVAL)
+        window_s = state.arrivals.learned_window_s or WINDOW_PER_DEADLINE * spec.settings.deadline_s
+        if 0 < (elapsed_s := state.get_elapsed_time(now_s)) < window_s:
+            growth = min(growth, window_s / elapsed_s)
+        return min(growth - 1, MAX_SAMPLES_PER_ARRIVAL, MAX_SAMPLED_COUNT / own_count)

@@ -1,15 +1,13 @@
 """Predicts the options and arrival times of the sensors that have not checked in yet."""
 
-from typing import ClassVar
-
 import numpy as np
 
 from joulefed.planner.arrays import hash_to_unit_interval
+from joulefed.planner.forecast.drains import DrainModel
+from joulefed.planner.forecast.option_table import OptionTable, read_ledger_options
 from joulefed.planner.greedy import Pool
-from joulefed.planner.options import Options
 from joulefed.planner.round_state import RoundState
-from joulefed.planner.table import Table
-from joulefed.planner.types import Floats, Indexes, Mask
+from joulefed.planner.types import Floats, Indexes
 
 # The probability of affording an option, by whether the last report could pay for it.
 AFFORDABILITY_PRIORS = np.array([0.5, 1.0])
@@ -17,51 +15,22 @@ FLEET_PRIOR_COUNT = 2.0  # Weight of those priors, in check-ins.
 GATEWAY_PRIOR_COUNT = 4.0  # Weight of the whole fleet's evidence on one gateway, in check-ins.
 
 
-class OptionTable(Table):
-    """Each sensor's home gateway and airtimes. The airtime of an infeasible option is infinite."""
-
-    COLUMNS: ClassVar = {
-        "gateway": ("i8", 0),
-        "offload_airtime_s": ("f8", np.inf),
-        "local_airtime_s": ("f8", np.inf),
-    }
-    gateway: Indexes
-    offload_airtime_s: Floats
-    local_airtime_s: Floats
-
-    def store_options(self, options: Options, rows: Mask | slice) -> None:
-        sensors, (gateways, airtime_s) = options.sensors[rows], options.get_home_offloads()
-        self.gateway[sensors] = np.maximum(gateways[rows], 0)
-        self.offload_airtime_s[sensors] = airtime_s[rows]
-        self.local_airtime_s[sensors] = options.local_airtime_s[rows]
-
-    def build_pool(self, state: RoundState, sensors: Indexes, ready_at_s: Floats, scales: Floats) -> Pool:
-        airtimes_s = self.offload_airtime_s[sensors], self.local_airtime_s[sensors]
-        return Pool(
-            self.gateway[sensors], *airtimes_s, state.fleet.sensors.train_s[sensors], ready_at_s, scales
-        )
-
-
-def read_ledger_options(
-    state: RoundState, sensors: Indexes, at_s: float, extra_budget_j: float = 0.0
-) -> OptionTable:
-    """Return the options that the recorded reports of `sensors` allow in a round that opens at `at_s`."""
-    balances = state.ledger.get_balances(sensors, at_s)
-    balances.budget_j[:] += extra_budget_j
-    table = OptionTable(state.sensors.row_count)
-    table.store_options(state.build_opening_options(balances), slice(None))
-    return table
-
-
 class SensorForecast:
     """Starts from the last reports, and corrects them by how this round's check-ins have changed."""
 
-    def __init__(self, state: RoundState) -> None:
+    def __init__(self, state: RoundState, drains: DrainModel) -> None:
         self._state = state
         self._has_report = state.sensors.is_known & ~np.isnan(state.ledger.reports.energy_j)
         sensors, opened_at_s = self._has_report.nonzero()[0], state.spec.opened_at_s
         self.affordable = read_ledger_options(state, sensors, opened_at_s)
-        self._linked = read_ledger_options(state, sensors, opened_at_s, extra_budget_j=1e30)
+        # The last reports as they stood at the last opening, with every option that the links allow.
+        last_opening_s = opened_at_s - state.spec.settings.period_s
+        balances = state.ledger.get_balances(sensors, last_opening_s)
+        options = state.build_opening_options(balances._replace(budget_j=np.full(len(sensors), 1e30)))
+        self._linked = OptionTable(state.sensors.row_count)
+        self._linked.store_options(options)
+        budget_j = state.ledger.reports.energy_j[sensors]
+        self._linked.store_release_times(options._replace(budget_j=budget_j), drains, last_opening_s)
         self.first_options = OptionTable(state.sensors.row_count)
         all_sensors = np.arange(state.sensors.row_count)
         self._arrival_draws = hash_to_unit_interval(all_sensors, state.salt + 1)
@@ -74,10 +43,9 @@ class SensorForecast:
         self._link_counts = np.zeros(gateway_count)
         self._link_log_ratios = np.zeros(gateway_count)
 
-    def record_first_check_ins(self, options: Options, is_first: Mask) -> None:
-        self.first_options.ensure_rows(self._state.sensors.row_count)
-        self.first_options.store_options(options, is_first)
-        self._uncounted.append(options.sensors[is_first])
+    def record_first_check_ins(self, options: OptionTable, sensors: Indexes) -> None:
+        self.first_options.copy_rows(options, sensors)
+        self._uncounted.append(sensors)
 
     def build_pools(self, now_s: float, scales: Floats, unknown_ratio: float) -> list[Pool]:
         """Return the sensors to come, among them `unknown_ratio` times the unknown sensors seen so far."""
@@ -148,7 +116,7 @@ class SensorForecast:
         """Return `sensor_count` farms, in proportion to their unknown sensors so far plus two."""
         state = self._state
         seen_farms = state.fleet.sensors.farm[state.sensors.has_arrived & ~state.sensors.is_known]
-        totals = (np.bincount(seen_farms, minlength=state.fleet.farms.row_count) + 2.0).cumsum()
+        totals: Floats = (np.bincount(seen_farms, minlength=state.fleet.farms.row_count) + 2.0).cumsum()
         return totals.searchsorted((np.arange(sensor_count) + 0.5) * totals[-1] / max(sensor_count, 1))
 
     def _sample_sensors(self, farms: Indexes, now_s: float, remaining_s: float) -> Pool:

@@ -6,12 +6,13 @@ import numpy as np
 
 from joulefed.planner.budget import LedgerUpdate
 from joulefed.planner.decisions import NO_JOBS, keep_earliest_jobs
-from joulefed.planner.forecast.next_round import forecast_reachable_count
-from joulefed.planner.forecast.progress import learn_from_jobs
+from joulefed.planner.forecast.backhaul import store_backhaul_estimates
+from joulefed.planner.forecast.next_round import forecast_next_round
+from joulefed.planner.forecast.progress import simulate_jobs, store_survival
 from joulefed.planner.forecast.round_forecast import RoundForecast
 from joulefed.planner.forecast.supply import Supply
 from joulefed.planner.forecast.target import Target
-from joulefed.planner.greedy import FinishTimes, Pool, Ranking
+from joulefed.planner.greedy import FinishTimes, Ranking
 from joulefed.planner.options import Options
 from joulefed.planner.policies.base import Policy, Selection
 from joulefed.planner.repair import repair_jobs
@@ -21,8 +22,8 @@ from joulefed.planner.types import Mask, Outlook, Records
 from joulefed.protocol.outcomes import DecisionReason
 
 # Airtime on an idle channel is otherwise lost, so there a sensor ranks as if its airtime were this fraction.
-IDLE_PRIORITY_SCALE = 0.6
-BUSY_BACKLOG_S = 4.0  # The bonus falls linearly to none at this backlog.
+IDLE_PRIORITY_SCALE = 0.65
+BUSY_BACKLOG_S = 2.0  # The bonus falls linearly to none at this backlog.
 
 
 class IncrementalPolicy(Policy):
@@ -33,6 +34,7 @@ class IncrementalPolicy(Policy):
         self._forecast = RoundForecast(state)
 
     def observe_check_ins(self, update: LedgerUpdate, options: Options, is_first: Mask, now_s: float) -> None:
+        self._forecast.drains.record_reports(update)
         self._forecast.record_check_ins(options, is_first, now_s)
 
     def select_jobs(self, options: Options, now_s: float, peers: Sequence[Outlook]) -> Selection:
@@ -64,11 +66,16 @@ class IncrementalPolicy(Policy):
 
     def end_round(self, now_s: float) -> None:
         state, settings = self.state, self.state.spec.settings
-        learn_from_jobs(state, now_s)
-        is_needed = settings.lowest_quorum < settings.quorum
-        state.statistics.reachable_count = (
-            forecast_reachable_count(state, self._forecast.sensors) if is_needed else None
-        )
+        progress = simulate_jobs(state, now_s)
+        store_survival(state, progress)
+        store_backhaul_estimates(state, progress)
+        self._forecast.drains.store_rates()
+        statistics = state.statistics
+        statistics.reachable_count, statistics.sustainable_count = None, 0.0
+        if settings.lowest_quorum < settings.quorum:
+            statistics.reachable_count, statistics.sustainable_count = forecast_next_round(
+                state, self._forecast.sensors
+            )
 
     def _rank_check_ins(self, options: Options, ranking: Ranking, now_s: float) -> FinishTimes:
         """Return the finish times of local jobs, of shape (n,), and of offloads, of shape (n, slot_count)."""
@@ -76,15 +83,10 @@ class IncrementalPolicy(Policy):
         gateways = np.maximum(options.gateways.ravel(), 0)
         backlog_s = self.state.queues.estimate_backlog(gateways, now_s)
         scales = IDLE_PRIORITY_SCALE + (1 - IDLE_PRIORITY_SCALE) * np.minimum(backlog_s / BUSY_BACKLOG_S, 1.0)
-        pool = Pool(
-            gateways=gateways,
-            offload_airtime_s=options.offload_airtime_s.ravel(),
-            local_airtime_s=options.local_airtime_s.repeat(slot_count),
-            train_s=options.train_s.repeat(slot_count),
-            ready_at_s=np.full(len(gateways), now_s),
-            priority_scales=scales
-            * self._forecast.candidates.priority_scale[options.sensors].repeat(slot_count),
-        )
+        candidates, sensors = self._forecast.candidates, options.sensors.repeat(slot_count)
+        scales *= candidates.priority_scale[sensors]
+        pool = candidates.build_pool(self.state, sensors, np.full(len(sensors), now_s), scales)
+        pool = pool._replace(gateways=gateways, offload_airtime_s=options.offload_airtime_s.ravel())
         local_at_s, offload_at_s = ranking.estimate_finish_times(pool)
         return FinishTimes(
             local_at_s.reshape(-1, slot_count).min(axis=1), offload_at_s.reshape(-1, slot_count)

@@ -109,7 +109,10 @@ class WindowedPolicy(Policy):
         return Outlook(state.spec.round_id, state.accepted_count, expected_count, reachable_count, True)
 
     def end_round(self, now_s: float) -> None:
-        self.state.statistics.reachable_count = self._count_reachable_jobs() / OVER_SELECTION
+        statistics = self.state.statistics
+        statistics.reachable_count = statistics.sustainable_count = (
+            self._count_reachable_jobs() / OVER_SELECTION
+        )
 
     def _get_max_window(self) -> float:
         return MAX_WINDOW_FRACTION * self.state.spec.settings.deadline_s
