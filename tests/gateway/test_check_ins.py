@@ -4,6 +4,7 @@ import time
 import pytest
 from msgspec.structs import replace
 
+from joulefed.client.gateway import RequestRejectedError
 from joulefed.errors import InputError, UnavailableError
 from joulefed.gateway import check_ins
 from joulefed.gateway.farm_store import FarmStore
@@ -11,7 +12,7 @@ from joulefed.gateway.hooks import GatewayHooks
 from joulefed.learning.series import encode_readings
 from joulefed.protocol.codec import encode_message
 from joulefed.protocol.messages import CheckIns, Decision, Declare, Message
-from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
+from joulefed.protocol.outcomes import DecisionReason, ErrorCode, Mode, RoundPhase
 from joulefed.protocol.sensor_energy import DAY_S, EnergyStorage, EnergyUnit
 from joulefed.protocol.sensor_messages import CheckInReply
 from joulefed.sensor.requests import send_request
@@ -117,6 +118,14 @@ async def test_unregistered_sensor_makes_the_gateway_declare_again(farm):
     farm.coordinator.decisions["a"] = Decision(Mode.SIT_OUT, DecisionReason.UNREGISTERED)
     await farm.start_gateway()
     await send_check_in(farm, profile=None)
+    await wait_until(lambda: len(farm.coordinator.list_requests(Declare)) == 2)
+
+
+async def test_coordinator_that_forgot_the_gateway_makes_it_declare_again(farm):
+    farm.coordinator.scripted_replies[CheckIns] = RequestRejectedError(ErrorCode.STALE_CONNECTION, "unknown")
+    await farm.start_gateway()
+    with pytest.raises(UnavailableError, match="stale_connection"):
+        await send_check_in(farm)
     await wait_until(lambda: len(farm.coordinator.list_requests(Declare)) == 2)
 
 

@@ -81,7 +81,8 @@ async def test_batch_after_a_long_outage_gets_its_reason_and_later_rounds_work(f
     farm.coordinator.update_status(round_id=900, version=850)
     farm.coordinator.scripted_replies[Batch] = reply
     farm.coordinator.set_outage()
-    assert await wait_for_final_state(channel := farm.open_channel("a")) is expected_state
+    channel = farm.open_channel("a")
+    assert await wait_for_final_state(channel) is expected_state
     await send_request(channel, create_update(round_id=900, base_version=850), JobStatus)
     assert await wait_for_final_state(channel, 900) is JobState.SAVED
 

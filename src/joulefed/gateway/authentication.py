@@ -36,9 +36,15 @@ class _Session:
 
     def select_context(self, kid_context: bytes | None) -> SecurityContext:
         """Return the established context, or else a temporary one for `kid_context`."""
-        if self.context is not None and kid_context in (None, self.context.id_context):
+        if self.context is not None and kid_context is None:
             return self.context
-        return self.derive_context(parse_nonces(kid_context or b""))
+        kid_context = kid_context or b""
+        nonces = parse_nonces(kid_context)
+        context = (
+            self.context if self.context and self.context.nonces == nonces else self.derive_context(nonces)
+        )
+        context.id_context = kid_context  # `unprotect` compares it with the option, wrapped or not.
+        return context
 
     def establish_context(self, verified: SecurityContext) -> bool:
         """Adopt `verified` if it contains a pending nonce. Return whether it is the established context."""

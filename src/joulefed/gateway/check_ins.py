@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from joulefed.client.gateway import RequestRejectedError
 from joulefed.clock import Clock
 from joulefed.errors import UnavailableError
+from joulefed.gateway.declarations import Declarer
 from joulefed.gateway.hooks import Backhaul
 from joulefed.gateway.round_tracker import RoundTracker
 from joulefed.protocol.fields import MAX_QUANTITY
@@ -23,9 +24,11 @@ from joulefed.protocol.messages import (
     LostJob,
     RoundStatus,
 )
+from joulefed.protocol.outcomes import DecisionReason, ErrorCode
 
 BACKHAUL_TIMEOUT_S = 15.0  # Real seconds: longer than a failover, and shorter than a sensor's timeout.
 MAX_REQUESTS_IN_FLIGHT = 4  # A slow coordinator gets larger requests, not more of them.
+MAX_AGE_S = MAX_QUANTITY / 2  # Retries add to it, and one age past the limit would reject a whole request.
 
 logger = structlog.get_logger()
 
@@ -39,9 +42,10 @@ class _Waiter(NamedTuple):
 class CheckInBatcher:
     """Sends a request at once when idle, and at most one per batch interval."""
 
-    def __init__(self, backhaul: Backhaul, rounds: RoundTracker, clock: Clock) -> None:
+    def __init__(self, backhaul: Backhaul, rounds: RoundTracker, declarer: Declarer, clock: Clock) -> None:
         self._backhaul = backhaul
         self._rounds = rounds
+        self._declarer = declarer
         self._clock = clock
         self._waiters: dict[str, _Waiter] = {}
         self._lost_jobs: deque[LostJob] = deque(maxlen=MAX_ITEMS_PER_REQUEST)
@@ -73,11 +77,11 @@ class CheckInBatcher:
             self._lost_jobs.append(LostJob(round_id, sensor_id))
             self._has_items.set()
 
-    async def send_requests(self, is_declared: asyncio.Event) -> None:
-        """Once `is_declared` is set, send the waiting items forever."""
+    async def send_requests(self) -> None:
+        """Once the gateway is declared, send the waiting items forever."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._detect_recovery())
-            await is_declared.wait()
+            await self._declarer.is_declared.wait()
             while True:
                 await self._has_items.wait()
                 await self._request_slots.acquire()
@@ -99,7 +103,7 @@ class CheckInBatcher:
     async def _send_request(self, waiters: list[_Waiter]) -> None:
         now_s = self._clock.get_time()
         check_ins = [
-            replace(check_in, age_s=min(check_in.age_s + now_s - received_at_s, MAX_QUANTITY))
+            replace(check_in, age_s=min(check_in.age_s + now_s - received_at_s, MAX_AGE_S))
             for check_in, received_at_s, _ in waiters
         ]
         request = CheckIns(self._rounds.min_version, check_ins, tuple(self._lost_jobs))
@@ -111,6 +115,8 @@ class CheckInBatcher:
             return  # The timeout of each waiter started earlier.
         except RequestRejectedError as error:
             logger.error("check_ins_rejected", error=str(error))
+            if error.code is ErrorCode.STALE_CONNECTION:
+                self._declarer.repeat_declaration()
             for waiter in waiters:
                 if not waiter.answer.done():
                     waiter.answer.set_exception(UnavailableError(str(error)))
@@ -118,6 +124,8 @@ class CheckInBatcher:
         finally:
             self._request_slots.release()
         self._rounds.record_status(reply.status)
+        if any(decision.reason is DecisionReason.UNREGISTERED for decision in reply.decisions):
+            self._declarer.repeat_declaration()
         for waiter, decision in zip(waiters, reply.decisions, strict=True):
             if not waiter.answer.done():
                 waiter.answer.set_result((decision, reply.status))

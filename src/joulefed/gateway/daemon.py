@@ -43,7 +43,7 @@ class Gateway:
         rounds = RoundTracker(backhaul, clock)
         declarer = Declarer(backhaul, rounds, layout, config.profile)
         models = ModelCache(config.data_directory, layout, backhaul, rounds, hooks)
-        check_ins = CheckInBatcher(backhaul, rounds, clock)
+        check_ins = CheckInBatcher(backhaul, rounds, declarer, clock)
         delivery = UpdateDelivery(backhaul, rounds, clock)
         jobs = JobPool(self.trainer, models, delivery, check_ins, hooks)
         self._config = config
@@ -116,10 +116,16 @@ class Gateway:
         service = self._service
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(service.declarer.send_declarations())
-            tasks.create_task(service.check_ins.send_requests(self.is_declared))
+            tasks.create_task(service.check_ins.send_requests())
             tasks.create_task(self._reload_farm(store, data_version))
             await self.is_declared.wait()  # The coordinator has now accepted the model layout.
             logger.info("declared", round_id=service.rounds.status.round_id)
+            if service.rounds.status.version < service.rounds.min_version:
+                logger.error(
+                    "waiting_for_stored_version",
+                    version=service.rounds.min_version,
+                    fix="if this is a new cluster, stop the gateway and delete model.bin and outbox.sqlite*",
+                )
             tasks.create_task(service.rounds.watch_rounds())
             tasks.create_task(service.models.fetch_versions())
             tasks.create_task(service.delivery.deliver_batches(outbox))

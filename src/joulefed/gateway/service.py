@@ -107,9 +107,7 @@ class SensorService:
         if is_poll and is_closed and next_round_after_s > 0 and request.profile is None:
             return self._build_sit_out(sensor, DecisionReason.ROUND_NOT_OPEN, next_round_after_s)
         decision, status = await self.check_ins.request_decision(check_in)
-        if decision.reason is DecisionReason.UNREGISTERED:
-            self.declarer.repeat_declaration()
-        elif decision.mode is Mode.SIT_OUT and decision.wait_s is not None:
+        if decision.mode is Mode.SIT_OUT and decision.wait_s is not None:
             self.polled_round_ids[sensor.sensor_id] = status.round_id
         last_job = self.delivery.get_job_status(sensor.sensor_id)
         delays_s = (status.deadline_after_s, status.next_round_after_s)

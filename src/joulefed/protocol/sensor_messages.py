@@ -19,6 +19,7 @@ PROTOCOL_VERSION = "v1"
 CBOR_CONTENT_FORMAT = 60
 MAX_RECENT_READINGS_BYTES = 512
 MAX_SMALL_REQUEST_BYTES = 8192  # Every request, not counting an upload's readings, blocks and delta.
+MAX_ITEM_COUNT = 100  # The largest check-in has 55 CBOR items.
 
 RowT = TypeVar("RowT", bound=Row)
 
@@ -149,10 +150,11 @@ def encode_payload(message: Row) -> bytes:
 
 def decode_payload(payload: bytes, message_type: type[RowT]) -> RowT:
     """Decode and validate `payload`, or raise MalformedPayloadError."""
+    _check_item_heads(payload)
     stream = io.BytesIO(payload)
     try:
         value = cbor2.load(stream)
-    except Exception as error:  # cbor2 lets the errors of its tag decoders through.
+    except (cbor2.CBORDecodeError, UnicodeDecodeError) as error:
         raise MalformedPayloadError(f"payload is not valid CBOR: {error}") from error
     if stream.tell() < len(payload):
         raise MalformedPayloadError(f"payload has {len(payload) - stream.tell()} bytes after its CBOR item")
@@ -161,3 +163,25 @@ def decode_payload(payload: bytes, message_type: type[RowT]) -> RowT:
     except (msgspec.ValidationError, OverflowError) as error:
         fields = ", ".join(message_type.__struct_fields__)
         raise MalformedPayloadError(f"{error}; the fields are [{fields}]") from error
+
+
+def _check_item_heads(payload: bytes) -> None:
+    """Refuse tags and long sequences of items. cbor2 decodes both without a bound on time or memory."""
+    offset = 0
+    for _ in range(MAX_ITEM_COUNT + 1):
+        if offset > len(payload):
+            raise MalformedPayloadError("payload is not valid CBOR: an item is truncated")
+        if offset == len(payload):
+            return
+        major_type, argument = divmod(payload[offset], 32)
+        offset += 1
+        if major_type == 6:
+            raise MalformedPayloadError(f"payload has a CBOR tag at byte {offset - 1}; tags are not allowed")
+        if argument >= 28:  # An indefinite length, or its end: the content has heads of its own.
+            continue
+        if argument >= 24:
+            end = offset + 2 ** (argument - 24)
+            argument, offset = int.from_bytes(payload[offset:end]), end
+        if major_type in (2, 3):  # A byte string or a text string.
+            offset += argument
+    raise MalformedPayloadError(f"payload has more than {MAX_ITEM_COUNT} CBOR items")

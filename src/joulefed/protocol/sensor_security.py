@@ -54,10 +54,12 @@ class SecurityContext(oscore.CanProtect, oscore.CanUnprotect, oscore.SecurityCon
 
 
 def parse_nonces(kid_context: bytes) -> bytes:
-    """Unwrap a 'kid context': a CBOR byte string of 8 to 23 bytes, which has a one-byte header."""
+    """Unwrap a 'kid context'. After the negotiation libcoap sends the two nonces without the CBOR header."""
+    if len(kid_context) == 2 * NONCE_BYTES:
+        return kid_context
     nonces = kid_context[1:]
-    if len(nonces) < NONCE_BYTES or cbor2.dumps(nonces) != kid_context:
-        raise oscore.DecodeError("kid context is not a CBOR byte string of 8 to 23 bytes")
+    if len(nonces) not in (NONCE_BYTES, 2 * NONCE_BYTES) or cbor2.dumps(nonces) != kid_context:
+        raise oscore.DecodeError(f"kid context is not one or two nonces of {NONCE_BYTES} bytes")
     return nonces
 
 

@@ -36,7 +36,7 @@ class FileHardware:
         self._clock = Clock(config.time_scale)
         self._state = PersistentState()
         self._readings = load_sensor_readings(config.readings_file, channel_names, config.sensor_id)
-        self._modified_ns = config.readings_file.stat().st_mtime_ns
+        self._file_version: tuple[int, int] | None = None
 
     async def wait_for_power(self) -> None:
         """Return at once: a running process has power."""
@@ -124,9 +124,10 @@ class FileHardware:
         """Return the file's readings, or the last valid ones while it is being rewritten."""
         path = self._config.readings_file
         try:
-            if (modified_ns := path.stat().st_mtime_ns) != self._modified_ns:
+            metadata = path.stat()
+            if (file_version := (metadata.st_mtime_ns, metadata.st_size)) != self._file_version:
                 self._readings = load_sensor_readings(path, self._channel_names, self._config.sensor_id)
-                self._modified_ns = modified_ns
+                self._file_version = file_version
         except (OSError, InputError) as error:
             logger.warning("readings_not_reloaded", error=str(error))
         return self._readings

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from joulefed.cli.daemon import run_until_signal
 from joulefed.cli.output import ConfigOption
-from joulefed.client.gateway import GatewayClient
 from joulefed.config import load_config
+from joulefed.gateway.backhaul import open_backhaul
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.daemon import Gateway
 from joulefed.gateway.forecast_server import ForecastServer
@@ -35,7 +35,7 @@ def run_command(
 
 
 async def _run_gateway(config: GatewayConfig) -> None:
-    async with GatewayClient(config, config.farm_id) as client:
+    async with open_backhaul(config) as client:
         if config.forecast_port is None:
             await Gateway(config, client).run()
             return

@@ -1,0 +1,194 @@
+"""CPU and memory of one `gateway run` process that serves a large farm, in real time.
+
+Reference sensors, each with its own socket, run rounds against a real cluster at a quorum of a quarter of
+the farm. The gateway's figures include the training of its offloaded jobs.
+"""
+
+import argparse
+import asyncio
+import random
+import secrets
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from contextlib import AsyncExitStack
+from pathlib import Path
+
+import numpy as np
+import psutil
+import structlog
+from msgspec.structs import asdict
+
+from joulefed.audit.auditor import audit_cluster
+from joulefed.client.operator import OperatorClient
+from joulefed.cluster.local import LocalCluster
+from joulefed.cluster.ports import reserve_port_block
+from joulefed.config import save_config
+from joulefed.errors import JoulefedError
+from joulefed.gateway.config import GatewayConfig
+from joulefed.gateway.farm_store import FarmStore, SensorRecord
+from joulefed.learning.trainer import load_trainer
+from joulefed.limits import raise_open_file_limit
+from joulefed.protocol.outcomes import RoundPhase
+from joulefed.protocol.sensor_keys import derive_master_secret
+from joulefed.protocol.settings import ModelSettings, RoundSettings
+from joulefed.sensor.config import FileSensorConfig, GatewayAddress
+from joulefed.sensor.device import Sensor
+from joulefed.sensor.file_hardware import FileHardware
+from joulefed.sensor.transport import SensorTransport
+from load.command_line import parse_count, parse_duration, report_progress, run_benchmark
+from load.resources import measure_cpu_time, measure_peak_rss
+
+TRAINER = load_trainer(ModelSettings())
+HOUR_COUNT = 240
+SENSORS_PER_PLOT = 4
+
+
+class LoadHardware(FileHardware):
+    """Pads its readings to `raw_bytes`, and records check-in latencies and job states."""
+
+    def __init__(self, config):
+        super().__init__(config, TRAINER.channel_names)
+        self.latencies_s = []
+        self.job_counts = Counter()
+        self._check_in_started_at_s = 0.0
+
+    async def wait_for_power(self):
+        await self.sleep_until_round(0, 0.0)
+
+    def read_readings(self):
+        return super().read_readings().ljust(self.get_profile().raw_bytes, b"\0")
+
+    def measure_energy(self):
+        self._check_in_started_at_s = time.monotonic()
+        return super().measure_energy()
+
+    def record_reply(self, reply):
+        self.latencies_s.append(time.monotonic() - self._check_in_started_at_s)
+
+    def start_job(self, round_id, decision):
+        self.job_counts[decision.mode.name.lower()] += 1
+
+    def end_job(self, round_id, state):
+        self.job_counts[state.name.lower()] += 1
+
+
+def enroll_farm(gateway, uri, sensor_count):
+    """Write the gateway's store and a CSV file of readings, and return the sensors' configurations."""
+    directory = gateway.data_directory.parent
+    times_s = int(time.time()) - 3600 * np.arange(HOUR_COUNT)[::-1]
+    rows = [f"{time_s},{random.uniform(12, 30):.1f},{random.uniform(70, 100):.1f}" for time_s in times_s]
+    (directory / "readings.csv").write_text("\n".join([",".join(("time", *TRAINER.channel_names)), *rows]))
+    configs, records = [], []
+    for index in range(sensor_count):
+        config = FileSensorConfig(
+            sensor_id=f"sensor-{index}",
+            secret=secrets.token_bytes(16),
+            gateways=(GatewayAddress(gateway.gateway_id, uri, random.uniform(150e3, 4e6)),),
+            readings_file=directory / "readings.csv",
+            state_file=directory / "states" / f"{index}.json",
+            train_s=60.0,  # Declared only: slower than an offload, so the planner fills the gateway's pool.
+        )
+        plot_id = f"plot-{index // SENSORS_PER_PLOT}"
+        record = SensorRecord(
+            sensor_id=config.sensor_id,
+            plot_id=plot_id,
+            blocks=TRAINER.choose_blocks({"sensor_id": config.sensor_id}, 4).tobytes(),
+            master_secret=derive_master_secret(config.secret, gateway.gateway_id, 0),
+        )
+        configs.append(config)
+        records.append(record)
+    with FarmStore(gateway.data_directory) as store:
+        store.add_sensors(records)
+        store.add_observations(
+            (record.plot_id, time_s, random.randrange(2)) for record in records for time_s in times_s[48::24]
+        )
+    return configs
+
+
+async def run_rounds(operator, gateway, fleet, round_count):
+    """Return the gateway's CPU time at the end of the boot phase and of each round, and its peak rate."""
+    cpu_times_s, peak_core_count = [], 0.0
+    cpu_s, now_s = measure_cpu_time([gateway]), time.monotonic()
+    while len(cpu_times_s) <= round_count:
+        await asyncio.sleep(1.0)
+        if gateway.poll() is not None:
+            raise JoulefedError(f"the gateway exited with code {gateway.returncode}")
+        previous_cpu_s, previous_s = cpu_s, now_s
+        cpu_s, now_s = measure_cpu_time([gateway]), time.monotonic()
+        peak_core_count = max(peak_core_count, (cpu_s - previous_cpu_s) / (now_s - previous_s))
+        status = await operator.get_status(include_replicas=False)
+        ended_count = status.round_id - (status.phase in (RoundPhase.OPEN, RoundPhase.CLOSED))
+        if ended_count >= len(cpu_times_s) and all(hardware.latencies_s for hardware in fleet):
+            if not cpu_times_s:
+                await operator.resume()
+                report_progress("all sensors have booted; round 1 opens at their next wake time")
+            cpu_times_s.append(cpu_s)
+    return cpu_times_s, peak_core_count
+
+
+async def measure_gateway(options):
+    raise_open_file_limit()
+    structlog.configure(logger_factory=structlog.PrintLoggerFactory(sys.stderr))
+    settings = RoundSettings(
+        quorum=max(options.sensors // 4, 1), period_s=options.period, deadline_s=options.period
+    )
+    async with AsyncExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        cluster = LocalCluster(
+            directory / "cluster", settings, replica_count=options.replicas, start_paused=True
+        )
+        stack.enter_context(cluster).start()
+        operator = await stack.enter_async_context(OperatorClient(cluster.client_config))
+        await operator.wait_until_ready()
+        port = stack.enter_context(reserve_port_block("127.0.0.1")).getsockname()[1] + 1
+        config = GatewayConfig(
+            **asdict(cluster.issue_gateway_config("farm", "gateway")),
+            farm_id="farm",
+            gateway_id="gateway",
+            data_directory=directory / "gateway",
+            listen_port=port,
+            forecast_port=0,
+        )
+        save_config(directory / "gateway.toml", config)
+        uri = f"{'coap+tcp' if options.transport == 'tcp' else 'coap'}://127.0.0.1:{port}"
+        sensor_configs = enroll_farm(config, uri, options.sensors)
+        command = [sys.executable, "-m", "joulefed", "gateway", "run", "--config", directory / "gateway.toml"]
+        gateway = stack.enter_context(psutil.Popen(command, stdout=subprocess.DEVNULL))
+        stack.callback(lambda: gateway.poll() is None and gateway.terminate())
+        while gateway.poll() is None and not (config.data_directory / "model.bin").exists():
+            await asyncio.sleep(0.1)
+
+        fleet = [LoadHardware(sensor_config) for sensor_config in sensor_configs]
+        transports = [await stack.enter_async_context(SensorTransport()) for _ in fleet]
+        for arguments in zip(sensor_configs, fleet, transports, strict=True):
+            stack.callback(asyncio.create_task(Sensor(*arguments, TRAINER).run()).cancel)
+        cpu_times_s, peak_core_count = await run_rounds(operator, gateway, fleet, options.rounds)
+        latencies_s = np.concatenate([hardware.latencies_s for hardware in fleet])
+        return {
+            "sensor_count": options.sensors,
+            "transport": options.transport,
+            "round_count": options.rounds,
+            "published_count": (await operator.get_status()).model_version,
+            "job_counts": dict(sum((hardware.job_counts for hardware in fleet), Counter())),
+            "check_in_count": len(latencies_s),
+            "check_in_p50_s": float(np.quantile(latencies_s, 0.5)),
+            "check_in_p99_s": float(np.quantile(latencies_s, 0.99)),
+            "boot_cpu_s": cpu_times_s[0],
+            "round_cpu_s": np.diff(cpu_times_s).round(2).tolist(),
+            "peak_core_count": peak_core_count,
+            "peak_rss_bytes": measure_peak_rss([gateway]),
+            "violation_count": (await audit_cluster(cluster.client_config)).violation_count,
+        }
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--sensors", type=parse_count, default=1000)
+    parser.add_argument("--rounds", type=parse_count, default=3)
+    parser.add_argument("--period", type=parse_duration, default=120.0, help="seconds between rounds")
+    parser.add_argument("--transport", choices=["udp", "tcp"], default="udp")
+    parser.add_argument("--replicas", type=int, choices=[1, 3], default=3)
+    run_benchmark(parser, measure_gateway)
