@@ -1,6 +1,7 @@
 """Command discovery and error reporting."""
 
 import importlib
+import io
 import os
 import pkgutil
 import sys
@@ -45,6 +46,8 @@ def build_app(arguments: Sequence[str]) -> typer.Typer:
 def main() -> None:
     # joulefed scales by processes; a BLAS thread pool in each would oversubscribe the cores.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(encoding="utf-8")
     try:
         sys.exit(build_app(sys.argv[1:])(prog_name="joulefed"))
     except JoulefedError as error:

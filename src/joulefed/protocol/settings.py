@@ -23,7 +23,7 @@ class RoundSettings(Settings, frozen=True, kw_only=True):
     period_s: Positive = 900.0
     deadline_s: Positive = 600.0
     reserve_j: NonNegative = 2.0
-    policy: PolicyName = PolicyName.BATCH
+    policy: PolicyName = PolicyName.INCREMENTAL
     batch_interval_s: Positive = 0.25  # Longest time that a gateway holds a check-in or an update.
     clip_norm: Positive = 10.0  # Upper bound on the L2 norm of one sensor's update.
     max_weight: Positive = 1000.0  # Upper bound on the weight of one sensor's update.
