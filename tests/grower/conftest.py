@@ -1,8 +1,6 @@
-import json
-
 import pytest
 
-from joulefed.cli.main import build_app
+from tests.support.in_process_cli import run_for_json
 
 GATEWAY_TOML = """
 farm_id = "farm"
@@ -16,7 +14,7 @@ tls = {{authority = "unused", certificate = "unused", key = "unused"}}
 
 
 @pytest.fixture
-def run_command(tmp_path, monkeypatch, capsys):
+def run_command(tmp_path, monkeypatch):
     """Return a function that runs a command in `tmp_path`. Gateway `spare` is the replacement of `a`."""
     monkeypatch.chdir(tmp_path)
     for port, (name, gateway_id) in enumerate({"a": "a", "b": "b", "spare": "a"}.items(), start=5683):
@@ -26,7 +24,6 @@ def run_command(tmp_path, monkeypatch, capsys):
 
     def run_on_gateway(*arguments, gateway="a"):
         options = ["--config", f"{gateway}.toml"] if gateway else []
-        build_app(arguments)([*arguments, *options, "--json"], standalone_mode=False)
-        return json.loads(capsys.readouterr().out)
+        return run_for_json(*arguments, *options)
 
     return run_on_gateway

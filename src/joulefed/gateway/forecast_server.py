@@ -87,6 +87,7 @@ class ForecastServer:
         if not self._is_allowed_host(request):
             raise web.HTTPForbidden(text=f"Host {request.host!r} is not an IP address or a local name\n")
         gateway = self._gateway
+        await gateway.is_listening.wait()
         async with self._lock:
             readings, now_s = self._readings.by_sensor.copy(), int(time.time())
             return await asyncio.to_thread(

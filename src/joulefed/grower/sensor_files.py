@@ -1,25 +1,22 @@
 """The operator's directory of sensor configurations, which hold the sensors' secrets."""
 
-import hashlib
 from pathlib import Path
-from urllib.parse import quote
 
 from joulefed.config import load_config, save_config
 from joulefed.errors import InputError, JoulefedError
+from joulefed.filenames import encode_file_name
 from joulefed.sensor.config import FileSensorConfig
 from joulefed.storage.fsync import sync_path
-
-MAX_NAME_LENGTH = 128
 
 
 class SensorFiles:
     """The files `root`/<farm_id>/<sensor_id>.toml."""
 
     def __init__(self, root: Path, farm_id: str) -> None:
-        self.directory = root / _encode_file_name(farm_id)
+        self.directory = root / encode_file_name(farm_id)
 
     def get_path(self, sensor_id: str, suffix: str = ".toml") -> Path:
-        return self.directory / f"{_encode_file_name(sensor_id)}{suffix}"
+        return self.directory / f"{encode_file_name(sensor_id)}{suffix}"
 
     def find_config(self, sensor_id: str, *, include_retired: bool = False) -> FileSensorConfig | None:
         path = self.get_path(sensor_id)
@@ -56,10 +53,3 @@ class SensorFiles:
         except OSError as error:
             raise JoulefedError(f"{self.directory}: {error.strerror}") from error
         sync_path(self.directory)
-
-
-def _encode_file_name(text: str) -> str:
-    name = quote(text, safe="").replace(".", "%2E")
-    if len(name) > MAX_NAME_LENGTH:
-        return f"{name[:64]}+{hashlib.sha256(text.encode()).hexdigest()[:32]}"
-    return name

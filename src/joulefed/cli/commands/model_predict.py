@@ -47,9 +47,7 @@ def run_command(
     if any(plot.risk is None for plot in forecast.plots):
         print("A dash means that the plot's newest readings span too little time for a prediction.")
     if predictor.unenrolled_ids:
-        print(
-            f"Unenrolled sensors ({len(predictor.unenrolled_ids)}) appear by id, without plot corrections."
-        )
+        print(f"Unenrolled sensors ({len(predictor.unenrolled_ids)}) appear by id, without plot corrections.")
     if score:
         print(
             f"Loss on {score.example_count} examples: {score.loss:.3f}; untrained: {score.untrained_loss:.3f}"
