@@ -6,7 +6,7 @@ export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 demo: setup
 	.venv/bin/joulefed demo $(DEMO_ARGS)
 
-test: setup-test
+test: lint
 	.venv/bin/pytest $(PYTEST_ARGS)
 
 lint: setup-test

@@ -33,6 +33,4 @@ def run_revocation(
     if as_json:
         print_json({"revoked_serials": revoked_serials})
     else:
-        print(
-            f"Revoked {len(serials)} certificate(s). The cluster refuses {len(revoked_serials)} in all."
-        )
+        print(f"Revoked {len(serials)} certificate(s). The cluster refuses {len(revoked_serials)} in all.")

@@ -16,8 +16,8 @@ from joulefed.cluster.gate import (
     Inspected,
     Phase,
     Signal,
-    choose_starting_replicas,
     is_last_running_voter,
+    list_starting_pairs,
 )
 from joulefed.cluster.gate_client import GateClient
 from joulefed.cluster.gate_driver import GateDriver
@@ -44,6 +44,7 @@ class EtcdGateDriver(GateDriver):
         self._member = member
         self._admin = EtcdAdmin(config, create_client_context(config.tls))
         self._client = GateClient(config.tls)
+        self._failed_grant_count = 0
         self._vouch_command = f"joulefed cluster vouch --config {shlex.quote(str(config_path))}"
 
     async def run_phase(self, state: GateState) -> Event:
@@ -63,6 +64,7 @@ class EtcdGateDriver(GateDriver):
                     await retry_until_available(self._admin.replace_with_learner)
                 return await self._run_with_member(self._promote_learner)
             case Phase.SERVING:
+                self._failed_grant_count = 0
                 return await self._run_with_member(
                     lambda: self._supervise_workers(self._admin.own_store), self._run_defragmentation
                 )
@@ -89,11 +91,15 @@ class EtcdGateDriver(GateDriver):
             await asyncio.sleep(RETRY_INTERVAL_S)
         return Signal.RESTART_NEEDED
 
-    async def _grant_starts(self, state: GateState) -> list[str]:
+    async def _grant_starts(self, state: GateState) -> tuple[str, ...]:
         """Apply rule 2, and return the names of the replicas that start."""
         reports = {peer: await self._client.request_position(peer) for peer in self.config.peers}
         peer_positions = {peer.name: report.position for peer, report in reports.items()}
-        names = choose_starting_replicas({self.config.name: state.position} | peer_positions)
+        pairs = list_starting_pairs({self.config.name: state.position} | peer_positions)
+        if not pairs:
+            return ()
+        names = pairs[self._failed_grant_count % len(pairs)]
+        self._failed_grant_count += 1  # Until this replica serves.
         for peer, report in reports.items():
             if peer.name in names:
                 await self._client.grant_start(peer, report.generation)

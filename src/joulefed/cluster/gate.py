@@ -4,13 +4,14 @@ etcd trusts its disk, so a member that restarts from an old copy can elect a lea
 write. A stopped member therefore starts only under one of these rules.
 
 1. The other two members committed this replica's epoch increment, so both hold every committed write.
-2. All three replicas reported their log position with etcd stopped, and this one is among the newest two.
+2. All three replicas reported their log position with etcd stopped. Two start, one with the newest log.
 3. The operator vouches for the disk.
 """
 
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from enum import Enum, StrEnum, auto
+from itertools import combinations
 
 import msgspec
 from msgspec.structs import replace
@@ -102,13 +103,20 @@ def apply_event(state: GateState, event: Event, generation: int) -> GateState:
     return state
 
 
-def choose_starting_replicas(positions: Mapping[str, LogPosition | None]) -> list[str]:
-    """Return the two replicas that start under rule 2, given all three positions; none if two are lost."""
-    usable = {name: position for name, position in positions.items() if position is not None}
+def list_starting_pairs(positions: Mapping[str, LogPosition | None]) -> list[tuple[str, str]]:
+    """Return the pairs that may start under rule 2, given all three positions; the newest two are first.
+
+    The other pairs are for when a member cannot start, such as on a port that is in use.
+    """
     # A disk from before a restore belongs to another etcd cluster, however long its log is.
-    member_counts = Counter(position.cluster_id for position in usable.values())
-    names = [name for name, position in usable.items() if member_counts[position.cluster_id] >= 2]
-    return sorted(names, key=lambda name: (usable[name].term, usable[name].index), reverse=True)[:2]
+    member_counts = Counter(position.cluster_id for position in positions.values() if position is not None)
+    log_ends = {
+        name: (position.term, position.index)
+        for name, position in positions.items()
+        if position is not None and member_counts[position.cluster_id] >= 2
+    }
+    names = sorted(log_ends, key=log_ends.__getitem__, reverse=True)
+    return [pair for pair in combinations(names, 2) if log_ends[pair[0]] == log_ends[names[0]]]
 
 
 def is_last_running_voter(peer_phases: Sequence[Phase | None]) -> bool:

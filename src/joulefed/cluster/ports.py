@@ -2,12 +2,13 @@
 
 import random
 import socket
+from pathlib import Path
 
 from joulefed.config import MAX_PARTITION_COUNT
 from joulefed.errors import JoulefedError
 
-# Below Linux's ephemeral range, so that no outgoing connection takes the port of a stopped replica.
-FIRST_PORT = 12000
+EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
+FIRST_PORT = 6000
 LAST_PORT = 32000
 BLOCK_SIZE = MAX_PARTITION_COUNT + 4
 
@@ -19,6 +20,9 @@ def reserve_port_block(host: str) -> socket.socket:
     """
     blocks = list(range(FIRST_PORT, LAST_PORT, BLOCK_SIZE))
     random.SystemRandom().shuffle(blocks)
+    # An outgoing connection could take an ephemeral port while its replica is stopped.
+    ephemeral_ports = read_ephemeral_ports()
+    blocks.sort(key=lambda port: ephemeral_ports.start - BLOCK_SIZE < port < ephemeral_ports.stop)
     for port in blocks:
         reservation = socket.socket()
         try:
@@ -30,6 +34,15 @@ def reserve_port_block(host: str) -> socket.socket:
         else:
             return reservation
     raise JoulefedError(f"host={host} has no {BLOCK_SIZE} free ports between {FIRST_PORT} and {LAST_PORT}")
+
+
+def read_ephemeral_ports() -> range:
+    """Return the ports that the kernel gives to outgoing connections."""
+    try:
+        first_port, last_port = map(int, EPHEMERAL_RANGE_PATH.read_text().split())
+    except OSError:
+        return range(32768, 65536)
+    return range(first_port, last_port + 1)
 
 
 def check_port_is_free(host: str, port: int) -> None:

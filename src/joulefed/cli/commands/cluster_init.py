@@ -67,6 +67,4 @@ def run_command(
     ]
     print_table(("replica", "host", "ports", "configuration"), rows)
     print(f"\nThe operator's configuration is {operator_path}.")
-    print(
-        "Copy each replica's kit to its machine; there, run `cluster bootstrap`, then `coordinator run`."
-    )
+    print("Copy each replica's kit to its machine; there, run `cluster bootstrap`, then `coordinator run`.")
