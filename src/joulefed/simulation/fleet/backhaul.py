@@ -4,8 +4,8 @@ from collections import defaultdict
 
 from joulefed.gateway.hooks import Backhaul
 from joulefed.protocol.codec import encode_message
-from joulefed.protocol.messages import Accepted, Batch, CheckIns, Declare, Refused, Reply, Request
-from joulefed.simulation.fleet.reports import Reporter
+from joulefed.protocol.messages import Accepted, Batch, Declare, Refused, Reply, Request
+from joulefed.simulation.fleet.reports import Reporter, Stage
 from joulefed.simulation.fleet.scenario_clock import ScenarioClock
 from joulefed.simulation.world import World
 
@@ -53,10 +53,9 @@ class SimulatedBackhaul:
         match request, reply:
             case Declare(profile=profile), _:
                 self._record_capacity(profile.capacity)
-            case CheckIns(), _:
-                report.response_delays_s.append(self._clock.get_time() - sent_s)
             case Batch(round_id=round_id, members=members), Accepted():
                 report.saved_updates += [(round_id, member.sensor_id) for member in members]
+                report.processing_delays_s.append((Stage.COMMIT, self._clock.get_time() - sent_s))
             case Batch(round_id=round_id), Refused(refusals):
                 report.saved_updates += [(round_id, item.sensor_id) for item in refusals if item.receipt]
 

@@ -10,7 +10,7 @@ import numpy as np
 
 from joulefed.planner.types import Records
 from joulefed.protocol.operator import RoundSummary
-from joulefed.simulation.fleet.reports import JobRecord, Report
+from joulefed.simulation.fleet.reports import JobRecord, Report, Stage
 from joulefed.simulation.fleet.scenario_clock import ScenarioClock
 from joulefed.simulation.measures import (
     JOB_DTYPE,
@@ -47,8 +47,7 @@ class Collector:
         self._newest_versions = [0] * len(self._gateways)
         self._held_unix_s: defaultdict[int, dict[int, float]] = defaultdict(dict)  # By version and gateway.
         self._capacities: list[list[tuple[float, int]]] = [[] for _ in self._gateways]
-        self._timer_delays_s: list[float] = []
-        self._response_delays_s: list[float] = []
+        self._processing_delays_s: defaultdict[Stage, list[float]] = defaultdict(list)
 
     def record_report(self, report: Report) -> None:
         self.declared_gateway_count += report.declared_gateway_count
@@ -64,8 +63,8 @@ class Collector:
             self._newest_versions[gateway] = version
         for gateway, time_s, capacity in report.capacities:
             self._capacities[gateway].append((time_s, capacity))
-        self._timer_delays_s += report.timer_delays_s
-        self._response_delays_s += report.response_delays_s
+        for stage, delay_s in report.processing_delays_s:
+            self._processing_delays_s[stage].append(delay_s)
 
     def record_summary(self, summary: RoundSummary) -> None:
         self._unsettled.append(summary)
@@ -73,10 +72,9 @@ class Collector:
             self._settle_round()
 
     def take_processing_delay(self) -> float:
-        """Return the scaled seconds that this machine has added to a median check-in since the last call."""
-        samples = (self._timer_delays_s, self._response_delays_s)
-        self._timer_delays_s, self._response_delays_s = [], []
-        return sum(statistics.median(delays_s) for delays_s in samples if delays_s)
+        """Return the scaled seconds that this machine has added to a median update since the last call."""
+        samples, self._processing_delays_s = self._processing_delays_s, defaultdict(list)
+        return sum(statistics.median(delays_s) for delays_s in samples.values())
 
     def is_complete(self, summary: RoundSummary) -> bool:
         """Return whether every update of the round is acknowledged, and its version is held."""

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import defaultdict
+from enum import IntEnum
 from typing import Any
 
 import msgspec
@@ -11,6 +12,14 @@ from joulefed.protocol.messages import Decision
 from joulefed.simulation.measures import Outcome
 
 LENGTH_BYTES = 4
+
+
+class Stage(IntEnum):
+    """The steps from a sensor's wake-up to its saved update."""
+
+    CHECK_IN = 0
+    JOB = 1
+    COMMIT = 2
 
 
 class JobRecord(msgspec.Struct, array_like=True):
@@ -40,8 +49,7 @@ class Report(msgspec.Struct, omit_defaults=True):
     held_versions: list[tuple[int, int, float]] = []  # (gateway, version, real Unix time)
     # (gateway, time, the highest capacity that the coordinator can hold from then on)
     capacities: list[tuple[int, float, int]] = []
-    timer_delays_s: list[float] = []  # Lateness of the sensors' wake-ups.
-    response_delays_s: list[float] = []  # The coordinator's response times to check-ins.
+    processing_delays_s: list[tuple[Stage, float]] = []  # Time beyond what the scenario prescribes.
 
 
 class Start(msgspec.Struct, tag=True):

@@ -23,7 +23,7 @@ FLUSH_TIMEOUT_S = 30.0
 OPENING_DELAY_S = 1.0
 MIN_PROCESSING_DELAY_S = 0.005  # Assumed for a round that was too short for any check-in.
 
-MAX_PROCESSING_FRACTION = 0.1  # Of a round's delay.
+MAX_PROCESSING_FRACTION = 0.15  # Of a round's delay.
 
 
 class RoundDriver:
@@ -108,7 +108,7 @@ class RoundDriver:
                 self.overloaded_round_count += 1
                 self._progress.print_warning(
                     f"this machine cannot keep up with --time-scale {time_scale:g}: processing added "
-                    f"{delay_s:.1f} s to the median check-in of round {summary.round_id}"
+                    f"{delay_s:.1f} s to the median update of round {summary.round_id}"
                 )
 
     async def _compute_loss(self, version: int) -> float:

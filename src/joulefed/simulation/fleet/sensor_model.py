@@ -10,7 +10,7 @@ from joulefed.protocol.outcomes import Mode
 from joulefed.protocol.sensor_messages import CheckInReply, JobState
 from joulefed.sensor.config import SensorConfig
 from joulefed.sensor.hardware import EnergyMeasurement, JobLostError, PersistentState, PowerLossError
-from joulefed.simulation.fleet.reports import JobRecord
+from joulefed.simulation.fleet.reports import JobRecord, Stage
 from joulefed.simulation.fleet.sensor_group import SensorGroup
 from joulefed.simulation.measures import Outcome
 from joulefed.simulation.world import DOWNLOAD, TRAINING, UPLOAD
@@ -38,6 +38,7 @@ class SimulatedHardware:
         self._brownout_count = 0  # The ledger's count at the last boot.
         self._is_awake = False  # A wake-up found the sensor with power, and it has not checked in since.
         self._round_id = 0  # The round that the sensor last woke for.
+        self._ideal_time_s = 0.0  # What the time would be if the current stage took no processing.
         # The report of the last wake-up, which polls repeat.
         self._reported_j = self._measured_s = self._reported_s = 0.0
         self._last_job_round_id = 0
@@ -60,6 +61,7 @@ class SimulatedHardware:
         self._state = state
 
     async def sleep(self, duration_s: float) -> None:
+        self._ideal_time_s += duration_s
         await self._clock.sleep(duration_s)
 
     async def sleep_until_round(self, round_id: int, opening_after_s: float) -> None:
@@ -107,7 +109,9 @@ class SimulatedHardware:
         await self._run_phase(TRAINING, 1.0)
 
     def record_reply(self, reply: CheckInReply) -> None:
-        """Do nothing: the gateways report the saved updates."""
+        rtt_s = self._world.gateways.backhaul_rtt_s.item(self._world.nearest_gateways[self._row])
+        self._ideal_time_s += rtt_s + self._world.scenario.round.batch_interval_s / 2
+        self._end_stage(Stage.CHECK_IN)
 
     def start_job(self, round_id: int, decision: Decision) -> None:
         now_s, row = self._clock.get_time(), self._row
@@ -129,13 +133,19 @@ class SimulatedHardware:
         self._ledger.advance(self._rows, job.ended_s)
         self._ledger.last_job_round_id[self._row] = round_id
         self._group.reporter.report.jobs.append(job)
+        self._end_stage(Stage.JOB)
+
+    def _end_stage(self, stage: Stage) -> None:
+        now_s = self._clock.get_time()
+        self._group.reporter.report.processing_delays_s.append((stage, now_s - self._ideal_time_s))
+        self._ideal_time_s = now_s
 
     async def _wake_up(self, round_id: int, wake_s: float) -> None:
         """Sleep until `wake_s`, then take the newest measurement as the report for `round_id`."""
         wake_s = max(wake_s, self._clock.get_time())
         await self._clock.sleep_until(wake_s)
         now_s = self._clock.get_time()
-        self._group.reporter.report.timer_delays_s.append(now_s - wake_s)
+        self._ideal_time_s = wake_s
         self._ledger.advance(self._rows, now_s)
         self._round_id = round_id
         self._is_awake = self._ledger.is_live.item(self._row)
@@ -168,7 +178,7 @@ class SimulatedHardware:
             self.job.actual_j += spent_j.item()
             if has_browned_out:
                 self.job.outcome = Outcome.BROWNOUT
-        await self._clock.sleep_until(min(now_s + duration_s, lost_s.item()))
+        await self.sleep(min(duration_s, lost_s.item() - now_s))
         if has_browned_out:
             raise PowerLossError
 
