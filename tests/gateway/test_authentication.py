@@ -78,6 +78,16 @@ async def test_replayed_handshake_does_not_replace_the_established_context(farm)
     assert len(recorder.requests) == 3
 
 
+async def test_requests_of_earlier_boots_are_never_executed_again(farm):
+    await farm.start_gateway()
+    recorder = RecordingTransport(farm.transport)
+    for _ in range(2):
+        await send_request(farm.open_channel("a", recorder), CHECK_IN, CheckInReply)
+    for request in recorder.requests:
+        await farm.transport.exchange_message(farm.get_uri(), request.copy())
+    assert len(farm.coordinator.list_check_ins()) == 2
+
+
 async def test_false_generation_hint_does_not_lock_the_sensor_out(farm):
     await farm.start_gateway()
     recorder = RecordingTransport(farm.transport)

@@ -1,12 +1,23 @@
+import random
+
 import cbor2
 import pytest
-from aiocoap import Code, Message
+from aiocoap import Code, Message, TransportTuning
+from aiocoap.transports.generic_udp import GenericMessageInterface
 from msgspec.structs import replace
 
 from joulefed.gateway import blockwise
-from joulefed.protocol.sensor_messages import CheckInReply, ReadingsUpload, SliceRequest, encode_payload
+from joulefed.protocol.outcomes import Mode
+from joulefed.protocol.sensor_messages import (
+    CheckInReply,
+    JobState,
+    JobStatus,
+    ReadingsUpload,
+    SliceRequest,
+    encode_payload,
+)
 from joulefed.sensor.requests import post_payload, send_request
-from tests.support.gateway_farm import CHECK_IN, READINGS
+from tests.support.gateway_farm import CHECK_IN, READINGS, wait_for_final_state
 
 
 def encode_check_in(**changes):
@@ -99,6 +110,24 @@ async def test_longest_idle_upload_is_dropped_at_the_memory_limit(farm, monkeypa
         await channel.exchange_message(create_block(0))
     assert (await channels[0].exchange_message(create_block(1))).code == Code.REQUEST_ENTITY_INCOMPLETE
     assert (await channels[2].exchange_message(create_block(1))).code == Code.CONTINUE
+
+
+async def test_udp_upload_survives_lost_and_duplicated_datagrams(farm, monkeypatch):
+    generator = random.Random(1)
+    send_datagram = GenericMessageInterface.send
+
+    def send_unreliably(interface, message):
+        for _ in range(0 if generator.random() < 0.1 else generator.choice([1, 2])):
+            send_datagram(interface, message)
+
+    monkeypatch.setattr(GenericMessageInterface, "send", send_unreliably)
+    monkeypatch.setattr(TransportTuning, "ACK_TIMEOUT", 0.02)
+    monkeypatch.setattr(TransportTuning, "MAX_RETRANSMIT", 10)
+    farm.coordinator.assign_job("a", Mode.OFFLOAD)
+    await farm.start_gateway(transports=("udp",))
+    channel = farm.open_channel("a")
+    await send_request(channel, ReadingsUpload(1, READINGS), JobStatus)
+    assert await wait_for_final_state(channel) is JobState.SAVED
 
 
 async def test_client_can_choose_a_smaller_response_block(farm):

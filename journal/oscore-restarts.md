@@ -1,0 +1,40 @@
+# OSCORE across restarts
+
+## Problem
+
+Sensors brown out at any point, and a gateway can come back with an old SD card. Neither may reuse an AEAD nonce or lock a sensor out.
+A stolen gateway must be replaceable without visiting its sensors.
+
+## Options
+
+| option | old or empty disk | flash writes | cost after a restart |
+| --- | --- | --- | --- |
+| B.1 of RFC 8613: stored sequence numbers and Echo (aiocoap's `FilesystemSecurityContext`) | reuses nonces | one file per pair, synced | one exchange after a gateway restart |
+| sequence numbers from the wall clock (not built) | a Raspberry Pi without a clock battery restores its time from the same disk | none | one exchange |
+| sequence numbers from the coordinator's connection number (not built) | safe | none | no sensor is served, and no forecast fed, until the backhaul is up |
+| B.2: both sides put a random nonce into the ID Context | safe | none | one exchange after either restarts |
+
+B.1 was the first plan, because aiocoap ships it. The trial: copy the gateway's context directory, answer one request, then give the
+same request to the copy. Both accepted it, and the XOR of the two responses' ciphertexts was `00 00 03 03 03 03`, the XOR of their
+plaintexts (`AAAA` and `BBBB`). That is keystream reuse from a plain restore.
+
+**Chosen: B.2.** aiocoap does not implement it, but its `protect`, `unprotect` and key derivation do all the cryptography; we add the
+choice of ID Context. Rekeying costs both ends together about 1.5 ms of CPU over TCP and 2.5 ms over UDP (real sockets, a busy 2-core
+machine), and the sensor one `message_j`. It needs a random source on the sensor. Every request carries 18 more bytes.
+
+## Keys
+
+A gateway holds HKDF(sensor secret, gateway name, key generation). The name alone is not enough: a replacement needs the old name,
+which the sensors know, and a new key. The generation travels as an unauthenticated hint, and a sensor stores it only after a
+response verifies under it. Storing it earlier would let one forged hint lock the sensor out.
+
+## What went wrong
+
+- We assumed that the 'kid context' is always wrapped in a CBOR byte string. libcoap 4.3.5 wraps it only during the negotiation, so
+  its second block got 4.02. The gateway now accepts both forms. Our own client could not have shown this. The details of B.2 were checked against libcoap's
+  source and client, not against the RFC's text.
+- aiocoap's `OscoreSiteWrapper` passes unprotected requests through to the site, and sends no reply to a failure over TCP. We do not use it.
+- From its source: a truncated option raises `IndexError`, and the group flag or a 6-byte Partial IV raise other errors from inside
+  `unprotect`. `parse_option` refuses them first.
+- Planted bugs: a constant gateway nonce fails the test of random restarts and replays. Not clearing the pending nonces passed it, because
+  other replays evicted them first. A direct test, which replays an earlier boot's requests, now fails on it.
