@@ -31,7 +31,7 @@ from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.farm_store import FarmStore, SensorRecord
 from joulefed.learning.trainer import load_trainer
 from joulefed.limits import raise_open_file_limit
-from joulefed.protocol.outcomes import RoundPhase
+from joulefed.protocol.outcomes import PolicyName, RoundPhase
 from joulefed.protocol.sensor_keys import derive_master_secret
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 from joulefed.sensor.config import FileSensorConfig, GatewayAddress
@@ -133,7 +133,10 @@ async def measure_gateway(options):
     raise_open_file_limit()
     structlog.configure(logger_factory=structlog.PrintLoggerFactory(sys.stderr))
     settings = RoundSettings(
-        quorum=max(options.sensors // 4, 1), period_s=options.period, deadline_s=options.period
+        quorum=max(options.sensors // 4, 1),
+        period_s=options.period,
+        deadline_s=options.period,
+        policy=options.policy,
     )
     async with AsyncExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
@@ -191,4 +194,5 @@ if __name__ == "__main__":
     parser.add_argument("--period", type=parse_duration, default=120.0, help="seconds between rounds")
     parser.add_argument("--transport", choices=["udp", "tcp"], default="udp")
     parser.add_argument("--replicas", type=int, choices=[1, 3], default=3)
+    parser.add_argument("--policy", type=PolicyName, default=PolicyName.INCREMENTAL)
     run_benchmark(parser, measure_gateway)

@@ -140,3 +140,10 @@ async def test_client_can_choose_a_smaller_response_block(farm):
             code=Code.POST, uri_path=("v1", "slice"), block2=(number, False, 2), payload=payload
         )
         assert (await channel.exchange_message(request)).payload == expected_body[64 * number :][:64]
+
+
+@pytest.mark.parametrize("transport", ["udp", "tcp"])
+async def test_gateway_on_the_wildcard_address_answers_on_loopback(farm, transport):
+    gateway = await farm.start_gateway(transports=(transport,), listen_host="0.0.0.0")
+    gateway.uris[transport] = gateway.uris[transport].replace("0.0.0.0", "127.0.0.1")
+    assert (await send_request(farm.open_channel("a"), CHECK_IN, CheckInReply)).round_id == 1

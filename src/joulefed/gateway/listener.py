@@ -11,6 +11,9 @@ from aiocoap.util import hostportjoin
 from joulefed.errors import JoulefedError
 from joulefed.gateway.config import Transport
 
+# Linux's default holds about 250 datagrams, fewer than a large farm sends at once. net.core.rmem_max caps it.
+RECEIVE_BUFFER_BYTES = 2**21
+
 
 @asynccontextmanager
 async def open_listener(site: object, transport: Transport, host: str, port: int) -> AsyncIterator[str]:
@@ -47,4 +50,10 @@ async def _bind_context(site: object, transport: Transport, host: str, port: int
         # Accepted sockets inherit the option, which closes the connections of sensors that lost power.
         for server_socket in context.request_interfaces[0].token_interface.server.sockets:
             server_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
+    else:
+        interface = context.request_interfaces[0].token_interface.message_interface
+        endpoint = interface.transport if udp_name == "udp6" else interface._pool._transport
+        endpoint.get_extra_info("socket").setsockopt(
+            socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES
+        )
     return context, port
