@@ -14,7 +14,7 @@ from joulefed.protocol.outcomes import ErrorCode
 from joulefed.tls import Identity
 
 MAX_LARGE_REQUEST_COUNT = 48
-BODY_TIMEOUT_S = 600.0
+BODY_IDLE_TIMEOUT_S = 15.0
 CONTENT_TYPE = "application/msgpack"
 
 
@@ -37,14 +37,10 @@ class GatewayApi:
             detail = f"the request has {size_bytes} bytes; the limit is {limit}"
             return build_gateway_response(Rejected(ErrorCode.TOO_LARGE, detail), 413)
         async with self._large_requests if size_bytes > MAX_STREAM_REQUEST_BYTES else nullcontext():
-            async with asyncio.timeout(BODY_TIMEOUT_S):
-                outcome = self._service.submit_message(sender, await request.content.read())
-            reply = await outcome
-        return (
-            await self._send_model(request, reply)
-            if isinstance(reply, ModelBlocks)
-            else build_gateway_response(reply)
-        )
+            reply = await self._service.submit_message(sender, await _read_body(request))
+        if isinstance(reply, ModelBlocks):
+            return await self._send_model(request, reply)
+        return build_gateway_response(reply)
 
     async def _send_model(self, request: web.Request, reply: ModelBlocks) -> web.StreamResponse:
         """Fetches of the whole model share one encoding, and each buffers a chunk of it at a time."""
@@ -83,6 +79,15 @@ class GatewayApi:
         finally:
             writer.cancel()
         return socket
+
+
+async def _read_body(request: web.Request) -> bytes:
+    """A slow upload may take any time, but one that stops gives up its slot with `TimeoutError`."""
+    chunks = []
+    while not request.content.at_eof():
+        async with asyncio.timeout(BODY_IDLE_TIMEOUT_S):
+            chunks.append(await request.content.readany())
+    return b"".join(chunks)
 
 
 async def _send_reply(socket: web.WebSocketResponse, request_id: bytes, reply: asyncio.Future[Reply]) -> None:

@@ -92,7 +92,7 @@ class GatewayService:
         if isinstance(request, FetchModel):
             return self._start_read(self._fetch_model(request))
         if owner is None:
-            return Retry(RetryCause.NOT_OWNER, RETRY_AFTER_S, view.heads[self._worker.index].owner)
+            return Retry(RetryCause.NOT_OWNER, RETRY_AFTER_S, self._get_owner_hint())
         if isinstance(request, WatchRound):
             return self._start_read(self._watch_round(request))
         if isinstance(request, Batch) and (
@@ -103,6 +103,12 @@ class GatewayService:
         if isinstance(request, CheckIns) and request.min_version > view.round.version:
             return self._start_read(self._route_after_read(sender, request))
         return owner.submit_request(sender, request)
+
+    def _get_owner_hint(self) -> str | None:
+        """Return no name from an outdated view, which could keep a gateway away from the real owner."""
+        config, owner = self._worker.config, self._tracker.view.heads[self._worker.index].owner
+        is_current = time.monotonic() - self._tracker.current_at_s < config.failover_timeout_s
+        return owner if is_current and owner != config.name else None
 
     def _start_read(self, operation: Awaitable[Reply]) -> asyncio.Future[Reply]:
         async def convert_errors() -> Reply:
