@@ -1,6 +1,5 @@
 """Single HTTPS requests to a replica."""
 
-import io
 import ssl
 from typing import Any, cast
 
@@ -10,6 +9,7 @@ import msgspec
 from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.protocol.endpoints import MIN_VERSION_HEADER, Endpoint, ParametersT, ResultT
 from joulefed.protocol.operator import ErrorBody
+from joulefed.storage.bodies import ChunkedBody
 from joulefed.storage.timeouts import limit_wait
 
 KEEPALIVE_TIMEOUT_S = 60.0
@@ -26,7 +26,7 @@ async def send_http_request(
     session: aiohttp.ClientSession, url: str, timeout_s: float, body: bytes | None = None, **options: Any
 ) -> tuple[int, bytes]:
     """GET `url`, or POST `body` to it. Return the status and content, or raise `UnavailableError`."""
-    data = io.BytesIO(body) if body is not None and len(body) > 2**20 else body  # aiohttp warns otherwise.
+    data = None if body is None else ChunkedBody(body)
     try:
         async with (
             limit_wait(timeout_s),

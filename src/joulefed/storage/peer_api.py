@@ -15,6 +15,7 @@ from joulefed.storage.blobs import (
     compute_digest,
     parse_file_name,
 )
+from joulefed.storage.bodies import ChunkedBody
 from joulefed.storage.local_replica import LocalReplica, compute_digest_async
 
 BLOBS_PATH = "/v1/peer/blobs"
@@ -79,7 +80,8 @@ class PeerApi:
 def _create_route(method: str, path: str, handler: Callable[[web.Request], Awaitable[bytes]]) -> web.RouteDef:
     async def handle_request(request: web.Request) -> web.Response:
         try:
-            return web.Response(body=await handler(request))
+            body = await handler(request)
+            return web.Response(body=ChunkedBody(body))
         except (msgspec.DecodeError, ConnectionError) as error:
             return web.Response(status=400, text=str(error))
         except BlobNotFoundError as error:

@@ -10,6 +10,7 @@ from joulefed.config import ReplicaAddress
 from joulefed.errors import UnavailableError
 from joulefed.storage.backlog import Backlog
 from joulefed.storage.blobs import BlobNotFoundError, BlobRef
+from joulefed.storage.bodies import ChunkedBody
 from joulefed.storage.local_replica import compute_digest_async
 from joulefed.storage.peer_api import BLOBS_PATH, LISTING_PATH, ROUNDS_PATH, compute_listing_digest
 from joulefed.storage.timeouts import limit_wait
@@ -56,12 +57,14 @@ class PeerReplica:
         return f"{worker_url}{BLOBS_PATH}/{ref.partition}/{ref.round_id}/{ref.file_name}"
 
     async def _send_request(
-        self, method: str, url: str, body: bytes | None = None, timeout_s: float | None = None
+        self, method: str, url: str, body: bytes = b"", timeout_s: float | None = None
     ) -> bytes:
         timeout_s = timeout_s or RESPONSE_TIMEOUT_S
         try:
             async with limit_wait(timeout_s):
-                response = await self._session.request(method, url, data=body, timeout=_NO_SESSION_TIMEOUT)
+                response = await self._session.request(
+                    method, url, data=ChunkedBody(body), timeout=_NO_SESSION_TIMEOUT
+                )
             transfer_s = (response.content_length or 0) / MIN_TRANSFER_BYTES_PER_S
             async with response, limit_wait(timeout_s + transfer_s):
                 content = await response.read()
