@@ -11,6 +11,7 @@ CYCLE_ROUND_COUNT = 90  # Every sensor should have an update applied within this
 MIN_WAIT_ROUND_COUNT = 3  # A sensor that was served more recently is probably selected on merit.
 CATCH_UP_ROUND_COUNT = 3  # Overdue sensors are spread over this many rounds.
 MAX_SHARE = 0.5  # Of a gateway's airtime and capacity.
+MAX_AIRTIME_S = 10.0  # A longer upload would stall the local jobs that share its channel.
 
 
 def choose_overdue_sensors(state: RoundState, options: OptionTable) -> Indexes:
@@ -20,7 +21,9 @@ def choose_overdue_sensors(state: RoundState, options: OptionTable) -> Indexes:
         return np.empty(0, np.int64)
     horizon_s = statistics.close_delay_s - table.job_cpu_s - table.latency_s
     waits = statistics.round_number - state.history.served_round_number
-    is_waiting = (waits >= MIN_WAIT_ROUND_COUNT) & (options.offload_airtime_s < horizon_s[options.gateway])
+    is_waiting = (waits >= MIN_WAIT_ROUND_COUNT) & (
+        options.offload_airtime_s < np.minimum(horizon_s, MAX_AIRTIME_S)[options.gateway]
+    )
     sensors = is_waiting.nonzero()[0]
     tie_breaks = hash_to_unit_interval(sensors, state.salt + 3)
     sensors = sensors[(options.gateway[sensors] + 1 / (waits[sensors] + tie_breaks)).argsort()]

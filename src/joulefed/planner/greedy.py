@@ -119,6 +119,7 @@ class Ranking:
             gateways, ahead_s = pool.gateways[rows], airtime_ahead_s[rows]
             # The downloads ahead, half of the airtime, precede training; all transfers precede the upload.
             queued_s = np.maximum(ahead_s / 2 + pool.train_s[rows], ahead_s) + pool.local_airtime_s[rows]
+            queued_s += self._local_overhead_s[gateways]
             local_at_s[rows] = np.maximum(local_at_s[rows], self._slices_at_s[gateways] + queued_s)
             starts, ends, positions = starts[rows], self._starts[gateways + 1], positions[rows]
             for ahead, totals, spare_totals in (

@@ -29,7 +29,7 @@ class Queues(Table):
         "core_job_count": ("i8", 0),
     }
     channel_free_at_s: Floats
-    slices_free_at_s: Floats  # The channel as local jobs see it.
+    slices_free_at_s: Floats  # The end of the local jobs' downloads, which pass the waiting offloads.
     core_free_at_s: Floats  # (gateway_count, core_count)
     core_count: Indexes
     service_s: Floats  # Of one job on one core.
@@ -80,13 +80,17 @@ class Queues(Table):
         self, gateways: Indexes, airtime_s: Floats, train_s: Floats, now_s: float, limit_at_s: float
     ) -> tuple[Mask, Floats]:
         """Enqueue the jobs that finish by `limit_at_s`. Return which those are, and all finish times."""
-        sent_at_s = simulate_fifo(gateways, np.maximum(self.slices_free_at_s[gateways], now_s), airtime_s)
-        finish_at_s = sent_at_s + train_s + self.estimate_local_overhead(gateways, now_s)
+        ready_at_s, download_s = np.maximum(self.slices_free_at_s[gateways], now_s), airtime_s / 2
+        downloaded_at_s = simulate_fifo(gateways, ready_at_s, download_s)
+        finish_at_s = downloaded_at_s + train_s + download_s + self.estimate_local_overhead(gateways, now_s)
         is_admitted = finish_at_s <= limit_at_s
-        gateways, airtime_s = gateways[is_admitted], airtime_s[is_admitted]
-        for free_at_s in (self.slices_free_at_s, self.channel_free_at_s):
-            free_at_s[gateways] = np.maximum(free_at_s[gateways], now_s)
-            np.add.at(free_at_s, gateways, airtime_s)
+        admitted = gateways[is_admitted]
+        for free_at_s, duration_s in (
+            (self.slices_free_at_s, download_s),
+            (self.channel_free_at_s, airtime_s),
+        ):
+            free_at_s[admitted] = np.maximum(free_at_s[admitted], now_s)
+            np.add.at(free_at_s, admitted, duration_s[is_admitted])
         return is_admitted, finish_at_s
 
     def admit_offloads(

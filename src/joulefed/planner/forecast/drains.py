@@ -13,7 +13,7 @@ TOLERATED_RISK = 0.004
 # Each doubling of the tolerated risk ranks a job later by this fraction of the deadline, up to the maximum.
 # A risky job is thus assigned only when the safe jobs would make the round that long.
 DEFERRAL_FRACTION = 0.25
-MAX_DEFERRAL_FRACTION = 0.8
+MAX_DEFERRAL_FRACTION = 0.5
 
 
 class DrainModel:

@@ -50,9 +50,20 @@ def simulate_jobs(state: RoundState, now_s: float) -> Progress:
 
     queues = Queues(table)
     np.maximum.at(queues.channel_free_at_s, gateways, sent_at_s)
-    np.maximum.at(queues.slices_free_at_s, gateways[is_local], sent_at_s[is_local])
     latency_s = table.latency_s[gateways]
-    finish_at_s = sent_at_s + state.fleet.sensors.train_s[jobs.decisions["sensor"]] + latency_s
+    finish_at_s = sent_at_s + table.job_cpu_s[gateways] + latency_s
+    if is_local.any():
+        # Only the download, half of a local job's airtime, precedes its training.
+        first_transfer_s = jobs.airtime_s / (1 + is_local)
+        rows = order[is_local[order]]
+        downloaded_at_s = simulate_fifo(gateways[order], wake_at_s[order], first_transfer_s[order])[
+            is_local[order]
+        ]
+        np.maximum.at(queues.slices_free_at_s, gateways[rows], downloaded_at_s)
+        trained_at_s = downloaded_at_s + state.fleet.sensors.train_s[jobs.decisions["sensor"][rows]]
+        finish_at_s[rows] = (
+            np.maximum(trained_at_s + first_transfer_s[rows], sent_at_s[rows]) + latency_s[rows]
+        )
     rows = order[(~is_local & (jobs.status != JobStatus.LOST.value))[order]]
     finish_at_s[rows] = queues.admit_core_jobs(gateways[rows], sent_at_s[rows], np.inf)[1]
 

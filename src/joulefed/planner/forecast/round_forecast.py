@@ -126,8 +126,8 @@ class RoundForecast:
         )
 
     def _is_consistent(self, supply: Supply, target: Target, tolerance: float) -> bool:
-        difference_s = abs(target.at_s - supply.ranking.target_at_s)
-        return difference_s <= tolerance * (target.at_s - self._state.spec.opened_at_s)
+        difference_s = abs(target.likely_at_s - supply.ranking.target_at_s)
+        return difference_s <= tolerance * (target.likely_at_s - self._state.spec.opened_at_s)
 
     def _refresh_supply(self, now_s: float) -> tuple[Supply, Target]:
         state = self._state
@@ -142,9 +142,9 @@ class RoundForecast:
             target = find_target(state, self._grid, supply, self._peers, now_s)
             if self._is_consistent(supply, target, TARGET_TOLERANCE):
                 break
-            target_at_s = target.at_s
+            target_at_s = target.likely_at_s
         elapsed_s = state.get_elapsed_time(now_s)
-        interval_s = min(REFRESH_FRACTION * (target.at_s - now_s), 2 * elapsed_s)
+        interval_s = min(REFRESH_FRACTION * (target.likely_at_s - now_s), 2 * elapsed_s)
         self._refresh_at_s = now_s + max(interval_s, MIN_REFRESH_INTERVAL_S, MIN_REFRESH_FRACTION * elapsed_s)
         self._refresh_arrival_count = 4 * state.arrivals.arrived_count
         self._refresh_conditions = self._get_conditions(now_s)

@@ -10,7 +10,7 @@ from joulefed.planner.forecast.progress import (
     simulate_jobs,
 )
 from joulefed.planner.greedy import Pool, Ranking
-from joulefed.planner.history import Survival
+from joulefed.planner.history import Statistics, Survival
 from joulefed.planner.round_state import JobStatus, RoundState
 from joulefed.planner.types import Floats, Mask, Records
 from joulefed.protocol.outcomes import Mode
@@ -21,6 +21,8 @@ OUTAGE_PRIOR_ODDS = 0.001
 OVERDUE_JOB_EVIDENCE = 2.0  # Log-likelihood ratio of an outage per overdue job of a silent farm.
 # Whether a round is worth trying is judged from this prior, so a past period of loss cannot stop all rounds.
 OPTIMISTIC_SURVIVAL = Survival(0.9, 1.0, 0.9)
+# Until a job has run, and once in this many rounds, the prior is that no job is lost.
+PROBE_ROUND_COUNT = 16
 
 
 class Supply:
@@ -39,7 +41,9 @@ class Supply:
         self._liveness = _estimate_farm_liveness(state, progress, now_s)[state.fleet.gateways.farm]
         job_liveness = self._liveness[progress.gateways]
         self.survival = estimate_survival(state, progress, state.statistics.survival, job_liveness > 0.5)
-        optimistic = estimate_survival(state, progress, OPTIMISTIC_SURVIVAL, job_liveness > 0.5)
+        optimistic = estimate_survival(
+            state, progress, _get_optimistic_prior(state.statistics), job_liveness > 0.5
+        )
         self._best_rate = max(self.survival.upload, self.survival.local, optimistic.upload, optimistic.local)
 
         offload_rates = np.where(progress.is_upload_due, 1.0, self.survival.upload) * self.survival.gateway
@@ -99,6 +103,11 @@ class Supply:
         return count + int(
             np.minimum(np.bincount(farms, unused_counts), np.bincount(farms, excess_counts)).sum()
         )
+
+
+def _get_optimistic_prior(statistics: Statistics) -> Survival:
+    is_probe = statistics.survival == Survival() or statistics.round_number % PROBE_ROUND_COUNT == 0
+    return Survival(1.0, 1.0, 1.0) if is_probe else OPTIMISTIC_SURVIVAL
 
 
 def _estimate_farm_liveness(state: RoundState, progress: Progress, now_s: float) -> Floats:

@@ -15,6 +15,8 @@ from joulefed.planner.types import Outlook
 MARGIN_SIGMA_COUNT = 3.0
 # Near the deadline no top-up can follow, so the margin grows by up to this fraction of the missing updates.
 LAST_CHANCE_MARGIN = 0.15
+LIKELY_SLACK = 1.15
+LIKELY_FRACTION = 0.99  # Of the whole supply, if that is less than the quorum.
 STANDBY_FACTOR = 4.0  # Sensors stay on standby until they could supply this multiple of the quorum.
 PEER_GRACE_S = 2.0  # An older outlook is taken as a stalled partition.
 STALL_DELAY_FACTOR = 2.0  # A stall is expected to last as long again.
@@ -26,6 +28,7 @@ _decode_cached_curve = lru_cache(maxsize=64)(decode_curve)
 class Target(NamedTuple):
     grid_index: int
     at_s: float
+    likely_at_s: float  # Earlier than `at_s` if the margin is much slower to supply than the quorum.
     quota: float  # Expected updates that this partition may still add.
     standby_until_s: float
     is_reachable: bool
@@ -68,12 +71,15 @@ def find_target(
     else:
         index, quota = GRID_POINT_COUNT - 1, math.inf
 
+    likely_index = int(total_curve.searchsorted(min(quorum, LIKELY_FRACTION * total_curve[-1])))
+    likely_s = LIKELY_SLACK * (grid.times_s[min(likely_index, index)] - grid.times_s[0])
     standby_index = int(total_curve.searchsorted(STANDBY_FACTOR * needs[index]))
     tolerance = REACHABLE_TOLERANCE * quorum + math.sqrt(quorum) / 2
     is_unknown = state.arrivals.expects_unknown_sensors(state.get_elapsed_time(now_s))
     return Target(
         grid_index=index,
         at_s=float(grid.times_s[index]),
+        likely_at_s=float(min(grid.times_s[0] + likely_s, grid.times_s[index])),
         quota=quota,
         standby_until_s=float(grid.times_s[standby_index]) if standby_index < GRID_POINT_COUNT else math.inf,
         is_reachable=is_unknown or reachable_count + tolerance >= quorum,

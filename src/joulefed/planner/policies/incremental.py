@@ -24,6 +24,11 @@ from joulefed.protocol.outcomes import DecisionReason
 # Airtime on an idle channel is otherwise lost, so there a sensor ranks as if its airtime were this fraction.
 IDLE_PRIORITY_SCALE = 0.65
 BUSY_BACKLOG_S = 2.0  # The bonus falls linearly to none at this backlog.
+# An assignment cannot be undone, so an offload that ranks within this fraction of its slack before the
+# target waits on standby until the target is better known.
+DEFERRAL_FRACTION = 0.2
+DEFERRAL_LEAD_S = 5.0
+SURE_FRACTION = 0.8  # Of the round's likely duration.
 
 
 class IncrementalPolicy(Policy):
@@ -95,11 +100,22 @@ class IncrementalPolicy(Policy):
     def _admit_jobs(
         self, options: Options, times: FinishTimes, supply: Supply, target: Target, now_s: float
     ) -> Records:
-        can_train, can_offload = times.local_at_s <= target.at_s, times.offload_at_s <= target.at_s
+        queues, gateways = self.state.queues, options.gateways
+        duration_s = options.offload_airtime_s + queues.service_s[gateways] + queues.delivery_s[gateways]
+        slack_s = np.maximum(target.at_s - now_s - DEFERRAL_LEAD_S - duration_s, 0.0)
+        can_offload = times.offload_at_s <= target.at_s - DEFERRAL_FRACTION * slack_s
+        can_train = times.local_at_s <= target.at_s
         rows = (can_train | can_offload.any(axis=1)).nonzero()[0]
         if not len(rows):
             return NO_JOBS
-        prefers_local = options.local_j < np.where(can_offload, options.offload_j, np.inf).min(axis=1)
+        # The cheaper mode is preferred if both are sure to be in time, and otherwise the faster.
+        offload_at_s, opened_at_s = times.offload_at_s.min(axis=1), self.state.spec.opened_at_s
+        sure_at_s = opened_at_s + SURE_FRACTION * (target.likely_at_s - opened_at_s)
+        prefers_local = np.where(
+            np.maximum(times.local_at_s, offload_at_s) <= sure_at_s,
+            options.local_j < np.where(can_offload, options.offload_j, np.inf).min(axis=1),
+            times.local_at_s < offload_at_s,
+        )
         options = options._replace(
             local_airtime_s=np.where(can_train, options.local_airtime_s, np.inf),
             offload_airtime_s=np.where(can_offload, options.offload_airtime_s, np.inf),

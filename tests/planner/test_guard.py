@@ -1,0 +1,49 @@
+import numpy as np
+import pytest
+
+from joulefed.planner.guard import BudgetViolationError, check_plan
+from joulefed.planner.types import Plan
+from tests.support.planner_fleet import build_gateways, build_reports, create_planner, open_round
+
+
+def build_proposal(policy="batch", capacity=4):
+    planner, reports = create_planner(4, capacity=capacity), build_reports(np.arange(4))
+    planner.declare_gateways(build_gateways([1], farm=1))
+    open_round(planner, 3, policy)
+    return planner, reports, planner.build_plan(reports, 0.0)
+
+
+@pytest.mark.parametrize(
+    ("field", "value", "message"),
+    [
+        ("estimated_j", 8.001, "exceeds the recorded budget"),
+        ("estimated_j", -1.0, "exceeds the recorded budget"),
+        ("gateway", 1, "leaves the sensor's farm"),
+        ("gateway", 2, "undeclared gateway"),
+        ("sensor", 0, "second job"),
+    ],
+)
+def test_guard_refuses_an_altered_assignment(field, value, message):
+    planner, reports, plan = build_proposal()
+    check_plan(planner, reports, plan, 0.0)
+    plan.assignments[field], plan.assignments["budget_j"] = value, 100.0
+    with pytest.raises(BudgetViolationError, match=message):
+        check_plan(planner, reports, Plan(plan.assignments, plan.decisions[:0]), 0.0)
+
+
+def test_guard_refuses_an_answer_that_is_not_charged():
+    planner, reports, plan = build_proposal()
+    with pytest.raises(BudgetViolationError, match="not a recorded assignment"):
+        check_plan(planner, reports, Plan(plan.assignments[:1], plan.decisions), 0.0)
+
+
+def test_guard_refuses_the_greedy_policy_above_capacity():
+    with pytest.raises(BudgetViolationError, match="capacity"):
+        check_plan(*build_proposal("greedy", capacity=3), 0.0)
+
+
+def test_guard_refuses_jobs_between_rounds():
+    planner, reports, plan = build_proposal()
+    planner.end_round(False, 0.0)
+    with pytest.raises(BudgetViolationError, match="no round is open"):
+        check_plan(planner, reports, plan, 0.0)

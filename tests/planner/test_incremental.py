@@ -1,0 +1,84 @@
+"""The `incremental` policy in small simulated worlds. All times are virtual."""
+
+import tomllib
+
+import msgspec
+import pytest
+
+from joulefed.protocol.outcomes import PolicyName
+from joulefed.simulation.measures import MeasureRecorder
+from joulefed.simulation.scenario import Scenario
+from joulefed.simulation.virtual.runner import Simulation
+from joulefed.simulation.world import World
+from tests.support.partitioned_planner import PartitionedPlanner
+
+FLEET = "round.batch_interval_s = 2.0\nfleet.farm_sizes = [260, 140, 120, 80]\n"
+
+
+def simulate_rounds(round_count, keys="", policy=PolicyName.INCREMENTAL, planner=None, fleet=FLEET):
+    world = World(msgspec.convert(tomllib.loads(f"round_count = {round_count}\n{fleet}{keys}"), Scenario))
+    simulation, recorder = Simulation(world, policy, planner), MeasureRecorder(world)
+    for _ in range(round_count):
+        recorder.add_round(simulation.run_round())
+    measures = recorder.compute_measures()
+    assert measures.budget_violation_count == measures.capacity_violation_count == 0
+    return measures
+
+
+@pytest.mark.parametrize("partition_count", [None, 1, 6])
+def test_incremental_is_faster_and_cheaper_than_batch_from_the_first_round(partition_count):
+    incremental = simulate_rounds(3, planner=partition_count and PartitionedPlanner(partition_count))
+    batch = simulate_rounds(3, policy=PolicyName.BATCH)
+    assert incremental.published_count == 3
+    assert incremental.publish_delay_p99_s < batch.publish_delay_p99_s / 1.4
+    assert incremental.assigned_count < batch.assigned_count
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        'event = [{kind = "dropout", value = 0.5, start_round = 1, duration_s = 900}]',
+        'gateway.capacity = 0\nevent = [{kind = "dropout", value = 0.5, start_round = 1, duration_s = 900}]',
+        'event = [{kind = "gateway_outage", offset_s = 20, duration_s = 1500, farm_fraction = 0.5}]',
+        'event = [{kind = "gateway_outage", start_round = 1, duration_s = 100}]',
+        'event = [{kind = "gateway_capacity", value = 3, start_round = 1, offset_s = 5, duration_s = 900}]',
+        'event = [{kind = "link_scale", value = 0.1, start_round = 1, duration_s = 900}]',
+        'event = [{kind = "drain", value = 8, start_round = 1}]',
+        "round.deadline_s = 60",
+        "fleet.wake_window_s = 0",
+        "fleet.wake_window_s = 800",
+        "sensor.slice_bytes = 2097152",
+    ],
+)
+def test_every_round_publishes_under_stress(keys):
+    assert simulate_rounds(3, keys).published_count == 3
+
+
+def test_rounds_resume_after_total_loss():
+    keys = 'event = [{kind = "dropout", value = 1.0, start_round = 1, duration_s = 2700}]'
+    assert simulate_rounds(6, keys).published_count == 3
+
+
+def test_tiny_fleet_replaces_each_lost_job():
+    measures = simulate_rounds(
+        40, "round.quorum = 3\nsensor.dropout_probability = 0.25", fleet="fleet.farm_sizes = [12]\n"
+    )
+    assert measures.published_count == 40
+
+
+def test_every_sensor_contributes_within_a_day():
+    assert simulate_rounds(96).daily_coverage >= 0.98
+
+
+def test_learned_drains_prevent_most_brownouts(monkeypatch):
+    keys = "round.reserve_j = 0.2\nsensor.storage_j = 10\nsensor.drain_probability = 0.3\nlink.max_bps = 1e6"
+    brownout_count = simulate_rounds(20, keys).job_brownout_count
+    monkeypatch.setattr("joulefed.planner.forecast.drains.TOLERATED_RISK", 1e9)
+    assert brownout_count < simulate_rounds(20, keys).job_brownout_count / 2
+
+
+def test_quorum_is_lowered_only_when_energy_runs_out():
+    assert simulate_rounds(4, "round.min_quorum = 20\nfleet.wake_window_s = 400").lowered_quorum_count == 0
+    keys = "sensor.harvest_j = 0\nsensor.initial_charge = [0.1, 0.3]\n"
+    fixed, flexible = simulate_rounds(8, keys), simulate_rounds(8, f"{keys}round.min_quorum = 20")
+    assert flexible.published_count >= fixed.published_count + 2

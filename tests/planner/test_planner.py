@@ -1,0 +1,125 @@
+import msgspec
+import numpy as np
+import pytest
+
+from joulefed.errors import InputError
+from joulefed.planner.planner import Planner
+from joulefed.planner.quorum import choose_quorum
+from joulefed.planner.types import Outlook
+from joulefed.protocol.outcomes import DecisionReason, Mode
+from joulefed.protocol.settings import RoundSettings
+from tests.support.planner_fleet import build_reports, commit_reports, create_planner, open_round
+
+both_policies = pytest.mark.parametrize("policy", ["incremental", "batch"])
+
+
+def plan_round(policy, sensor_count, quorum, gateway_count=1, peers=(), now_s=0.0, **fleet):
+    planner = create_planner(sensor_count, gateway_count, **fleet)
+    open_round(planner, quorum, policy)
+    reports = build_reports(np.arange(sensor_count), slot_count=gateway_count)
+    return planner, commit_reports(planner, reports, now_s, peers)
+
+
+@both_policies
+def test_retry_repeats_the_job_and_charges_it_once(policy):
+    planner, plan = plan_round(policy, 1, 1)
+    retry = commit_reports(planner, build_reports([0]), 5.0)
+    assert len(retry.assignments) == 0
+    assert retry.decisions[0] == plan.assignments[0]
+    assert planner.get_budgets(5.0)[0] == 10 - plan.assignments["estimated_j"][0]
+    assert planner.get_job_gateways(np.array([0])).tolist() == [0]
+
+
+@both_policies
+def test_discarded_plan_leaves_the_checkpoint_unchanged(policy):
+    planner, reports = create_planner(20), build_reports(np.arange(20))
+    open_round(planner, 5, policy)
+    checkpoint = planner.export_state()
+    assert len(planner.build_plan(reports, 0.0).assignments) >= 5
+    assert planner.export_state() == checkpoint
+    assert len(commit_reports(planner, reports, 1.0).assignments) >= 5
+
+
+@both_policies
+def test_closed_round_assigns_nothing_and_keeps_the_explanation(policy):
+    planner, _ = plan_round(policy, 1, 1)
+    reports = build_reports([0])
+    plan = planner.build_plan(reports, 9.0, is_open=False)
+    planner.apply_plan(reports, plan, 9.0)
+    assert plan.decisions["reason"][0] == DecisionReason.ROUND_NOT_OPEN
+    assert planner.explain_sensor(0, 9.0).mode == Mode.OFFLOAD
+
+
+@both_policies
+def test_unreachable_quorum_costs_no_job(policy):
+    _, plan = plan_round(policy, 20, 30)
+    assert len(plan.assignments) == 0
+    assert set(plan.decisions["reason"]) == {DecisionReason.QUORUM_UNREACHABLE}
+
+
+@both_policies
+def test_identical_sensors_spread_over_identical_gateways(policy):
+    planner, _ = plan_round(policy, 600, 100, gateway_count=3)
+    counts = planner.get_gateway_job_counts()
+    assert 100 <= counts.sum() <= 130
+    assert np.ptp(counts) <= 4
+
+
+@both_policies
+def test_local_jobs_fill_what_capacity_cannot(policy):
+    _, plan = plan_round(policy, 500, 200)
+    assert np.count_nonzero(plan.assignments["mode"] == Mode.OFFLOAD) == 60
+    assert 222 <= len(plan.assignments) <= 270
+
+
+def test_batch_plans_when_the_last_known_sensor_has_reported():
+    planner = create_planner(10)
+    open_round(planner, 5, "batch")
+    early = commit_reports(planner, build_reports(np.arange(9)), 1.0)
+    assert set(early.decisions["reason"]) == {DecisionReason.AWAITING_PLAN}
+    assert len(commit_reports(planner, build_reports([9]), 1.5).assignments) == 7
+
+
+def test_fedcs_takes_the_fastest_and_random_does_not():
+    train_s = 10.0 + np.arange(100)
+    fastest, sampled = (
+        plan_round(name, 100, 10, train_s=train_s)[1].assignments for name in ("fedcs", "random")
+    )
+    assert sorted(fastest["sensor"]) == list(range(13))
+    assert len(sampled) == 13
+    assert 25 < sampled["sensor"].mean() < 75
+    assert {*fastest["mode"], *sampled["mode"]} == {Mode.LOCAL}
+
+
+def test_partition_takes_over_the_share_of_an_empty_silent_or_stalled_peer():
+    def count_jobs(peer):
+        return len(plan_round("incremental", 200, 40, peers=[peer], now_s=60.0)[1].assignments)
+
+    live, stalled = (
+        plan_round("incremental", 200, 20, now_s=at_s)[0].get_outlook(at_s) for at_s in (60.0, 0.0)
+    )
+    empty = Planner()
+    open_round(empty, 40, "incremental")
+    assert count_jobs(live) < 30
+    for peer in (stalled, Outlook(), empty.get_outlook(60.0)):
+        assert count_jobs(peer) >= 45
+
+
+def test_quorum_is_lowered_only_if_the_forecast_cannot_reach_it():
+    def choose_for_two_partitions(reachable_count, sustainable_count):
+        outlook = Outlook(
+            reachable_count=reachable_count, sustainable_count=sustainable_count, has_forecast=True
+        )
+        return choose_quorum(settings, [outlook, outlook])
+
+    settings = RoundSettings(quorum=100, min_quorum=20)
+    assert choose_quorum(settings, [Outlook()]) == 100
+    assert choose_for_two_partitions(50, 5) == 100
+    assert choose_for_two_partitions(49, 30) == 60
+    assert choose_for_two_partitions(49, 5) == 20
+
+
+@pytest.mark.parametrize("data", [b"", b"\x01", msgspec.msgpack.encode({"format_version": 2})])
+def test_invalid_checkpoint_is_refused(data):
+    with pytest.raises(InputError, match="invalid planner checkpoint"):
+        Planner.import_state(data)
