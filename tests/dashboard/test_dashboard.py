@@ -1,17 +1,22 @@
 """The dashboard in a real browser, against a real one-replica cluster."""
 
 import asyncio
+import math
 import shutil
+import subprocess
+import sys
 
 import aiohttp
 import pytest
 from playwright.async_api import async_playwright, expect
 
 from joulefed.client.operator import OperatorClient
+from joulefed.cluster.local import LocalCluster
 from joulefed.dashboard.losses import track_losses
 from joulefed.dashboard.server import serve_dashboard
 from joulefed.errors import InputError
 from joulefed.protocol.operator import FarmStatus, Fleet, GatewayLoad
+from joulefed.protocol.settings import RoundSettings
 from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
 
 HOSTILE_FARM_ID = "<script>alert(1)</script><img src=x>&#"
@@ -104,3 +109,31 @@ async def test_server_refuses_a_foreign_host_a_bad_query_and_a_used_port():
         with pytest.raises(InputError, match="port="):
             async with serve_dashboard(None, response.url.port):
                 pass
+
+
+async def test_command_plots_the_loss_on_held_out_files_and_exits_on_sigterm(tmp_path):
+    readings, observations = tmp_path / "readings.csv", tmp_path / "observations.csv"
+    rows = "".join(f"plot,2025-06-30 {hour}:00,20,95\n" for hour in range(24))
+    readings.write_text(f"sensor_id,time,temperature_c,humidity_percent\n{rows}")
+    observations.write_text("plot_id,time,value\nplot,2025-06-30 20:00,1\n")
+    with LocalCluster(tmp_path / "cluster", RoundSettings(quorum=1), replica_count=1) as cluster:
+        cluster.start()
+        options = [
+            "--config",
+            cluster.client_config_path,
+            "--readings",
+            readings,
+            "--observations",
+            observations,
+        ]
+        process = await asyncio.create_subprocess_exec(
+            sys.executable, "-m", "joulefed", "dashboard", "--port", "0", *options, stdout=subprocess.PIPE
+        )
+        try:
+            async with aiohttp.ClientSession((await process.stdout.readline()).decode().strip()) as session:
+                while not (losses := await (await session.get("/api/losses")).json()):
+                    await asyncio.sleep(0.1)
+        finally:
+            process.terminate()
+        assert await process.wait() == 0
+    assert dict(losses) == pytest.approx({0: math.log(2)})
