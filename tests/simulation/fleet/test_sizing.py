@@ -41,3 +41,10 @@ def test_impossible_option_is_named(process_count, time_scale, message):
 def test_fleet_that_exceeds_the_memory_is_refused():
     with pytest.raises(InputError, match="GB of memory"):
         sizing.check_resources(build_scenario(sensor_count=4_000_000), 4_000_000, 1)
+
+
+@pytest.mark.parametrize("raw_bytes", [0, 2**30])
+def test_readings_that_real_devices_cannot_use_are_refused(raw_bytes):
+    scenario = msgspec.convert({"sensor": {"raw_bytes": raw_bytes}}, Scenario)
+    with pytest.raises(InputError, match=f"sensor.raw_bytes={raw_bytes}"):
+        sizing.check_resources(scenario, 1, 1)

@@ -10,6 +10,7 @@ from msgspec.structs import asdict
 
 from joulefed.cli.output import JsonOption, print_json, print_table
 from joulefed.cluster.etcd_executable import find_etcd
+from joulefed.cluster.specification import choose_partition_count
 from joulefed.config import MAX_PARTITION_COUNT
 from joulefed.errors import InputError, JoulefedError
 from joulefed.protocol.outcomes import PolicyName
@@ -55,7 +56,7 @@ def run_command(
     core_count = sizing.count_cores()
     options = DemoOptions(
         replica_count=replicas or _choose_replica_count(),
-        partition_count=partitions or 1,
+        partition_count=partitions or choose_partition_count(scenario.sensor_count),
         process_count=sizing.choose_process_count(scenario, core_count) if processes is None else processes,
         time_scale=sizing.choose_time_scale(scenario, core_count) if time_scale is None else time_scale,
         policy=scenario.build_round_settings(policy).policy,
