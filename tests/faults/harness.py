@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
 import random
 import sys
 import time
@@ -24,7 +23,7 @@ from tests.faults.devices.farm import DeviceFarm
 from tests.faults.history import History, RoundOutcome
 from tests.faults.injection.disk import Disk
 from tests.faults.injection.image_disk import ImageDisk
-from tests.faults.injection.network import BACKEND_HOST, Network, Service, route_as_client
+from tests.faults.injection.network import BACKEND_HOST, Network, route_as_client
 from tests.faults.injection.replica import Replica
 from tests.faults.injection.sockets import has_socket
 from tests.faults.workload.fleet import Fleet, FleetShape
@@ -35,19 +34,19 @@ _RESTART_DELAY_S = 1.0
 
 
 class Setup(msgspec.Struct, frozen=True):
-    """By default a round takes about 1.5 real seconds, and its deadline of 8 leaves time for a failover."""
+    """By default a round takes about 1.5 real seconds, and its deadline of 9 leaves time for a failover."""
 
     seed: int = 0
     replica_count: int = 3
     partition_count: int = 2
     policy: PolicyName = PolicyName.INCREMENTAL
-    deadline_s: float = 600.0
-    time_scale: float = 75.0
+    deadline_s: float = 450.0
+    time_scale: float = 50.0
     parameter_count: int = 16384
     fleet: FleetShape = FleetShape()
     replica_overrides: dict[str, Any] = {}
     retention_s: float | None = None  # Default: longer than any run.
-    has_devices: bool = False
+    device_transports: tuple[str, ...] = ()  # One real gateway daemon for each, with reference sensors.
     uses_proxies: bool = True
     uses_disk_images: bool = False
     planted_bug: str = ""
@@ -71,6 +70,7 @@ class Harness:
         self.corrupt_replica: Replica | None = None
         self._owners_by_pid: dict[int, str] = {}
         self.opens_rounds_early = True
+        self._operator_lock = asyncio.Lock()  # Keeps a `resume` from taking effect after the final `pause`.
 
     def log_event(self, text: str) -> None:
         with (self.cluster.directory / "events.log").open("a") as file:
@@ -120,14 +120,21 @@ class Harness:
 
     async def complete_history(self) -> None:
         """End the last round, stop the fleet, and add the cluster's final state to the history."""
-        await retry_until_available(self.operator.pause)
+        self.opens_rounds_early = False
+        async with self._operator_lock:
+            await retry_until_available(self.operator.pause)
         await self.fleet.stop()
         await self.fleet.resend_batches()
         await record_outcomes(self.operator, self.history)
 
+    def record_sync_times(self) -> None:
+        for name, replica in self.replicas.items():
+            self.history.sync_times_s[name] = replica.disk.read_sync_times()
+
     async def _open_rounds(self) -> None:
         while self.opens_rounds_early:
-            await retry_until_available(lambda: self.operator.resume(open_after_s=0.0))
+            async with self._operator_lock:
+                await retry_until_available(lambda: self.operator.resume(open_after_s=0.0))
             await self.wait_for_status(RoundPhase.PUBLISHED, RoundPhase.ABANDONED)
 
     async def _restart_exited_replicas(self) -> None:
@@ -210,11 +217,7 @@ async def open_harness(directory: Path, setup: Setup) -> AsyncIterator[Harness]:
         stack.push_async_callback(harness.device_farm.close)
         stack.push_async_callback(harness.fleet.close)
         if setup.uses_proxies:
-            services = [*Service, *[Service.WORKER] * (setup.partition_count - 1)]
-            for address, (offset, service) in itertools.product(
-                cluster.client_config.replicas, enumerate(services)
-            ):
-                await harness.network.add_proxy(address.name, service, address.host, address.port + offset)
+            for config in cluster.replica_configs.values():
+                await harness.network.add_replica(config.address, setup.partition_count)
         yield harness
-    for name, replica in harness.replicas.items():
-        harness.history.sync_times_s[name] = replica.disk.read_sync_times()
+    harness.record_sync_times()

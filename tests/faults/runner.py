@@ -4,7 +4,7 @@ import asyncio
 import random
 import time
 from collections import Counter
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -58,10 +58,10 @@ async def run_schedule(schedule: Schedule, directory: Path) -> Result:
     started_at_s = time.monotonic()
     async with open_harness(directory, schedule.setup) as harness:
         try:
-            await run_stage(harness, "start", _publish_first_round(harness, schedule.setup.has_devices))
+            await run_stage(harness, "start", publish_first_round(harness, schedule.setup.device_transports))
             await _inject_faults(harness, schedule, result.counts)
             healed_at_s = time.monotonic()
-            harness.opens_rounds_early = False  # The cluster must recover without an operator's call.
+            harness.opens_rounds_early = not schedule.recovers_unaided
             await run_stage(harness, "publish after healing", harness.wait_for_new_versions())
             result.recovery_s = time.monotonic() - healed_at_s
             await run_stage(harness, "rejoin after healing", harness.wait_until_ready(*harness.replicas))
@@ -105,10 +105,10 @@ def count_outcomes(history: History) -> Counter:
     return counts
 
 
-async def _publish_first_round(harness: Harness, has_devices: bool) -> None:
+async def publish_first_round(harness: Harness, device_transports: Sequence[str] = ()) -> None:
     await harness.start_rounds()
-    if has_devices:
-        await harness.device_farm.start(lambda: harness.wait_for_status(RoundPhase.OPEN))
+    if device_transports:
+        await harness.device_farm.start(device_transports, lambda: harness.wait_for_status(RoundPhase.OPEN))
     await harness.wait_for_new_versions()
     for replica in harness.replicas.values():
         with replica.keep_paused():

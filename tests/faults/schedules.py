@@ -11,6 +11,7 @@ from joulefed.protocol.outcomes import PolicyName
 from tests.faults.harness import Setup
 from tests.faults.kinds import CLUSTER_KINDS, GATEWAY_KINDS, REPLICATED_KINDS
 from tests.faults.triggers import Trigger
+from tests.faults.workload.fleet import FleetShape
 
 
 class Step(msgspec.Struct, frozen=True):
@@ -25,6 +26,12 @@ class Step(msgspec.Struct, frozen=True):
 class Schedule(msgspec.Struct, frozen=True):
     setup: Setup
     steps: list[Step]
+    # After the faults, wait a period for each round instead of opening it with an operator's call.
+    recovers_unaided: bool = True
+
+
+# For a machine of any speed: no fault or overload makes a round miss a deadline of a real minute.
+QUICK_SETUP = Setup(deadline_s=3000.0, fleet=FleetShape(sensor_count=160, farm_count=5))
 
 
 def create_schedule(seed: int) -> Schedule:
@@ -39,10 +46,10 @@ def create_schedule(seed: int) -> Schedule:
         replica_count=1 if is_mix and generator.random() < 0.08 else 3,
         partition_count=generator.choice((1, 2, 2, 3)),
         policy=generator.choice((PolicyName.INCREMENTAL, PolicyName.INCREMENTAL, PolicyName.BATCH)),
-        deadline_s=generator.choice((300.0, 600.0)),
+        deadline_s=generator.choice((250.0, 450.0, 450.0)),
         replica_overrides={"commit_interval_s": generator.choice((0.15, 1.5))},
-        retention_s=900.0 if generator.random() < 0.2 else None,
-        has_devices=seed % 4 == 1,
+        retention_s=600.0 if generator.random() < 0.2 else None,
+        device_transports=("tcp", "udp") if seed % 4 == 1 else (),
     )
     kinds = [kind for kind in CLUSTER_KINDS if setup.replica_count > 1 or kind not in REPLICATED_KINDS]
     step_kinds = generator.sample(kinds, 5) if is_mix else [kinds[seed // 3 % len(kinds)]] * 3
@@ -58,7 +65,7 @@ def create_schedule(seed: int) -> Schedule:
         )
         for kind in step_kinds
     ]
-    for kind in generator.sample(GATEWAY_KINDS, 3) if setup.has_devices else ():
+    for kind in generator.sample(GATEWAY_KINDS, 3) if setup.device_transports else ():
         trigger = generator.choice((Trigger.WAKE_STORM, Trigger.UPLOAD_PEAK))
         step = Step(kind, trigger, generator.uniform(0.1, 5.0), next_after_s=generator.uniform(0.0, 2.0))
         steps.insert(generator.randrange(len(steps)), step)

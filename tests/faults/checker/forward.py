@@ -48,7 +48,7 @@ def check_fetched_blocks(evidence: Evidence) -> Iterator[Violation]:
 
 
 def check_round_statuses(evidence: Evidence) -> Iterator[Violation]:
-    """A round has one outcome, whoever reports it, and published rounds have increasing versions."""
+    """Every round ends with one outcome, whoever reports it, and versions increase."""
     statuses = [item.reply.status for item in evidence.history.exchanges if hasattr(item.reply, "status")]
     outcomes = {
         (status.round_id, status.phase.value, status.version)
@@ -62,9 +62,12 @@ def check_round_statuses(evidence: Evidence) -> Iterator[Violation]:
             yield Violation("forward.two_outcomes", f"one round ended as {previous} and as {outcome}")
         elif version < previous[2] + (phase == RoundPhase.PUBLISHED):
             yield Violation("forward.reused_version", f"round {outcome} follows round {previous}")
-        if evidence.rounds and round_id > 0 and round_id not in evidence.rounds:
-            yield Violation("forward.lost_round", f"round {outcome} is missing from the final list")
         previous = outcome
+    if evidence.rounds:
+        for round_id in {status.round_id for status in statuses} - {0, *evidence.rounds}:
+            yield Violation(
+                "forward.lost_round", f"round {round_id} is missing from the list of ended rounds"
+            )
 
 
 def _get_version(reply: Reply | None) -> int | None:

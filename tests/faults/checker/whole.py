@@ -22,7 +22,7 @@ from tests.faults.history import Exchange
 
 
 def check_quorums(evidence: Evidence) -> Iterator[Violation]:
-    """Every round has ended, and is published if and only if its acknowledged updates reach its quorum."""
+    """A round is published if and only if its acknowledged updates reach its quorum."""
     settings = evidence.history.settings
     for outcome in evidence.history.rounds:
         if outcome.round_id == 0:
@@ -36,8 +36,6 @@ def check_quorums(evidence: Evidence) -> Iterator[Violation]:
                 yield Violation("whole.below_quorum", detail)
             if update_count != outcome.update_count:
                 yield Violation("whole.wrong_update_count", detail)
-        elif outcome.phase != RoundPhase.ABANDONED:
-            yield Violation("whole.round_not_ended", detail)
         elif update_count >= outcome.quorum:
             yield Violation("whole.quorum_abandoned", detail)
 

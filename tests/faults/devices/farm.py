@@ -1,9 +1,9 @@
-"""Two real gateway daemons, one on TCP and one on UDP, and the reference sensors that use both."""
+"""Real gateway daemons, and the reference sensors that reach all of them."""
 
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 
 import numpy as np
 from msgspec.structs import asdict, replace
@@ -40,12 +40,12 @@ class DeviceFarm:
         trainer = f"{RecomputableTrainer.__module__}:{RecomputableTrainer.__name__}"
         self._model = replace(next(iter(cluster.replica_configs.values())).model, trainer=trainer)
 
-    async def start(self, wait_for_opening: Callable[[], Awaitable]) -> None:
+    async def start(self, transports: Sequence[str], wait_for_opening: Callable[[], Awaitable]) -> None:
         context = self._fleet.context
         for number in range(_SENSOR_COUNT):
             sensor = DeviceSensor([0, number + 1], float(np.float32(context.generator.uniform(-0.05, 0.05))))
             self._history.device_sensors[f"device-sensor-{number}"] = sensor
-        for transport in _SCHEMES:
+        for transport in transports:
             self._add_gateway(f"device-gateway-{transport}", transport)
         self._stack.enter_context(observe_nonces(self._history.nonce_digests.append))
         trainer = RecomputableTrainer(self._model.layout)

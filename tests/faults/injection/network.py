@@ -13,7 +13,7 @@ from enum import StrEnum
 
 from msgspec.structs import replace
 
-from joulefed.config import ClientConfig
+from joulefed.config import ClientConfig, ReplicaAddress
 from tests.faults.injection.sockets import find_socket_inode
 
 BACKEND_HOST = "127.0.0.2"
@@ -61,7 +61,11 @@ class Network:
         self._servers: list[asyncio.Server] = []
         self._connections: set[asyncio.Task] = set()
 
-    async def add_proxy(self, replica: str, service: Service, host: str, port: int) -> None:
+    async def add_replica(self, address: ReplicaAddress, partition_count: int) -> None:
+        for offset, service in enumerate([*Service, *[Service.WORKER] * (partition_count - 1)]):
+            await self._add_proxy(address.name, service, address.host, address.port + offset)
+
+    async def _add_proxy(self, replica: str, service: Service, host: str, port: int) -> None:
         def accept_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             task = asyncio.create_task(self._relay_connection(reader, writer, replica, service, port))
             self._connections.add(task)

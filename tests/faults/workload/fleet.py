@@ -17,13 +17,13 @@ from tests.faults.workload.gateway import FleetContext, ScriptedGateway
 from tests.faults.workload.sensor import ScriptedSensor
 
 _FARM_SIZE_SIGMA = 0.7
-_READ_INTERVAL_S = 0.1
+_READ_INTERVAL_S = 0.15
 
 
 class FleetShape(msgspec.Struct, frozen=True):
-    sensor_count: int = 480
-    farm_count: int = 10  # Every fourth farm has two gateways.
-    capacity: int = 18
+    sensor_count: int = 400
+    farm_count: int = 7  # Every fourth farm has two gateways.
+    capacity: int = 20
     is_erratic: bool = True  # False: gateways make no mistakes, and use the product's client.
 
 

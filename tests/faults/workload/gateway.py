@@ -26,7 +26,7 @@ from tests.faults.workload.client import ProbingClient, ProductClient
 from tests.faults.workload.sensor import JOB_CPU_S, ScriptedSensor
 
 WAKE_WINDOW_S = 30.0
-_MIN_BATCH_INTERVAL_S = 0.02  # Real seconds.
+_MIN_BATCH_INTERVAL_S = 0.03  # Real seconds.
 _DROPOUT_PROBABILITY = 0.05
 
 

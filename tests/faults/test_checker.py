@@ -1,0 +1,148 @@
+"""Each rule of the checker fails on a small history that breaks it."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from joulefed.protocol import messages
+from joulefed.protocol.codec import compute_batch_digest
+from joulefed.protocol.outcomes import DecisionReason, Mode, RefusalReason, RoundPhase
+from joulefed.protocol.sensor_messages import JobState, JobStatus
+from joulefed.protocol.settings import ModelLayout, RoundSettings
+from tests.faults.checker import check_history
+from tests.faults.history import DeviceSensor, Exchange, History, RoundOutcome
+from tests.faults.markers import READING_MARKER, create_marker
+
+PROFILE = messages.SensorProfile(2.0, 10.0, 1.0, 0.1, 0.0, 0.0, 20.0, 125_000, 4096)  # An offload costs 1 J.
+CHECK_IN = messages.CheckIn("sensor", 1, 1, 3.5, 0.0, 0, {"gateway": 1e6}, profile=PROFILE)
+JOB = messages.Decision(Mode.OFFLOAD, DecisionReason.FASTEST, "gateway", 1.0, 3.5)
+STANDBY = messages.Decision(Mode.SIT_OUT, DecisionReason.STANDBY)
+MARKER = create_marker(0)
+BATCH = messages.Batch(1, 0, [messages.Member("sensor", 2.0)], bytes(4), np.float64(2).tobytes(), MARKER)
+VERSION_1 = (np.frombuffer(MARKER, "<f4") / 2).tobytes()
+FETCH = messages.FetchModel(0)
+
+
+def create_status(round_id, phase=RoundPhase.OPEN, version=0):
+    return messages.RoundStatus(round_id, phase, version, round_id, 0.0, 0.0, 0.0, 10.0, 1000.0)
+
+
+def add_exchange(history, request, reply):
+    time_s = 10.0 * len(history.exchanges)
+    history.exchanges.append(Exchange("farm", "gateway", "a", request, time_s, reply, time_s + 1))
+
+
+def add_check_in(history, round_id, decision, **changes):
+    request = messages.CheckIns(0, [replace(CHECK_IN, **changes)])
+    add_exchange(history, request, messages.Decisions([decision], create_status(round_id)))
+
+
+def add_acceptance(history, sequence=1, **changes):
+    batch = replace(BATCH, **changes)
+    add_exchange(
+        history, batch, messages.Accepted(messages.Receipt(1, sequence, compute_batch_digest(batch)))
+    )
+
+
+def add_refusal(history, reason, **changes):
+    add_exchange(history, replace(BATCH, **changes), messages.Refused([messages.Refusal("sensor", reason)]))
+
+
+def add_status(history, *fields):
+    add_exchange(history, messages.WatchRound(0), messages.RoundChanged(create_status(*fields)))
+
+
+def add_device_sensor(history, *job):
+    history.device_sensors["sensor"] = DeviceSensor([0], 0.5, [(100.0, JobStatus(*job))])
+
+
+def change_outcome(history, **changes):
+    history.rounds[0] = replace(history.rounds[0], **changes)
+
+
+def refuse_before_acceptance(history):
+    add_refusal(history, RefusalReason.LATE)
+    history.exchanges[-1].sent_at_s = 0.0
+
+
+def assign_from_replaced_report(history):
+    add_check_in(history, 2, STANDBY, sequence=2, energy_j=9.0, last_job_round_id=1)
+    add_check_in(history, 2, STANDBY, sequence=3, energy_j=2.0, last_job_round_id=1)
+    add_check_in(history, 2, JOB, sequence=2, energy_j=9.0, last_job_round_id=1)
+
+
+@pytest.fixture
+def history():
+    """One round with one offloaded job, which keeps every promise."""
+    history = History(RoundSettings(quorum=1), ModelLayout(1, 2), time_scale=1.0, replica_count=3)
+    declaration = messages.Declare(1, 1, messages.GatewayProfile(1, 1, 1.0))
+    add_exchange(history, declaration, messages.Declared(create_status(0, RoundPhase.PUBLISHED)))
+    add_check_in(history, 1, JOB)
+    add_acceptance(history)
+    add_exchange(history, FETCH, messages.ModelBlocks(1, VERSION_1))
+    history.rounds.append(RoundOutcome(1, RoundPhase.PUBLISHED, version=1, quorum=1, update_count=1))
+    history.models = {0: bytes(8), 1: VERSION_1}
+    history.sync_times_s = {"a": {MARKER: 20.5}, "b": {MARKER: 20.5}, "c": {}}
+    return history
+
+
+BREACHES = [
+    ("budget.second_job", lambda history: add_check_in(history, 1, replace(JOB, mode=Mode.LOCAL))),
+    ("budget.lost_assignment", lambda history: add_check_in(history, 1, STANDBY)),
+    ("budget.low_estimate", lambda history: add_check_in(history, 2, replace(JOB, estimated_j=0.1))),
+    ("budget.exceeded", lambda history: add_check_in(history, 2, JOB, sequence=2, age_s=35.0)),
+    ("budget.exceeded", assign_from_replaced_report),
+    ("budget.capacity_exceeded", lambda history: add_check_in(history, 1, JOB, sensor_id="other")),
+    ("saved.no_majority", lambda history: history.sync_times_s.update(b={MARKER: 21.5})),
+    ("saved.stored_twice", lambda history: add_acceptance(history, sequence=2)),
+    ("saved.stored_twice", lambda history: add_acceptance(history, sums=bytes(8))),
+    ("saved.lost_update", lambda history: add_refusal(history, RefusalReason.LATE)),
+    ("saved.missing_version", lambda history: history.models.pop(1)),
+    ("saved.wrong_base", lambda history: add_acceptance(history, base_version=7)),
+    ("saved.wrong_version", lambda history: history.models.update({1: MARKER})),
+    ("saved.false_job_state", lambda history: add_device_sensor(history, 2, JobState.SAVED)),
+    ("saved.wrong_batch", lambda history: add_device_sensor(history, 1, JobState.SAVED)),
+    (
+        "forward.below_min_version",
+        lambda history: add_exchange(history, messages.FetchModel(2), messages.ModelBlocks(1, VERSION_1)),
+    ),
+    ("forward.stale_read", lambda history: add_exchange(history, FETCH, messages.ModelBlocks(0, bytes(8)))),
+    (
+        "forward.changed_version",
+        lambda history: add_exchange(history, FETCH, messages.ModelBlocks(1, MARKER)),
+    ),
+    ("forward.two_outcomes", lambda history: add_status(history, 1, RoundPhase.ABANDONED, 0)),
+    ("forward.reused_version", lambda history: add_status(history, 2, RoundPhase.PUBLISHED, 1)),
+    ("forward.lost_round", lambda history: add_status(history, 2, RoundPhase.PUBLISHED, 2)),
+    ("whole.below_quorum", lambda history: change_outcome(history, quorum=2)),
+    ("whole.wrong_update_count", lambda history: change_outcome(history, update_count=2)),
+    ("forward.lost_round", lambda history: add_status(history, 2, RoundPhase.OPEN, 1)),
+    ("whole.quorum_abandoned", lambda history: change_outcome(history, phase=RoundPhase.ABANDONED)),
+    ("whole.invalid_accepted", lambda history: add_acceptance(history, sums=b"\xff" * 8)),
+    ("whole.unassigned_accepted", lambda history: add_acceptance(history, round_id=2)),
+    ("whole.refused_and_accepted", refuse_before_acceptance),
+    *(
+        ("whole.false_refusal", lambda history, reason=reason: add_refusal(history, reason, sums=bytes(8)))
+        for reason in RefusalReason
+        if reason != RefusalReason.LATE
+    ),
+    (
+        "whole.false_refusal",
+        lambda history: (add_refusal(history, RefusalReason.LATE), add_check_in(history, 1, JOB)),
+    ),
+    ("whole.wrong_answer", lambda history: add_exchange(history, BATCH, messages.Expired())),
+    ("whole.false_job_state", lambda history: add_device_sensor(history, 1, JobState.LATE)),
+    ("farm.reused_nonce", lambda history: history.nonce_digests.extend([b"digest"] * 2)),
+    ("farm.leaked_readings", lambda history: add_acceptance(history, sums=READING_MARKER)),
+    ("farm.leaked_readings", lambda history: history.sync_times_s.update(c={READING_MARKER: 0.0})),
+]
+
+
+def test_correct_history_has_no_violation(history):
+    assert check_history(history) == []
+
+
+@pytest.mark.parametrize(("rule", "add_breach"), BREACHES)
+def test_breach_is_reported(history, rule, add_breach):
+    add_breach(history)
+    assert rule in {violation.rule for violation in check_history(history)}

@@ -1,0 +1,63 @@
+"""The checker reports bugs that are planted in real processes."""
+
+import asyncio
+import contextlib
+import random
+
+from msgspec.structs import replace
+
+from tests.faults.checker import check_history
+from tests.faults.harness import open_harness
+from tests.faults.kinds.disks import leave_majority_with_old_disk
+from tests.faults.kinds.fault import Fault
+from tests.faults.kinds.processes import pause_replica_for_a_round
+from tests.faults.runner import STAGE_TIMEOUT_S, publish_first_round
+from tests.faults.schedules import QUICK_SETUP
+from tests.faults.triggers import Trigger, wait_for_trigger
+
+
+@contextlib.asynccontextmanager
+async def start_with_bug(directory, planted_bug):
+    """Yield a fault that targets the leader, and lasts until the test ends."""
+    setup = replace(QUICK_SETUP, partition_count=1, planted_bug=planted_bug)
+    async with open_harness(directory, setup) as harness, asyncio.timeout(2 * STAGE_TIMEOUT_S):
+        await publish_first_round(harness)
+        yield Fault(harness, harness.find_leader(), 2 * STAGE_TIMEOUT_S, random.Random(0))
+
+
+async def wait_for_violation(harness, rule):
+    harness.record_sync_times()
+    while rule not in {violation.rule for violation in check_history(harness.history)}:
+        await asyncio.sleep(0.5)
+        harness.record_sync_times()
+
+
+async def test_acknowledgement_before_replication_is_reported(tmp_path):
+    async with start_with_bug(tmp_path, "acknowledge_before_replication") as fault:
+        for peer in fault.shuffle_peers():
+            peer.control.fsync_delay_s = 0.3
+        await wait_for_violation(fault.harness, "saved.no_majority")
+
+
+async def test_missing_duplicate_check_is_reported(tmp_path):
+    async with start_with_bug(tmp_path, "remove_duplicate_check") as fault:
+        await wait_for_violation(fault.harness, "saved.stored_twice")
+
+
+async def test_missing_fence_is_reported(tmp_path):
+    async def depose_owners(fault):
+        while True:
+            if owner := await wait_for_trigger(fault.harness, Trigger.SEGMENT_WRITTEN, fault.generator):
+                fault.target = owner
+                await pause_replica_for_a_round(fault)
+                await fault.harness.fleet.resend_batches()
+
+    async with start_with_bug(tmp_path, "remove_fence") as fault:
+        fault.harness.fleet.context.start_task(depose_owners(fault))
+        await wait_for_violation(fault.harness, "saved.lost_update")
+
+
+async def test_missing_start_gate_is_reported(tmp_path):
+    async with start_with_bug(tmp_path, "remove_start_gate") as fault:
+        fault.harness.fleet.context.start_task(leave_majority_with_old_disk(fault))
+        await wait_for_violation(fault.harness, "forward.stale_read")

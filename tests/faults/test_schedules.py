@@ -1,0 +1,57 @@
+"""The quick subset of the fault schedules. benchmarks/fault_schedules.py runs the seeded ones."""
+
+import pytest
+import uvloop
+from msgspec.structs import replace
+
+from tests.faults.kinds import FAULT_KINDS
+from tests.faults.runner import run_schedule
+from tests.faults.schedules import QUICK_SETUP, Schedule, Step, create_schedule
+from tests.faults.triggers import Trigger
+
+SCHEDULES = {
+    "processes_and_network": (
+        QUICK_SETUP,
+        [
+            Step("pause_replica_for_a_round", Trigger.SEGMENT_WRITTEN),
+            Step("lose_client_replies", Trigger.UPLOAD_PEAK, 1.0, next_after_s=0.5),
+            Step("delay_swaps", Trigger.UPLOAD_PEAK, 1.5, next_after_s=2.0),
+            Step("block_inbound", Trigger.WAKE_STORM, next_after_s=3.5),
+            Step("kill_replica", Trigger.RECORD_WRITTEN, 0.5),
+        ],
+    ),
+    "power_loss_and_old_disk": (
+        replace(QUICK_SETUP, partition_count=1),
+        [
+            Step("cut_all_power", Trigger.UPLOAD_PEAK, 0.5),
+            Step("leave_majority_with_old_disk", Trigger.UPLOAD_PEAK, 0.0),
+        ],
+    ),
+    "empty_disk": (
+        replace(QUICK_SETUP, partition_count=1),
+        [Step("leave_majority_with_empty_disk", Trigger.UPLOAD_PEAK, 0.0)],
+    ),
+    "one_replica_and_real_devices": (
+        replace(QUICK_SETUP, replica_count=1, partition_count=1, device_transports=("tcp",)),
+        [
+            Step("kill_gateway", Trigger.UPLOAD_PEAK, next_after_s=0.0),
+            Step("fail_fsync", Trigger.UPLOAD_PEAK, 0.5, next_after_s=0.0),
+            Step("restore_old_gateway_disk", Trigger.UPLOAD_PEAK, 1.0, next_after_s=0.0),
+            Step("fill_disk", Trigger.WAKE_STORM, 1.0),
+        ],
+    ),
+}
+
+
+@pytest.mark.parametrize("name", SCHEDULES)
+def test_promises_hold_and_rounds_resume(name, tmp_path):
+    result = uvloop.run(run_schedule(Schedule(*SCHEDULES[name], recovers_unaided=False), tmp_path))
+    assert result.has_passed, f"{result.format_report()}\nThe logs are in {tmp_path}"
+    assert result.counts["rounds.published"] >= 2
+    assert result.counts["updates.duplicate"] > 0
+
+
+def test_200_seeds_cover_every_kind_of_fault_and_every_trigger():
+    steps = [step for seed in range(200) for step in create_schedule(seed).steps]
+    assert {step.kind for step in steps} == FAULT_KINDS.keys()
+    assert {step.trigger for step in steps} == set(Trigger)
