@@ -66,8 +66,10 @@ def draw_line_chart(
         path, command = [], "M"
         for index, value in enumerate(line.values):
             if value is not None:
-                # With round caps, the zero-length segment `h0` shows a point between two gaps.
-                path.append(f"{command}{left + index * x_scale:.1f} {bottom - value * y_scale:.1f}h0")
+                x, y = left + index * x_scale, bottom - value * y_scale
+                path.append(f"{command}{x:.1f} {y:.1f}")
+                if command == "M":  # A point between two gaps has no line segment.
+                    parts.append(f'<circle cx="{x:.1f}" cy="{y:.1f}" r="2.5" fill="{line.color}"/>')
             command = "M" if value is None else "L"
         parts += (
             f'<path d="{"".join(path)}M{legend_x + 10} 10h14" fill="none" stroke="{line.color}" '
