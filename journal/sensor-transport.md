@@ -49,3 +49,16 @@ job. Instead it admits any enrolled sensor, once per round, into a queue bounded
 - pycddl 0.6 rejected valid vectors (a float for `number`, nested arrays). zcbor validates the CDDL instead.
 - Debian 12's libcoap 4.3.1 has no OSCORE, hence `unprotected_port`. libcoap 4.3.5, built from source, passes the same transfers with
   OSCORE over UDP and TCP (`COAP_CLIENT=... pytest tests/gateway/test_libcoap.py`).
+
+## A thousand sensors
+
+The first run of `benchmarks/gateway_load.py --policy batch` over UDP had a check-in p99 of 49 s, although the gateway used at most 0.57
+cores. `batch` tells every sensor to poll at the same instant, and the kernel counted 5,959 receive-buffer drops, which CoAP repairs with
+exponential backoff. One run each of one round, on a 2-core machine with varying other load:
+
+| receive buffer | dropped datagrams | check-in p50 | p99 |
+| --- | --- | --- | --- |
+| Linux's default, 208 KiB | 1,012 | 0.59 s | 8.3 s |
+| 2 MiB requested | 0 | 0.20 s | 1.6 s |
+
+UDP needs 160 MB against 108 MB for TCP. The likely cause, not profiled: aiocoap keeps each exchange for 247 s to answer duplicates.
