@@ -39,6 +39,15 @@ interval, and the first sealed at once when the last batch was old enough.
 Both charge a job to the ledger as it runs only if its cost, the period's idle use and the period's drains could empty
 the store. The others are charged together after the round. A test shows identical results with that turned off.
 
+Sending all first check-ins in one pass, instead of one per interval, gained about 4% of the world's time relative to
+the planner's (three alternating runs; within the noise in absolute terms). The remaining profile is flat.
+
+## What real processes corrected
+
+The first runner declared every sensor before round 0. A real cluster learns of each at its first check-in, and has no
+forecast for that round: real first rounds spent 0.74 to 0.80 J per update, and the simulator 0.70. It now declares a
+sensor at its first check-in, and charges the extra commit for the profile and the extra message for rekeying.
+
 ## Comparison with the earlier coarse model
 
 | policy | coarse model: p99 s, J per update | this simulator, first 3 to 6 rounds |

@@ -9,6 +9,7 @@ from joulefed.protocol.outcomes import Mode, PolicyName
 from joulefed.simulation.measures import Outcome
 from joulefed.simulation.virtual.backhaul import CHECK_IN_BYTES, MEMBER_BYTES
 from joulefed.simulation.virtual.job_energy import JobEnergyMeter
+from joulefed.simulation.virtual.runner import Simulation
 from tests.support.worlds import TrustingPlanner, build_world, run_rounds
 
 # Four identical sensors that wake at once. An upload takes 10 s at 0.5 W, a slice 1 s, and training 100 s.
@@ -65,21 +66,21 @@ def run_exact_round(overrides, mode=Mode.OFFLOAD, planner=None):
 @pytest.mark.parametrize(
     ("overrides", "mode", "delay_s", "energy_j"),
     [
-        ("", Mode.OFFLOAD, 4 * 10 + 5, 5.02),
-        ("", Mode.LOCAL, 4 + 100 + 1, 0.1 + 2 + 0.5 + 0.03),
-        ("gateway = {core_count = 2, job_cpu_s = 50}", Mode.OFFLOAD, 20 + 2 * 50, 5.02),
-        ("gateway.capacity = 2", Mode.OFFLOAD, 40 + 5 * 2**2, 5.02),
-        ("link.loss_probability = 0.5", Mode.OFFLOAD, 85, 10.02),
-        ("event = [{kind = 'link_scale', value = 0.5}]", Mode.OFFLOAD, 85, 10.02),
-        ("gateway.backhaul_rtt_s = 2", Mode.OFFLOAD, 2 + 45 + 1, 5.02),
-        ("coordinator = {commit_s = 1, publish_s = 3}", Mode.OFFLOAD, 1 + 45 + 1 + 3, 5.02),
+        ("", Mode.OFFLOAD, 4 * 10 + 5, 5.03),
+        ("", Mode.LOCAL, 4 + 100 + 1, 0.1 + 2 + 0.5 + 0.04),
+        ("gateway = {core_count = 2, job_cpu_s = 50}", Mode.OFFLOAD, 20 + 2 * 50, 5.03),
+        ("gateway.capacity = 2", Mode.OFFLOAD, 40 + 5 * 2**2, 5.03),
+        ("link.loss_probability = 0.5", Mode.OFFLOAD, 85, 10.03),
+        ("event = [{kind = 'link_scale', value = 0.5}]", Mode.OFFLOAD, 85, 10.03),
+        ("gateway.backhaul_rtt_s = 2", Mode.OFFLOAD, 2 + 45 + 1, 5.03),
+        ("coordinator = {commit_s = 1, publish_s = 3}", Mode.OFFLOAD, 1 + 45 + 1 + 3, 5.03),
         # Check-ins fail at 0 s and 5 s, and succeed at 15 s.
-        ("event = [{kind = 'gateway_outage', duration_s = 12}]", Mode.OFFLOAD, 15 + 45, 5.04),
+        ("event = [{kind = 'gateway_outage', duration_s = 12}]", Mode.OFFLOAD, 15 + 45, 5.05),
         (
             "event = [{kind = 'backhaul_scale', value = 0, offset_s = 1, duration_s = 99}]",
             Mode.OFFLOAD,
             100,
-            5.02,
+            5.03,
         ),
     ],
 )
@@ -147,3 +148,13 @@ def test_deferred_energy_accounting_equals_immediate_accounting(monkeypatch):
     _, immediate = run_rounds(world, PolicyName.GREEDY, 4, FixedPlanner(Mode.LOCAL))
     assert Outcome.BROWNOUT in deferred["outcome"]
     assert np.array_equal(deferred, immediate)
+
+
+def test_planner_learns_of_a_sensor_only_at_its_first_check_in():
+    outage = "event = [{kind = 'gateway_outage', duration_s = 900, farm_fraction = 0.5}]"
+    simulation = Simulation(build_world("fleet.farm_sizes = [5, 5]", outage))
+    known_counts = []
+    for _ in range(2):
+        simulation.run_round()
+        known_counts.append(len(simulation.planner.get_budgets(1800.0)))
+    assert known_counts == [5, 10]

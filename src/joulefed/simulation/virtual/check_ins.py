@@ -14,7 +14,11 @@ MAX_RETRY_DELAY_S = 120.0
 class CheckInQueue:
     """When each sensor next sends its report of the round. A poll repeats the report, with a higher age."""
 
-    def __init__(self, world: World, ledger: EnergyLedger, round_index: int) -> None:
+    def __init__(
+        self, world: World, ledger: EnergyLedger, round_index: int, keyed_boot_counts: Indexes
+    ) -> None:
+        """`keyed_boot_counts` holds the boot in which each sensor last rekeyed, and is updated in place."""
+        self._keyed_boot_counts = keyed_boot_counts
         self._world = world
         self._ledger = ledger
         self.times = world.draw_report_times(round_index)
@@ -68,6 +72,10 @@ class CheckInQueue:
         is_reachable = goodput_bps.any(axis=1) & (world.events.backhaul_scale.get_values(farms, send_s) > 0)
         # A sensor that gets no answer tries each gateway of its farm.
         message_counts = np.where(is_reachable, 1, (world.sensors.goodput_bps[sensors] > 0).sum(axis=1))
+        boot_counts = self._ledger.boot_count[sensors]
+        is_rekeying = is_reachable & (boot_counts != self._keyed_boot_counts[sensors])
+        self._keyed_boot_counts[sensors[is_rekeying]] = boot_counts[is_rekeying]
+        message_counts += is_rekeying
         message_j = world.sensors.message_j[sensors] * message_counts
         spent_j, lost_s = self._ledger.consume(sensors, send_s, message_j=message_j)
         self.message_energy_j += float(spent_j.sum())

@@ -12,15 +12,22 @@ from joulefed.protocol.outcomes import PolicyName
 from joulefed.protocol.settings import RoundSettings
 from joulefed.simulation.scenario import CoordinatorTable
 from joulefed.simulation.virtual.due_queue import DueQueue
+from joulefed.simulation.virtual.registry import SensorRegistry, translate_sensors
 
 
 class VirtualRound:
     """One round, which closes at its quorum, or in time for its deadline."""
 
     def __init__(
-        self, planner: Planner, round_index: int, settings: RoundSettings, latencies: CoordinatorTable
+        self,
+        planner: Planner,
+        registry: SensorRegistry,
+        round_index: int,
+        settings: RoundSettings,
+        latencies: CoordinatorTable,
     ) -> None:
         self._planner = planner
+        self._registry = registry
         self._latencies = latencies
         self._is_guarded = settings.policy is not PolicyName.GREEDY
         self._updates, self._losses = DueQueue(), DueQueue()
@@ -52,11 +59,17 @@ class VirtualRound:
             self.end_round(now_s)
 
     def decide_check_ins(self, reports: Reports, now_s: float) -> Plan:
+        registry = self._registry
+        registry.declare_new_sensors(self._planner, reports.rows["sensor"])
+        reports = Reports(translate_sensors(reports.rows, registry.planner_indexes), reports.goodput_bps)
         plan = self._planner.build_plan(reports, now_s, is_open=now_s < self.closed_s)
         if self._is_guarded:
             check_plan(self._planner, reports, plan, now_s)
         self._planner.apply_plan(reports, plan, now_s)
-        return plan
+        return Plan(
+            translate_sensors(plan.assignments, registry.world_indexes),
+            translate_sensors(plan.decisions, registry.world_indexes),
+        )
 
     def end_round(self, now_s: float) -> None:
         """Publish or abandon the closed round, unless it has ended."""
@@ -75,6 +88,7 @@ class VirtualRound:
                 self.closed_s = now_s = float(np.sort(committed_s)[missing_count - 1])
                 sensors = sensors[committed_s <= now_s]
             self.accepted_sensors += sensors.tolist()
-            self._planner.record_updates(sensors, now_s)
+            self._planner.record_updates(self._registry.planner_indexes[sensors], now_s)
         if self._losses.next_due_s <= now_s:
-            self._planner.record_lost_jobs(self._losses.pop_due(now_s)[0], now_s)
+            sensors, _ = self._losses.pop_due(now_s)
+            self._planner.record_lost_jobs(self._registry.planner_indexes[sensors], now_s)

@@ -15,6 +15,7 @@ from joulefed.simulation.virtual.coordinator import VirtualRound
 from joulefed.simulation.virtual.gateways import VirtualGateways
 from joulefed.simulation.virtual.job_energy import JobEnergyMeter
 from joulefed.simulation.virtual.jobs import JobRunner
+from joulefed.simulation.virtual.registry import SensorRegistry
 from joulefed.simulation.world import World
 
 # Once a round has ended and the fleet has woken, no decision depends on timing, so batches can be longer.
@@ -39,7 +40,10 @@ class Simulation:
         self.round_index = 0
         self.gateway_profiles = world.build_gateway_profiles(0.0)
         self.planner.declare_gateways(self.gateway_profiles.copy())
-        self.planner.declare_sensors(world.build_sensor_profiles())
+        self.registry = SensorRegistry(world.build_sensor_profiles())
+        if planner:  # An injected planner gets the whole fleet at once, so that its indexes are the world's.
+            self.registry.declare_new_sensors(planner, world.all_sensors)
+        self.keyed_boot_counts = np.full(len(world.all_sensors), -1)
 
     def run_round(self) -> RoundResult:
         result = RoundRunner(self).run_to_end()
@@ -66,10 +70,14 @@ class RoundRunner:
         simulation.backhaul.discard_check_ins()
         simulation.declare_capacities(opened_s)
         self._round = VirtualRound(
-            simulation.planner, round_index, simulation.settings, world.scenario.coordinator
+            simulation.planner,
+            simulation.registry,
+            round_index,
+            simulation.settings,
+            world.scenario.coordinator,
         )
         self._gateways = VirtualGateways(world, simulation.backhaul, self._round)
-        self._check_ins = CheckInQueue(world, simulation.ledger, round_index)
+        self._check_ins = CheckInQueue(world, simulation.ledger, round_index, simulation.keyed_boot_counts)
         self._meter = JobEnergyMeter(world, simulation.ledger, round_index)
         self._job_runner = JobRunner(world, round_index, self._meter, self._gateways, self._end_s)
         self._job_batches = [np.zeros(0, dtype=JOB_DTYPE)]
@@ -119,8 +127,10 @@ class RoundRunner:
         last_reports["reported_j"][sensors] = reports.rows["energy_j"]
         last_reports["measured_s"][sensors] = times.measured_s[sensors]
         last_reports["reported_s"][sensors] = times.wake_s[sensors]
-        committed_s = now_s + self._world.scenario.coordinator.commit_s
-        heard_s = self._simulation.backhaul.send_decisions(reports.rows["gateway"], committed_s)
+        commit_s = self._world.scenario.coordinator.commit_s
+        heard_s = self._simulation.backhaul.send_decisions(reports.rows["gateway"], now_s + commit_s)
+        # A new sensor's profile takes a commit of its own.
+        heard_s += commit_s * (self._simulation.registry.planner_indexes[sensors] < 0)
         plan = self._round.decide_check_ins(reports, now_s)
         if len(plan.assignments):
             self._record_assignments(plan.assignments)
