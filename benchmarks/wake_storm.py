@@ -9,7 +9,7 @@ import time
 
 from msgspec.structs import replace
 
-from joulefed.cluster.specification import choose_partition_count
+from joulefed.cluster.specification import choose_batch_interval, choose_partition_count
 from joulefed.protocol.outcomes import PolicyName
 from load.command_line import parse_count, parse_duration, report_progress, run_benchmark
 from load.farm_round import StormGateway
@@ -54,9 +54,8 @@ async def measure_round(testbed: Testbed, kill_after_s: float | None) -> dict:
 
 async def measure_wake_storm(options: argparse.Namespace) -> dict:
     scenario = scale_reference_fleet(options.sensors, options.seed, wake_window_s=options.wake_window)
-    settings = scenario.build_round_settings(options.policy)
-    if options.batch_interval:
-        settings = replace(settings, batch_interval_s=options.batch_interval)
+    batch_interval_s = options.batch_interval or choose_batch_interval(options.sensors)
+    settings = replace(scenario.build_round_settings(options.policy), batch_interval_s=batch_interval_s)
     async with start_testbed(
         options, settings, scenario.model, choose_partition_count(options.sensors)
     ) as testbed:
@@ -84,7 +83,7 @@ if __name__ == "__main__":
     parser.add_argument("--seed", type=parse_count, default=1)
     parser.add_argument("--policy", type=PolicyName, choices=[PolicyName.INCREMENTAL, PolicyName.BATCH])
     parser.add_argument("--wake-window", type=parse_duration, default=30.0, help="seconds; less is more load")
-    parser.add_argument("--batch-interval", type=parse_duration, help="seconds; default: the cluster's")
+    parser.add_argument("--batch-interval", type=parse_duration, help="seconds; default: as in cluster init")
     parser.add_argument(
         "--kill-after", type=parse_duration, help="kill the leader this far into the last round"
     )

@@ -45,6 +45,11 @@ def choose_partition_count(sensor_count: int) -> int:
     return min(math.ceil(sensor_count / SENSORS_PER_PARTITION), MAX_PARTITION_COUNT)
 
 
+def choose_batch_interval(sensor_count: int) -> float:
+    """Return the gateways' batch interval. A longer one saves a large fleet's CPU (journal/batching.md)."""
+    return min(max(sensor_count / 1_000_000, 0.25), 1.0)
+
+
 def parse_replica_address(text: str, default_name: str) -> ReplicaAddress:
     """Parse `[NAME=]HOST[:PORT]`. An IPv6 host is in brackets."""
     name, _, location = text.rpartition("=")

@@ -8,7 +8,12 @@ import typer
 from joulefed.cli.deployment_options import select_given_options
 from joulefed.cli.output import JsonOption, print_json, print_table
 from joulefed.cluster.deployment import Deployment, convert_fields
-from joulefed.cluster.specification import ClusterSpecification, choose_partition_count, parse_replica_address
+from joulefed.cluster.specification import (
+    ClusterSpecification,
+    choose_batch_interval,
+    choose_partition_count,
+    parse_replica_address,
+)
 from joulefed.modelfile import create_initial_weights
 
 
@@ -45,6 +50,7 @@ def run_command(
             period_s=period_s,
             deadline_s=deadline_s,
             reserve_j=reserve_j,
+            batch_interval_s=choose_batch_interval(sensor_count),
         ),
         "model": select_given_options(
             trainer=trainer,
