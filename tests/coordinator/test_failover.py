@@ -27,7 +27,7 @@ def cluster(tmp_path):
         yield local_cluster
 
 
-async def test_frozen_owner_is_replaced_and_gets_its_partition_back(cluster):
+async def test_frozen_owner_is_replaced_and_gets_its_partition_back(cluster, monkeypatch):
     async with OperatorClient(cluster.client_config, timeout_s=60) as operator:
         await operator.wait_until_ready(120)
         async with await connect_gateway(cluster) as gateway:
@@ -57,3 +57,6 @@ async def test_frozen_owner_is_replaced_and_gets_its_partition_back(cluster):
     report = await audit_cluster(cluster.client_config)
     assert report.violations == []
     assert report.round_count >= 1
+    monkeypatch.setattr("joulefed.audit.auditor.MIN_PARALLEL_SENSOR_COUNT", 0)
+    parallel_report = await audit_cluster(cluster.client_config, round_limit=1)
+    assert (parallel_report.round_count, parallel_report.violations) == (1, [])

@@ -1,11 +1,14 @@
 """The audit of a cluster's retained rounds."""
 
+import asyncio
+import multiprocessing
+from concurrent.futures import ProcessPoolExecutor
 from itertools import pairwise
 
 import msgspec
 from msgspec.structs import astuple
 
-from joulefed.audit.log_checks import LogChecker
+from joulefed.audit.log_checks import LogChecker, LoggedUpdates, PartitionFindings
 from joulefed.audit.version_checks import check_record
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig
@@ -16,6 +19,9 @@ from joulefed.errors import InputError, JoulefedError
 from joulefed.protocol import endpoints
 from joulefed.protocol.operator import BlobQuery, Parameters
 from joulefed.storage.blobs import LOG_KINDS, BlobKind, BlobRef, compute_digest
+
+TIMEOUT_S = 30.0
+MIN_PARALLEL_SENSOR_COUNT = 100_000
 
 
 class AuditReport(msgspec.Struct, frozen=True):
@@ -29,6 +35,9 @@ class MissingBlobError(JoulefedError):
     def __init__(self, ref: BlobRef) -> None:
         super().__init__(f"round {ref.round_id}: saved: no replica has {ref.file_name}")
         self.ref = ref
+
+    def __reduce__(self) -> tuple[type, tuple[BlobRef]]:
+        return MissingBlobError, (self.ref,)
 
 
 class RemoteLog:
@@ -52,12 +61,12 @@ class RemoteLog:
 
 async def audit_cluster(config: ClientConfig, round_limit: int | None = None) -> AuditReport:
     """Audit the newest `round_limit` ended rounds, or by default every round within retention."""
-    async with OperatorClient(config, timeout_s=30.0) as client:
+    async with OperatorClient(config, timeout_s=TIMEOUT_S) as client:
         log = RemoteLog(client)
         view = await log.read_view()
         while True:
             try:
-                return await audit_log(log.read_blob, view, round_limit)
+                return await audit_log(log.read_blob, view, round_limit, config)
             except MissingBlobError as error:
                 view = await log.read_view()
                 if not _is_deleted(view, error.ref):
@@ -66,21 +75,44 @@ async def audit_cluster(config: ClientConfig, round_limit: int | None = None) ->
                 round_limit = max((view.round.round_id - error.ref.round_id) // 2, 1)
 
 
-async def audit_log(read_blob: BlobReader, view: View, round_limit: int | None = None) -> AuditReport:
+async def audit_log(
+    read_blob: BlobReader, view: View, round_limit: int | None = None, config: ClientConfig | None = None
+) -> AuditReport:
+    """With `config`, a large fleet's partitions are checked in parallel processes that connect with it."""
     records = await _read_records(read_blob, view, round_limit)
-    checker = LogChecker(read_blob, view, {record.summary.round_id: record for record in records})
-    first_round_id = records[0].summary.round_id + 1
-    for partition in range(len(view.heads)):
-        first_round_id = await checker.check_partition(partition, first_round_id)
-    violations = checker.violations
+    records_by_id = {record.summary.round_id: record for record in records}
+    indexes = range(len(view.heads))
+    if config is not None and sum(head.sensor_count for head in view.heads) >= MIN_PARALLEL_SENSOR_COUNT:
+        with ProcessPoolExecutor(mp_context=multiprocessing.get_context("spawn")) as executor:
+            checks = [
+                executor.submit(_check_remote_partition, config, view, records_by_id, i) for i in indexes
+            ]
+            findings = await asyncio.gather(*map(asyncio.wrap_future, checks))
+    else:
+        findings = [await LogChecker(read_blob, view, records_by_id).check_partition(i) for i in indexes]
+    first_round_id = max(item.first_round_id for item in findings)
+    violations = [violation for item in findings for violation in item.violations]
     round_count = update_count = 0
     for previous, record in pairwise(records):
         if record.summary.round_id >= first_round_id:
-            updates = checker.updates[record.summary.round_id]
+            parts = [item.updates.get(record.summary.round_id, LoggedUpdates()) for item in findings]
+            updates = LoggedUpdates(
+                sum(part.count for part in parts), [ref for part in parts for ref in part.segments]
+            )
             violations += await check_record(read_blob, view, previous, record, updates)
             round_count += 1
             update_count += updates.count
     return AuditReport(round_count, len(violations), violations, update_count)
+
+
+def _check_remote_partition(
+    config: ClientConfig, view: View, records: dict[int, RoundRecord], index: int
+) -> PartitionFindings:
+    async def check_partition() -> PartitionFindings:
+        async with OperatorClient(config, timeout_s=TIMEOUT_S) as client:
+            return await LogChecker(RemoteLog(client).read_blob, view, records).check_partition(index)
+
+    return asyncio.run(check_partition())
 
 
 async def _read_records(read_blob: BlobReader, view: View, round_limit: int | None) -> list[RoundRecord]:

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 
@@ -25,16 +26,25 @@ class LoggedUpdates:
     segments: list[BlobRef] = field(default_factory=list)
 
 
+class PartitionFindings(NamedTuple):
+    first_round_id: int  # The first round whose log was complete.
+    updates: dict[int, LoggedUpdates]  # By round id.
+    violations: list[str]
+
+
 class LogChecker:
+    """Checks one partition."""
+
     def __init__(self, read_blob: BlobReader, view: View, records: Mapping[int, RoundRecord]) -> None:
         self._read_blob = read_blob
         self._view = view
         self._records = records
-        self.updates: defaultdict[int, LoggedUpdates] = defaultdict(LoggedUpdates)
-        self.violations: list[str] = []
+        self._updates: defaultdict[int, LoggedUpdates] = defaultdict(LoggedUpdates)
+        self._violations: list[str] = []
 
-    async def check_partition(self, index: int, first_round_id: int) -> int:
-        """Replay the partition from `first_round_id` on. Return the first round whose log was complete."""
+    async def check_partition(self, index: int) -> PartitionFindings:
+        """Replay the partition from the round after the oldest record on."""
+        first_round_id = min(self._records) + 1
         position, layout = self._view.heads[index].position, self._view.control.model.layout
         is_base_found = False
 
@@ -58,7 +68,7 @@ class LogChecker:
                 segment = decode_stored(await self._read_blob(ref), Segment)
                 self._check_segment(partition, segment, ref)
                 partition.apply_segment(segment, ref)
-        return first_round_id
+        return PartitionFindings(first_round_id, self._updates, self._violations)
 
     def _check_segment(self, partition: Partition, segment: Segment, ref: BlobRef) -> None:
         causes = []
@@ -69,12 +79,12 @@ class LogChecker:
                 causes.append(f"budget: {error}")
         if segment.batches:
             causes += self._check_batches(partition, segment)
-            self.updates[segment.round_id].count += sum(len(item.sensors) for item in segment.batches)
-            self.updates[segment.round_id].segments.append(ref)
+            self._updates[segment.round_id].count += sum(len(item.sensors) for item in segment.batches)
+            self._updates[segment.round_id].segments.append(ref)
         location = (
             f"round {segment.round_id}, partition {ref.partition}, segment {partition.position.sequence + 1}"
         )
-        self.violations += (f"{location}: {cause}" for cause in causes)
+        self._violations += (f"{location}: {cause}" for cause in causes)
 
     def _check_batches(self, partition: Partition, segment: Segment) -> list[str]:
         if partition.spec is None or not partition.is_round_active:
