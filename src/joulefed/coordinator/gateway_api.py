@@ -7,9 +7,10 @@ from functools import partial
 from aiohttp import WSMsgType, web
 
 from joulefed.coordinator.gateway_service import MAX_REQUESTS_PER_GATEWAY, GatewayService
+from joulefed.coordinator.replies import ModelSelection, ServiceReply, encode_chunks
 from joulefed.protocol.codec import encode_message
-from joulefed.protocol.endpoints import MAX_STREAM_REQUEST_BYTES, REPLY_CHUNK_BYTES, REQUEST_ID_BYTES
-from joulefed.protocol.messages import ModelBlocks, Rejected, Reply
+from joulefed.protocol.endpoints import MAX_STREAM_REQUEST_BYTES, REQUEST_ID_BYTES
+from joulefed.protocol.messages import Rejected, Reply
 from joulefed.protocol.outcomes import ErrorCode
 from joulefed.tls import Identity
 
@@ -27,7 +28,6 @@ class GatewayApi:
         self._service = service
         # Further large bodies stay in their senders' TCP buffers, so a dense round needs bounded memory.
         self._large_requests = asyncio.Semaphore(MAX_LARGE_REQUEST_COUNT)
-        self._encoded_model: tuple[ModelBlocks, bytes] | None = None
 
     async def handle_post(self, request: web.Request, sender: Identity) -> web.StreamResponse:
         size_bytes, limit = request.content_length, self._service.max_request_bytes
@@ -38,29 +38,16 @@ class GatewayApi:
             return build_gateway_response(Rejected(ErrorCode.TOO_LARGE, detail), 413)
         async with self._large_requests if size_bytes > MAX_STREAM_REQUEST_BYTES else nullcontext():
             reply = await self._service.submit_message(sender, await _read_body(request))
-        if isinstance(reply, ModelBlocks):
-            return await self._send_model(request, reply)
+        if isinstance(reply, ModelSelection):
+            return await _send_model(request, reply)
         return build_gateway_response(reply)
-
-    async def _send_model(self, request: web.Request, reply: ModelBlocks) -> web.StreamResponse:
-        """Fetches of the whole model share one encoding, and each buffers a chunk of it at a time."""
-        if self._encoded_model is None or self._encoded_model[0] != reply:
-            self._encoded_model = (reply, encode_message(reply))
-        body = self._encoded_model[1]
-        response = web.StreamResponse(
-            headers={"Content-Type": CONTENT_TYPE, "Content-Length": str(len(body))}
-        )
-        await response.prepare(request)
-        for chunk in _split_chunks(body):
-            await response.write(chunk)
-        return response
 
     async def handle_stream(self, request: web.Request, sender: Identity) -> web.StreamResponse:
         socket = web.WebSocketResponse(compress=False, max_msg_size=2 * MAX_STREAM_REQUEST_BYTES)
         await socket.prepare(request)
-        replies: asyncio.Queue[tuple[bytes, asyncio.Future[Reply]]] = asyncio.Queue()
+        replies: asyncio.Queue[tuple[bytes, asyncio.Future[ServiceReply]]] = asyncio.Queue()
 
-        def queue_reply(request_id: bytes, reply: asyncio.Future[Reply]) -> None:
+        def queue_reply(request_id: bytes, reply: asyncio.Future[ServiceReply]) -> None:
             replies.put_nowait((request_id, reply))
 
         async def send_replies() -> None:
@@ -90,12 +77,17 @@ async def _read_body(request: web.Request) -> bytes:
     return b"".join(chunks)
 
 
-async def _send_reply(socket: web.WebSocketResponse, request_id: bytes, reply: asyncio.Future[Reply]) -> None:
-    for chunk in _split_chunks(encode_message(reply.result())):
+async def _send_reply(
+    socket: web.WebSocketResponse, request_id: bytes, reply: asyncio.Future[ServiceReply]
+) -> None:
+    for chunk in encode_chunks(reply.result()):
         await socket.send_bytes(request_id + chunk)
 
 
-def _split_chunks(data: bytes) -> list[memoryview]:
-    """Return full chunks and then one shorter chunk, which may be empty."""
-    view = memoryview(data)
-    return [view[start : start + REPLY_CHUNK_BYTES] for start in range(0, len(data) + 1, REPLY_CHUNK_BYTES)]
+async def _send_model(request: web.Request, reply: ModelSelection) -> web.StreamResponse:
+    response = web.StreamResponse(headers={"Content-Type": CONTENT_TYPE})
+    response.content_length = reply.size_bytes
+    await response.prepare(request)
+    for chunk in encode_chunks(reply):
+        await response.write(chunk)
+    return response

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import Counter
 from collections.abc import Awaitable
+from typing import cast
 
 import msgspec
 
@@ -14,6 +15,7 @@ from joulefed.coordinator.metrics import count_reply
 from joulefed.coordinator.partition import Partition
 from joulefed.coordinator.queueing import build_overload_reply
 from joulefed.coordinator.records import View, decode_stored
+from joulefed.coordinator.replies import ModelSelection, ServiceReply
 from joulefed.coordinator.rounds import build_round_status
 from joulefed.coordinator.views import wait_for_event
 from joulefed.coordinator.worker import Worker
@@ -25,10 +27,8 @@ from joulefed.protocol.messages import (
     CheckIns,
     Expired,
     FetchModel,
-    ModelBlocks,
     Receipt,
     Rejected,
-    Reply,
     Request,
     Retry,
     RoundChanged,
@@ -58,7 +58,7 @@ class GatewayService:
         layout = self._tracker.view.control.model.layout
         return layout.block_count * (4 * layout.block_size + 12) + 8 * 2**20
 
-    def submit_message(self, sender: Identity, data: bytes | memoryview) -> asyncio.Future[Reply]:
+    def submit_message(self, sender: Identity, data: bytes | memoryview) -> asyncio.Future[ServiceReply]:
         """Start on the encoded request `data`. A future, unlike a coroutine, costs no task per check-in."""
         outcome = self._route_message(sender, data)
         if isinstance(outcome, asyncio.Future):
@@ -76,7 +76,9 @@ class GatewayService:
         future.add_done_callback(finish_request)
         return future
 
-    def _route_message(self, sender: Identity, data: bytes | memoryview) -> Reply | asyncio.Future[Reply]:
+    def _route_message(
+        self, sender: Identity, data: bytes | memoryview
+    ) -> ServiceReply | asyncio.Future[ServiceReply]:
         if sender.serial in self._tracker.view.control.revoked_serials:
             return Rejected(ErrorCode.FORBIDDEN, f"certificate {sender.serial} is revoked")
         if self._request_counts[sender.serial] >= MAX_REQUESTS_PER_GATEWAY:
@@ -87,7 +89,9 @@ class GatewayService:
             return Rejected(ErrorCode.MALFORMED, str(error)[:300])
         return self._route_request(sender, request)
 
-    def _route_request(self, sender: Identity, request: Request) -> Reply | asyncio.Future[Reply]:
+    def _route_request(
+        self, sender: Identity, request: Request
+    ) -> ServiceReply | asyncio.Future[ServiceReply]:
         owner, view = self._worker.owner, self._tracker.view
         if isinstance(request, FetchModel):
             return self._start_read(self._fetch_model(request))
@@ -102,7 +106,7 @@ class GatewayService:
             return self._start_read(self._refuse_archived_batch(owner.partition, sender, request))
         if isinstance(request, CheckIns) and request.min_version > view.round.version:
             return self._start_read(self._route_after_read(sender, request))
-        return owner.submit_request(sender, request)
+        return cast("asyncio.Future[ServiceReply]", owner.submit_request(sender, request))
 
     def _get_owner_hint(self) -> str | None:
         """Return no name from an outdated view, which could keep a gateway away from the real owner."""
@@ -110,8 +114,8 @@ class GatewayService:
         is_current = time.monotonic() - self._tracker.current_at_s < config.failover_timeout_s
         return owner if is_current and owner != config.name else None
 
-    def _start_read(self, operation: Awaitable[Reply]) -> asyncio.Future[Reply]:
-        async def convert_errors() -> Reply:
+    def _start_read(self, operation: Awaitable[ServiceReply]) -> asyncio.Future[ServiceReply]:
+        async def convert_errors() -> ServiceReply:
             try:
                 return await operation
             except UnavailableError:
@@ -121,27 +125,28 @@ class GatewayService:
 
         return self._tasks.start_task(convert_errors())
 
-    async def _route_after_read(self, sender: Identity, request: CheckIns) -> Reply:
+    async def _route_after_read(self, sender: Identity, request: CheckIns) -> ServiceReply:
         require_version(await self._tracker.read_view(), request.min_version)
         outcome = self._route_request(sender, request)
         return await outcome if isinstance(outcome, asyncio.Future) else outcome
 
-    async def _fetch_model(self, request: FetchModel) -> Reply:
+    async def _fetch_model(self, request: FetchModel) -> ServiceReply:
         layout = self._tracker.view.control.model.layout
         blocks = None if request.blocks is None else parse_blocks(request.blocks, layout)
         view = require_version(await self._tracker.read_view(), request.min_version)
         model = await self._models.get_value(view.round.model)
-        is_dense = blocks is None or len(blocks) == layout.block_count
-        return ModelBlocks(model.version, model.values if is_dense else model.get_weights()[blocks].tobytes())
+        return ModelSelection(model.version, model.get_weights(), blocks)
 
-    async def _watch_round(self, request: WatchRound) -> Reply:
+    async def _watch_round(self, request: WatchRound) -> ServiceReply:
         arrived_at_s = time.monotonic()
         if self._tracker.view.status_revision == request.revision:
             await wait_for_event(self._tracker.status_changed, request.timeout_s)
         view = require_version(await self._tracker.read_view(arrived_at_s), request.min_version)
         return RoundChanged(build_round_status(view, self._tracker.clock.get_time()))
 
-    async def _refuse_archived_batch(self, partition: Partition, sender: Identity, batch: Batch) -> Reply:
+    async def _refuse_archived_batch(
+        self, partition: Partition, sender: Identity, batch: Batch
+    ) -> ServiceReply:
         """An archived round's receipts are final, so even a deposed owner can answer without a swap."""
         restored_round_id = self._tracker.view.control.restored_round_id
         if batch.round_id < max(partition.position.retained_round_id, restored_round_id):

@@ -9,7 +9,8 @@ from prometheus_client import REGISTRY, Counter, Gauge, Histogram, generate_late
 from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
-from joulefed.protocol.messages import Refused, Rejected, Reply, Retry
+from joulefed.coordinator.replies import ServiceReply
+from joulefed.protocol.messages import Refused, Rejected, Retry
 from joulefed.protocol.operator import ClusterStatus, FarmStatus, RoundSummary
 
 COMMIT_DURATION = Histogram("joulefed_commit_duration_seconds", "Duration of a group commit.")
@@ -22,7 +23,7 @@ _RETRIES = Counter("joulefed_retried_requests", "Gateway requests that were told
 Sample = tuple[str, str, float]  # Name without the prefix, help text, value.
 
 
-def count_reply(reply: Reply) -> None:
+def count_reply(reply: ServiceReply) -> None:
     if isinstance(reply, Retry):
         _RETRIES.labels(reply.cause).inc()
     elif isinstance(reply, Rejected):
