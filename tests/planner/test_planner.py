@@ -93,7 +93,9 @@ def test_fedcs_takes_the_fastest_and_random_does_not():
 
 def test_partition_takes_over_the_share_of_an_empty_silent_or_stalled_peer():
     def count_jobs(peer):
-        return len(plan_round("incremental", 200, 40, peers=[peer], now_s=60.0)[1].assignments)
+        planner, _ = plan_round("incremental", 200, 40, peers=[peer], now_s=59.0)
+        commit_reports(planner, build_reports(np.arange(200)), 62.0, [peer])
+        return planner.round_state.jobs.row_count
 
     live, stalled = (
         plan_round("incremental", 200, 20, now_s=at_s)[0].get_outlook(at_s) for at_s in (60.0, 0.0)
@@ -102,7 +104,7 @@ def test_partition_takes_over_the_share_of_an_empty_silent_or_stalled_peer():
     open_round(empty, 40, "incremental")
     assert count_jobs(live) < 30
     for peer in (stalled, Outlook(), empty.get_outlook(60.0)):
-        assert count_jobs(peer) >= 45
+        assert count_jobs(peer) >= 40
 
 
 def test_quorum_is_lowered_only_if_the_forecast_cannot_reach_it():

@@ -1,5 +1,6 @@
 """Tracks a round's first check-ins, to learn the wake window and to detect its end."""
 
+import math
 import statistics
 
 import numpy as np
@@ -22,6 +23,7 @@ class Arrivals:
         self.learned_window_s = statistics.median_low(past_windows_s) if past_windows_s else None
         self._last_unknown_s = 0.0
         self._last_arrival_s = 0.0
+        self.first_arrival_s = math.inf
 
     @property
     def arrived_count(self) -> int:
@@ -35,6 +37,7 @@ class Arrivals:
             self._last_unknown_s = elapsed_s
         if len(is_known):
             self._last_arrival_s = elapsed_s
+            self.first_arrival_s = min(self.first_arrival_s, elapsed_s)
 
     def expects_unknown_sensors(self, elapsed_s: float) -> bool:
         """Return whether a significant stream of sensors without recent history is still arriving."""

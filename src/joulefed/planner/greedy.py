@@ -66,7 +66,6 @@ class Ranking:
         self, pool: Pool, queues: Queues, now_s: float, target_at_s: float, upload_survival: float
     ) -> None:
         table, gateways = queues.gateways, np.arange(queues.row_count)
-        self.gateway_count = queues.row_count
         self.target_at_s = target_at_s
         self._queues = queues.copy()
         self._upload_survival = upload_survival
@@ -90,6 +89,12 @@ class Ranking:
 
         positions = np.empty(len(order), np.int64)
         positions[order] = np.arange(len(order))
+        # Local jobs that the channel cannot carry in time will not be assigned, and leave it spare.
+        rows = classes.is_local.nonzero()[0]
+        ahead_s = self._airtime_s[positions[rows]] - self._airtime_s[self._starts[pool.gateways[rows]]]
+        airtime_s[rows] *= self._estimate_local_jobs(pool, rows, ahead_s) <= target_at_s
+        self._used_airtime_s = np.bincount(pool.gateways, airtime_s, queues.row_count)
+        self._used_counts = np.diff(self._counts[self._starts])
         self.finish_times = self._estimate_at_positions(pool, classes, positions)
 
     def estimate_finish_times(self, pool: Pool) -> FinishTimes:
@@ -116,21 +121,30 @@ class Ranking:
         airtime_ahead_s = self._airtime_s[positions] - self._airtime_s[starts]
         local_at_s = classes.local_at_s
         if len(rows := classes.is_local.nonzero()[0]):
-            gateways, ahead_s = pool.gateways[rows], airtime_ahead_s[rows]
-            # The downloads ahead, half of the airtime, precede training; all transfers precede the upload.
-            queued_s = np.maximum(ahead_s / 2 + pool.train_s[rows], ahead_s) + pool.local_airtime_s[rows]
-            queued_s += self._local_overhead_s[gateways]
-            local_at_s[rows] = np.maximum(local_at_s[rows], self._slices_at_s[gateways] + queued_s)
-            starts, ends, positions = starts[rows], self._starts[gateways + 1], positions[rows]
-            for ahead, totals, spare_totals in (
-                (count_ahead, self._counts, self._spare_counts),
-                (airtime_ahead_s, self._airtime_s, self._spare_airtime_s),
+            local_at_s[rows] = np.maximum(
+                local_at_s[rows], self._estimate_local_jobs(pool, rows, airtime_ahead_s[rows])
+            )
+            gateways, starts, positions = pool.gateways[rows], starts[rows], positions[rows]
+            for ahead, used, spare in (
+                (count_ahead, self._used_counts, self._spare_counts),
+                (airtime_ahead_s, self._used_airtime_s, self._spare_airtime_s),
             ):
-                ahead[rows] = totals[ends] - totals[starts] + spare_totals[positions] - spare_totals[starts]
+                ahead[rows] = used[gateways] + spare[positions] - spare[starts]
         queued_at_s = self._estimate_offloads(
             pool.gateways, count_ahead, airtime_ahead_s + pool.offload_airtime_s
         )
         return FinishTimes(local_at_s, np.maximum(classes.offload_at_s, queued_at_s))
+
+    def _estimate_local_jobs(self, pool: Pool, rows: Indexes, airtime_ahead_s: Floats) -> Floats:
+        gateways = pool.gateways[rows]
+        # The downloads ahead, half of the airtime, precede training; all transfers precede the upload.
+        queued_s: Floats = np.maximum(airtime_ahead_s / 2 + pool.train_s[rows], airtime_ahead_s)
+        return (
+            self._slices_at_s[gateways]
+            + queued_s
+            + pool.local_airtime_s[rows]
+            + self._local_overhead_s[gateways]
+        )
 
     def _estimate_offloads(self, gateways: Indexes, count_ahead: Floats, total_airtime_s: Floats) -> Floats:
         queues = self._queues

@@ -77,12 +77,15 @@ class Queues(Table):
         return np.minimum(np.maximum(backlog_s, 0.0), 2 * REQUEST_LEAD_S) + self.gateways.latency_s[gateways]
 
     def admit_local_jobs(
-        self, gateways: Indexes, airtime_s: Floats, train_s: Floats, now_s: float, limit_at_s: float
+        self, gateways: Indexes, airtime_s: Floats, other_s: Floats, now_s: float, limit_at_s: float
     ) -> tuple[Mask, Floats]:
-        """Enqueue the jobs that finish by `limit_at_s`. Return which those are, and all finish times."""
+        """Enqueue the jobs that finish by `limit_at_s`. Return which those are, and all finish times.
+
+        `other_s` is each job's training time and overhead.
+        """
         ready_at_s, download_s = np.maximum(self.slices_free_at_s[gateways], now_s), airtime_s / 2
         downloaded_at_s = simulate_fifo(gateways, ready_at_s, download_s)
-        finish_at_s = downloaded_at_s + train_s + download_s + self.estimate_local_overhead(gateways, now_s)
+        finish_at_s = downloaded_at_s + other_s + download_s
         is_admitted = finish_at_s <= limit_at_s
         admitted = gateways[is_admitted]
         for free_at_s, duration_s in (

@@ -17,7 +17,7 @@ def repair_jobs(
     A sensor tries its preferred mode, then each other gateway of its farm, then the other mode. It tries
     each option once, so the number of passes is bounded. `queues` is not modified.
     """
-    repair = _Repair(options, queues.copy(), now_s, limit_at_s)
+    repair = _Repair(options, queues, now_s, limit_at_s)
     repair.admit_local_jobs(prefers_local)
     repair.admit_offloads()
     repair.admit_local_jobs(~prefers_local)
@@ -26,7 +26,8 @@ def repair_jobs(
 
 class _Repair:
     def __init__(self, options: Options, queues: Queues, now_s: float, limit_at_s: float) -> None:
-        self._options, self._queues, self._now_s, self._limit_at_s = options, queues, now_s, limit_at_s
+        self._options, self._now_s, self._limit_at_s = options, now_s, limit_at_s
+        self._initial_queues, self._queues = queues, queues.copy()
         self._is_unassigned = np.ones(len(options.sensors), bool)
         self.jobs: list[Records] = []
 
@@ -40,7 +41,8 @@ class _Repair:
         is_admitted, finish_at_s = self._queues.admit_local_jobs(
             options.local_gateways[rows],
             options.local_airtime_s[rows],
-            options.train_s[rows],
+            options.train_s[rows]
+            + self._initial_queues.estimate_local_overhead(options.local_gateways[rows], self._now_s),
             self._now_s,
             self._limit_at_s,
         )

@@ -22,13 +22,18 @@ from joulefed.protocol.outcomes import DecisionReason, Mode
 MIN_REFRESH_INTERVAL_S = 1.0
 MIN_REFRESH_FRACTION = 0.04  # Of the elapsed time.
 REFRESH_FRACTION = 0.2  # Of the time until the target.
+REFRESH_GROWTH = 2.0  # Upper bound on the interval, in multiples of the elapsed time.
+COLD_REFRESH_GROWTH = 0.5  # The same in a first round, whose forecast rests on the check-ins so far.
+ARRIVAL_SURGE_FACTOR = 10  # Check-ins that multiply by this force a refresh.
 MAX_RANKING_COUNT = 4  # Per refresh: the ranking depends on the target, and the target on the ranking.
 TARGET_TOLERANCE = 0.04
 FAIRNESS_PRIORITY_SCALE = 1e-3
 TIE_BREAK_SCALE = 1e-3
-# Priors for a fleet without history. The wake window lasts this fraction of the deadline, unless the fleet
-# would then exceed both this multiple of the quorum and this multiple of the sensors seen so far.
-WINDOW_PER_DEADLINE = 0.05
+# Priors for a fleet without history. It has this multiple of the quorum, or of the sensors seen so far if
+# that is more, unless a measured arrival rate gives fewer within the default wake window. Too high an
+# estimate is corrected by polls, whereas too low an estimate fills the channels with slow uploads.
+DEFAULT_WINDOW_S = 32.0
+MIN_RATE_SAMPLE_S = 2.5
 FLEET_PER_QUORUM = 4.0
 FLEET_PER_ARRIVAL = 1.3
 MAX_SAMPLES_PER_ARRIVAL = 200
@@ -144,9 +149,10 @@ class RoundForecast:
                 break
             target_at_s = target.likely_at_s
         elapsed_s = state.get_elapsed_time(now_s)
-        interval_s = min(REFRESH_FRACTION * (target.likely_at_s - now_s), 2 * elapsed_s)
+        growth = COLD_REFRESH_GROWTH if state.arrivals.learned_window_s is None else REFRESH_GROWTH
+        interval_s = min(REFRESH_FRACTION * (target.likely_at_s - now_s), growth * elapsed_s)
         self._refresh_at_s = now_s + max(interval_s, MIN_REFRESH_INTERVAL_S, MIN_REFRESH_FRACTION * elapsed_s)
-        self._refresh_arrival_count = 4 * state.arrivals.arrived_count
+        self._refresh_arrival_count = ARRIVAL_SURGE_FACTOR * state.arrivals.arrived_count
         self._refresh_conditions = self._get_conditions(now_s)
         return supply, target
 
@@ -171,7 +177,11 @@ class RoundForecast:
             for peer in self._peers
         )
         growth = max(FLEET_PER_QUORUM * spec.quorum / total_count, FLEET_PER_ARRIVAL)
-        window_s = state.arrivals.learned_window_s or WINDOW_PER_DEADLINE * spec.settings.deadline_s
-        if 0 < (elapsed_s := state.get_elapsed_time(now_s)) < window_s:
-            growth = min(growth, window_s / elapsed_s)
+        window_s = state.arrivals.learned_window_s or DEFAULT_WINDOW_S
+        if (
+            MIN_RATE_SAMPLE_S
+            < (sample_s := state.get_elapsed_time(now_s) - state.arrivals.first_arrival_s)
+            < window_s
+        ):
+            growth = min(growth, window_s / sample_s)
         return min(growth - 1, MAX_SAMPLES_PER_ARRIVAL, MAX_SAMPLED_COUNT / own_count)

@@ -51,7 +51,7 @@ def find_target(
             total_curve += curve
             peer_variance += peer.variance
             accepted_count += peer.accepted_count
-        elif state.get_elapsed_time(now_s) < PEER_GRACE_S:
+        elif state.get_elapsed_time(now_s) < state.arrivals.first_arrival_s + PEER_GRACE_S:
             # Until a peer has a curve, it is assumed to resemble this partition.
             total_curve += own_curve
             reachable_count = math.inf
@@ -81,6 +81,8 @@ def find_target(
         at_s=float(grid.times_s[index]),
         likely_at_s=float(min(grid.times_s[0] + likely_s, grid.times_s[index])),
         quota=quota,
-        standby_until_s=float(grid.times_s[standby_index]) if standby_index < GRID_POINT_COUNT else math.inf,
+        standby_until_s=float(grid.times_s[standby_index])
+        if standby_index < GRID_POINT_COUNT and not is_unknown
+        else math.inf,
         is_reachable=is_unknown or reachable_count + tolerance >= quorum,
     )
