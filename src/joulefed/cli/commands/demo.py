@@ -53,6 +53,8 @@ def run_command(
         raise InputError(f"--replicas={replicas} must be 1 or 3")
     if partitions is not None and not 1 <= partitions <= MAX_PARTITION_COUNT:
         raise InputError(f"--partitions={partitions} must be between 1 and {MAX_PARTITION_COUNT}")
+    if not 0 <= dashboard_port <= 65535:
+        raise InputError(f"--dashboard-port={dashboard_port} must be between 0 and 65535")
     core_count = sizing.count_cores()
     options = DemoOptions(
         replica_count=replicas or _choose_replica_count(),

@@ -49,7 +49,7 @@ class DemoResult(msgspec.Struct, frozen=True, kw_only=True):
     model_version: int
     initial_loss: float
     final_loss: float
-    losses: list[float]  # By version.
+    losses: list[float]  # Of the initial model, and after each published round.
     violation_count: int
     violations: list[str]
     overloaded_round_count: int
@@ -124,6 +124,7 @@ class _Demo:
         self, driver: RoundDriver, print_result: Callable[[DemoResult], None]
     ) -> DemoResult:
         await driver.start_rounds()
+        self._supervision.spare_replica_count = self._options.replica_count // 2
         await driver.follow_rounds()
         self._progress.stop_bar()
         result = await self._audit_rounds(driver)

@@ -10,6 +10,7 @@ import psutil
 
 from joulefed.cluster.local import LocalCluster
 from joulefed.cluster.processes import wait_for_first
+from joulefed.errors import JoulefedError
 from joulefed.simulation.fleet.processes import FleetProcesses, HostProcess
 from joulefed.simulation.fleet.progress import DemoProgress
 from joulefed.simulation.fleet.reports import Report
@@ -22,6 +23,7 @@ class Supervision:
         self._cluster = cluster
         self._fleet = fleet
         self._progress = progress
+        self.spare_replica_count = 0  # A new cluster needs all of its replicas to start.
 
     def start_replicas(self) -> None:
         """Start the replicas that are not running, and replace `processes.json` atomically."""
@@ -48,7 +50,7 @@ class Supervision:
         return _sum_cpu_time([host.pid for host in self._fleet.hosts], include_children=False)
 
     async def _watch_replicas(self) -> NoReturn:
-        """Leave a stopped minority stopped, to show the failover. Restart a stopped majority."""
+        """Leave a killed replica stopped, to show the failover, unless the cluster needs it."""
         reported_names: set[str] = set()
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
@@ -57,11 +59,16 @@ class Supervision:
                 exit_code = self._cluster.processes[name].returncode
                 self._progress.print_warning(f"{name} has stopped with exit code {exit_code}")
             reported_names = stopped_names
-            if 2 * len(stopped_names) > len(self._cluster.processes):
-                self._progress.print_line(
-                    f"no majority is left: restarting {', '.join(sorted(stopped_names))}"
-                )
-                self.start_replicas()
+            if len(stopped_names) > self.spare_replica_count:
+                self._restart_replicas(sorted(stopped_names))
+
+    def _restart_replicas(self, names: list[str]) -> None:
+        for name in names:
+            if self._cluster.processes[name].returncode > 0:
+                log_lines = self._cluster.get_log_path(name).read_text(errors="replace").splitlines()
+                raise JoulefedError(f"{name} failed: {''.join(log_lines[-1:])}")
+        self._progress.print_line(f"restarting {', '.join(names)}, without which no round can run")
+        self.start_replicas()
 
     async def _watch_host(self, host: HostProcess, record_report: Callable[[Report], None]) -> NoReturn:
         await self._fleet.receive_reports(host, record_report)
