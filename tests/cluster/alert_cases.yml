@@ -1,0 +1,22 @@
+# Input of `promtool test rules`: a cluster that is healthy for two hours, and then has every fault.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="joulefed",replica="a",partition="0"}', values: 1+0x120 0+0x120}
+      - {series: 'joulefed_partition_owned{replica="b",partition="0"}', values: 1+0x240}
+      - {series: 'joulefed_metadata_age_seconds{replica="b",partition="0"}', values: 1+0x120 60+60x120}
+      - {series: joulefed_last_round_deadline_missed, values: 0+0x120 1+0x120}
+      - {series: joulefed_paused, values: 0+0x240}
+      - {series: joulefed_silent_farms, values: 0+0x120 3+0x120}
+      - {series: 'joulefed_refused_updates_total{reason="invalid_update"}', values: 0+0x120 1+1x120}
+      - {series: 'joulefed_commit_duration_seconds_bucket{le="0.1"}', values: 0+9x120 1080+0x120}
+      - {series: 'joulefed_commit_duration_seconds_bucket{le="5"}', values: 0+9x240}
+      - {series: 'joulefed_commit_duration_seconds_bucket{le="+Inf"}', values: 0+9x240}
+      - {series: joulefed_disk_free_ratio, values: 0.5+0x120 0.1+0x120}
+      - {series: joulefed_certificate_expiry_timestamp_seconds, values: 5191200+0x240}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 115m, exp_samples: []}
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 200m
+        exp_samples: [{labels: "{}", value: 9}]
