@@ -36,21 +36,21 @@ def summarize_rounds(rounds: list[dict[str, float]]) -> dict:
 
 
 async def measure_dense_rounds(options: argparse.Namespace) -> dict:
-    flower_version = get_flower_version(options.flower_python)
+    flower_version = None if options.skip_flower else get_flower_version(options.flower_python)
     try:
         model = msgspec.convert({"parameter_count": options.parameters}, ModelSettings)
     except msgspec.ValidationError as error:
         raise InputError(f"--parameters={options.parameters}: {error}") from error
     round_count = WARM_UP_ROUND_COUNT + options.rounds
     joulefed_rounds, audit = await measure_joulefed_rounds(options, model, round_count)
+    flower = None
+    if flower_version is not None:
+        flower = {**summarize_rounds(measure_flower_rounds(options, round_count)), "version": flower_version}
     return {
         "gateway_count": options.gateways,
         "update_bytes": 4 * options.parameters,
         "joulefed": {**summarize_rounds(joulefed_rounds), "audit": audit},
-        "flower": {
-            **summarize_rounds(measure_flower_rounds(options, round_count)),
-            "version": flower_version,
-        },
+        "flower": flower,
     }
 
 
@@ -60,5 +60,6 @@ if __name__ == "__main__":
     parser.add_argument("--parameters", type=parse_count, default=ModelSettings().parameter_count)
     parser.add_argument("--rounds", type=parse_count, default=3, help="measured rounds, after the warm-up")
     parser.add_argument("--flower-python", default=sys.executable, help="an interpreter that has Flower")
+    parser.add_argument("--skip-flower", action="store_true", help="measure only joulefed")
     add_testbed_options(parser)
     run_benchmark(parser, measure_dense_rounds)
