@@ -1,10 +1,14 @@
 """File system operations that are durable when they return. All of them block."""
 
 import os
+import sys
 from pathlib import Path
 from typing import NoReturn
 
 import structlog
+
+# Larger files are rarely read again. Reusing their pages costs less than new ones (journal/scaling.md).
+MAX_CACHED_BYTES = 2**17
 
 
 def exit_after_failed_fsync(path: Path, error: Exception) -> NoReturn:
@@ -48,6 +52,8 @@ def replace_file(path: Path, data: bytes, temporary_path: Path) -> None:
             while remaining:
                 remaining = remaining[os.write(descriptor, remaining) :]
             sync_descriptor(descriptor, temporary_path)
+            if len(data) > MAX_CACHED_BYTES and sys.platform == "linux":
+                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
         finally:
             os.close(descriptor)
         temporary_path.replace(path)
