@@ -23,7 +23,7 @@ BASE_TIMEOUT_S = 5.0
 MAX_TIMEOUT_DOUBLING_COUNT = 4
 MIN_BACKHAUL_BYTES_PER_S = 10_000
 FETCH_TIMEOUT_S = 120.0
-PROBE_DELAY_S = 1.5
+PROBE_DELAY_S = 2.0  # No takeover happens earlier, and a probe costs a TLS handshake.
 PROBE_INTERVAL_S = 0.5
 MIN_BACKOFF_S = 0.2
 MAX_BACKOFF_S = 15.0
@@ -141,7 +141,7 @@ class GatewayClient:
             await asyncio.sleep(max(delay_s, PROBE_INTERVAL_S, -delay_s * BACKOFF_FRACTION))
 
     async def _probe_replica(self, name: str) -> None:
-        reply = await self._transport.exchange(self._urls[name], messages.WatchRound(0, 0, 0), PROBE_DELAY_S)
+        reply = await self._transport.exchange(self._urls[name], messages.WatchRound(0, 0, 0), BASE_TIMEOUT_S)
         if isinstance(reply, messages.RoundChanged):
             self._confirm_owner(name)
         elif isinstance(reply, Retry) and reply.owner in self._urls:
