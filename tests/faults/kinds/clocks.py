@@ -5,9 +5,10 @@ import contextlib
 from collections.abc import Iterator
 
 from tests.faults.kinds.fault import Fault
+from tests.faults.kinds.processes import kill_at_once, start_in_random_order
 
 _OFFSETS_S = (3.0, 60.0, 3600.0, 30 * 86400.0)
-_REBALANCE_S = 10.0
+_BOOT_S = 8.0
 
 
 async def skew_wall_clock(fault: Fault) -> None:
@@ -17,12 +18,12 @@ async def skew_wall_clock(fault: Fault) -> None:
 
 
 async def restart_with_wrong_clock(fault: Fault) -> None:
-    """Boot with a wrong wall clock, which is corrected only after the replica has taken partitions back."""
-    async with fault.target.lock:
+    """Boot all replicas, one with a wrong wall clock, so that none has seen the round change itself."""
+    async with fault.lock_all_replicas() as replicas:
         with _step_wall_clock(fault):
-            fault.target.kill()
-            fault.target.start()
-            await asyncio.sleep(_REBALANCE_S + fault.duration_s)
+            kill_at_once(replicas)
+            await start_in_random_order(fault, replicas)
+            await asyncio.sleep(_BOOT_S)
 
 
 async def change_clock_rate(fault: Fault) -> None:
