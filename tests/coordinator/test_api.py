@@ -62,6 +62,9 @@ def test_status_rounds_and_explain_describe_the_published_round(cluster):
 def test_rollback_republishes_old_weights_and_prune_deletes_older_versions(cluster, tmp_path):
     assert run_command(cluster, "pause", "--json")["is_paused"]
     assert run_command(cluster, "model", "rollback", 0, "--json")["model_version"] == 2
+    retry = json.dumps({"version": 0, "newest_version": 1}).encode()
+    _, content = asyncio.run(send_raw_request(cluster.client_config, "/v1/model/rollback", retry))
+    assert json.loads(content)["model_version"] == 2
     assert not run_command(cluster, "resume", "--json")["is_paused"]
     for version in range(3):
         run_command(cluster, "model", "export", tmp_path / f"{version}.npz", "--version", version)

@@ -58,12 +58,19 @@ async def test_record_search_finds_every_round_across_skip_links():
 
 
 @pytest.mark.parametrize(
-    ("oldest_at_s", "quota_bytes", "expected"), [(0, 1000, 0), (1800, 1000, 3), (0, 30, 4), (1e9, 0, 5)]
+    ("retention_s", "quota_bytes", "expected"), [(4500, 1000, 0), (2700, 1000, 3), (4500, 30, 4), (0, 0, 5)]
 )
 async def test_retention_follows_age_and_quota_but_keeps_the_newest_rounds(
-    oldest_at_s, quota_bytes, expected
+    retention_s, quota_bytes, expected
 ):
     log = await run_empty_rounds(5)
     log.open_round()
     round_sizes = dict.fromkeys(range(1, 7), 10)
-    assert choose_retained_round(log.partition, round_sizes, oldest_at_s, quota_bytes) == expected
+    assert choose_retained_round(log.partition, round_sizes, retention_s, quota_bytes) == expected
+
+
+async def test_clock_jump_deletes_no_round():
+    log = await run_empty_rounds(5)
+    log.entry = replace(log.entry, next_open_at_s=30 * 86400.0)
+    log.open_round()
+    assert choose_retained_round(log.partition, {}, 7 * 86400.0, 1000) == 0

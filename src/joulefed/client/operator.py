@@ -158,8 +158,8 @@ class OperatorClient:
     async def roll_back_model(self, version: int) -> ClusterStatus:
         """Republish `version` as the next version, once no round is in progress."""
         await self.fetch_model(version)  # Refuses an unknown version before the wait.
-        await self._wait_for_round_end()
-        return await self.call_endpoint(endpoints.ROLLBACK, operator.VersionChoice(version))
+        status = await self._wait_for_round_end()
+        return await self.call_endpoint(endpoints.ROLLBACK, operator.Rollback(version, status.model_version))
 
     async def prune_models(self, before_version: int) -> ClusterStatus:
         return await self.call_endpoint(endpoints.PRUNE, operator.VersionChoice(before_version))

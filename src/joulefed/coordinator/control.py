@@ -6,7 +6,7 @@ from collections.abc import Callable, Mapping
 import msgspec
 from msgspec.structs import replace
 
-from joulefed.coordinator.history import find_model
+from joulefed.coordinator.history import find_model, find_record
 from joulefed.coordinator.publishing import Publisher
 from joulefed.coordinator.records import CONTROL_KEY, ROUND_KEY, Control, Stored, View
 from joulefed.coordinator.rounds import build_cluster_status, compute_wake_delay
@@ -55,12 +55,14 @@ class Controls:
 
         return await self._update_control(apply_change)
 
-    async def roll_back_model(self, choice: operator.VersionChoice) -> ClusterStatus:
+    async def roll_back_model(self, choice: operator.Rollback) -> ClusterStatus:
         """Republish the weights of `version` as the next version; 503 while a round is in progress."""
         view = self._tracker.view
         await find_model(self._worker.blobs.read_blob, view, choice.version)
         publisher = Publisher(self._tracker, self._worker.blobs)
-        if not view.round.has_ended or not await publisher.republish_version(view, choice.version):
+        if view.round.version != choice.newest_version:
+            await self._require_completed_rollback(view, choice)
+        elif not view.round.has_ended or not await publisher.republish_version(view, choice.version):
             raise UnavailableError(f"round {self._tracker.view.round.round_id} is in progress")
         return build_cluster_status(self._tracker.view, self._tracker.clock.get_time())
 
@@ -80,6 +82,17 @@ class Controls:
         # Two poll intervals, after which every connected worker has seen the change.
         await asyncio.sleep(self._worker.config.failover_timeout_s / 2)
         return status
+
+    async def _require_completed_rollback(self, view: View, choice: operator.Rollback) -> None:
+        version = choice.newest_version + 1
+        read_blob = self._worker.blobs.read_blob
+        round_id = (await find_model(read_blob, view, version)).round_id
+        record = await find_record(read_blob, view.round.record, lambda summary: summary.round_id > round_id)
+        if record is None or record.summary.source_version != choice.version:
+            raise InputError(
+                f"newest_version={choice.newest_version} is outdated: version {view.round.version} has been "
+                "published; repeat the rollback"
+            )
 
     async def _update_control(self, change: Callable[[Control], Control]) -> ClusterStatus:
         return await self._update_values(lambda view: {CONTROL_KEY: change(view.control)})

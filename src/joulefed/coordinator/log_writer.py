@@ -88,7 +88,7 @@ class LogWriter:
         retained_round_id = choose_retained_round(
             partition,
             self._blobs.get_round_sizes(),
-            oldest_at_s=self._tracker.clock.get_time() - config.retention_s,
+            retention_s=config.retention_s,
             quota_bytes=config.segment_quota_bytes / config.partition_count,
         )
         checkpoint = partition.build_checkpoint(receipts, retained_round_id)

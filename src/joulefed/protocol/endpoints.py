@@ -41,7 +41,7 @@ BLOB = Endpoint("GET", "/v1/log/blob", operator.BlobQuery, bytes)
 PAUSE = Endpoint("POST", "/v1/pause", operator.Parameters, operator.ClusterStatus)
 RESUME = Endpoint("POST", "/v1/resume", operator.Resumption, operator.ClusterStatus)
 SETTINGS = Endpoint("POST", "/v1/settings", operator.SettingsChange, operator.ClusterStatus)
-ROLLBACK = Endpoint("POST", "/v1/model/rollback", operator.VersionChoice, operator.ClusterStatus)
+ROLLBACK = Endpoint("POST", "/v1/model/rollback", operator.Rollback, operator.ClusterStatus)
 PRUNE = Endpoint("POST", "/v1/model/prune", operator.VersionChoice, operator.ClusterStatus)
 REVOKE = Endpoint("POST", "/v1/revocations", operator.Revocation, operator.ClusterStatus)
 

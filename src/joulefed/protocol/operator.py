@@ -56,6 +56,10 @@ class VersionChoice(Parameters, frozen=True):
     version: Counter
 
 
+class Rollback(VersionChoice, frozen=True):
+    newest_version: Counter  # The version to replace, which makes a retry or a delayed copy harmless.
+
+
 class Revocation(Parameters, frozen=True):
     serials: Annotated[list[Annotated[str, Meta(pattern="^[0-9a-fA-F]{1,40}$")]], Meta(max_length=1000)]
 
