@@ -19,10 +19,10 @@ from joulefed.planner.round_state import RoundState
 from joulefed.planner.types import Floats, Indexes, Mask, Outlook, Records
 from joulefed.protocol.outcomes import DecisionReason, Mode
 
-MIN_REFRESH_INTERVAL_S = 1.0
-MIN_REFRESH_FRACTION = 0.04  # Of the elapsed time.
-REFRESH_FRACTION = 0.2  # Of the time until the target.
-REFRESH_GROWTH = 2.0  # Upper bound on the interval, in multiples of the elapsed time.
+MIN_REFRESH_INTERVAL_S = 1.5
+MIN_REFRESH_FRACTION = 0.08  # Of the elapsed time.
+REFRESH_FRACTION = 0.35  # Of the time until the target.
+REFRESH_GROWTH = 3.0  # Upper bound on the interval, in multiples of the elapsed time.
 COLD_REFRESH_GROWTH = 0.5  # The same in a first round, whose forecast rests on the check-ins so far.
 ARRIVAL_SURGE_FACTOR = 10  # Check-ins that multiply by this force a refresh.
 MAX_RANKING_COUNT = 4  # Per refresh: the ranking depends on the target, and the target on the ranking.
@@ -172,16 +172,12 @@ class RoundForecast:
         """Return the sensors to come per sensor seen, for a fleet whose size is not known yet."""
         state, spec = self._state, self._state.spec
         own_count = max(state.arrivals.arrived_count, 1)
-        total_count = own_count + sum(
-            peer.arrived_count if peer.round_id == spec.round_id and peer.supply_curve else own_count
-            for peer in self._peers
-        )
+        sample_s = state.get_elapsed_time(now_s) - state.arrivals.first_arrival_s
+        is_measured = sample_s > MIN_RATE_SAMPLE_S
+        counts = [peer.arrived_count if peer.round_id == spec.round_id else 0 for peer in self._peers]
+        total_count = own_count + sum(count if count or is_measured else own_count for count in counts)
         growth = max(FLEET_PER_QUORUM * spec.quorum / total_count, FLEET_PER_ARRIVAL)
         window_s = state.arrivals.learned_window_s or DEFAULT_WINDOW_S
-        if (
-            MIN_RATE_SAMPLE_S
-            < (sample_s := state.get_elapsed_time(now_s) - state.arrivals.first_arrival_s)
-            < window_s
-        ):
+        if is_measured and sample_s < window_s:
             growth = min(growth, window_s / sample_s)
         return min(growth - 1, MAX_SAMPLES_PER_ARRIVAL, MAX_SAMPLED_COUNT / own_count)

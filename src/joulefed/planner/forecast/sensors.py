@@ -116,7 +116,10 @@ class SensorForecast:
         """Return `sensor_count` farms, in proportion to their unknown sensors so far plus two."""
         state = self._state
         seen_farms = state.fleet.sensors.farm[state.sensors.has_arrived & ~state.sensors.is_known]
-        totals: Floats = (np.bincount(seen_farms, minlength=state.fleet.farms.row_count) + 2.0).cumsum()
+        counts = np.bincount(seen_farms, minlength=state.fleet.farms.row_count)
+        # A farm that stays silent while the others report probably has no sensors.
+        silent_weight = np.exp(1 - len(seen_farms) / np.count_nonzero(counts))
+        totals: Floats = ((counts + 2.0) * np.where(counts, 1.0, silent_weight)).cumsum()
         return totals.searchsorted((np.arange(sensor_count) + 0.5) * totals[-1] / max(sensor_count, 1))
 
     def _sample_sensors(self, farms: Indexes, now_s: float, remaining_s: float) -> Pool:
