@@ -56,7 +56,8 @@ class Worker:
     async def run_partition(self) -> None:
         while True:
             try:
-                await self._own_partition(await self._wait_for_takeover())
+                # Python 3.11 leaves a cancellation request on the task of a TaskGroup that fails.
+                await asyncio.create_task(self._own_partition(await self._wait_for_takeover()))
             except* OwnershipLostError:
                 logger.info("ownership_lost", owner=self.tracker.view.heads[self.index].owner)
             except* UnavailableError as group:
