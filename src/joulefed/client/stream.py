@@ -26,6 +26,7 @@ class Stream:
         self._request_numbers = itertools.count()
         self._replies: dict[bytes, asyncio.Future[bytes | None]] = {}
         self._chunks: list[bytes] = []
+        self._full_chunk_count = 0
         self._error_type = UnavailableError
         self._cause = "the connection closed"
         self.is_closed = False
@@ -34,6 +35,7 @@ class Stream:
     async def exchange(self, request: bytes, timeout_s: float) -> bytes:
         request_id = (next(self._request_numbers) % 256**REQUEST_ID_BYTES).to_bytes(REQUEST_ID_BYTES)
         reply = self._replies[request_id] = asyncio.Future[bytes | None]()
+        full_chunk_count = self._full_chunk_count
         try:
             async with limit_wait(timeout_s):
                 await self._is_settled.wait()
@@ -42,7 +44,11 @@ class Stream:
                     if (content := await reply) is not None:
                         return content
         except TimeoutError:
-            self.close(f"no response within {timeout_s:g} s")
+            cause = f"no response within {timeout_s:g} s"
+            if self._full_chunk_count > full_chunk_count:
+                # A large reply is arriving over a slow link. Closing would restart it at its first byte.
+                raise UnavailableError(f"{self._url}: {cause}") from None
+            self.close(cause)
         except (
             aiohttp.ClientError,
             OSError,
@@ -88,3 +94,5 @@ class Stream:
             if reply is not None and not reply.done():
                 reply.set_result(b"".join(self._chunks))
             self._chunks.clear()
+        else:
+            self._full_chunk_count += 1
