@@ -5,10 +5,11 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
-from joulefed.protocol.fields import NonNegative, Positive, PositiveCount
+from joulefed.protocol.fields import MAX_QUANTITY, NonNegative, Positive, PositiveCount
 from joulefed.protocol.outcomes import PolicyName
 
 MAX_PARAMETER_COUNT = 2**22
+RoundDuration = Annotated[float, Meta(ge=0.001, le=MAX_QUANTITY)]  # The planner divides by it.
 
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -20,8 +21,8 @@ class RoundSettings(Settings, frozen=True, kw_only=True):
 
     quorum: PositiveCount
     min_quorum: PositiveCount | None = None  # Default: `quorum`.
-    period_s: Positive = 900.0
-    deadline_s: Positive = 600.0
+    period_s: RoundDuration = 900.0
+    deadline_s: RoundDuration = 600.0
     reserve_j: NonNegative = 2.0
     policy: PolicyName = PolicyName.INCREMENTAL
     batch_interval_s: Positive = 0.25  # Longest time that a gateway holds a check-in or an update.
