@@ -60,7 +60,10 @@ class OperatorApi:
         except (msgspec.DecodeError, ValueError, RecursionError) as error:
             raise InputError(str(error)[:300]) from error
         if endpoint not in _LOCAL_ENDPOINTS:
-            require_version(await self._tracker.read_view(), min_version)
+            # A new process sends no min_version, and etcd's reads, unlike its swaps, can be stale after a
+            # pause (journal/library-assumptions.md).
+            await self._tracker.swap_values({}, {})
+            require_version(self._tracker.view, min_version)
         result = await OPERATIONS[endpoint](self._services[endpoint.method], parameters)
         if endpoint is endpoints.METRICS:
             return web.Response(body=result, headers={"Content-Type": CONTENT_TYPE_LATEST})
