@@ -54,9 +54,21 @@ def update_replica(world: World, index: int, **changes: object) -> World:
 def commit_entry(world: World, leader: int, follower: int) -> World:
     if world[leader].log < COMPLETE:
         raise LostWriteError(f"leader={leader} lacks a committed entry in {world}")
-    return tuple(
-        replace(replica, log=COMPLETE if index in (leader, follower) else min(replica.log, LAGGING))
-        for index, replica in enumerate(world)
+    return tuple(rescale_levels(replica, index in (leader, follower)) for index, replica in enumerate(world))
+
+
+@functools.cache
+def rescale_levels(replica: Replica, has_new_entry: bool) -> Replica:
+    """Levels are relative to the newest commit, so a commit also lowers every position read before it."""
+
+    def lower_position(position: LogPosition | None) -> LogPosition | None:
+        return position and replace(position, term=min(position.term, LAGGING))
+
+    return replace(
+        replica,
+        log=COMPLETE if has_new_entry else min(replica.log, LAGGING),
+        gate=replace(replica.gate, position=lower_position(replica.gate.position)),
+        report=replica.report and (lower_position(replica.report[0]), replica.report[1]),
     )
 
 

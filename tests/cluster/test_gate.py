@@ -1,5 +1,7 @@
 """The start gate's state machine."""
 
+from itertools import combinations
+
 import pytest
 from msgspec.structs import replace
 
@@ -42,6 +44,10 @@ def choose_all_replicas(positions):
     return [tuple(positions)]
 
 
+def choose_any_usable_pair(positions):
+    return list(combinations([name for name, position in positions.items() if position], 2))
+
+
 def choose_first_two_replicas(positions):
     return [tuple(positions)[:2]]
 
@@ -54,6 +60,7 @@ def choose_first_two_replicas(positions):
         ("apply_event", answer_while_running),
         ("list_starting_pairs", choose_all_replicas),
         ("list_starting_pairs", choose_first_two_replicas),
+        ("list_starting_pairs", choose_any_usable_pair),
     ],
 )
 def test_exploration_finds_the_write_that_a_planted_bug_loses(function_name, planted_bug):
