@@ -52,7 +52,7 @@ def test_closed_round_assigns_nothing_and_keeps_the_explanation(policy):
 
 @both_policies
 def test_unreachable_quorum_costs_no_job(policy):
-    _, plan = plan_round(policy, 20, 30)
+    _, plan = plan_round(policy, 50, 51)
     assert len(plan.assignments) == 0
     assert set(plan.decisions["reason"]) == {DecisionReason.QUORUM_UNREACHABLE}
 
@@ -105,6 +105,16 @@ def test_partition_takes_over_the_share_of_an_empty_silent_or_stalled_peer():
     assert count_jobs(live) < 30
     for peer in (stalled, Outlook(), empty.get_outlook(60.0)):
         assert count_jobs(peer) >= 40
+
+
+def test_updates_delayed_by_a_failover_are_not_taken_as_lost():
+    planner = create_planner(200, 4)
+    open_round(planner, 60, "incremental")
+    for step in range(4):
+        commit_reports(planner, build_reports(np.arange(200), slot_count=4), step * 0.5)
+    poll = build_reports(np.flatnonzero(planner.get_job_gateways(np.arange(200)) < 0), slot_count=4)
+    assert len(commit_reports(planner, poll, 16.0).assignments) < 10
+    assert sum(len(commit_reports(planner, poll, float(now_s)).assignments) for now_s in range(17, 36)) > 40
 
 
 def test_quorum_is_lowered_only_if_the_forecast_cannot_reach_it():

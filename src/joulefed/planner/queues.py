@@ -62,7 +62,8 @@ class Queues(Table):
     def get_core_free_times(self, gateways: Indexes, offsets: Indexes | int) -> Floats:
         """Return when the core becomes free that serves each gateway's job number `offsets` from now."""
         cores = (self.core_job_count[gateways] + offsets) % self.core_count[gateways]
-        return self.core_free_at_s.take(gateways * self.core_free_at_s.shape[1] + cores)
+        cells: Indexes = gateways * self.core_free_at_s.shape[1] + cores
+        return self.core_free_at_s.take(cells)
 
     def estimate_backlog(self, gateways: Indexes, now_s: float) -> Floats:
         """Return the time until each gateway has both an idle channel and an idle core."""

@@ -13,6 +13,7 @@ from joulefed.planner.fleet import Fleet
 from joulefed.planner.history import SensorHistory, Statistics
 from joulefed.planner.options import Options, build_options
 from joulefed.planner.queues import Queues
+from joulefed.planner.stalls import StallDetector
 from joulefed.planner.table import Table
 from joulefed.planner.types import DECISION_DTYPE, Floats, Indexes, Mask, Records, RoundSpec
 from joulefed.protocol.outcomes import Mode
@@ -63,6 +64,7 @@ class RoundState:
         self.limit_at_s = spec.opened_at_s + spec.settings.close_after_s
         self.salt = statistics.seed * 1_000_003 + spec.round_id
         self.queues = Queues(fleet.gateways)
+        self.stalls = StallDetector(spec.opened_at_s, spec.settings.batch_interval_s)
         self.jobs = JobTable()
         self.accepted_count = 0
         self.lost_count = 0
@@ -75,6 +77,14 @@ class RoundState:
 
     def get_elapsed_time(self, now_s: float) -> float:
         return max(now_s - self.spec.opened_at_s, 0.0)
+
+    def has_window_ended(self, now_s: float) -> bool:
+        return self.arrivals.is_complete(self.get_elapsed_time(self.stalls.get_evidence_time(now_s)))
+
+    def expects_unknown_sensors(self, now_s: float) -> bool:
+        return self.arrivals.expects_unknown_sensors(
+            self.get_elapsed_time(self.stalls.get_evidence_time(now_s))
+        )
 
     def build_options(self, balances: Balances, now_s: float) -> Options:
         reserve_j = self.spec.settings.reserve_j
@@ -99,7 +109,7 @@ class RoundState:
         """Return which of `sensors` check in for the first time in this round."""
         is_first = ~self.sensors.has_arrived[sensors]
         self.sensors.has_arrived[sensors] = True
-        self.farms.contact_at_s[self.fleet.sensors.farm[sensors]] = now_s
+        self._record_contact(sensors, now_s)
         self.arrivals.record_arrivals(self.sensors.is_known[sensors[is_first]], self.get_elapsed_time(now_s))
         return is_first
 
@@ -128,7 +138,7 @@ class RoundState:
 
     def end_jobs(self, sensors: Indexes, status: JobStatus, now_s: float) -> None:
         """Set the status of the jobs of `sensors`. An update overrides a loss, and is final."""
-        self.farms.contact_at_s[self.fleet.sensors.farm[sensors]] = now_s
+        self._record_contact(sensors, now_s)
         jobs, indexes = self.jobs, self.sensors.job_index[sensors]
         indexes = indexes[indexes >= 0]
         previous = jobs.status[indexes]
@@ -136,3 +146,7 @@ class RoundState:
         jobs.status[indexes], jobs.ended_at_s[indexes] = status.value, now_s
         self.accepted_count = int(np.count_nonzero(jobs.status == JobStatus.ACCEPTED.value))
         self.lost_count = int(np.count_nonzero(jobs.status)) - self.accepted_count
+
+    def _record_contact(self, sensors: Indexes, now_s: float) -> None:
+        self.farms.contact_at_s[self.fleet.sensors.farm[sensors]] = now_s
+        self.stalls.record_messages(len(sensors), now_s)

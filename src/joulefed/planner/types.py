@@ -89,6 +89,7 @@ class Outlook(msgspec.Struct, frozen=True, array_like=True):
     sustainable_count: float = 0.0  # Between rounds: the updates that several more rounds can each reach.
     created_at_s: float = 0.0
     arrived_count: int = 0  # Sensors that have checked in.
+    lossless_count: int = 0  # Updates by the deadline if no further job is lost.
     variance: float = 0.0  # Of the number of updates by the target time.
     supply_curve: bytes = b""  # See forecast/curve.py.
 

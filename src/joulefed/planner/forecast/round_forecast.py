@@ -100,12 +100,13 @@ class RoundForecast:
         supply, target = self.update_target(now_s, self._peers)
         curve = np.maximum(supply.curve, supply.committed_curve)
         has_curve = curve[-1] > 0 or state.arrivals.arrived_count > 0 or state.statistics.round_number > 1
-        is_unknown = state.arrivals.expects_unknown_sensors(state.get_elapsed_time(now_s))
+        is_unknown = state.expects_unknown_sensors(now_s)
         return Outlook(
             round_id=state.spec.round_id,
             accepted_count=state.accepted_count,
             expected_count=max(float(supply.committed_curve[-1]), state.accepted_count),
             reachable_count=max(supply.reachable_count, state.spec.quorum if is_unknown else 0),
+            lossless_count=max(supply.lossless_count, state.spec.quorum if is_unknown else 0),
             created_at_s=now_s,
             variance=max(float(supply.variance_curve[target.grid_index]), 0.0),
             supply_curve=encode_curve(curve, target.grid_index) if has_curve else b"",
@@ -121,7 +122,7 @@ class RoundForecast:
 
     def _get_conditions(self, now_s: float) -> tuple[bool, int]:
         state = self._state
-        return state.arrivals.is_complete(state.get_elapsed_time(now_s)), state.fleet.gateway_revision
+        return state.has_window_ended(now_s), state.fleet.gateway_revision
 
     def _is_stale(self, supply: Supply, now_s: float) -> bool:
         return (
@@ -151,6 +152,8 @@ class RoundForecast:
         elapsed_s = state.get_elapsed_time(now_s)
         growth = COLD_REFRESH_GROWTH if state.arrivals.learned_window_s is None else REFRESH_GROWTH
         interval_s = min(REFRESH_FRACTION * (target.likely_at_s - now_s), growth * elapsed_s)
+        if state.stalls.get_evidence_time(now_s) < now_s:
+            interval_s = 0.0
         self._refresh_at_s = now_s + max(interval_s, MIN_REFRESH_INTERVAL_S, MIN_REFRESH_FRACTION * elapsed_s)
         self._refresh_arrival_count = ARRIVAL_SURGE_FACTOR * state.arrivals.arrived_count
         self._refresh_conditions = self._get_conditions(now_s)
@@ -172,7 +175,9 @@ class RoundForecast:
         """Return the sensors to come per sensor seen, for a fleet whose size is not known yet."""
         state, spec = self._state, self._state.spec
         own_count = max(state.arrivals.arrived_count, 1)
-        sample_s = state.get_elapsed_time(now_s) - state.arrivals.first_arrival_s
+        sample_s = (
+            state.get_elapsed_time(state.stalls.get_evidence_time(now_s)) - state.arrivals.first_arrival_s
+        )
         is_measured = sample_s > MIN_RATE_SAMPLE_S
         counts = [peer.arrived_count if peer.round_id == spec.round_id else 0 for peer in self._peers]
         total_count = own_count + sum(count if count or is_measured else own_count for count in counts)

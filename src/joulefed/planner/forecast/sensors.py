@@ -51,7 +51,7 @@ class SensorForecast:
         """Return the sensors to come, among them `unknown_ratio` times the unknown sensors seen so far."""
         state, arrivals = self._state, self._state.arrivals
         elapsed_s = state.get_elapsed_time(now_s)
-        if arrivals.is_complete(elapsed_s):
+        if state.has_window_ended(now_s):
             return []
         remaining_s = arrivals.estimate_remaining_window(elapsed_s)
         missing = (state.sensors.is_known & ~state.sensors.has_arrived).nonzero()[0]
@@ -61,7 +61,7 @@ class SensorForecast:
             pools.append(
                 self._sample_sensors(state.fleet.sensors.farm[missing[~has_report]], now_s, remaining_s)
             )
-        if arrivals.expects_unknown_sensors(elapsed_s):
+        if state.expects_unknown_sensors(now_s):
             farms = self._sample_unknown_farms(round(unknown_ratio * arrivals.unknown_count))
             pools.append(self._sample_sensors(farms, now_s, unknown_ratio * elapsed_s))
         return pools
@@ -120,7 +120,8 @@ class SensorForecast:
         # A farm that stays silent while the others report probably has no sensors.
         silent_weight = np.exp(1 - len(seen_farms) / np.count_nonzero(counts))
         totals: Floats = ((counts + 2.0) * np.where(counts, 1.0, silent_weight)).cumsum()
-        return totals.searchsorted((np.arange(sensor_count) + 0.5) * totals[-1] / max(sensor_count, 1))
+        quantiles: Floats = (np.arange(sensor_count) + 0.5) * totals[-1] / max(sensor_count, 1)
+        return totals.searchsorted(quantiles)
 
     def _sample_sensors(self, farms: Indexes, now_s: float, remaining_s: float) -> Pool:
         """Return one sensor per element of `farms`, copied from a check-in, preferably of the same farm."""

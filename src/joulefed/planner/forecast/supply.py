@@ -32,13 +32,15 @@ class Supply:
     curve: Floats
     variance_curve: Floats
     reachable_count: float  # Updates by the deadline at optimistic survival.
+    lossless_count: int  # The same if no further job is lost.
 
     def __init__(self, state: RoundState, grid: TimeGrid, pool: Pool, now_s: float) -> None:
         self._state, self._grid, self._pool, self.now_s = state, grid, pool, now_s
-        progress = simulate_jobs(state, now_s)
+        evidence_at_s = state.stalls.get_evidence_time(now_s)
+        progress = simulate_jobs(state, evidence_at_s)
         state.queues = progress.queues
         self._queues = progress.queues.copy()
-        self._liveness = _estimate_farm_liveness(state, progress, now_s)[state.fleet.gateways.farm]
+        self._liveness = _estimate_farm_liveness(state, progress, evidence_at_s)[state.fleet.gateways.farm]
         job_liveness = self._liveness[progress.gateways]
         self.survival = estimate_survival(state, progress, state.statistics.survival, job_liveness > 0.5)
         optimistic = estimate_survival(
@@ -48,7 +50,7 @@ class Supply:
 
         offload_rates = np.where(progress.is_upload_due, 1.0, self.survival.upload) * self.survival.gateway
         rates = np.where(progress.is_local, self.survival.local, offload_rates)
-        fractions = estimate_pending_fractions(state, progress, rates, now_s)
+        fractions = estimate_pending_fractions(state, progress, rates, evidence_at_s)
         weights = rates * fractions * job_liveness * np.where(progress.is_local, LOCAL_PUNCTUALITY, 1.0)
         indexes = grid.find_indexes(np.maximum(progress.finish_at_s, now_s))
         self.committed_curve = state.accepted_count + accumulate_curve(indexes, weights)
@@ -57,7 +59,7 @@ class Supply:
         possible = np.where(
             progress.is_upload_due, state.jobs.status == JobStatus.RUNNING.value, fractions * self._best_rate
         )
-        self._possible_count = state.accepted_count + float(possible.sum())
+        self._optimistic_count = state.accepted_count + float(possible.sum())
 
     def rank_pool(self, target_at_s: float) -> None:
         self.ranking = Ranking(self._pool, self._queues, self.now_s, target_at_s, self.survival.upload)
@@ -74,9 +76,9 @@ class Supply:
         )
         self.variance_curve = self._committed_variance_curve + local_rate * (1 - local_rate) * local_counts
         self.variance_curve += offload_rate * (1 - offload_rate) * offload_counts
-        self.reachable_count = self._possible_count + self._best_rate * self._count_candidates(
-            indexes < GRID_POINT_COUNT
-        )
+        candidate_count = self._count_candidates(indexes < GRID_POINT_COUNT)
+        self.reachable_count = self._optimistic_count + self._best_rate * candidate_count
+        self.lossless_count = self._state.jobs.row_count - self._state.lost_count + candidate_count
 
     def estimate_yields(self, jobs: Records) -> Floats:
         """Return the expected number of updates from each of the new `jobs`."""
