@@ -56,5 +56,5 @@ monotonic clock.
 ## A slow link or a frozen owner
 
 A client timeout short enough for a 5 s failover (about 3 s) would never let a 1 MB fetch finish on a 1 Mbit/s backhaul.
-The gateway's client keeps long timeouts. After 1.5 s without a reply it asks the other replicas who owns the partition, and
+The gateway's client keeps long timeouts. After 2 s without a reply it asks the other replicas who owns the partition, and
 abandons its attempts only if the owner has changed.

@@ -2,6 +2,8 @@
 
 import argparse
 import asyncio
+import math
+import os
 from functools import partial
 
 import numpy as np
@@ -13,11 +15,13 @@ from joulefed.protocol.outcomes import Mode
 from joulefed.protocol.settings import ModelLayout, ModelSettings, RoundSettings
 from load.command_line import report_progress
 from load.gateway import GeneratedGateway
-from load.testbed import REPLICA_COUNT, start_testbed
+from load.testbed import start_testbed
 from load.updates import UpdateSource, UpdateTotals
 
 GATEWAY_ID = "gateway"
 GOODPUT_BPS = 1e10
+CORES_PER_PARTITION = 3
+MAX_PARTITION_COUNT = 6
 
 
 class DenseGateway(GeneratedGateway):
@@ -73,8 +77,9 @@ async def measure_joulefed_rounds(
 ) -> tuple[list[dict[str, float]], dict[str, int]]:
     """Return the figures of each round, and the audit's counts."""
     rounds = []
+    partition_count = min(math.ceil(len(os.sched_getaffinity(0)) / CORES_PER_PARTITION), MAX_PARTITION_COUNT)
     async with start_testbed(
-        options, RoundSettings(quorum=options.gateways), model, REPLICA_COUNT
+        options, RoundSettings(quorum=options.gateways), model, partition_count
     ) as testbed:
         issue_config = testbed.cluster.issue_gateway_config
         configs = [(index, issue_config(f"farm-{index}", GATEWAY_ID)) for index in range(options.gateways)]

@@ -1,6 +1,7 @@
 """The worker processes of a replica, one per partition."""
 
 import asyncio
+import os
 import sys
 from pathlib import Path
 
@@ -8,6 +9,9 @@ import structlog
 
 from joulefed.cluster.gate import Signal
 from joulefed.cluster.processes import set_parent_death_signal, stop_process, wait_for_first
+
+# With these, glibc reuses a segment's buffers instead of mapping new pages for each (journal/scaling.md).
+ALLOCATOR_SETTINGS = {"MALLOC_MMAP_THRESHOLD_": str(32 * 2**20), "MALLOC_TRIM_THRESHOLD_": str(256 * 2**20)}
 
 logger = structlog.get_logger()
 
@@ -25,6 +29,7 @@ class WorkerGroup:
                 *self._command,
                 str(partition),
                 *(["--vouched"] if is_vouched else []),
+                env={**ALLOCATOR_SETTINGS, **os.environ},
                 stdin=asyncio.subprocess.PIPE,  # A worker exits when this pipe closes.
                 pass_fds=[self._lock_descriptor],
                 preexec_fn=set_parent_death_signal,

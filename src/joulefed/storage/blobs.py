@@ -82,7 +82,7 @@ class LocalBlobStore:
     def get_path(self, ref: BlobRef) -> Path:
         return self._data_directory / f"blobs/{ref.partition}/{ref.round_id}/{ref.file_name}"
 
-    def write_blob(self, ref: BlobRef, data: bytes) -> None:
+    def write_blob(self, ref: BlobRef, data: bytes | bytearray) -> None:
         """Store `data` durably. An existing file may be corrupt or unsynced, so it is replaced."""
         self._create_round_directory(ref.round_id)
         temporary_path = self._directory / f"{next(self._temporary_numbers)}{TEMPORARY_SUFFIX}"

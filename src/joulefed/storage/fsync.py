@@ -43,7 +43,7 @@ def create_directory(directory: Path, root: Path) -> None:
         sync_path(root / parent)
 
 
-def replace_file(path: Path, data: bytes, temporary_path: Path) -> None:
+def replace_file(path: Path, data: bytes | bytearray, temporary_path: Path) -> None:
     """Replace `path` atomically through `temporary_path`, which must be on the same file system."""
     try:
         descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)

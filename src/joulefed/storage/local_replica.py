@@ -38,7 +38,7 @@ class LocalReplica:
         self._write_executor = ThreadPoolExecutor(THREAD_COUNT, thread_name_prefix="blob-write")
         self._read_executor = ThreadPoolExecutor(THREAD_COUNT, thread_name_prefix="blob-read")
 
-    async def write_blob(self, ref: BlobRef, data: bytes) -> None:
+    async def write_blob(self, ref: BlobRef, data: bytes | bytearray) -> None:
         # A thread cannot be cancelled, so the write stays in the backlog until it has really ended.
         await asyncio.shield(self._writes.start_task(self._write_blob(ref, data)))
 
@@ -89,7 +89,7 @@ class LocalReplica:
         else:
             self.round_sizes.pop(round_id, None)
 
-    async def _write_blob(self, ref: BlobRef, data: bytes) -> None:
+    async def _write_blob(self, ref: BlobRef, data: bytes | bytearray) -> None:
         with self._backlog.admit_write(len(data)):
             await _run_in_thread(self._write_executor, lambda: self._store.write_blob(ref, data))
         if ref.kind in LOG_KINDS:

@@ -5,6 +5,7 @@ from typing import Annotated
 
 import msgspec
 from aiohttp import web
+from blake3 import blake3
 
 from joulefed.errors import UnavailableError
 from joulefed.protocol.fields import Counter
@@ -16,7 +17,7 @@ from joulefed.storage.blobs import (
     parse_file_name,
 )
 from joulefed.storage.bodies import ChunkedBody
-from joulefed.storage.local_replica import LocalReplica, compute_digest_async
+from joulefed.storage.local_replica import LocalReplica
 
 BLOBS_PATH = "/v1/peer/blobs"
 ROUNDS_PATH = "/v1/peer/blob-rounds"
@@ -52,8 +53,12 @@ class PeerApi:
             raise web.HTTPLengthRequired
         if request.content_length > MAX_BLOB_BYTES:
             raise web.HTTPRequestEntityTooLarge(MAX_BLOB_BYTES, request.content_length)
-        data = await request.content.read()
-        if await compute_digest_async(data) != ref.digest:
+        data, hasher, offset = bytearray(request.content_length), blake3(), 0
+        async for chunk, _ in request.content.iter_chunks():
+            hasher.update(chunk)
+            memoryview(data)[offset : offset + len(chunk)] = chunk
+            offset += len(chunk)
+        if offset != len(data) or hasher.hexdigest() != ref.digest:
             raise web.HTTPBadRequest(text=f"the body does not match digest={ref.digest}")
         await self._local.write_blob(ref, data)
         return b""
