@@ -54,7 +54,7 @@ class PeerApi:
         if request.content_length > MAX_BLOB_BYTES:
             raise web.HTTPRequestEntityTooLarge(MAX_BLOB_BYTES, request.content_length)
         data, hasher, offset = bytearray(request.content_length), blake3(), 0
-        async for chunk, _ in request.content.iter_chunks():
+        async for chunk in request.content.iter_any():
             hasher.update(chunk)
             memoryview(data)[offset : offset + len(chunk)] = chunk
             offset += len(chunk)
