@@ -1,6 +1,7 @@
 """The contract that both metadata stores fulfil. The etcd store runs on three real members."""
 
 import asyncio
+import fcntl
 import os
 import signal
 import sqlite3
@@ -18,7 +19,7 @@ from joulefed.cluster.local import LocalCluster
 from joulefed.config import ReplicaConfig
 from joulefed.errors import InputError, UnavailableError
 from joulefed.protocol.settings import RoundSettings
-from joulefed.storage import etcd_store
+from joulefed.storage import etcd_store, sqlite_store
 from joulefed.storage.factory import open_metadata_store
 from joulefed.storage.metadata import EPOCH_KEY, MetadataStore, Snapshot, get_revision, increment_epoch
 from joulefed.storage.sqlite_store import SqliteStore
@@ -147,6 +148,28 @@ async def test_paused_etcd_member_times_out_and_another_member_takes_over(etcd_m
     finally:
         process.send_signal(signal.SIGCONT)
         await store.close()
+
+
+@pytest.mark.parametrize("stores", ["etcd"], indirect=True)
+async def test_etcd_swap_without_values_is_a_log_entry(stores):
+    store, indexes = stores[0], []
+    before = await store.read_snapshot()
+    for _ in range(5):
+        assert (await store.compare_and_swap({}, {})).snapshot == before
+        indexes.append(int((await store.call_api("/v3/maintenance/status", {}))["raftIndex"]))
+    assert indexes == sorted(set(indexes))
+
+
+async def test_sqlite_swap_waits_for_the_lock_of_another_writer(tmp_path, monkeypatch):
+    monkeypatch.setattr(sqlite_store, "LOCK_TIMEOUT_S", 0.01)
+    store = SqliteStore(tmp_path / "metadata.sqlite")
+    with (tmp_path / "metadata.sqlite-lock").open("a") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        with pytest.raises(UnavailableError):
+            await store.compare_and_swap({}, {"key": b"value"})
+        assert await store.read_snapshot() == {}
+    assert (await store.compare_and_swap({}, {"key": b"value"})).succeeded
+    await store.close()
 
 
 async def test_sqlite_store_keeps_revisions_when_reopened(tmp_path):

@@ -19,6 +19,8 @@ REQUEST_TIMEOUT_S = 1.0
 PREFERRED_MEMBER_TIMEOUT_S = 3.0
 
 _ALL_KEYS = {"key": b"\0", "range_end": b"\0"}
+# etcd serves a transaction without a write as a read, which can be stale (journal/library-assumptions.md).
+_NO_OP_WRITE = {"request_delete_range": {"key": b"absent"}}
 # With this header, a member that knows no leader fails the request instead of queueing it.
 _REQUIRE_LEADER = {"Grpc-Metadata-Hasleader": "true"}
 
@@ -51,7 +53,8 @@ class EtcdStore:
             for key, revision in expected.items()
         ]
         response = await self.call_api(
-            "/v3/kv/txn", {"compare": comparisons, "success": [*puts, read], "failure": [read]}
+            "/v3/kv/txn",
+            {"compare": comparisons, "success": [*(puts or [_NO_OP_WRITE]), read], "failure": [read]},
         )
         snapshot = _parse_snapshot(response["responses"][-1]["response_range"])
         return SwapResult(response.get("succeeded", False), snapshot)

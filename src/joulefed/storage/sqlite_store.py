@@ -1,9 +1,12 @@
 """The metadata store of a single replica: one SQLite file that its processes share."""
 
 import asyncio
+import fcntl
 import sqlite3
-from collections.abc import Callable, Mapping
+import time
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from typing import TypeVar
 
@@ -26,7 +29,7 @@ class SqliteStore:
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
 
     async def read_snapshot(self) -> Snapshot:
-        return await self._run_transaction("BEGIN", _select_entries)
+        return await self._run_transaction(_select_entries, is_write=False)
 
     async def compare_and_swap(self, expected: Mapping[str, int], values: Mapping[str, bytes]) -> SwapResult:
         def swap_entries(connection: sqlite3.Connection) -> SwapResult:
@@ -39,19 +42,20 @@ class SqliteStore:
             connection.executemany("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)", rows)
             return SwapResult(True, _select_entries(connection))
 
-        return await self._run_transaction("BEGIN IMMEDIATE", swap_entries)
+        return await self._run_transaction(swap_entries, is_write=bool(values))
 
     async def close(self) -> None:
         await asyncio.to_thread(self._executor.shutdown)
         self._disconnect()
 
     async def _run_transaction(
-        self, begin_statement: str, operation: Callable[[sqlite3.Connection], ResultT]
+        self, operation: Callable[[sqlite3.Connection], ResultT], *, is_write: bool
     ) -> ResultT:
         def run_operation() -> ResultT:
             try:
-                with self._connection or self._connect() as connection:
-                    connection.execute(begin_statement)
+                connection = self._connection or self._connect()
+                with self._exclude_other_writers() if is_write else nullcontext(), connection:
+                    connection.execute("BEGIN IMMEDIATE" if is_write else "BEGIN")
                     return operation(connection)
             except (sqlite3.Error, OSError) as error:
                 if getattr(error, "sqlite_errorname", "").endswith("_FSYNC"):
@@ -60,6 +64,21 @@ class SqliteStore:
                 raise UnavailableError(f"metadata store {self._path} failed: {error}") from error
 
         return await asyncio.get_running_loop().run_in_executor(self._executor, run_operation)
+
+    @contextmanager
+    def _exclude_other_writers(self) -> Iterator[None]:
+        """Before SQLite 3.51.3, the checkpoint after a commit can race with a writer and corrupt the file."""
+        deadline_s = time.monotonic() + LOCK_TIMEOUT_S
+        with self._path.with_name(f"{self._path.name}-lock").open("a") as file:
+            while True:
+                try:
+                    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    break
+                except BlockingIOError:
+                    if time.monotonic() >= deadline_s:
+                        raise
+                    time.sleep(0.001)
+            yield
 
     def _connect(self) -> sqlite3.Connection:
         self._path.parent.mkdir(parents=True, exist_ok=True)
