@@ -8,7 +8,7 @@ target="$(cd "$1" && pwd)/bin/etcd"
 
 # The same range as in src/joulefed/cluster/etcd_executable.py.
 is_supported() {
-    [[ "$("$1" --version 2>/dev/null)" =~ etcd\ Version:\ 3\.[4-6]\. ]]
+    [[ "$("$1" --version 2>/dev/null)" =~ etcd\ Version:\ 3\.([46]\.|5\.([6-9]|[1-9][0-9])) ]]
 }
 
 link_from_path() {

@@ -100,8 +100,9 @@ async def test_operator_cannot_act_as_a_gateway(cluster):
 
 
 async def test_gateway_cannot_send_updates_of_another_farm(cluster, operator, gateway):
-    batch = await prepare_batch(operator, gateway)
+    # The other farm has sensors with the same ids. They check in before the round, so they get no job.
     async with await connect_gateway(cluster, "other-farm") as other_gateway:
+        batch = await prepare_batch(operator, gateway)
         refused = await other_gateway.send_request(batch)
     assert [refusal.reason for refusal in refused.refusals] == [RefusalReason.NOT_ASSIGNED] * 2
     assert isinstance(await gateway.send_request(batch), Accepted)

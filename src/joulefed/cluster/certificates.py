@@ -18,6 +18,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from joulefed.config import TlsFiles
 from joulefed.errors import InputError
+from joulefed.storage.fsync import sync_path
 from joulefed.tls import Identity, Role
 
 ROOT_VALIDITY_DAYS = 7300
@@ -56,6 +57,8 @@ class Authority:
         (directory / "revoked").mkdir()
         for name in ROOT_NAMES:
             _create_root(name).write_files(directory / f"{name}.pem", directory / f"{name}.key")
+        for path in (*directory.iterdir(), directory, directory.parent):  # Root keys cannot be replaced.
+            sync_path(path)
         return cls(directory)
 
     def issue_certificate(

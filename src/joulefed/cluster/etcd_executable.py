@@ -37,6 +37,8 @@ def find_etcd(configured_path: Path | None = None) -> EtcdExecutable:
     if not MIN_VERSION <= version[:2] <= MAX_VERSION:
         supported = f"{format_version(MIN_VERSION)} to {format_version(MAX_VERSION)}"
         raise InputError(f"{path} is etcd {match[1]}; the supported versions are {supported}")
+    if (3, 5, 0) <= version < (3, 5, 6):
+        raise InputError(f"{path} is etcd {match[1]}, which a crash can corrupt: use 3.5.6 or later")
     return EtcdExecutable(Path(path).absolute(), version)
 
 

@@ -59,13 +59,14 @@ def is_data_directory_locked(directory: Path) -> bool:
 
 async def stop_process(process: asyncio.subprocess.Process) -> None:
     """Send SIGTERM, then SIGKILL after `STOP_TIMEOUT_S`, and wait for the exit."""
+    # `process.wait` never returns while a pipe has more unread output than its reader buffers.
     with contextlib.suppress(ProcessLookupError):
         process.terminate()
         try:
-            await asyncio.wait_for(process.wait(), STOP_TIMEOUT_S)
+            await asyncio.wait_for(process.communicate(), STOP_TIMEOUT_S)
         except TimeoutError:
             process.kill()
-    await process.wait()
+    await process.communicate()
 
 
 async def wait_for_first(*coroutines: Coroutine[Any, Any, ResultT]) -> ResultT:

@@ -6,7 +6,7 @@ from joulefed.cluster.workers import WorkerGroup
 from joulefed.config import ReplicaConfig
 from joulefed.errors import InputError
 from joulefed.storage.factory import open_metadata_store
-from joulefed.storage.metadata import increment_epoch
+from joulefed.storage.metadata import EPOCH_KEY, increment_epoch
 
 
 class SqliteGateDriver(GateDriver):
@@ -22,6 +22,10 @@ class SqliteGateDriver(GateDriver):
     async def run_phase(self, state: GateState) -> Event:
         match state.phase:
             case Phase.INSPECTING:
+                # SQLite opens a truncated file as a new database, which would publish version 0 again.
+                if EPOCH_KEY not in await self._store.read_snapshot():
+                    path = self.config.data_directory / "metadata.sqlite"
+                    raise InputError(f"{path} is empty: run `joulefed cluster restore` on an empty directory")
                 return Inspected(LogPosition(self.config.name, term=0, index=0))
             case Phase.WAITING:
                 return Signal.START_GRANTED
