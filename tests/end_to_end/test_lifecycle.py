@@ -62,6 +62,17 @@ def test_only_replica_is_restarted_after_a_kill(tmp_path):
         assert demo.get_pid("replica-1") != killed_pid
 
 
+def test_gateways_restart_after_an_outage_with_their_new_capacity(tmp_path):
+    events = """event = [
+        { kind = "gateway_outage", duration_s = 10 },
+        { kind = "gateway_capacity", value = 1, offset_s = 5 },
+    ]"""
+    with DemoProcess(tmp_path, SCENARIO + events, "--rounds=1", "--replicas=1", "--time-scale=4") as demo:
+        result = demo.wait_for_result()
+        assert result["publish_delay_p50_s"] > 10
+        assert (result["max_gateway_job_count"], result["capacity_violation_count"]) == (1, 0)
+
+
 def test_excessive_time_scale_is_reported(tmp_path):
     with DemoProcess(tmp_path, SCENARIO, "--rounds=3", "--replicas=1", "--time-scale=5000") as demo:
         result = demo.wait_for_result()

@@ -26,7 +26,7 @@ def test_every_device_is_in_exactly_one_process(gateways_per_farm):
 def test_default_time_scale_follows_the_load_per_core():
     hulda = load_scenario("hulda")
     assert sizing.choose_time_scale(hulda, 2) == 1 < sizing.choose_time_scale(hulda, 128)
-    assert sizing.choose_time_scale(build_scenario(farm_sizes=[3], wake_window_s=0), 2) == 90
+    assert sizing.choose_time_scale(build_scenario(farm_sizes=[3], wake_window_s=0), 2) == 900 / 15
 
 
 @pytest.mark.parametrize(

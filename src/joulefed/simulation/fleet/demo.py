@@ -108,7 +108,7 @@ class _Demo:
 
     async def run_services(self, print_result: Callable[[DemoResult], None]) -> DemoResult:
         async with AsyncExitStack() as stack:
-            stack.callback(self._fleet.disconnect_hosts)
+            stack.callback(self._fleet.stop_hosts)
             await self._fleet.connect_hosts()
             client = OperatorClient(self._cluster.client_config, OUTAGE_TIMEOUT_S)
             await stack.enter_async_context(client)

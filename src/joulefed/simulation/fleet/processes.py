@@ -48,8 +48,7 @@ class FleetProcesses:
         return self
 
     def __exit__(self, *_: object) -> None:
-        for host in self.hosts:
-            os.kill(host.pid, signal.SIGKILL)
+        self._kill_hosts()
         for host in self.hosts:
             os.waitpid(host.pid, 0)
             host.connection.close()
@@ -69,7 +68,8 @@ class FleetProcesses:
         for host in self.hosts:
             self._readers[host], self._writers[host] = await asyncio.open_connection(sock=host.connection)
 
-    def disconnect_hosts(self) -> None:
+    def stop_hosts(self) -> None:
+        self._kill_hosts()
         for writer in self._writers.values():
             writer.close()
 
@@ -90,6 +90,10 @@ class FleetProcesses:
             self.unflushed_hosts = set(self._writers)
         for writer in self._writers.values():
             write_message(writer, command)
+
+    def _kill_hosts(self) -> None:
+        for host in reversed(self.hosts):  # Sensors first, so that none logs the loss of its gateway.
+            os.kill(host.pid, signal.SIGKILL)
 
     def _run_child(self, spec: HostSpec, connection: socket.socket) -> NoReturn:
         try:

@@ -16,8 +16,8 @@ MIN_RAW_BYTES = 32  # The fewest readings that cover one observation.
 MAX_RAW_BYTES = 2**24  # The highest `max_readings_bytes` of a gateway.
 MAX_TIME_SCALE = 100_000
 MIN_REAL_PERIOD_S = 15.0  # Leaves time within a round for a failover, or for other load on the machine.
-# Measured costs, rounded up: journal/stand-in-fleet.md.
-SENSOR_CPU_S = 0.01  # Of all processes, for one sensor and one round.
+# Approximate costs: journal/stand-in-fleet.md.
+SENSOR_CPU_S = 0.01  # Of the fleet's processes, for one sensor and one round.
 SENSOR_BYTES = 40_000
 GATEWAY_BYTES = 4_000_000
 PROCESS_BYTES = 25_000_000
