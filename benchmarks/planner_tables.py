@@ -49,7 +49,7 @@ ABLATIONS = {
     ("outages", None): ("no_outage_detection", "no_standby"),
     ("slow_links", None): ("no_backhaul_model",),
     ("herding", None): ("nearest_gateway",),
-    ("tiny", None): ("no_quorum_margin", "no_standby"),
+    ("tiny", None): ("no_quorum_margin", "no_standby", "energy_penalty"),
 }
 UNLIMITED_CAPACITY = 100_000  # Bounds what reusing gateway slots within a round could gain.
 COLUMNS = {

@@ -66,6 +66,13 @@ def test_tiny_fleet_replaces_each_lost_job():
     assert measures.published_count == 40
 
 
+def test_saturated_channel_causes_no_top_ups():
+    keys = "gateway.capacity = 0\nlink.min_bps = 5e3\nlink.max_bps = 5e4\nsensor.harvest_j = 9"
+    incremental, batch = simulate_rounds(4, keys), simulate_rounds(4, keys, PolicyName.BATCH)
+    assert incremental.publish_delay_p99_s < batch.publish_delay_p99_s
+    assert incremental.assigned_count < 1.5 * incremental.applied_count
+
+
 def test_every_sensor_contributes_within_a_day():
     assert simulate_rounds(96).daily_coverage >= 0.98
 
@@ -79,6 +86,8 @@ def test_learned_drains_prevent_most_brownouts(monkeypatch):
 
 def test_quorum_is_lowered_only_when_energy_runs_out():
     assert simulate_rounds(4, "round.min_quorum = 20\nfleet.wake_window_s = 400").lowered_quorum_count == 0
+    keys = "round.quorum = 10\nround.min_quorum = 4\nsensor.dropout_probability = 0\nsensor.harvest_j = 9"
+    assert simulate_rounds(12, keys, fleet="fleet.farm_sizes = [12]\n").lowered_quorum_count == 0
     keys = "sensor.harvest_j = 0\nsensor.initial_charge = [0.1, 0.3]\n"
     fixed, flexible = simulate_rounds(8, keys), simulate_rounds(8, f"{keys}round.min_quorum = 20")
     assert flexible.published_count >= fixed.published_count + 2

@@ -222,7 +222,7 @@ class Planner:
 
     def _observe_reports(self, reports: Reports, now_s: float) -> _Observation:
         cached = self._observation
-        if cached and cached.update.reports is reports and cached.now_s == now_s:
+        if cached and cached.now_s == now_s and _are_equal(cached.update.reports, reports):
             return cached
         update, options = self.ledger.build_update(reports, now_s), None
         if self._policy:
@@ -240,3 +240,9 @@ class Planner:
         history.mode[sensors] = decisions["mode"]
         history.reason[sensors] = decisions["reason"]
         history.gateway[sensors] = decisions["gateway"]
+
+
+def _are_equal(left: Reports, right: Reports) -> bool:
+    return left is right or (
+        left.rows.tobytes() == right.rows.tobytes() and np.array_equal(left.goodput_bps, right.goodput_bps)
+    )

@@ -87,6 +87,11 @@ class Queues(Table):
         ready_at_s, download_s = np.maximum(self.slices_free_at_s[gateways], now_s), airtime_s / 2
         downloaded_at_s = simulate_fifo(gateways, ready_at_s, download_s)
         finish_at_s = downloaded_at_s + other_s + download_s
+        # The channel must also carry both transfers, on top of all that it has been assigned.
+        all_sent_at_s = simulate_fifo(
+            gateways, np.maximum(self.channel_free_at_s[gateways], now_s), airtime_s
+        )
+        finish_at_s = np.maximum(finish_at_s, all_sent_at_s)
         is_admitted = finish_at_s <= limit_at_s
         admitted = gateways[is_admitted]
         for free_at_s, duration_s in (

@@ -13,6 +13,6 @@ def choose_quorum(settings: RoundSettings, outlooks: Sequence[Outlook]) -> int:
     """
     if not any(outlook.has_forecast for outlook in outlooks):
         return settings.quorum
-    if sum(outlook.reachable_count for outlook in outlooks) >= settings.quorum:
+    if round(sum(outlook.reachable_count for outlook in outlooks)) >= settings.quorum:
         return settings.quorum
     return max(settings.lowest_quorum, int(sum(outlook.sustainable_count for outlook in outlooks)))

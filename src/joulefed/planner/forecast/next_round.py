@@ -12,8 +12,9 @@ from joulefed.planner.queues import Queues
 from joulefed.planner.round_state import RoundState
 from joulefed.planner.types import Indexes
 
-SAFETY_FRACTION = 0.05
-SAFETY_SIGMA_COUNT = 2.0
+REACHABLE_SIGMA_COUNT = 0.5
+SUSTAINABLE_SIGMA_COUNT = 2.5
+SUSTAINABLE_FRACTION = 0.95
 # The part of the supply that the ledger does not show, mostly harvest, is the least certain.
 UNRECORDED_SUPPLY_FRACTION = 0.8
 # While the supply falls, a lowered quorum is less than it by this many times the fall, which spreads the
@@ -36,14 +37,19 @@ def forecast_next_round(state: RoundState, sensors: SensorForecast) -> tuple[flo
     sustainable_count = job_count - DECLINE_ROUND_COUNT * max(actual_count - job_count, 0)
     # The first round can end before the sensors that wake last have ever reported.
     is_cut_short = state.statistics.round_number == 1
-    reachable_count = max(_estimate_updates(state, job_count), state.accepted_count * is_cut_short)
-    return reachable_count, _estimate_updates(state, sustainable_count)
+    reachable_count = max(
+        _estimate_updates(state, job_count, REACHABLE_SIGMA_COUNT), state.accepted_count * is_cut_short
+    )
+    return reachable_count, _estimate_updates(
+        state, SUSTAINABLE_FRACTION * sustainable_count, SUSTAINABLE_SIGMA_COUNT
+    )
 
 
-def _estimate_updates(state: RoundState, job_count: float) -> float:
+def _estimate_updates(state: RoundState, job_count: float, sigma_count: float) -> float:
     survival = state.statistics.survival
-    update_count = max(job_count, 0) * min(survival.upload * survival.gateway, survival.local)
-    return max(update_count * (1 - SAFETY_FRACTION) - SAFETY_SIGMA_COUNT * math.sqrt(update_count / 4), 0.0)
+    rate = min(survival.upload * survival.gateway, survival.local, 1.0)
+    update_count = max(job_count, 0) * rate
+    return max(update_count - sigma_count * math.sqrt(update_count * (1 - rate)), 0.0)
 
 
 def _count_jobs(state: RoundState, options: OptionTable, sensors: Indexes) -> int:

@@ -41,29 +41,17 @@ def simulate_jobs(state: RoundState, now_s: float) -> Progress:
     jobs, table = state.jobs, state.fleet.gateways
     gateways, wake_at_s = jobs.decisions["gateway"].copy(), jobs.decisions["wake_at_s"].copy()
     is_local = jobs.decisions["mode"] == Mode.LOCAL.value
-    period_s = 2 * state.spec.settings.period_s
-    order = (gateways + np.clip((wake_at_s - state.spec.opened_at_s) / period_s, 0, 0.5)).argsort(
-        kind="stable"
-    )
-    sent_at_s = np.empty(len(order))
-    sent_at_s[order] = simulate_fifo(gateways[order], wake_at_s[order], jobs.airtime_s[order])
+    order, sent_at_s = _simulate_channels(state, gateways, wake_at_s, jobs.airtime_s)
 
     queues = Queues(table)
     np.maximum.at(queues.channel_free_at_s, gateways, sent_at_s)
     latency_s = table.latency_s[gateways]
     finish_at_s = sent_at_s + table.job_cpu_s[gateways] + latency_s
     if is_local.any():
-        # Only the download, half of a local job's airtime, precedes its training.
-        first_transfer_s = jobs.airtime_s / (1 + is_local)
-        rows = order[is_local[order]]
-        downloaded_at_s = simulate_fifo(gateways[order], wake_at_s[order], first_transfer_s[order])[
-            is_local[order]
-        ]
+        rows = is_local.nonzero()[0]
+        downloaded_at_s, uploaded_at_s = _simulate_local_transfers(state, gateways, wake_at_s, rows)
         np.maximum.at(queues.slices_free_at_s, gateways[rows], downloaded_at_s)
-        trained_at_s = downloaded_at_s + state.fleet.sensors.train_s[jobs.decisions["sensor"][rows]]
-        finish_at_s[rows] = (
-            np.maximum(trained_at_s + first_transfer_s[rows], sent_at_s[rows]) + latency_s[rows]
-        )
+        finish_at_s[rows] = uploaded_at_s + latency_s[rows]
     rows = order[(~is_local & (jobs.status != JobStatus.LOST.value))[order]]
     finish_at_s[rows] = queues.admit_core_jobs(gateways[rows], sent_at_s[rows], np.inf)[1]
 
@@ -97,10 +85,38 @@ def store_survival(state: RoundState, progress: Progress) -> None:
     statistics = state.statistics
     survival = estimate_survival(state, progress, statistics.survival, np.ones(state.jobs.row_count, bool))
     trial_counts = progress.is_upload_due.sum(), progress.is_upload_due.sum(), progress.is_local.sum()
+    # Without local jobs, their survival tends to that of offloads.
+    defaults = Survival(local=survival.upload)
     statistics.survival = Survival._make(
         rate + (default - rate) * PRIOR_DECAY * PRIOR_JOB_COUNT / (PRIOR_JOB_COUNT + int(trial_count))
-        for rate, default, trial_count in zip(survival, Survival(), trial_counts, strict=True)
+        for rate, default, trial_count in zip(survival, defaults, trial_counts, strict=True)
     )
+
+
+def _simulate_local_transfers(
+    state: RoundState, gateways: Indexes, wake_at_s: Floats, rows: Indexes
+) -> tuple[Floats, Floats]:
+    """Return when the local jobs in `rows` end their downloads and their uploads."""
+    airtime_s = state.jobs.airtime_s.copy()
+    airtime_s[rows] /= 2
+    downloaded_at_s = _simulate_channels(state, gateways, wake_at_s, airtime_s)[1][rows]
+    trained_at_s = downloaded_at_s + state.fleet.sensors.train_s[state.jobs.decisions["sensor"][rows]]
+    # An upload queues behind every transfer that was requested before its training ended.
+    transfers = np.concatenate((np.arange(len(gateways)), rows))
+    requested_at_s = np.concatenate((wake_at_s, trained_at_s))
+    _, sent_at_s = _simulate_channels(state, gateways[transfers], requested_at_s, airtime_s[transfers])
+    return downloaded_at_s, sent_at_s[len(gateways) :]
+
+
+def _simulate_channels(
+    state: RoundState, gateways: Indexes, requested_at_s: Floats, airtime_s: Floats
+) -> tuple[Indexes, Floats]:
+    """Return the order of the transfers by (gateway, request time), and when each transfer ends."""
+    fractions = (requested_at_s - state.spec.opened_at_s) / (4 * state.spec.settings.period_s)
+    order = (gateways + np.clip(fractions, 0, 0.5)).argsort(kind="stable")
+    sent_at_s = np.empty(len(order))
+    sent_at_s[order] = simulate_fifo(gateways[order], requested_at_s[order], airtime_s[order])
+    return order, sent_at_s
 
 
 def _update_rate(prior: float, is_success: Mask, is_trial: Mask) -> float:
