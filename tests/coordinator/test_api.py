@@ -105,6 +105,7 @@ BAD_BODIES = {
     "readings": (encode_message({"type": "FetchModel", "min_version": 0, "readings": b"1"}), "malformed"),
     "nan": (encode_message(build_check_ins("a", energy_j=float("nan"))), "malformed"),
     "blocks": (encode_message(FetchModel(0, b"\xff" * 4)), "malformed"),
+    "large": (bytes(2**20), "malformed"),
     "oversized": (bytes(9 * 2**20), "too_large"),
 }
 

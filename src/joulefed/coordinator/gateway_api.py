@@ -1,8 +1,9 @@
 """The gateways' endpoints: a stream for small messages, and a POST request for each large one."""
 
 import asyncio
-from contextlib import nullcontext, suppress
+from contextlib import AsyncExitStack, suppress
 from functools import partial
+from weakref import WeakValueDictionary
 
 from aiohttp import WSMsgType, web
 
@@ -15,6 +16,7 @@ from joulefed.protocol.outcomes import ErrorCode
 from joulefed.tls import Identity
 
 MAX_LARGE_REQUEST_COUNT = 48
+MAX_LARGE_REQUESTS_PER_GATEWAY = 2
 BODY_IDLE_TIMEOUT_S = 15.0
 CONTENT_TYPE = "application/msgpack"
 
@@ -28,6 +30,7 @@ class GatewayApi:
         self._service = service
         # Further large bodies stay in their senders' TCP buffers, so a dense round needs bounded memory.
         self._large_requests = asyncio.Semaphore(MAX_LARGE_REQUEST_COUNT)
+        self._gateway_slots: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()
 
     async def handle_post(self, request: web.Request, sender: Identity) -> web.StreamResponse:
         size_bytes, limit = request.content_length, self._service.max_request_bytes
@@ -36,7 +39,11 @@ class GatewayApi:
         if size_bytes > limit:
             detail = f"the request has {size_bytes} bytes; the limit is {limit}"
             return build_gateway_response(Rejected(ErrorCode.TOO_LARGE, detail), 413)
-        async with self._large_requests if size_bytes > MAX_STREAM_REQUEST_BYTES else nullcontext():
+        async with AsyncExitStack() as stack:
+            if size_bytes > MAX_STREAM_REQUEST_BYTES:
+                slots = asyncio.Semaphore(MAX_LARGE_REQUESTS_PER_GATEWAY)
+                await stack.enter_async_context(self._gateway_slots.setdefault(sender.serial, slots))
+                await stack.enter_async_context(self._large_requests)
             reply = await self._service.submit_message(sender, await _read_body(request))
         if isinstance(reply, ModelSelection):
             return await _send_model(request, reply)
