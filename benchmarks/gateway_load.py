@@ -30,10 +30,10 @@ from joulefed.errors import JoulefedError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.farm_store import FarmStore, SensorRecord
 from joulefed.learning.trainer import load_trainer
-from joulefed.limits import raise_open_file_limit
 from joulefed.protocol.outcomes import PolicyName, RoundPhase
 from joulefed.protocol.sensor_keys import derive_master_secret
 from joulefed.protocol.settings import ModelSettings, RoundSettings
+from joulefed.runtime.limits import raise_open_file_limit
 from joulefed.sensor.config import FileSensorConfig, GatewayAddress
 from joulefed.sensor.device import Sensor
 from joulefed.sensor.file_hardware import FileHardware

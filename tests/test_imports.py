@@ -18,8 +18,9 @@ LAYERS = [
     {"client"},
     {"storage", "inventory", "modelfile"},
     {"tls"},
-    {"planner", "learning", "config", "filenames"},
-    {"protocol", "errors", "clock", "limits", "logs", "__init__"},
+    {"planner", "learning", "config"},
+    {"runtime"},
+    {"protocol", "errors", "clock", "__init__"},
 ]
 IO_MODULES = {"asyncio", "time", "os", "pathlib", "socket", "sqlite3", "aiohttp", "joulefed.clock"}
 STATE_MACHINES = ["batches", "check_ins", "declarations", "partition", "rounds", "segments", "takeover"]
@@ -35,6 +36,10 @@ def list_imports(path):
             yield node.module
 
 
+def is_io_module(name):
+    return name in IO_MODULES or name.startswith("joulefed.runtime")
+
+
 def test_imports_point_to_lower_layers():
     depths = {name: depth for depth, layer in enumerate(LAYERS) for name in layer}
     violations = []
@@ -48,4 +53,5 @@ def test_imports_point_to_lower_layers():
 def test_pure_modules_import_no_io():
     paths = [*ROOT.glob("planner/**/*.py"), *ROOT.glob("learning/*.py"), ROOT / "cluster/gate.py"]
     paths += [ROOT / f"coordinator/{name}.py" for name in STATE_MACHINES]
-    assert [(path.name, name) for path in paths for name in list_imports(path) if name in IO_MODULES] == []
+    imports = [(path.name, name) for path in paths for name in list_imports(path)]
+    assert [(source, name) for source, name in imports if is_io_module(name)] == []

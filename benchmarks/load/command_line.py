@@ -10,7 +10,7 @@ from pathlib import Path
 
 from joulefed.cli.output import print_json, print_table
 from joulefed.errors import InputError, JoulefedError
-from joulefed.limits import raise_open_file_limit
+from joulefed.runtime.limits import raise_open_file_limit
 
 TOOLS_DIRECTORY = Path(__file__).parents[2] / ".tools" / "bin"  # `make setup` installs etcd there.
 

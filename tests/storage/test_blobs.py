@@ -85,7 +85,7 @@ def test_write_to_a_full_disk_keeps_the_earlier_copy_and_leaves_no_file(store, m
 def test_failed_fsync_ends_the_process(tmp_path):
     script = (
         "import os, pathlib\n"
-        "from joulefed.storage.fsync import sync_descriptor\n"
+        "from joulefed.runtime.fsync import sync_descriptor\n"
         "try:\n"
         "    sync_descriptor(os.pipe()[1], pathlib.Path('pipe'))\n"  # A pipe does not support fsync.
         "except BaseException:\n"

@@ -9,8 +9,8 @@ import msgspec
 from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.protocol.endpoints import MIN_VERSION_HEADER, Endpoint, ParametersT, ResultT
 from joulefed.protocol.operator import ErrorBody
-from joulefed.storage.bodies import ChunkedBody
-from joulefed.storage.timeouts import limit_wait
+from joulefed.runtime.bodies import ChunkedBody
+from joulefed.runtime.timeouts import limit_wait
 
 KEEPALIVE_TIMEOUT_S = 60.0
 

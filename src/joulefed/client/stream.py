@@ -7,7 +7,7 @@ import aiohttp
 
 from joulefed.errors import UnavailableError
 from joulefed.protocol.endpoints import REPLY_CHUNK_BYTES, REQUEST_ID_BYTES
-from joulefed.storage.timeouts import limit_wait
+from joulefed.runtime.timeouts import limit_wait
 
 CLOSE_TIMEOUT_S = 0.5
 

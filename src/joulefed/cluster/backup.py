@@ -15,8 +15,8 @@ from joulefed.coordinator.formats import BlobReader, RoundRecord
 from joulefed.coordinator.records import View, decode_stored, encode_stored
 from joulefed.coordinator.restoration import BACKUP_VIEW_FILE_NAME
 from joulefed.errors import InputError
+from joulefed.runtime.fsync import replace_file
 from joulefed.storage.blobs import BlobNotFoundError, BlobRef, LocalBlobStore, compute_digest
-from joulefed.storage.fsync import replace_file
 
 # The hexadecimal digest of the encoded `View`, a newline, and that encoding.
 MANIFEST_FILE_NAME = "manifest"

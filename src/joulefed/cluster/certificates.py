@@ -18,7 +18,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from joulefed.config import TlsFiles
 from joulefed.errors import InputError
-from joulefed.storage.fsync import sync_path
+from joulefed.runtime.fsync import sync_path
 from joulefed.tls import Identity, Role
 
 ROOT_VALIDITY_DAYS = 7300

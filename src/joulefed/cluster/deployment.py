@@ -23,8 +23,8 @@ from joulefed.cluster.service_files import write_prometheus_files, write_systemd
 from joulefed.cluster.specification import ClusterSpecification
 from joulefed.config import ClientConfig, ConfigT, ReplicaAddress, ReplicaConfig, load_config, save_config
 from joulefed.errors import InputError
-from joulefed.filenames import encode_file_name
 from joulefed.gateway.config import GatewayConfig
+from joulefed.runtime.filenames import encode_file_name
 from joulefed.tls import Role
 
 SPECIFICATION_FILE_NAME = "cluster.toml"

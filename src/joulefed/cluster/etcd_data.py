@@ -20,7 +20,7 @@ from joulefed.cluster.gate import LogPosition
 from joulefed.cluster.processes import set_parent_death_signal
 from joulefed.config import ReplicaConfig
 from joulefed.errors import JoulefedError, UnavailableError
-from joulefed.storage.fsync import sync_path
+from joulefed.runtime.fsync import sync_path
 
 BOOT_TIMEOUT_S = 60.0
 REPLAY_TIMEOUT_S = 5.0

@@ -21,10 +21,10 @@ from joulefed.cluster.gate import (
 )
 from joulefed.cluster.gate_client import GateClient
 from joulefed.cluster.gate_driver import GateDriver
-from joulefed.cluster.processes import wait_for_first
 from joulefed.cluster.workers import WorkerGroup
 from joulefed.config import ReplicaAddress, ReplicaConfig
 from joulefed.errors import UnavailableError
+from joulefed.runtime.tasks import wait_for_first
 from joulefed.storage.metadata import increment_epoch
 from joulefed.tls import create_client_context
 

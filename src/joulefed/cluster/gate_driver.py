@@ -10,11 +10,11 @@ from typing import NoReturn
 import structlog
 
 from joulefed.cluster.gate import Event, GateState, Signal, apply_event
-from joulefed.cluster.processes import wait_for_first
 from joulefed.cluster.workers import WorkerGroup
 from joulefed.config import ReplicaConfig
 from joulefed.coordinator.records import CONTROL_KEY, Control, decode_stored
 from joulefed.errors import UnavailableError
+from joulefed.runtime.tasks import wait_for_first
 from joulefed.storage.metadata import MetadataStore
 
 MIN_BACKOFF_S = 0.25

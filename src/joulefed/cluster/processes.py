@@ -7,16 +7,14 @@ import fcntl
 import signal
 import sys
 import time
-from collections.abc import Coroutine, Iterator
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Any, TypeVar
 
 from joulefed.errors import InputError, JoulefedError
 
 LOCK_FILE_NAME = "lock"
 PR_SET_PDEATHSIG = 1
 STOP_TIMEOUT_S = 3.0
-ResultT = TypeVar("ResultT")
 _prctl = ctypes.CDLL(None).prctl if sys.platform == "linux" else None
 
 
@@ -67,15 +65,3 @@ async def stop_process(process: asyncio.subprocess.Process) -> None:
         except TimeoutError:
             process.kill()
     await process.communicate()
-
-
-async def wait_for_first(*coroutines: Coroutine[Any, Any, ResultT]) -> ResultT:
-    """Return the result of the coroutine that ends first, after cancelling the others."""
-    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
-    try:
-        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        return next(task for task in tasks if task.done()).result()
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)

@@ -11,11 +11,12 @@ from aiohttp import web
 from joulefed.cluster.etcd_driver import EtcdGateDriver
 from joulefed.cluster.etcd_member import EtcdMember
 from joulefed.cluster.gate_api import GateApi
-from joulefed.cluster.processes import lock_data_directory, wait_for_first
+from joulefed.cluster.processes import lock_data_directory
 from joulefed.cluster.sqlite_driver import SqliteGateDriver
 from joulefed.cluster.workers import WorkerGroup
 from joulefed.config import ReplicaConfig
 from joulefed.errors import JoulefedError
+from joulefed.runtime.tasks import wait_for_first
 from joulefed.tls import create_server_context
 
 

@@ -18,8 +18,8 @@ from joulefed.coordinator.server import Server
 from joulefed.coordinator.views import ViewTracker
 from joulefed.coordinator.worker import Worker
 from joulefed.errors import JoulefedError
-from joulefed.limits import raise_open_file_limit
-from joulefed.logs import configure_logging
+from joulefed.runtime.limits import raise_open_file_limit
+from joulefed.runtime.logs import configure_logging
 from joulefed.storage.factory import open_metadata_store
 from joulefed.storage.replication import ReplicatedBlobStore
 from joulefed.tls import create_client_context

@@ -5,8 +5,8 @@ from collections.abc import Callable
 from typing import Generic, TypeVar
 
 from joulefed.coordinator.formats import BlobReader
+from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.storage.blobs import BlobRef
-from joulefed.storage.tasks import BackgroundTasks
 
 ValueT = TypeVar("ValueT")
 

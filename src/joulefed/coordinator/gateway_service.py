@@ -17,7 +17,6 @@ from joulefed.coordinator.queueing import build_overload_reply
 from joulefed.coordinator.records import View, decode_stored
 from joulefed.coordinator.replies import ModelSelection, ServiceReply
 from joulefed.coordinator.rounds import build_round_status
-from joulefed.coordinator.views import wait_for_event
 from joulefed.coordinator.worker import Worker
 from joulefed.errors import InputError, UnavailableError
 from joulefed.learning.blocks import parse_blocks
@@ -35,7 +34,8 @@ from joulefed.protocol.messages import (
     WatchRound,
 )
 from joulefed.protocol.outcomes import ErrorCode, RefusalReason, RetryCause
-from joulefed.storage.tasks import BackgroundTasks
+from joulefed.runtime.tasks import BackgroundTasks
+from joulefed.runtime.timeouts import wait_for_event
 from joulefed.tls import Identity
 
 MAX_REQUESTS_PER_GATEWAY = 64  # Unanswered at one time.

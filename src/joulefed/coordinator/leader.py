@@ -12,10 +12,11 @@ from joulefed.coordinator.history import read_model
 from joulefed.coordinator.publishing import Publisher
 from joulefed.coordinator.records import CONTROL_KEY, ROUND_KEY, View
 from joulefed.coordinator.replay import sum_round_updates
-from joulefed.coordinator.views import ViewTracker, wait_for_event
+from joulefed.coordinator.views import ViewTracker
 from joulefed.errors import UnavailableError
 from joulefed.learning.aggregation import Accumulator
 from joulefed.protocol.outcomes import RoundPhase
+from joulefed.runtime.timeouts import wait_for_event
 from joulefed.storage.blobs import BlobRef
 from joulefed.storage.replication import ReplicatedBlobStore
 

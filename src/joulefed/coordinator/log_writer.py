@@ -19,10 +19,10 @@ from joulefed.coordinator.records import (
 )
 from joulefed.coordinator.retention import choose_retained_round
 from joulefed.coordinator.views import ViewTracker
+from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.storage.blobs import BlobKind, BlobRef
 from joulefed.storage.metadata import EPOCH_KEY
 from joulefed.storage.replication import ReplicatedBlobStore
-from joulefed.storage.tasks import BackgroundTasks
 
 HEARTBEATS_PER_TIMEOUT = 4
 

@@ -15,10 +15,11 @@ from joulefed.coordinator.metrics import COMMIT_DURATION, QUEUED_ITEMS
 from joulefed.coordinator.queueing import RequestQueue
 from joulefed.coordinator.records import View
 from joulefed.coordinator.segments import LoggedRequest, build_segment
-from joulefed.coordinator.views import ViewTracker, wait_for_event
+from joulefed.coordinator.views import ViewTracker
 from joulefed.planner.types import RoundSpec
 from joulefed.protocol.messages import CheckIns, Reply, Retry
 from joulefed.protocol.outcomes import RetryCause, RoundPhase
+from joulefed.runtime.timeouts import wait_for_event
 from joulefed.tls import Identity
 
 MAX_CLUSTER_SWAPS_PER_S = 100

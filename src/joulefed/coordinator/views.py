@@ -4,23 +4,15 @@ import asyncio
 import math
 import time
 from collections.abc import Mapping
-from contextlib import suppress
 
 from msgspec.structs import replace
 
 from joulefed.coordinator.cluster_clock import ClusterClock
 from joulefed.coordinator.records import ROUND_KEY, RoundEntry, Stored, View, encode_stored, parse_view
+from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.storage.metadata import MetadataStore, Snapshot
-from joulefed.storage.tasks import BackgroundTasks
 
 MIN_READ_INTERVAL_S = 0.02
-
-
-async def wait_for_event(event: asyncio.Event, timeout_s: float) -> None:
-    """Return when `event` is set or after `timeout_s`, whichever is first."""
-    with suppress(TimeoutError):
-        async with asyncio.timeout(max(timeout_s, 0.001)):
-            await event.wait()
 
 
 class ViewTracker:

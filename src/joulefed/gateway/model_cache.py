@@ -13,7 +13,7 @@ from joulefed.gateway.round_tracker import RoundTracker
 from joulefed.learning.blocks import BLOCK_DTYPE, Blocks, ModelSlice, Values, parse_blocks, parse_values
 from joulefed.protocol.messages import FetchModel, ModelBlocks
 from joulefed.protocol.settings import ModelLayout
-from joulefed.storage.fsync import replace_file
+from joulefed.runtime.fsync import replace_file
 
 FORMAT_VERSION = 1
 MODEL_FILE_NAME = "model.bin"

@@ -4,9 +4,9 @@ from pathlib import Path
 
 from joulefed.config import load_config, save_config
 from joulefed.errors import InputError, JoulefedError
-from joulefed.filenames import encode_file_name
+from joulefed.runtime.filenames import encode_file_name
+from joulefed.runtime.fsync import sync_path
 from joulefed.sensor.config import FileSensorConfig
-from joulefed.storage.fsync import sync_path
 
 
 class SensorFiles:

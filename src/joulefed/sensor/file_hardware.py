@@ -12,9 +12,9 @@ from joulefed.inventory.readings import load_sensor_readings
 from joulefed.learning.series import MAX_TIME_S, Readings, decode_readings, encode_readings
 from joulefed.protocol.messages import Decision, SensorProfile
 from joulefed.protocol.sensor_messages import MAX_RECENT_READINGS_BYTES, CheckInReply, JobState
+from joulefed.runtime.fsync import replace_file
 from joulefed.sensor.config import FileSensorConfig
 from joulefed.sensor.hardware import EnergyMeasurement, PersistentState
-from joulefed.storage.fsync import replace_file
 
 FORMAT_VERSION = 1
 BOOT_COUNT_EPOCH_UNIX_S = 1_735_689_600  # 2025-01-01; seconds since then fit 31 bits until 2093.

@@ -14,7 +14,7 @@ import structlog
 from blake3 import blake3
 
 from joulefed.errors import InputError, UnavailableError
-from joulefed.storage.fsync import create_directory, replace_file, sync_path
+from joulefed.runtime.fsync import create_directory, replace_file, sync_path
 
 FORMAT_MARKER = "format-1"
 TEMPORARY_SUFFIX = ".partial"

@@ -9,8 +9,8 @@ import aiohttp
 import msgspec
 
 from joulefed.errors import UnavailableError
+from joulefed.runtime.timeouts import limit_wait
 from joulefed.storage.metadata import Entry, Snapshot, SwapResult
-from joulefed.storage.timeouts import limit_wait
 
 # A proposal that a member forwards to a dead leader is dropped, and etcd reports that only after 5 s
 # plus two election timeouts.

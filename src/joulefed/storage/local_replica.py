@@ -6,9 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 from joulefed.errors import UnavailableError
+from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.storage.backlog import Backlog
 from joulefed.storage.blobs import LOG_KINDS, BlobKind, BlobRef, LocalBlobStore, compute_digest
-from joulefed.storage.tasks import BackgroundTasks
 
 THREAD_COUNT = 4
 MAX_INLINE_DIGEST_BYTES = 2**20

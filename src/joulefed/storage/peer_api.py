@@ -9,6 +9,7 @@ from blake3 import blake3
 
 from joulefed.errors import UnavailableError
 from joulefed.protocol.fields import Counter
+from joulefed.runtime.bodies import ChunkedBody
 from joulefed.storage.blobs import (
     FILE_NAME_PATTERN,
     BlobNotFoundError,
@@ -16,7 +17,6 @@ from joulefed.storage.blobs import (
     compute_digest,
     parse_file_name,
 )
-from joulefed.storage.bodies import ChunkedBody
 from joulefed.storage.local_replica import LocalReplica
 
 BLOBS_PATH = "/v1/peer/blobs"

@@ -9,14 +9,14 @@ from aiohttp import web
 
 from joulefed.config import ReplicaConfig
 from joulefed.errors import UnavailableError
+from joulefed.runtime.tasks import BackgroundTasks
+from joulefed.runtime.timeouts import limit_wait
 from joulefed.storage.blobs import BlobKind, BlobRef, LocalBlobStore
 from joulefed.storage.hedging import read_with_hedging
 from joulefed.storage.local_replica import LocalReplica, compute_digest_async
 from joulefed.storage.peer_api import PeerApi
 from joulefed.storage.peer_replica import MIN_TRANSFER_BYTES_PER_S, PeerReplica
 from joulefed.storage.repair import Repairer
-from joulefed.storage.tasks import BackgroundTasks
-from joulefed.storage.timeouts import limit_wait
 
 MIN_WRITE_TIMEOUT_S = 2.0
 MAX_WRITE_TIMEOUT_S = 8.0

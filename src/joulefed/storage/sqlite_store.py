@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from joulefed.errors import InputError, UnavailableError
-from joulefed.storage.fsync import exit_after_failed_fsync
+from joulefed.runtime.fsync import exit_after_failed_fsync
 from joulefed.storage.metadata import Entry, Snapshot, SwapResult, get_revision
 
 FORMAT_VERSION = 1

@@ -8,7 +8,7 @@ import typer
 from joulefed.cli.output import ConfigOption
 from joulefed.cluster.supervisor import run_supervisor
 from joulefed.config import ReplicaConfig, load_config
-from joulefed.logs import configure_logging
+from joulefed.runtime.logs import configure_logging
 
 
 def run_command(

@@ -14,8 +14,8 @@ from joulefed.gateway.daemon import Gateway
 from joulefed.gateway.forecast_server import ForecastServer
 from joulefed.gateway.recent_readings import RecentReadings
 from joulefed.learning.trainer import load_trainer
-from joulefed.limits import raise_open_file_limit
-from joulefed.logs import configure_logging
+from joulefed.runtime.limits import raise_open_file_limit
+from joulefed.runtime.logs import configure_logging
 
 
 def run_command(

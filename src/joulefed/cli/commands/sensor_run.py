@@ -4,7 +4,7 @@ from joulefed.cli.daemon import run_until_signal
 from joulefed.cli.output import ConfigOption
 from joulefed.config import load_config
 from joulefed.learning.trainer import load_trainer
-from joulefed.logs import configure_logging
+from joulefed.runtime.logs import configure_logging
 from joulefed.sensor.config import FileSensorConfig
 from joulefed.sensor.device import Sensor
 from joulefed.sensor.file_hardware import FileHardware

@@ -13,11 +13,11 @@ import msgspec
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.operator import OperatorClient
 from joulefed.cluster.local import LocalCluster
-from joulefed.cluster.processes import wait_for_first
 from joulefed.dashboard.server import serve_dashboard
 from joulefed.errors import InputError
 from joulefed.protocol.operator import RoundSummary
 from joulefed.protocol.outcomes import PolicyName
+from joulefed.runtime.tasks import wait_for_first
 from joulefed.simulation.fleet.deployment import Deployment
 from joulefed.simulation.fleet.interruption import Interruption
 from joulefed.simulation.fleet.processes import FleetProcesses

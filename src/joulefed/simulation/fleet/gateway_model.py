@@ -9,10 +9,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from joulefed.client.gateway import GatewayClient
-from joulefed.cluster.processes import wait_for_first
 from joulefed.gateway.daemon import Gateway
 from joulefed.gateway.farm_store import FarmStore
 from joulefed.gateway.hooks import Backhaul, GatewayHooks
+from joulefed.runtime.tasks import wait_for_first
 from joulefed.simulation.dataset import DAY_S
 from joulefed.simulation.fleet.backhaul import SimulatedBackhaul
 from joulefed.simulation.fleet.deployment import Deployment

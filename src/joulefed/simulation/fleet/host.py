@@ -5,8 +5,8 @@ import logging
 import socket
 from dataclasses import dataclass
 
-from joulefed.cluster.processes import wait_for_first
 from joulefed.learning.trainer import load_trainer
+from joulefed.runtime.tasks import wait_for_first
 from joulefed.sensor.device import Sensor
 from joulefed.sensor.transport import SensorTransport
 from joulefed.simulation.fleet.deployment import Deployment

@@ -15,7 +15,7 @@ from typing import NoReturn, Self
 import uvloop
 
 from joulefed.errors import JoulefedError
-from joulefed.logs import configure_logging
+from joulefed.runtime.logs import configure_logging
 from joulefed.simulation.fleet.deployment import Deployment
 from joulefed.simulation.fleet.host import HostSpec, run_host
 from joulefed.simulation.fleet.reports import Command, Flush, Report, read_message, write_message

@@ -8,7 +8,7 @@ from itertools import pairwise
 import psutil
 
 from joulefed.errors import InputError
-from joulefed.limits import raise_open_file_limit
+from joulefed.runtime.limits import raise_open_file_limit
 from joulefed.simulation.fleet.host import HostSpec
 from joulefed.simulation.scenario import Scenario, get_bounds
 

@@ -9,8 +9,8 @@ from typing import NoReturn
 import psutil
 
 from joulefed.cluster.local import LocalCluster
-from joulefed.cluster.processes import wait_for_first
 from joulefed.errors import JoulefedError
+from joulefed.runtime.tasks import wait_for_first
 from joulefed.simulation.fleet.processes import FleetProcesses, HostProcess
 from joulefed.simulation.fleet.progress import DemoProgress
 from joulefed.simulation.fleet.reports import Report

@@ -1,8 +1,8 @@
-"""A timeout that does not count stalls of the caller's own event loop against the remote side."""
+"""Waits with a timeout."""
 
 import asyncio
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 
 TICK_COUNT = 10
 
@@ -30,3 +30,10 @@ async def limit_wait(timeout_s: float) -> AsyncIterator[None]:
             yield
         finally:
             timer.cancel()
+
+
+async def wait_for_event(event: asyncio.Event, timeout_s: float) -> None:
+    """Return when `event` is set or after `timeout_s`, whichever is first."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(max(timeout_s, 0.001)):
+            await event.wait()

@@ -1,4 +1,4 @@
-"""Tasks that may outlive the call that started them."""
+"""Lifetimes of concurrent asyncio tasks."""
 
 import asyncio
 from collections.abc import Coroutine
@@ -12,7 +12,7 @@ ResultT = TypeVar("ResultT")
 
 
 class BackgroundTasks:
-    """Holds a reference to each task until it ends. Nobody needs to retrieve its `UnavailableError`."""
+    """Holds a reference to each task until it ends. Logs every error but `UnavailableError`."""
 
     def __init__(self) -> None:
         self._tasks: set[asyncio.Task[Any]] = set()
@@ -28,3 +28,15 @@ class BackgroundTasks:
         error = None if task.cancelled() else task.exception()
         if error is not None and not isinstance(error, UnavailableError):
             structlog.get_logger().error("storage_task_failed", exc_info=error)
+
+
+async def wait_for_first(*coroutines: Coroutine[Any, Any, ResultT]) -> ResultT:
+    """Return the result of the coroutine that ends first, after cancelling the others."""
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return next(task for task in tasks if task.done()).result()
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)

@@ -1,0 +1,1 @@
+"""Event loop, file system and process utilities. They depend on no other package."""
