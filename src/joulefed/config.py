@@ -49,8 +49,7 @@ class ReplicaAddress(Settings, frozen=True):
         return self._format_url(self.get_worker_port(partition) - self.port)
 
     def _format_url(self, port_offset: int) -> str:
-        host = f"[{self.host}]" if ":" in self.host else self.host
-        return f"https://{host}:{self.port + port_offset}"
+        return format_url("https", self.host, self.port + port_offset)
 
 
 class ClientConfig(Settings, frozen=True, kw_only=True):
@@ -98,6 +97,18 @@ class ReplicaConfig(ClientConfig, frozen=True, kw_only=True):
         return self.listen_host or self.address.host
 
 
+class ConfigKind(msgspec.Struct):
+    """The keys that distinguish configuration files. A client's file has neither."""
+
+    name: str | None = None  # Set for a replica.
+    gateway_id: str | None = None
+
+
+def format_url(scheme: str, host: str, port: int) -> str:
+    """Return the URL of `host`, which is a name, an IPv4 address or an IPv6 address."""
+    return f"{scheme}://[{host}]:{port}" if ":" in host else f"{scheme}://{host}:{port}"
+
+
 def load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
     """Read the TOML file at `path`. A relative path in it is relative to the file's directory."""
 
@@ -114,14 +125,18 @@ def load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
 
 
 def save_config(path: Path, config: msgspec.Struct) -> None:
-    """Write `config` as TOML. Paths under the file's directory become relative, so it can be moved."""
+    path.write_bytes(encode_config(config, path))
+
+
+def encode_config(config: msgspec.Struct, path: Path) -> bytes:
+    """Return the TOML to store at `path`. Paths under its directory become relative, so it can be moved."""
     directory = path.absolute().parent
 
     def format_path(value: Path) -> str:
         value = value.absolute()
         return str(value.relative_to(directory) if value.is_relative_to(directory) else value)
 
-    path.write_bytes(msgspec.toml.encode(_drop_none(msgspec.to_builtins(config, enc_hook=format_path))))
+    return msgspec.toml.encode(_drop_none(msgspec.to_builtins(config, enc_hook=format_path)))
 
 
 def _drop_none(value: object) -> object:

@@ -9,9 +9,9 @@ import psutil
 import pytest
 
 from joulefed.audit.auditor import audit_cluster
+from joulefed.cluster.directory_lock import lock_data_directory
 from joulefed.cluster.gate import Phase
 from joulefed.cluster.gate_client import GateClient
-from joulefed.cluster.processes import lock_data_directory
 from joulefed.errors import UnavailableError
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.tls import create_client_context

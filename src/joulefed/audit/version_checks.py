@@ -3,11 +3,10 @@
 import numpy as np
 
 from joulefed.audit.log_checks import LoggedUpdates
-from joulefed.coordinator.formats import BlobReader, RoundRecord, Segment
+from joulefed.coordinator.formats import BlobReader, RoundRecord
 from joulefed.coordinator.history import find_record, read_model
-from joulefed.coordinator.partition import accumulate_batches
-from joulefed.coordinator.records import View, decode_stored
-from joulefed.learning.aggregation import Accumulator
+from joulefed.coordinator.records import View
+from joulefed.coordinator.replay import sum_segments
 from joulefed.protocol.operator import RoundKind
 from joulefed.protocol.outcomes import RoundPhase
 
@@ -47,10 +46,7 @@ async def _matches_recomputation(
         return False
     if base.model.round_id < view.control.pruned_round_id:
         return True  # The operator has deleted the weights that the recomputation needs.
-    layout = view.control.model.layout
-    accumulator = Accumulator(layout)
-    for ref in updates.segments:
-        accumulate_batches(accumulator, decode_stored(await read_blob(ref), Segment), layout)
+    accumulator = await sum_segments(read_blob, updates.segments, view.control.model.layout)
     expected = accumulator.compute_version((await read_model(read_blob, base.model)).get_weights())
     model = await read_model(read_blob, record.model)
     is_equal = np.allclose(model.get_weights(), expected, rtol=RELATIVE_TOLERANCE, atol=ABSOLUTE_TOLERANCE)

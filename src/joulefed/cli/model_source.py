@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from joulefed.cli.connection import call_cluster
-from joulefed.config import load_config
+from joulefed.config import ConfigKind, load_config
 from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.farm_store import FarmStore, SensorRecord
@@ -24,14 +24,10 @@ class ModelSource(NamedTuple):
     farm_id: str | None = None
 
 
-class _ConfigKind(msgspec.Struct):
-    gateway_id: str | None = None
-
-
 def load_model_source(config_path: Path | None, model_path: Path | None, trainer: str | None) -> ModelSource:
     """Take the settings from `config_path` and the weights from `model_path`. Either alone gives both."""
     if config_path is not None:
-        is_gateway = load_config(config_path, _ConfigKind).gateway_id is not None
+        is_gateway = load_config(config_path, ConfigKind).gateway_id is not None
         source = (_load_gateway_source if is_gateway else _load_cluster_source)(config_path, model_path)
     elif model_path is not None:
         source = _load_file_source(model_path)

@@ -6,7 +6,7 @@ import random
 import time
 from contextlib import suppress
 from dataclasses import dataclass
-from typing import Self, overload
+from typing import overload
 
 from msgspec.structs import replace
 
@@ -17,6 +17,7 @@ from joulefed.protocol import messages
 from joulefed.protocol.codec import compute_partition, rank_replicas
 from joulefed.protocol.messages import Reply, Request, Retry
 from joulefed.protocol.outcomes import ErrorCode, RetryCause
+from joulefed.runtime.closing import AsyncClosable
 from joulefed.tls import create_client_context
 
 BASE_TIMEOUT_S = 5.0
@@ -44,7 +45,7 @@ class _Attempt:
     interruption: asyncio.Timeout
 
 
-class GatewayClient:
+class GatewayClient(AsyncClosable):
     """Times are real seconds. Create the client inside the event loop that uses it.
 
     A slow backhaul and a frozen owner look alike, so a short timeout would be wrong for one of them. An
@@ -61,12 +62,6 @@ class GatewayClient:
         self._attempts: set[_Attempt] = set()
         self._prober: asyncio.Task[None] | None = None
         self.last_error: str | None = None  # Why the last attempt failed; None after a final reply.
-
-    async def __aenter__(self) -> Self:
-        return self
-
-    async def __aexit__(self, *_: object) -> None:
-        await self.close()
 
     async def close(self) -> None:
         if self._prober is not None:

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import Iterable, Mapping
-from typing import Any, Self
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -18,6 +18,7 @@ from joulefed.protocol import endpoints, operator
 from joulefed.protocol.endpoints import Endpoint, ParametersT, ResultT
 from joulefed.protocol.operator import ClusterStatus, Parameters
 from joulefed.protocol.settings import ModelLayout
+from joulefed.runtime.closing import AsyncClosable
 from joulefed.tls import create_client_context
 
 FIRST_ATTEMPT_TIMEOUT_S = 3.0
@@ -30,7 +31,7 @@ class _ModelReply(msgspec.Struct):
     values: bytes
 
 
-class OperatorClient:
+class OperatorClient(AsyncClosable):
     """Each call tries the replicas in turn for `timeout_s`, then raises `UnavailableError`."""
 
     def __init__(self, config: ClientConfig, timeout_s: float = 10.0) -> None:
@@ -39,12 +40,6 @@ class OperatorClient:
         self._replicas = list(config.replicas)  # The one that answered last is first.
         self._session = create_session(create_client_context(config.tls))
         self._min_version = 0
-
-    async def __aenter__(self) -> Self:
-        return self
-
-    async def __aexit__(self, *_: object) -> None:
-        await self.close()
 
     async def close(self) -> None:
         await self._session.close()

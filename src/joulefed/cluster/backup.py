@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from joulefed.audit.auditor import RemoteLog
 from joulefed.client.operator import OperatorClient
 from joulefed.cluster.bootstrap import initialize_data_directory
-from joulefed.cluster.processes import lock_data_directory
+from joulefed.cluster.directory_lock import lock_data_directory
 from joulefed.config import ReplicaConfig
 from joulefed.coordinator.formats import BlobReader, RoundRecord
 from joulefed.coordinator.records import View, decode_stored, encode_stored

@@ -7,8 +7,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from joulefed.cluster.certificates import load_certificates
+from joulefed.cluster.directory_lock import LOCK_FILE_NAME, lock_data_directory
 from joulefed.cluster.etcd_data import EtcdData
-from joulefed.cluster.processes import LOCK_FILE_NAME, lock_data_directory
 from joulefed.config import ReplicaConfig
 from joulefed.errors import InputError
 from joulefed.storage.factory import open_metadata_store

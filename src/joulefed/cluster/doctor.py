@@ -18,11 +18,11 @@ from cryptography.exceptions import InvalidSignature
 from joulefed.client.calls import call_endpoint, create_session
 from joulefed.cluster.bootstrap import list_data_files
 from joulefed.cluster.certificates import RENEWAL_DAYS, get_identity, load_certificates, parse_host
+from joulefed.cluster.directory_lock import is_data_directory_locked
 from joulefed.cluster.etcd_executable import find_etcd, format_version
 from joulefed.cluster.gate_client import GateClient
 from joulefed.cluster.ports import check_port_is_free
-from joulefed.cluster.processes import is_data_directory_locked
-from joulefed.config import ClientConfig, ReplicaAddress, ReplicaConfig, load_config
+from joulefed.config import ClientConfig, ConfigKind, ReplicaAddress, ReplicaConfig, load_config
 from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.learning.trainer import load_trainer
@@ -50,13 +50,8 @@ class Finding(msgspec.Struct, frozen=True):
     fix: str | None = None
 
 
-class _ConfigKind(msgspec.Struct):
-    name: str | None = None
-    gateway_id: str | None = None
-
-
 def diagnose_config(path: Path) -> list[Finding]:
-    kind = load_config(path, _ConfigKind)
+    kind = load_config(path, ConfigKind)
     config = load_config(
         path, GatewayConfig if kind.gateway_id else ReplicaConfig if kind.name else ClientConfig
     )

@@ -1,6 +1,6 @@
 """The messages of the supervisor's HTTP API, and its client."""
 
-from typing import Self, TypeVar
+from typing import TypeVar
 
 import aiohttp
 import msgspec
@@ -8,6 +8,7 @@ import msgspec
 from joulefed.cluster.gate import LogPosition, Phase
 from joulefed.config import ReplicaAddress, TlsFiles
 from joulefed.errors import UnavailableError
+from joulefed.runtime.closing import AsyncClosable
 from joulefed.tls import create_client_context
 
 STATUS_PATH = "/v1/gate"
@@ -34,7 +35,7 @@ class Grant(msgspec.Struct, frozen=True):
     generation: int
 
 
-class GateClient:
+class GateClient(AsyncClosable):
     """Every call makes one attempt, and raises UnavailableError if it fails or is refused."""
 
     def __init__(self, tls: TlsFiles, timeout_s: float = 2.0) -> None:
@@ -42,12 +43,6 @@ class GateClient:
             connector=aiohttp.TCPConnector(ssl=create_client_context(tls)),
             timeout=aiohttp.ClientTimeout(total=timeout_s),
         )
-
-    async def __aenter__(self) -> Self:
-        return self
-
-    async def __aexit__(self, *_: object) -> None:
-        await self.close()
 
     async def close(self) -> None:
         await self._session.close()

@@ -13,8 +13,8 @@ from uuid import uuid4
 
 from joulefed.cluster.bootstrap import bootstrap_replica
 from joulefed.cluster.certificates import Authority
+from joulefed.cluster.directory_lock import lock_data_directory
 from joulefed.cluster.ports import reserve_port_block
-from joulefed.cluster.processes import lock_data_directory
 from joulefed.config import ClientConfig, ReplicaAddress, ReplicaConfig, save_config
 from joulefed.errors import InputError, JoulefedError
 from joulefed.protocol.settings import ModelSettings, RoundSettings

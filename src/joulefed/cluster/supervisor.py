@@ -8,10 +8,10 @@ from pathlib import Path
 
 from aiohttp import web
 
+from joulefed.cluster.directory_lock import lock_data_directory
 from joulefed.cluster.etcd_driver import EtcdGateDriver
 from joulefed.cluster.etcd_member import EtcdMember
 from joulefed.cluster.gate_api import GateApi
-from joulefed.cluster.processes import lock_data_directory
 from joulefed.cluster.sqlite_driver import SqliteGateDriver
 from joulefed.cluster.workers import WorkerGroup
 from joulefed.config import ReplicaConfig

@@ -1,6 +1,6 @@
 """Reading a partition's log."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from joulefed.coordinator.formats import BlobReader, Checkpoint, LogEntry, Segment
 from joulefed.coordinator.partition import Partition, accumulate_batches
@@ -46,7 +46,13 @@ async def sum_round_updates(
     read_blob: BlobReader, update_segment: BlobRef, layout: ModelLayout
 ) -> Accumulator:
     """Return the sums of one partition's updates in the round of `update_segment`, up to that segment."""
+    refs = await list_log(read_blob, update_segment, lambda ref: ref.round_id == update_segment.round_id)
+    return await sum_segments(read_blob, refs, layout)
+
+
+async def sum_segments(read_blob: BlobReader, refs: Iterable[BlobRef], layout: ModelLayout) -> Accumulator:
+    """Return the sums of the batches in the segments `refs`, added in that order."""
     accumulator = Accumulator(layout)
-    for ref in await list_log(read_blob, update_segment, lambda ref: ref.round_id == update_segment.round_id):
+    for ref in refs:
         accumulate_batches(accumulator, decode_stored(await read_blob(ref), Segment), layout)
     return accumulator

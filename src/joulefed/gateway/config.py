@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
-from joulefed.config import ClientConfig
+from joulefed.config import ClientConfig, format_url
 from joulefed.protocol.fields import Count, Name, NonNegative, Positive
 from joulefed.protocol.messages import GatewayProfile
 from joulefed.protocol.settings import ModelSettings
@@ -40,3 +40,7 @@ class GatewayConfig(ClientConfig, frozen=True, kw_only=True):
     @property
     def profile(self) -> GatewayProfile:
         return GatewayProfile(self.capacity, self.core_count, self.job_cpu_s)
+
+
+def format_coap_uri(transport: Transport, host: str, port: int) -> str:
+    return format_url("coap+tcp" if transport == "tcp" else "coap", host, port)

@@ -9,7 +9,7 @@ from aiocoap import Context
 from aiocoap.util import hostportjoin
 
 from joulefed.errors import JoulefedError
-from joulefed.gateway.config import Transport
+from joulefed.gateway.config import Transport, format_coap_uri
 
 # Linux's default holds about 250 datagrams, fewer than a large farm sends at once. net.core.rmem_max caps it.
 RECEIVE_BUFFER_BYTES = 2**21
@@ -26,7 +26,7 @@ async def open_listener(site: object, transport: Transport, host: str, port: int
     except OSError as error:
         raise JoulefedError(f"cannot listen on {transport} {hostportjoin(host, port)}: {error}") from error
     try:
-        yield f"{'coap+tcp' if transport == 'tcp' else 'coap'}://{hostportjoin(host, port)}"
+        yield format_coap_uri(transport, host, port)
     finally:
         await context.shutdown()
 

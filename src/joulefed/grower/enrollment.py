@@ -12,7 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from joulefed.errors import InputError
-from joulefed.gateway.config import GatewayConfig
+from joulefed.gateway.config import GatewayConfig, format_coap_uri
 from joulefed.gateway.farm_store import FarmStore, SensorRecord
 from joulefed.grower.sensor_files import SensorFiles
 from joulefed.grower.sensor_rows import SensorRow
@@ -186,5 +186,4 @@ def _format_uri(gateway: GatewayConfig) -> str:
     host, port = gateway.listen_host, gateway.listen_port
     if host in ("", "0.0.0.0", "::") or port == 0:
         raise InputError(f"a sensor cannot dial listen_host={host!r}, listen_port={port}: pass --gateway-uri")
-    scheme = "coap" if "udp" in gateway.transports else "coap+tcp"
-    return f"{scheme}://[{host}]:{port}" if ":" in host else f"{scheme}://{host}:{port}"
+    return format_coap_uri("udp" if "udp" in gateway.transports else "tcp", host, port)

@@ -2,10 +2,10 @@
 
 from pathlib import Path
 
-from joulefed.config import load_config, save_config
+from joulefed.config import encode_config, load_config
 from joulefed.errors import InputError, JoulefedError
 from joulefed.runtime.filenames import encode_file_name
-from joulefed.runtime.fsync import sync_path
+from joulefed.runtime.fsync import replace_file, sync_path
 from joulefed.sensor.config import FileSensorConfig
 
 
@@ -33,14 +33,10 @@ class SensorFiles:
         """Write `config` atomically, durably and with mode 0600."""
         if self.find_config(config.sensor_id) == config:  # Also detects ids that the file system conflates.
             return
-        temporary_path = self.get_path(config.sensor_id, ".tmp")
+        path = self.get_path(config.sensor_id)
         try:
             self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-            temporary_path.touch(mode=0o600)
-            save_config(temporary_path, config)
-            sync_path(temporary_path)
-            temporary_path.replace(self.get_path(config.sensor_id))
-            sync_path(self.directory)
+            replace_file(path, encode_config(config, path), self.get_path(config.sensor_id, ".tmp"))
         except OSError as error:
             raise JoulefedError(f"{self.directory}: {error.strerror}") from error
 
