@@ -7,6 +7,7 @@ from collections.abc import Awaitable
 from typing import cast
 
 import msgspec
+import structlog
 
 from joulefed.coordinator.batches import find_member_indexes, refuse_batch
 from joulefed.coordinator.blob_cache import BlobCache
@@ -27,6 +28,7 @@ from joulefed.protocol.messages import (
     Expired,
     FetchModel,
     Receipt,
+    Refused,
     Rejected,
     Request,
     Retry,
@@ -70,7 +72,7 @@ class GatewayService:
         def finish_request(_: object) -> None:
             self._request_counts[sender.serial] -= 1
             if not future.cancelled():
-                count_reply(future.result())
+                _record_reply(sender, future.result())
 
         self._request_counts[sender.serial] += 1
         future.add_done_callback(finish_request)
@@ -163,6 +165,13 @@ def require_version(view: View, min_version: int) -> View:
             f"version={view.round.version} is below the client's min_version={min_version}"
         )
     return view
+
+
+def _record_reply(sender: Identity, reply: ServiceReply) -> None:
+    count_reply(reply)
+    refusals = reply.refusals if isinstance(reply, Refused) else ()
+    if refusals and any(refusal.reason is RefusalReason.INVALID_UPDATE for refusal in refusals):
+        structlog.get_logger().warning("invalid_update", farm_id=sender.farm_id, gateway_id=sender.name)
 
 
 def _decode_receipts(data: bytes) -> dict[int, Receipt]:
