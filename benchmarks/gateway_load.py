@@ -24,7 +24,7 @@ from msgspec.structs import asdict
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.operator import OperatorClient
 from joulefed.cluster.local import LocalCluster
-from joulefed.cluster.ports import reserve_port_block
+from joulefed.cluster.ports import reserve_ports
 from joulefed.config import save_config
 from joulefed.errors import JoulefedError
 from joulefed.gateway.config import GatewayConfig
@@ -146,7 +146,7 @@ async def measure_gateway(options):
         stack.enter_context(cluster).start()
         operator = await stack.enter_async_context(OperatorClient(cluster.client_config))
         await operator.wait_until_ready()
-        port = stack.enter_context(reserve_port_block("127.0.0.1")).getsockname()[1] + 1
+        port = stack.enter_context(reserve_ports("127.0.0.1"))
         config = GatewayConfig(
             **asdict(cluster.issue_gateway_config("farm", "gateway")),
             farm_id="farm",

@@ -11,7 +11,7 @@ import pytest
 from joulefed.cluster.certificates import get_identity, load_certificates
 from joulefed.cluster.deployment import Deployment
 from joulefed.cluster.doctor import Severity, diagnose_config
-from joulefed.cluster.ports import reserve_port_block
+from joulefed.cluster.ports import reserve_ports
 from joulefed.config import ReplicaConfig, load_config
 from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig
@@ -20,8 +20,8 @@ from tests.support.in_process_cli import run_for_json
 
 @pytest.fixture
 def port():
-    with reserve_port_block("127.0.0.1") as reservation:
-        yield reservation.getsockname()[1] + 1
+    with reserve_ports("127.0.0.1") as first_port:
+        yield first_port
 
 
 @pytest.fixture

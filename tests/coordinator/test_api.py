@@ -6,9 +6,7 @@ import json
 import numpy as np
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
-from typer.testing import CliRunner
 
-from joulefed.cli.main import build_app
 from joulefed.client.calls import create_session, send_http_request
 from joulefed.client.operator import OperatorClient
 from joulefed.errors import InputError
@@ -16,6 +14,7 @@ from joulefed.modelfile import load_model
 from joulefed.protocol.codec import decode_reply, encode_message
 from joulefed.protocol.messages import FetchModel, Retry
 from joulefed.tls import create_client_context
+from tests.support.in_process_cli import run_in_process
 from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
 from tests.support.messages import build_check_ins
 
@@ -37,10 +36,8 @@ def cluster(tmp_path_factory):
 
 
 def run_command(cluster, *words):
-    arguments = [*map(str, words), "--config", str(cluster.client_config_path)]
-    result = CliRunner().invoke(build_app(arguments), arguments, catch_exceptions=False)
-    assert result.exit_code == 0, result.output
-    return json.loads(result.stdout) if "--json" in words else result.stdout
+    output = run_in_process(*words, "--config", cluster.client_config_path)
+    return json.loads(output) if "--json" in words else output
 
 
 async def send_raw_request(config, path, body=None):

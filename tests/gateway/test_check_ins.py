@@ -16,7 +16,8 @@ from joulefed.protocol.outcomes import DecisionReason, ErrorCode, Mode, RoundPha
 from joulefed.protocol.sensor_energy import DAY_S, EnergyStorage, EnergyUnit
 from joulefed.protocol.sensor_messages import CheckInReply
 from joulefed.sensor.requests import send_request
-from tests.support.gateway_farm import CHECK_IN, START_S, create_readings, wait_until
+from tests.support.gateway_farm import CHECK_IN, START_S, create_readings
+from tests.support.waiting import wait_until
 
 
 class ReadingsRecorder(GatewayHooks):

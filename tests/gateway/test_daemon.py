@@ -11,7 +11,7 @@ from msgspec.structs import asdict
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.operator import OperatorClient
 from joulefed.cluster.local import LocalCluster
-from joulefed.cluster.ports import reserve_port_block
+from joulefed.cluster.ports import reserve_ports
 from joulefed.config import save_config
 from joulefed.gateway.config import GatewayConfig
 from joulefed.protocol.settings import RoundSettings
@@ -73,9 +73,9 @@ async def test_rounds_publish_after_both_daemons_are_killed(farm, tmp_path, star
     settings = RoundSettings(quorum=1, period_s=150.0, deadline_s=140.0)
     with (
         LocalCluster(tmp_path / "cluster", settings, replica_count=1, **OPTIONS) as cluster,
-        reserve_port_block("127.0.0.1") as reservation,
+        reserve_ports("127.0.0.1") as first_port,
     ):
-        write_device_configs(cluster, tmp_path, reservation.getsockname()[1] + 1)
+        write_device_configs(cluster, tmp_path, first_port)
         cluster.start()
         daemons = {role: start_daemon(role, tmp_path / f"{role}.toml") for role in ("gateway", "sensor")}
         async with OperatorClient(cluster.client_config) as operator:

@@ -17,8 +17,8 @@ from joulefed.cluster.local import LocalCluster
 from joulefed.protocol.outcomes import Mode
 from joulefed.protocol.sensor_messages import JobState
 from joulefed.protocol.settings import RoundSettings
-from tests.support.gateway_farm import wait_until
 from tests.support.sensor_vectors import KEYS, PAYLOADS, VECTOR_MODEL, enroll_vector_sensor
+from tests.support.waiting import wait_until
 
 NAMES = [os.environ.get("COAP_CLIENT", "coap-client"), "coap-client-openssl", "coap-client-notls"]
 EXECUTABLE = next(filter(None, map(shutil.which, NAMES)), None)

@@ -18,7 +18,8 @@ from joulefed.protocol.messages import Batch, Connect, Declare, Expired, FetchMo
 from joulefed.protocol.outcomes import ErrorCode, Mode
 from joulefed.protocol.sensor_messages import JobState, JobStatus, SliceReply, SliceRequest, StatusRequest
 from joulefed.sensor.requests import send_request
-from tests.support.gateway_farm import MODEL, create_update, wait_for_final_state, wait_until
+from tests.support.gateway_farm import MODEL, create_update, wait_for_final_state
+from tests.support.waiting import wait_until
 
 
 async def send_update_until_sealed(farm, **outage):

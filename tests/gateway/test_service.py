@@ -26,8 +26,8 @@ from tests.support.gateway_farm import (
     create_readings,
     create_update,
     wait_for_final_state,
-    wait_until,
 )
+from tests.support.waiting import wait_until
 
 
 class BlockedCores(GatewayHooks):

@@ -8,8 +8,9 @@ from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 from joulefed.protocol.sensor_keys import Algorithm
 from joulefed.protocol.sensor_messages import JobState, JobStatus
 from joulefed.protocol.settings import ModelSettings
-from tests.support.gateway_farm import get_secret, wait_until
+from tests.support.gateway_farm import get_secret
 from tests.support.scripted_hardware import ScriptedHardware
+from tests.support.waiting import wait_until
 
 
 async def run_first_round(farm, sensor_id, hardware=None, **overrides):

@@ -23,8 +23,8 @@ from joulefed.sensor.requests import send_request
 from joulefed.sensor.secure_channel import SecureChannel
 from joulefed.sensor.transport import SensorTransport
 from tests.support.fake_coordinator import FakeCoordinator
+from tests.support.waiting import TIMEOUT_S, wait_until
 
-TIMEOUT_S = 60
 MODEL = ModelSettings(parameter_count=4096, block_size=256)
 TRAINER = load_trainer(MODEL)
 BLOCKS = np.array([0, 3, 7, 12], "<u4").tobytes()
@@ -48,12 +48,6 @@ def create_update(value=0.01, round_id=1, base_version=0, weight=5.0):
 
 def get_secret(sensor_id):
     return hashlib.sha256(f"secret of {sensor_id}".encode()).digest()[:16]
-
-
-async def wait_until(predicate):
-    async with asyncio.timeout(TIMEOUT_S):
-        while not predicate():
-            await asyncio.sleep(0.002)
 
 
 async def wait_for_final_state(channel, round_id=1):

@@ -4,12 +4,12 @@ import os
 import re
 import subprocess
 import sys
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import psutil
 
-from joulefed.cluster.ports import reserve_port_block
+from joulefed.cluster.ports import reserve_ports
 
 REPOSITORY = Path(__file__).parents[2]
 END_MARKER = "end of block"
@@ -20,8 +20,8 @@ class GuideShell:
 
     def __init__(self, page, directory, documented_ports):
         self.blocks = re.findall(r"```sh\n(.*?)```", (REPOSITORY / page).read_text(), re.DOTALL)
-        self._reservation = reserve_port_block("127.0.0.1")
-        first_port = self._reservation.getsockname()[1] + 1
+        self._reservation = ExitStack()
+        first_port = self._reservation.enter_context(reserve_ports("127.0.0.1"))
         self.ports = {port: first_port + 10 * index for index, port in enumerate(documented_ports)}
         search_path = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
         self._shell = psutil.Popen(

@@ -4,7 +4,8 @@ import asyncio
 
 from joulefed.learning.series import encode_readings
 from joulefed.sensor.hardware import EnergyMeasurement, PersistentState, PowerLossError
-from tests.support.gateway_farm import PROFILE, READINGS, START_S, create_readings, wait_until
+from tests.support.gateway_farm import PROFILE, READINGS, START_S, create_readings
+from tests.support.waiting import wait_until
 
 
 class ScriptedHardware:

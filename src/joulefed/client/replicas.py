@@ -8,7 +8,7 @@ import msgspec
 from joulefed.client.calls import call_endpoint, send_http_request
 from joulefed.config import ReplicaAddress
 from joulefed.errors import UnavailableError
-from joulefed.protocol.endpoints import HEALTH
+from joulefed.protocol.endpoints import GATE_STATUS_PATH, HEALTH
 from joulefed.protocol.operator import Health, Parameters, ReplicaStatus
 
 TIMEOUT_S = 1.5
@@ -23,7 +23,7 @@ async def inspect_replica(
     session: aiohttp.ClientSession, address: ReplicaAddress, partition_count: int
 ) -> ReplicaStatus:
     try:
-        _, content = await send_http_request(session, f"{address.supervisor_url}/v1/gate", TIMEOUT_S)
+        _, content = await send_http_request(session, address.supervisor_url + GATE_STATUS_PATH, TIMEOUT_S)
         gate = msgspec.json.decode(content, type=_GateReply)
     except (UnavailableError, msgspec.DecodeError) as error:
         return ReplicaStatus(address.name, is_ready=False, state="unreachable", detail=str(error))

@@ -9,13 +9,13 @@ from joulefed.cluster.gate import Signal
 from joulefed.cluster.gate_client import (
     GRANT_PATH,
     POSITION_PATH,
-    STATUS_PATH,
     VOUCH_PATH,
     GateStatus,
     Grant,
     PositionReport,
 )
 from joulefed.cluster.gate_driver import GateDriver
+from joulefed.protocol.endpoints import GATE_STATUS_PATH
 from joulefed.tls import Identity, Role, parse_identity
 
 MAX_REQUEST_BYTES = 1024
@@ -27,7 +27,7 @@ class GateApi:
 
     def build_application(self) -> web.Application:
         application = web.Application(client_max_size=MAX_REQUEST_BYTES)
-        application.router.add_get(STATUS_PATH, self._handle_status)
+        application.router.add_get(GATE_STATUS_PATH, self._handle_status)
         application.router.add_post(POSITION_PATH, self._handle_position)
         application.router.add_post(GRANT_PATH, self._handle_grant)
         application.router.add_post(VOUCH_PATH, self._handle_vouch)

@@ -8,10 +8,10 @@ import msgspec
 from joulefed.cluster.gate import LogPosition, Phase
 from joulefed.config import ReplicaAddress, TlsFiles
 from joulefed.errors import UnavailableError
+from joulefed.protocol.endpoints import GATE_STATUS_PATH
 from joulefed.runtime.closing import AsyncClosable
 from joulefed.tls import create_client_context
 
-STATUS_PATH = "/v1/gate"
 POSITION_PATH = "/v1/gate/position"
 GRANT_PATH = "/v1/gate/grant"
 VOUCH_PATH = "/v1/gate/vouch"
@@ -48,7 +48,7 @@ class GateClient(AsyncClosable):
         await self._session.close()
 
     async def fetch_status(self, replica: ReplicaAddress) -> GateStatus:
-        return await self._send_request("GET", replica, STATUS_PATH, GateStatus)
+        return await self._send_request("GET", replica, GATE_STATUS_PATH, GateStatus)
 
     async def request_position(self, replica: ReplicaAddress) -> PositionReport:
         return await self._send_request("POST", replica, POSITION_PATH, PositionReport)

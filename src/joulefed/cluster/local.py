@@ -14,7 +14,7 @@ from uuid import uuid4
 from joulefed.cluster.bootstrap import bootstrap_replica
 from joulefed.cluster.certificates import Authority
 from joulefed.cluster.directory_lock import lock_data_directory
-from joulefed.cluster.ports import reserve_port_block
+from joulefed.cluster.ports import reserve_ports
 from joulefed.config import ClientConfig, ReplicaAddress, ReplicaConfig, save_config
 from joulefed.errors import InputError, JoulefedError
 from joulefed.protocol.settings import ModelSettings, RoundSettings
@@ -151,8 +151,7 @@ class LocalCluster:
             self.kill_replica(name)
 
     def _reserve_ports(self) -> int:
-        reservation = self._reservations.enter_context(reserve_port_block(LOOPBACK_HOST))
-        return int(reservation.getsockname()[1]) + 1
+        return self._reservations.enter_context(reserve_ports(LOOPBACK_HOST))
 
     def _create_replica_config(self, address: ReplicaAddress, fields: Mapping[str, Any]) -> ReplicaConfig:
         directory = self.directory / address.name

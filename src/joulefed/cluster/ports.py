@@ -2,6 +2,8 @@
 
 import random
 import socket
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from joulefed.config import MAX_PARTITION_COUNT
@@ -11,6 +13,13 @@ EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 FIRST_PORT = 6000
 LAST_PORT = 32000
 BLOCK_SIZE = MAX_PARTITION_COUNT + 4
+
+
+@contextmanager
+def reserve_ports(host: str) -> Iterator[int]:
+    """Yield the first of enough consecutive free ports for one replica. No other caller gets them."""
+    with reserve_port_block(host) as reservation:
+        yield reservation.getsockname()[1] + 1
 
 
 def reserve_port_block(host: str) -> socket.socket:

@@ -5,6 +5,7 @@ from typing import Generic, Literal, TypeVar
 
 from joulefed.protocol import operator
 
+GATE_STATUS_PATH = "/v1/gate"  # Served by the supervisor.
 GATEWAY_PATH = "/v1/gateway"
 # A WebSocket whose binary messages are a request id, which the reply repeats, and then a gateway message.
 GATEWAY_STREAM_PATH = "/v1/gateway/stream"
