@@ -44,7 +44,7 @@ World = tuple[Replica, ...]
 
 class Exploration(NamedTuple):
     state_count: int
-    stuck_states: list[World]  # States from which fault-free steps never make all replicas serve.
+    unrecoverable_states: list[World]  # States from which fault-free steps never make all replicas serve.
 
 
 def update_replica(world: World, index: int, **changes: object) -> World:

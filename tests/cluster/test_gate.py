@@ -19,10 +19,10 @@ from tests.cluster.gate_model import GateModel, LostWriteError
 POSITION = LogPosition("cluster", term=2, index=10)
 
 
-def test_no_interleaving_loses_a_write_or_gets_stuck():
+def test_no_interleaving_loses_a_write_or_prevents_recovery():
     exploration = GateModel().explore_states()
     print(f"state_count={exploration.state_count}")
-    assert exploration.stuck_states[:1] == []
+    assert exploration.unrecoverable_states[:1] == []
 
 
 def start_without_permission(state, event, generation):
@@ -34,7 +34,7 @@ def keep_permissions_after_answering(state, event, generation):
     return state if event is Signal.POSITION_REQUESTED else apply_event(state, event, generation)
 
 
-def answer_while_running(state, event, generation):
+def reply_while_running(state, event, generation):
     if event is Signal.POSITION_REQUESTED:
         return replace(state, generation=generation + 1)
     return apply_event(state, event, generation)
@@ -57,7 +57,7 @@ def choose_first_two_replicas(positions):
     [
         ("apply_event", start_without_permission),
         ("apply_event", keep_permissions_after_answering),
-        ("apply_event", answer_while_running),
+        ("apply_event", reply_while_running),
         ("list_starting_pairs", choose_all_replicas),
         ("list_starting_pairs", choose_first_two_replicas),
         ("list_starting_pairs", choose_any_usable_pair),
@@ -69,7 +69,7 @@ def test_exploration_finds_the_write_that_a_planted_bug_loses(function_name, pla
 
 
 def test_exploration_finds_the_deadlock_if_the_last_voter_keeps_running():
-    assert GateModel(is_last_running_voter=lambda _: False).explore_states().stuck_states
+    assert GateModel(is_last_running_voter=lambda _: False).explore_states().unrecoverable_states
 
 
 def test_event_from_an_earlier_generation_is_ignored():
@@ -95,7 +95,7 @@ def test_data_that_etcd_rejects_twice_is_rebuilt():
     assert phases == [Phase.STARTING, Phase.STARTING, Phase.JOINING]
 
 
-def test_term_outranks_index():
+def test_term_takes_precedence_over_index():
     positions = {"a": replace(POSITION, term=1, index=99), "b": POSITION, "c": replace(POSITION, index=11)}
     assert list_starting_pairs(positions) == [("c", "b"), ("c", "a")]
 

@@ -48,7 +48,7 @@ def read_labels(shell, file_name):
     return np.loadtxt(shell.working_directory / file_name, delimiter=",", skiprows=1, usecols=2)
 
 
-def test_tutorial_yields_a_forecast_that_beats_the_untrained_model(tmp_path):
+def test_tutorial_yields_a_forecast_with_lower_loss_than_the_untrained_model(tmp_path):
     with GuideShell("docs/tutorial.md", tmp_path, DOCUMENTED_PORTS) as shell:
         assert "'nursery'" in shell.run_blocks(4)
         wait_for_forecast(shell, lambda forecast: forecast["model_version"] >= 2)

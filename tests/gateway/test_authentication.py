@@ -41,7 +41,7 @@ def key_nonce_pairs(monkeypatch):
 
 
 @pytest.mark.parametrize("transport_name", ["udp", "tcp"])
-async def test_restarts_old_disks_and_replays_reuse_no_nonce_and_lock_nobody_out(
+async def test_restarts_old_disks_and_replays_reuse_no_nonce_and_lock_no_sensor_out(
     farm, key_nonce_pairs, transport_name, tmp_path
 ):
     shutil.copytree(tmp_path / "gateway", tmp_path / "old")
@@ -101,7 +101,7 @@ async def test_false_generation_hint_does_not_lock_the_sensor_out(farm):
 
 @pytest.mark.parametrize(
     ("sensor_id", "overrides", "expected_error"),
-    [("stranger", {}, "Security context not found"), ("a", {"secret": bytes(16)}, "wrong key")],
+    [("unknown", {}, "Security context not found"), ("a", {"secret": bytes(16)}, "wrong key")],
 )
 async def test_sensor_without_the_enrolled_key_is_refused(farm, sensor_id, overrides, expected_error):
     await farm.start_gateway()

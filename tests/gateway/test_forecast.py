@@ -94,6 +94,7 @@ async def test_recent_readings_of_enrolled_sensors_survive_a_restart(tmp_path):
 
 
 async def test_server_answers_local_host_names_only(tmp_path):
+    expected_statuses = {"127.0.0.1": 200, "localhost:80": 200, "pi.local": 200, "a.example": 403}
     async with GatewayFarm(tmp_path) as farm, aiohttp.ClientSession() as session:
         farm.enroll_sensors("s")
         gateway = await farm.start_gateway()
@@ -103,12 +104,7 @@ async def test_server_answers_local_host_names_only(tmp_path):
         with structlog.testing.capture_logs() as events:
             async with server.serve_forecast():
                 port = next(event["port"] for event in events if event["event"] == "serving_forecast")
-                for host, status in {
-                    "127.0.0.1": 200,
-                    "localhost:80": 200,
-                    "pi.local": 200,
-                    "a.example": 403,
-                }.items():
+                for host, status in expected_statuses.items():
                     async with session.get(
                         f"http://127.0.0.1:{port}/forecast.json", headers={"Host": host}
                     ) as response:

@@ -52,7 +52,7 @@ def test_state_survives_a_restart_and_boot_count_survives_the_loss_of_the_file(t
     assert create_hardware(tmp_path).load_state().boot_count > state.boot_count
 
 
-def test_changed_readings_are_reloaded_and_a_broken_file_keeps_the_last_ones(tmp_path):
+def test_changed_readings_are_reloaded_and_a_malformed_file_keeps_the_last_ones(tmp_path):
     hardware = create_hardware(tmp_path)
     path = tmp_path / "readings.csv"
     for line in ("2025-06-01T01:00Z,2.5\n", "2025-06-01T02:00Z,broken\n"):

@@ -77,9 +77,9 @@ class FakeCoordinator:
                 shape = (len(request.blocks) // 4, self.layout.block_size)
                 version = self.status.version
                 return messages.ModelBlocks(version, np.full(shape, version / 1024, "<f4").tobytes())
-        return self._judge_batch(request)
+        return self._decide_batch(request)
 
-    def _judge_batch(self, batch):
+    def _decide_batch(self, batch):
         parse_block_sums(batch, self.layout, self.status.clip_norm, self.status.max_weight)
         refusals = []
         for member in batch.members:

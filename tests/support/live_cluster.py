@@ -1,4 +1,4 @@
-"""A real cluster with a small model, and a client that plays one gateway."""
+"""A real cluster with a small model, and a client that acts as one gateway."""
 
 import asyncio
 

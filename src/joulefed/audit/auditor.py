@@ -71,7 +71,7 @@ async def audit_cluster(config: ClientConfig, round_limit: int | None = None) ->
                 view = await log.read_view()
                 if not _is_deleted(view, error.ref):
                     return AuditReport(0, 1, [str(error)])
-                # Retention has overtaken the audit, which starts again on the newer half of the rounds.
+                # Retention deleted the blob during the audit: restart on the newer half of the rounds.
                 round_limit = max((view.round.round_id - error.ref.round_id) // 2, 1)
 
 
@@ -81,15 +81,7 @@ async def audit_log(
     """With `config`, a large fleet's partitions are checked in parallel processes that connect with it."""
     records = await _read_records(read_blob, view, round_limit)
     records_by_id = {record.summary.round_id: record for record in records}
-    indexes = range(len(view.heads))
-    if config is not None and sum(head.sensor_count for head in view.heads) >= MIN_PARALLEL_SENSOR_COUNT:
-        with ProcessPoolExecutor(mp_context=multiprocessing.get_context("spawn")) as executor:
-            checks = [
-                executor.submit(_check_remote_partition, config, view, records_by_id, i) for i in indexes
-            ]
-            findings = await asyncio.gather(*map(asyncio.wrap_future, checks))
-    else:
-        findings = [await LogChecker(read_blob, view, records_by_id).check_partition(i) for i in indexes]
+    findings = await _check_partitions(read_blob, view, records_by_id, config)
     first_round_id = max(item.first_round_id for item in findings)
     violations = [violation for item in findings for violation in item.violations]
     round_count = update_count = 0
@@ -103,6 +95,17 @@ async def audit_log(
             round_count += 1
             update_count += updates.count
     return AuditReport(round_count, len(violations), violations, update_count)
+
+
+async def _check_partitions(
+    read_blob: BlobReader, view: View, records: dict[int, RoundRecord], config: ClientConfig | None
+) -> list[PartitionFindings]:
+    indexes = range(len(view.heads))
+    if config is None or sum(head.sensor_count for head in view.heads) < MIN_PARALLEL_SENSOR_COUNT:
+        return [await LogChecker(read_blob, view, records).check_partition(index) for index in indexes]
+    with ProcessPoolExecutor(mp_context=multiprocessing.get_context("spawn")) as executor:
+        checks = [executor.submit(_check_remote_partition, config, view, records, index) for index in indexes]
+        return await asyncio.gather(*map(asyncio.wrap_future, checks))
 
 
 def _check_remote_partition(

@@ -47,7 +47,7 @@ class OperatorClient(AsyncClosable):
     async def call_endpoint(
         self, endpoint: Endpoint[ParametersT, ResultT], parameters: ParametersT
     ) -> ResultT:
-        give_up_at_s = time.monotonic() + self._timeout_s
+        deadline_s = time.monotonic() + self._timeout_s
         timeout_s = FIRST_ATTEMPT_TIMEOUT_S
         while True:
             causes = []
@@ -65,7 +65,7 @@ class OperatorClient(AsyncClosable):
                 if isinstance(result, ClusterStatus):
                     self._min_version = max(self._min_version, result.model_version)
                 return result
-            if time.monotonic() >= give_up_at_s:
+            if time.monotonic() >= deadline_s:
                 raise UnavailableError(f"no replica answered: {'; '.join(causes)}")
             await asyncio.sleep(POLL_INTERVAL_S)
 
@@ -82,13 +82,13 @@ class OperatorClient(AsyncClosable):
 
     async def wait_until_ready(self, timeout_s: float = 60.0) -> ClusterStatus:
         """Wait until every replica is ready and every partition has an owner."""
-        give_up_at_s = time.monotonic() + timeout_s
+        deadline_s = time.monotonic() + timeout_s
         while True:
             replicas = await self.get_replicas()
             owned = {partition for replica in replicas for partition in replica.partitions}
             if all(replica.is_ready for replica in replicas) and len(owned) == self._config.partition_count:
                 return replace(await self.get_status(include_replicas=False), replicas=tuple(replicas))
-            if time.monotonic() >= give_up_at_s:
+            if time.monotonic() >= deadline_s:
                 states = "; ".join(
                     f"{replica.name}: {replica.state} {replica.detail}" for replica in replicas
                 )

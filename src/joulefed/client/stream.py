@@ -10,6 +10,8 @@ from joulefed.protocol.endpoints import REPLY_CHUNK_BYTES, REQUEST_ID_BYTES
 from joulefed.runtime.timeouts import limit_wait
 
 CLOSE_TIMEOUT_S = 0.5
+# uvloop raises RuntimeError on a closed transport.
+_SEND_ERRORS = (aiohttp.ClientError, OSError, RuntimeError)
 
 
 class StreamRefusedError(UnavailableError):
@@ -49,11 +51,7 @@ class Stream:
                 # A large reply is arriving over a slow link. Closing would restart it at its first byte.
                 raise UnavailableError(f"{self._url}: {cause}") from None
             self.close(cause)
-        except (
-            aiohttp.ClientError,
-            OSError,
-            RuntimeError,
-        ) as error:  # RuntimeError: a closed uvloop transport.
+        except _SEND_ERRORS as error:
             self.close(str(error))
         finally:
             del self._replies[request_id]

@@ -46,16 +46,20 @@ def initialize_data_directory(config: ReplicaConfig, origin: str) -> Iterator[No
             else:
                 etcd_data.create_first_entries(token=f"{root_serial:x}-{origin}")
         except BaseException:
-            for path in list_data_files(directory):
-                if path.is_dir():
-                    shutil.rmtree(path)
-                else:
-                    path.unlink()
+            _delete_data_files(directory)
             raise
 
 
 def list_data_files(data_directory: Path) -> list[Path]:
     return sorted(path for path in data_directory.glob("*") if path.name not in IGNORED_FILE_NAMES)
+
+
+def _delete_data_files(data_directory: Path) -> None:
+    for path in list_data_files(data_directory):
+        if path.is_dir():
+            shutil.rmtree(path)
+        else:
+            path.unlink()
 
 
 async def _create_sqlite_store(config: ReplicaConfig) -> None:

@@ -37,7 +37,7 @@ class Credential:
 
     def write_files(self, certificate_path: Path, key_path: Path) -> None:
         key = self.key.private_bytes(PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
-        write_private_file(key_path, key)
+        _write_private_file(key_path, key)
         certificate_path.write_bytes(self.certificate.public_bytes(PEM))
 
 
@@ -151,7 +151,7 @@ def read_replica_root(files: TlsFiles) -> bytes:
     return load_certificates(files.authority)[0].public_bytes(PEM)
 
 
-def write_private_file(path: Path, data: bytes) -> None:
+def _write_private_file(path: Path, data: bytes) -> None:
     """Replace `path` with a file that only its owner can read."""
     path.unlink(missing_ok=True)
     with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:

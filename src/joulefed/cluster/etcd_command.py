@@ -65,7 +65,7 @@ def build_member_command(config: ReplicaConfig, etcd: EtcdExecutable, trusted_ro
 
 
 def build_isolated_command(config: ReplicaConfig, etcd: EtcdExecutable, new_token: str | None) -> list[str]:
-    """Return the command of a member with no certificate and no TCP listener, which no peer can hear.
+    """Return the command of a member with no certificate and no TCP listener, which no peer can reach.
 
     With `new_token`, the member writes the first entries of a new cluster.
     """

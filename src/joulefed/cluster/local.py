@@ -108,7 +108,7 @@ class LocalCluster:
         return name in self.processes and self.processes[name].poll() is None
 
     def start_replica(self, name: str) -> None:
-        """Start the replica as the leader of a new process group. It stops if this process dies."""
+        """Start the replica as the leader of a new process group. It stops if this process exits."""
         if self.is_running(name):
             raise JoulefedError(f"replica name={name!r} is already running")
         self.kill_replica(name)

@@ -76,7 +76,7 @@ class GatewayApi:
 
 
 async def _read_body(request: web.Request) -> bytes:
-    """A slow upload may take any time, but one that stops gives up its slot with `TimeoutError`."""
+    """A slow upload may take any time, but one that stops releases its slot with `TimeoutError`."""
     chunks = []
     while not request.content.at_eof():
         async with asyncio.timeout(BODY_IDLE_TIMEOUT_S):

@@ -149,7 +149,7 @@ class GatewayService:
     async def _refuse_archived_batch(
         self, partition: Partition, sender: Identity, batch: Batch
     ) -> ServiceReply:
-        """An archived round's receipts are final, so even a deposed owner can answer without a swap."""
+        """An archived round's receipts are final, so even a former owner can answer without a swap."""
         restored_round_id = self._tracker.view.control.restored_round_id
         if batch.round_id < max(partition.position.retained_round_id, restored_round_id):
             return Expired()

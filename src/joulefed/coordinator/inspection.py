@@ -54,21 +54,21 @@ def explain_sensors(
 ) -> SensorList:
     explanations = []
     for farm_id, farm, sensor_id in islice(_match_sensors(partition, query), query.limit):
-        found = partition.planner.explain_sensor(farm.sensors[sensor_id], now_s)
+        explanation = partition.planner.explain_sensor(farm.sensors[sensor_id], now_s)
         explanations.append(
             SensorExplanation(
                 sensor_id=sensor_id,
                 farm_id=farm_id,
-                round_id=found.round_id,
-                reported_j=found.reported_j,
-                report_age_s=found.report_age_s,
-                budget_j=found.budget_j,
+                round_id=explanation.round_id,
+                reported_j=explanation.reported_j,
+                report_age_s=explanation.report_age_s,
+                budget_j=explanation.budget_j,
                 reserve_j=settings.reserve_j,
-                local_j=found.local_j,
-                offload_j=found.offload_j,
-                mode=Mode(found.mode).name.lower(),
-                reason=DecisionReason(found.reason).name.lower(),
-                gateway_id=farm.get_gateway_ids().get(found.gateway),
+                local_j=explanation.local_j,
+                offload_j=explanation.offload_j,
+                mode=Mode(explanation.mode).name.lower(),
+                reason=DecisionReason(explanation.reason).name.lower(),
+                gateway_id=farm.get_gateway_ids().get(explanation.gateway),
             )
         )
     return SensorList(explanations)

@@ -42,6 +42,7 @@ def sample_worker(
     """`farms` is None on a standby."""
     disk = shutil.disk_usage(data_directory)
     gateways = [gateway for farm in farms or () for gateway in farm.gateways]
+    silent_count = sum(farm.is_silent for farm in farms or ())
     full_count = sum(gateway.job_count >= gateway.capacity > 0 for gateway in gateways)
     return [
         ("partition_owned", "1 if this worker owns its partition.", farms is not None),
@@ -52,11 +53,7 @@ def sample_worker(
             "Expiry of the replica certificate.",
             certificate_expiry_unix_s,
         ),
-        (
-            "silent_farms",
-            "Owned farms without a check-in for two periods.",
-            sum(f.is_silent for f in farms or ()),
-        ),
+        ("silent_farms", "Owned farms without a check-in for two periods.", silent_count),
         ("full_gateways", "Owned gateways at capacity in the current or last round.", full_count),
     ]
 

@@ -60,7 +60,7 @@ class PartitionOwner:
 
     def release_requests(self) -> None:
         """Tell every waiting request to retry. Called once the loop has ended."""
-        self._queue.answer_all(Retry(RetryCause.UNAVAILABLE, 0.1))
+        self._queue.reply_to_all_requests(Retry(RetryCause.UNAVAILABLE, 0.1))
         QUEUED_ITEMS.set(0)
 
     async def run_commits(self) -> None:

@@ -78,7 +78,7 @@ class RequestQueue:
                 self._requests.appendleft(queued)
                 self._adjust_totals(queued, 1)
 
-    def answer_all(self, reply: Reply) -> None:
+    def reply_to_all_requests(self, reply: Reply) -> None:
         while self._requests:
             for queued in self.take_requests():
                 queued.send_reply(reply)

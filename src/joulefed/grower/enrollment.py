@@ -185,5 +185,7 @@ class Enrollment:
 def _format_uri(gateway: GatewayConfig) -> str:
     host, port = gateway.listen_host, gateway.listen_port
     if host in ("", "0.0.0.0", "::") or port == 0:
-        raise InputError(f"a sensor cannot dial listen_host={host!r}, listen_port={port}: pass --gateway-uri")
+        raise InputError(
+            f"a sensor cannot connect to listen_host={host!r}, listen_port={port}: pass --gateway-uri"
+        )
     return format_coap_uri("udp" if "udp" in gateway.transports else "tcp", host, port)

@@ -19,7 +19,7 @@ from joulefed.learning.blocks import (
 from joulefed.protocol.messages import Batch, Member
 from joulefed.protocol.settings import ModelLayout
 
-# Below this weight a float32 sum or its square can underflow, which would defeat the norm check.
+# Below this weight a float32 sum or its square can underflow, which would bypass the norm check.
 MIN_WEIGHT = 1e-6
 
 _WEIGHT_DTYPE = np.dtype("<f8")

@@ -218,7 +218,7 @@ class Rejected(Message, frozen=True):
 class Retry(Message, frozen=True):
     cause: RetryCause
     retry_after_s: Positive  # Real seconds.
-    owner: str | None = None  # The replica that is believed to own the partition.
+    owner: str | None = None  # The partition's owner in the replying worker's view.
 
 
 Request = Connect | Declare | CheckIns | Batch | WatchRound | FetchModel

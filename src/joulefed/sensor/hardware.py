@@ -84,4 +84,4 @@ class SensorHardware(Protocol):
         """Called when the sensor hears its assignment, before it sleeps for `decision.wait_s`."""
 
     def end_job(self, round_id: int, state: JobState) -> None:
-        """Called once per `start_job`. `state` is RECEIVED, a refusal, or UNKNOWN if the job broke off."""
+        """Called once per `start_job`. `state` is RECEIVED, a refusal, or UNKNOWN for an aborted job."""
