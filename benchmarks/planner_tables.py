@@ -86,12 +86,16 @@ class Case(NamedTuple):
     is_trained: bool = False
 
 
+ABLATION_CASES = [
+    Case(*key, variant=name) for key, names in ABLATIONS.items() for name in (*names, "product")
+]
 SUITES = {
     "goals": [Case("hulda", quorum, policy) for policy in PolicyName for quorum in (20_000, 10_000, 2000)],
     "loss": [Case("hulda", policy=policy, is_trained=True) for policy in PolicyName],
     "stress": [Case(scenario, policy=policy) for policy in PolicyName for scenario in STRESS_SCENARIOS],
-    "ablations": [
-        *(Case(*key, variant=variant) for key, names in ABLATIONS.items() for variant in (*names, "product")),
+    "stress_ablations": [case for case in ABLATION_CASES if case.scenario != "hulda"],
+    "hulda_ablations": [
+        *(case for case in ABLATION_CASES if case.scenario == "hulda"),
         *(Case("hulda", quorum, capacity=UNLIMITED_CAPACITY) for quorum in (20_000, 10_000)),
     ],
 }

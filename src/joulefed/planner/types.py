@@ -83,7 +83,6 @@ class Outlook(msgspec.Struct, frozen=True, array_like=True):
 
     round_id: int = 0
     accepted_count: int = 0
-    expected_count: float = 0.0  # Accepted updates plus those expected from running jobs.
     reachable_count: float = 0.0  # Most updates that the round, or between rounds the next, can reach here.
     has_forecast: bool = False  # Whether `reachable_count` may be used to lower the next quorum.
     sustainable_count: float = 0.0  # Between rounds: the updates that several more rounds can each reach.

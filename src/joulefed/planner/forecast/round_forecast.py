@@ -104,7 +104,6 @@ class RoundForecast:
         return Outlook(
             round_id=state.spec.round_id,
             accepted_count=state.accepted_count,
-            expected_count=max(float(supply.committed_curve[-1]), state.accepted_count),
             reachable_count=max(supply.reachable_count, state.spec.quorum if is_unknown else 0),
             lossless_count=max(supply.lossless_count, state.spec.quorum if is_unknown else 0),
             created_at_s=now_s,

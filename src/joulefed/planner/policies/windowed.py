@@ -103,10 +103,8 @@ class WindowedPolicy(Policy):
 
     def get_outlook(self, now_s: float) -> Outlook:
         state = self.state
-        running_count = state.jobs.row_count - state.accepted_count - state.lost_count
-        expected_count = state.accepted_count + running_count / OVER_SELECTION
         reachable_count = float(self._count_reachable_jobs())
-        return Outlook(state.spec.round_id, state.accepted_count, expected_count, reachable_count, True)
+        return Outlook(state.spec.round_id, state.accepted_count, reachable_count, has_forecast=True)
 
     def end_round(self, now_s: float) -> None:
         statistics = self.state.statistics
