@@ -19,11 +19,11 @@ import uvloop
 
 sys.path.insert(0, str(Path(__file__).absolute().parents[1]))
 
-from joulefed.limits import raise_open_file_limit
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.messages import Accepted, Batch
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelSettings
+from joulefed.runtime.limits import raise_open_file_limit
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.tls import create_client_context
 from tests.faults.checker import check_history
@@ -56,6 +56,14 @@ async def wait_for_updates(harness: Harness, quorum_fraction: float) -> None:
         await asyncio.sleep(0.1)
 
 
+async def record_client_lags(lags_s: list[float]) -> None:
+    """All gateways share this process, so its event loop's lag is part of every measured time."""
+    while True:
+        due_s = time.monotonic() + 0.05
+        await asyncio.sleep(0.05)
+        lags_s.append(time.monotonic() - due_s)
+
+
 async def measure_failover(harness: Harness, fault: str, rank: int) -> dict:
     """Lose the leader (`rank` 0) or another replica until the round has ended."""
     round_id = (await harness.wait_for_status(RoundPhase.OPEN)).round_id
@@ -64,11 +72,21 @@ async def measure_failover(harness: Harness, fault: str, rank: int) -> dict:
     target = harness.replicas[sorted(harness.replicas, key=leader.__ne__)[rank]]
     await move_etcd_leader(harness, target.name)
     await wait_for_updates(harness, PEAK_FRACTION)
+    harness.log_event(f"fault: {fault} {target.name}")
     lost_at_s = time.monotonic()
+    lags_s = [0.0]
+    recorder = asyncio.create_task(record_client_lags(lags_s))
     async with target.lock:
         with target.keep_stopped() if fault == "kill" else target.keep_paused():
             await harness.wait_for_status(RoundPhase.PUBLISHED, RoundPhase.ABANDONED)
-    return {"fault": fault, "is_leader": rank == 0, "round_id": round_id, "lost_at_s": lost_at_s}
+    recorder.cancel()
+    return {
+        "fault": fault,
+        "is_leader": rank == 0,
+        "round_id": round_id,
+        "lost_at_s": lost_at_s,
+        "client_lag_max_s": round(max(lags_s), 2),
+    }
 
 
 def summarize_trial(harness: Harness, lost_at_s: float) -> dict:
@@ -121,11 +139,12 @@ def main() -> None:
     parser.add_argument("--farms", type=int, default=240, help="every fourth farm has two gateways")
     parser.add_argument("--partitions", type=int, default=1)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--output-directory", type=Path, help="keep the cluster's logs and data there")
     options = parser.parse_args()
     raise_open_file_limit()
     gc.disable()  # A collection over the history would stall the clients and inflate the measured times.
     with tempfile.TemporaryDirectory() as directory:
-        print(json.dumps(uvloop.run(run_trials(options, Path(directory)))))
+        print(json.dumps(uvloop.run(run_trials(options, options.output_directory or Path(directory)))))
 
 
 if __name__ == "__main__":

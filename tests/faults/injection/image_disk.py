@@ -37,6 +37,10 @@ class ImageDisk(Disk):
         subprocess.run(["umount", "--lazy", self.directory], check=True)
         self._image.unlink()
 
+    def restore_copy(self) -> None:
+        super().restore_copy()
+        subprocess.run(["sync", "--file-system", self.directory], check=True)
+
     def drop_unsynced_writes(self, generator: random.Random) -> None:
         self._call_ioctl(_EXT4_IOC_SHUTDOWN, _EXT4_GOING_FLAGS_NOLOGFLUSH)
         self._remount_image()
