@@ -1,7 +1,8 @@
 """TOML configuration of replicas and clients."""
 
+from collections.abc import Mapping
 from pathlib import Path
-from typing import Annotated, TypeVar
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 from msgspec import Meta
@@ -11,6 +12,7 @@ from joulefed.protocol.fields import Name, Positive
 from joulefed.protocol.settings import ModelSettings, RoundSettings, Settings, check_cluster_policy
 
 MAX_PARTITION_COUNT = 64
+MAX_PORT = 65535
 PartitionCount = Annotated[int, Meta(ge=1, le=MAX_PARTITION_COUNT)]
 ConfigT = TypeVar("ConfigT", bound=msgspec.Struct)
 
@@ -28,7 +30,7 @@ class ReplicaAddress(Settings, frozen=True):
 
     name: Name
     host: str
-    port: Annotated[int, Meta(ge=1, le=65535)]
+    port: Annotated[int, Meta(ge=1, le=MAX_PORT)]
 
     @property
     def supervisor_url(self) -> str:
@@ -122,6 +124,15 @@ def load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
         raise InputError(f"{path}: {error.strerror}") from error
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InputError(f"{path}: {error}") from error
+
+
+def convert_fields(fields: Mapping[str, Any], config_type: type[ConfigT]) -> ConfigT:
+    """Build `config_type` with the validation that its file would get. Raise InputError."""
+    try:
+        values = msgspec.to_builtins(fields, enc_hook=str)
+        return msgspec.convert(values, config_type, dec_hook=lambda _, value: Path(value))
+    except msgspec.ValidationError as error:
+        raise InputError(str(error)) from error
 
 
 def save_config(path: Path, config: msgspec.Struct) -> None:

@@ -53,7 +53,7 @@ def test_init_sizes_the_cluster_and_keeps_keys_private(deployment):
         ("--replica https://a", "expected"),
         ("--replica a:70000", "out of range"),
         ("--replica a:65534", "beyond 65535"),
-        ("--replica 0.0.0.0", "can dial"),
+        ("--replica 0.0.0.0", "can connect to"),
         ("--replica a --quorum 0", "quorum"),
         ("--replica a --period-s nan", "period_s"),
         ("--replica a --deadline-s 901", "exceeds round.period_s"),

@@ -52,7 +52,7 @@ async def test_record_search_finds_every_round_across_skip_links():
     log = await run_empty_rounds(2 * SKIP_INTERVAL + 3)
     for round_id in range(log.entry.round_id + 1):
         record = await find_record(
-            log.read_blob, log.entry.record, lambda item, number=round_id: item.round_id > number
+            log.read_blob, log.entry.record, lambda item, newest_id=round_id: item.round_id > newest_id
         )
         assert record.summary.round_id == round_id
 

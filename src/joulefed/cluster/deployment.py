@@ -21,7 +21,14 @@ from joulefed.cluster.certificates import (
 )
 from joulefed.cluster.service_files import write_prometheus_files, write_systemd_unit
 from joulefed.cluster.specification import ClusterSpecification
-from joulefed.config import ClientConfig, ConfigT, ReplicaAddress, ReplicaConfig, load_config, save_config
+from joulefed.config import (
+    ClientConfig,
+    ReplicaAddress,
+    ReplicaConfig,
+    convert_fields,
+    load_config,
+    save_config,
+)
 from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.runtime.filenames import encode_file_name
@@ -37,15 +44,6 @@ class GatewayKit(msgspec.Struct, frozen=True):
     gateway_id: str
     config: Path
     has_new_certificate: bool
-
-
-def convert_fields(fields: Mapping[str, Any], config_type: type[ConfigT]) -> ConfigT:
-    """Build `config_type` with the validation that its file would get. Raise InputError."""
-    try:
-        values = msgspec.to_builtins(fields, enc_hook=str)
-        return msgspec.convert(values, config_type, dec_hook=lambda _, value: Path(value))
-    except msgspec.ValidationError as error:
-        raise InputError(str(error)) from error
 
 
 class Deployment:

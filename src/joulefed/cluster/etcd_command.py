@@ -37,7 +37,7 @@ def get_etcd_directory(config: ReplicaConfig) -> Path:
 
 
 def build_member_command(config: ReplicaConfig, etcd: EtcdExecutable, trusted_root: Path) -> list[str]:
-    """Return the command of a member that talks to its peers. It can never create a cluster."""
+    """Return the command of a member that connects to its peers. It can never create a cluster."""
     # etcd binds only to IP addresses.
     bind_address = socket.getaddrinfo(config.bind_host, None, type=socket.SOCK_STREAM)[0][4][0]
     listen_address = replace(config.address, host=bind_address)

@@ -5,15 +5,17 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
+from joulefed.config import MAX_PORT
+from joulefed.gateway.config import MAX_CORE_COUNT
 from joulefed.inventory.spreadsheet import Spreadsheet, read_spreadsheet
 from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM
 
 TEXT_COLUMNS = ("listen_host", "forecast_host")
 NUMBER_COLUMNS = {  # Minimum, maximum and type.
-    "listen_port": (0, 65535, int),
-    "forecast_port": (0, 65535, int),
+    "listen_port": (0, MAX_PORT, int),
+    "forecast_port": (0, MAX_PORT, int),
     "capacity": (0, 2**31 - 1, int),
-    "core_count": (1, 1024, int),
+    "core_count": (1, MAX_CORE_COUNT, int),
     "job_cpu_s": (0, 10**9, float),
 }
 

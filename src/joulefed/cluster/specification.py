@@ -6,12 +6,11 @@ import re
 from itertools import combinations
 from urllib.parse import urlsplit
 
-from joulefed.config import MAX_PARTITION_COUNT, PartitionCount, ReplicaAddress
+from joulefed.config import MAX_PARTITION_COUNT, MAX_PORT, PartitionCount, ReplicaAddress
 from joulefed.errors import InputError
 from joulefed.protocol.settings import ModelSettings, RoundSettings, Settings, check_cluster_policy
 
 DEFAULT_PORT = 7400
-MAX_PORT = 65535
 SENSORS_PER_PARTITION = 62_500
 REPLICA_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,63}")
 DNS_NAME_PATTERN = re.compile(r"(?=.{1,253}$)([a-z0-9][a-z0-9_-]{0,62}\.)*[a-z][a-z0-9_-]{0,62}")
@@ -61,7 +60,7 @@ def parse_replica_address(text: str, default_name: str) -> ReplicaAddress:
             raise ValueError("expected [NAME=]HOST[:PORT]")
         host = parts.hostname
         if not DNS_NAME_PATTERN.fullmatch(host) and ipaddress.ip_address(host).is_unspecified:
-            raise ValueError("the host must be an address that gateways and other replicas can dial")
+            raise ValueError("the host must be an address that gateways and other replicas can connect to")
         return ReplicaAddress(name or default_name, host, parts.port or DEFAULT_PORT)
     except ValueError as error:
         raise InputError(f"--replica {text!r}: {error}") from error

@@ -5,12 +5,14 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
-from joulefed.config import ClientConfig, format_url
+from joulefed.config import MAX_PORT, ClientConfig, format_url
 from joulefed.protocol.fields import Count, Name, NonNegative, Positive
 from joulefed.protocol.messages import GatewayProfile
 from joulefed.protocol.settings import ModelSettings
 
-Port = Annotated[int, Meta(ge=0, le=65535)]  # 0 selects a free port.
+MAX_CORE_COUNT = 1024
+MAX_READINGS_BYTES = 2**24
+Port = Annotated[int, Meta(ge=0, le=MAX_PORT)]  # 0 selects a free port.
 Transport = Literal["udp", "tcp"]
 
 
@@ -32,9 +34,9 @@ class GatewayConfig(ClientConfig, frozen=True, kw_only=True):
     forecast_port: Port | None = None
     forecast_host: str = "127.0.0.1"
     capacity: Count = 60
-    core_count: Annotated[int, Meta(ge=1, le=1024)] = 4
+    core_count: Annotated[int, Meta(ge=1, le=MAX_CORE_COUNT)] = 4
     job_cpu_s: NonNegative = 4.0
-    max_readings_bytes: Annotated[int, Meta(ge=1, le=2**24)] = 2**20
+    max_readings_bytes: Annotated[int, Meta(ge=1, le=MAX_READINGS_BYTES)] = 2**20
     time_scale: Positive = 1.0
 
     @property

@@ -81,7 +81,7 @@ class SensorHardware(Protocol):
         """Called with the answer to each check-in, which has the time and the last job's state."""
 
     def start_job(self, round_id: int, decision: Decision) -> None:
-        """Called when the sensor hears its assignment, before it sleeps for `decision.wait_s`."""
+        """Called when the sensor receives its assignment, before it sleeps for `decision.wait_s`."""
 
     def end_job(self, round_id: int, state: JobState) -> None:
         """Called once per `start_job`. `state` is RECEIVED, a refusal, or UNKNOWN for an aborted job."""

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from joulefed.cli.daemon import run_until_signal
 from joulefed.cli.output import ConfigOption
-from joulefed.config import load_config
+from joulefed.config import MAX_PORT, load_config
 from joulefed.gateway.backhaul import open_backhaul
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.daemon import Gateway
@@ -22,7 +22,7 @@ def run_command(
     config_path: ConfigOption,
     forecast_port: Annotated[
         int | None,
-        typer.Option(min=0, max=65535, help="Serve the forecast on this port. Default: the file's."),
+        typer.Option(min=0, max=MAX_PORT, help="Serve the forecast on this port. Default: the file's."),
     ] = None,
 ) -> None:
     """Run a farm's gateway."""

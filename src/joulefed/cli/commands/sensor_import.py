@@ -24,7 +24,7 @@ def run_command(
     sensor_directory: SensorDirectoryOption = DEFAULT_SENSOR_DIRECTORY,
     gateway_uri: Annotated[
         str | None,
-        typer.Option(help="What sensors dial, such as coap://192.0.2.1. Default: the listen address."),
+        typer.Option(help="The URI for sensors, such as coap://192.0.2.1. Default: the listen address."),
     ] = None,
     key_generation: Annotated[
         int | None,
