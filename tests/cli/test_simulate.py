@@ -15,6 +15,7 @@ def test_trace_agrees_with_the_measures_and_training_lowers_the_loss(tmp_path):
     result = run_for_json("simulate", "tiny", "--rounds", 4, "--train", "--trace", trace, "--report", figure)
     lines = trace.read_text().splitlines()
     rows = list(csv.DictReader(lines))
+    assert {row["round_id"] for row in rows} == {"0", "1", "2", "3"}
     assert lines[0] == TRACE_HEADER
     assert len(rows) == result["assigned_count"]
     assert sum(row["outcome"] == "applied" for row in rows) == result["applied_count"] > 0

@@ -72,6 +72,8 @@ def run_exact_round(overrides, mode=Mode.OFFLOAD, planner=None):
         ("gateway.capacity = 2", Mode.OFFLOAD, 40 + 5 * 2**2, 5.03),
         ("link.loss_probability = 0.5", Mode.OFFLOAD, 85, 10.03),
         ("event = [{kind = 'link_scale', value = 0.5}]", Mode.OFFLOAD, 85, 10.03),
+        # Uploads start after the first batch, at 0.01 s, so the last 15 s of them run at half the rate.
+        ("event = [{kind = 'link_scale', value = 0.5, offset_s = 25.01}]", Mode.OFFLOAD, 60, 55 / 8 + 0.03),
         ("gateway.backhaul_rtt_s = 2", Mode.OFFLOAD, 2 + 45 + 1, 5.03),
         ("coordinator = {commit_s = 1, publish_s = 3}", Mode.OFFLOAD, 1 + 45 + 1 + 3, 5.03),
         # Check-ins fail at 0 s and 5 s, and succeed at 15 s.
@@ -108,6 +110,7 @@ def test_dense_updates_queue_on_the_backhaul_and_the_round_delay_includes_the_fe
             "abandoned dropout dropout dropout",
         ),
         ("event = [{kind = 'drain', value = 16, offset_s = 21}]", "abandoned abandoned brownout brownout"),
+        ("event = [{kind = 'link_scale', value = 0, offset_s = 22}]", "abandoned abandoned dropout dropout"),
         ("event = [{kind = 'dropout', value = 1}]", "dropout dropout dropout dropout"),
     ],
 )

@@ -53,6 +53,8 @@ def test_farm_sizes_replace_the_counts_and_set_the_default_quorum(tmp_path):
         ("sensor.slice_bytes = 100", "sensor.slice_bytes"),
         ("sensor.report_age_s = 1e9", "sensor.report_age_s"),
         ("gateway.capacity = -1", "gateway.capacity"),
+        ("gateway.capacity = 1.5", "gateway.capacity"),
+        ("speed = 1", "speed"),
         ("gateway.core_count = 0", "gateway.core_count"),
         ("link.loss_probability = 1", "link.loss_probability"),
         ("link.min_bps = 1e7", "link.min_bps"),
@@ -62,7 +64,7 @@ def test_farm_sizes_replace_the_counts_and_set_the_default_quorum(tmp_path):
         ("fleet.sensor_count = 120", "fleet.farm_count"),
         ("fleet.sensor_count = 1_000_000_000", "fleet.sensor_count"),
         ("fleet.farm_sizes = []", "fleet.farm_sizes"),
-        ("model.block_size = 100", "model.block_size"),
+        ("model.block_size = 0", "model.block_size"),
         ("event = [{kind = 'hail'}]", "kind"),
         ("event = [{kind = 'drain', value = 1, duration_s = 5}]", "duration_s"),
         ("event = [{kind = 'gateway_outage', value = 1}]", "value"),
@@ -74,6 +76,11 @@ def test_impossible_value_is_refused_in_one_line_that_names_the_key(tmp_path, te
     with pytest.raises(InputError) as error:
         load_text(tmp_path, text)
     assert re.fullmatch(rf".*\.toml: .*{re.escape(key)}.*", str(error.value))
+
+
+def test_counts_may_be_integral_floats_and_the_model_is_padded_to_whole_blocks(tmp_path):
+    scenario = load_text(tmp_path, "model.parameter_count = 5e5\nsensor.slice_bytes = 2e6")
+    assert scenario.slice_block_count == scenario.model.layout.block_count == 1954
 
 
 def test_unknown_name_lists_the_built_in_scenarios():

@@ -2,7 +2,7 @@
 
 from enum import StrEnum
 from pathlib import Path
-from typing import Annotated, Literal, TypeVar
+from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
 from msgspec import Meta
@@ -213,6 +213,32 @@ def _check_at_most(key: str, value: float, limit_name: str, limit: float) -> Non
         raise ValueError(f"{key}={value:.12g} exceeds {limit_name}={limit:.12g}")
 
 
+_UncheckedScenario = msgspec.defstruct(
+    "Scenario", [(name, Any, msgspec.UNSET) for name in Scenario.__struct_fields__], bases=(Settings,)
+)
+
+
+def _convert_integral_floats(value: Any) -> Any:
+    """Return `value` with floats such as 1e6 as integers, which are valid for counts too."""
+    if isinstance(value, dict):
+        return {key: _convert_integral_floats(item) for key, item in value.items()}
+    if isinstance(value, list):
+        return list(map(_convert_integral_floats, value))
+    return int(value) if isinstance(value, float) and value.is_integer() and abs(value) < 2**53 else value
+
+
+def _pad_model(values: dict[str, Any]) -> None:
+    """Round `model.parameter_count` up to whole blocks. A slice of the whole model stays dense."""
+    model, sensor = values.get("model"), values.get("sensor")
+    if not isinstance(model, dict):
+        return
+    count, size = (model.get(key, getattr(ModelSettings(), key)) for key in ("parameter_count", "block_size"))
+    if type(count) is type(size) is int and min(count, size) > 0:
+        model["parameter_count"] = count + -count % size
+        if isinstance(sensor, dict) and sensor.get("slice_bytes") == 4 * count:
+            sensor["slice_bytes"] = 4 * model["parameter_count"]
+
+
 def list_built_in_scenarios() -> list[str]:
     return sorted(path.stem for path in BUILT_IN_DIRECTORY.glob("*.toml"))
 
@@ -222,7 +248,11 @@ def load_scenario(source: str | Path, *, seed: int | None = None, round_count: i
     names = list_built_in_scenarios()
     path = BUILT_IN_DIRECTORY / f"{source}.toml" if source in names else Path(source)
     try:
-        scenario = load_config(path, Scenario)
+        values = _convert_integral_floats(msgspec.to_builtins(load_config(path, _UncheckedScenario)))
+        _pad_model(values)
+        scenario = msgspec.convert(values, Scenario)
+    except msgspec.ValidationError as error:
+        raise InputError(f"{path}: {_format_error(error)}") from error
     except InputError as error:
         if isinstance(error.__cause__, FileNotFoundError):
             raise InputError(f"{source}: no such file or built-in scenario ({', '.join(names)})") from error

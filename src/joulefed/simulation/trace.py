@@ -22,7 +22,7 @@ class TraceWriter:
         mode_names = [mode.name.lower() for mode in Mode]
         outcome_names = [outcome.name.lower() for outcome in Outcome]
         self._writer.write_columns(
-            [result.round_index + 1] * len(jobs),
+            [result.round_index] * len(jobs),
             [world.sensors.ids[sensor] for sensor in jobs["sensor"].tolist()],
             [world.gateways.ids[gateway] for gateway in jobs["gateway"].tolist()],
             [mode_names[mode] for mode in jobs["mode"].tolist()],

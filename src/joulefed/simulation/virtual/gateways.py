@@ -14,14 +14,14 @@ class FifoServers:
     """Channels or cores. Each serves its jobs in order, and an outage empties its queue."""
 
     def __init__(self, server_count: int, max_duration_s: float) -> None:
-        self._free_s = np.zeros(server_count)
+        self.free_s = np.zeros(server_count)
         self._max_duration_s = max_duration_s  # Keeps one huge duration from absorbing the others' digits.
 
     def reserve_time(self, servers: Indexes, ready_s: Floats, duration_s: Floats, outage_s: Floats) -> Floats:
         """Queue jobs on the sorted `servers`, and return their start times."""
         duration_s = np.minimum(duration_s, self._max_duration_s)
-        end_s = simulate_fifo(servers, np.maximum(ready_s, self._free_s[servers]), duration_s)
-        np.maximum.at(self._free_s, servers, np.minimum(end_s, outage_s))
+        end_s = simulate_fifo(servers, np.maximum(ready_s, self.free_s[servers]), duration_s)
+        np.maximum.at(self.free_s, servers, np.minimum(end_s, outage_s))
         return end_s - duration_s
 
 

@@ -27,12 +27,14 @@ class JobRunner:
         self._end_s = end_s
         scales = world.events.link_scale.list_values(round_index * world.period_s, end_s)
         self._lowest_link_scale = scales.min(axis=0, where=scales > 0, initial=1.0)
+        self._link_changes_s = world.events.link_scale.list_changes(round_index * world.period_s, end_s)
         self._airtime_requests, self._downloads = DueQueue(), DueQueue()
         sensor_count = len(world.all_sensors)
         self._is_local = np.zeros(sensor_count, dtype=np.bool_)
         self._next_transfer = np.zeros(sensor_count, dtype=np.int8)
         self._durations_s = np.zeros((sensor_count, 3))
         self._dropout_after_s = np.zeros(sensor_count)  # The remaining active time of a job that drops out.
+        self._link_cut_s = np.full(sensor_count, np.inf)
         self.outage_s = np.full(sensor_count, np.inf)  # The start of the next outage of the job's gateway.
         self.ended_s = np.full(sensor_count, -np.inf)  # The end of the last activity of a started job.
         self.outcomes = np.full(sensor_count, Outcome.CANCELLED, dtype=np.int8)
@@ -83,14 +85,29 @@ class JobRunner:
         rows = order[is_granted[order]]
         sensors = sensors[rows]
         phases = self._next_transfer[sensors]
-        self._durations_s[sensors, phases] = airtime_s = self._durations_s[sensors, phases] / scales[rows]
-        start_s = self._gateways.channels.reserve_time(
-            gateways[rows], request_s[rows], airtime_s, self.outage_s[sensors]
-        )
+        if self._link_changes_s:
+            start_s = np.array(list(map(self._reserve_varying_airtime, sensors, request_s[rows])))
+        else:
+            self._durations_s[sensors, phases] /= scales[rows]
+            start_s = self._gateways.channels.reserve_time(
+                gateways[rows], request_s[rows], self._durations_s[sensors, phases], self.outage_s[sensors]
+            )
         is_upload = phases == UPLOAD
         self._downloads.push_events(sensors[~is_upload], start_s[~is_upload])
         if is_upload.any():
             self._run_uploads(sensors[is_upload], start_s[is_upload])
+
+    def _reserve_varying_airtime(self, sensor: int, request_s: float) -> float:
+        """Reserve one transfer at a goodput that changes during the round, and return its start."""
+        scale, farm = self._world.events.link_scale, self._world.sensors.farm[sensor]
+        free_s, gateway = self._gateways.channels.free_s, self._gateways.job_gateways[sensor]
+        phase = self._next_transfer[sensor]
+        start_s: float = max(request_s, free_s[gateway])
+        finish_s = scale.find_finish_time(farm, start_s, self._durations_s[sensor, phase])
+        self._durations_s[sensor, phase] = finish_s - start_s
+        self._link_cut_s[sensor] = cut_s = scale.find_next_zero(np.array([farm]), request_s, self._end_s)[0]
+        free_s[gateway] = min(finish_s, cut_s, self.outage_s[sensor])
+        return start_s
 
     def _download_and_train(self, sensors: Indexes, start_s: Floats) -> None:
         is_open = start_s < self._gateways.get_close_times(self._gateways.job_gateways[sensors])
@@ -115,7 +132,8 @@ class JobRunner:
         start_s = np.minimum(start_s, self._end_s)
         duration_s, dropout_after_s = self._durations_s[sensors, phase], self._dropout_after_s[sensors]
         if phase != TRAINING:
-            dropout_after_s = np.minimum(dropout_after_s, np.maximum(self.outage_s[sensors] - start_s, 0))
+            cut_s = np.minimum(self.outage_s[sensors], self._link_cut_s[sensors])
+            dropout_after_s = np.minimum(dropout_after_s, np.maximum(cut_s - start_s, 0))
         active_s = np.minimum(np.minimum(duration_s, dropout_after_s), self._end_s - start_s)
         self._dropout_after_s[sensors] -= active_s
         is_dropped = active_s == dropout_after_s
