@@ -11,7 +11,7 @@ from msgspec.structs import asdict
 from joulefed.cli.output import JsonOption, print_json, print_table
 from joulefed.cluster.etcd_executable import find_etcd
 from joulefed.cluster.specification import choose_partition_count
-from joulefed.config import MAX_PARTITION_COUNT
+from joulefed.config import MAX_PARTITION_COUNT, MAX_PORT
 from joulefed.errors import InputError, JoulefedError
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.simulation.fleet import sizing
@@ -53,8 +53,8 @@ def run_command(
         raise InputError(f"--replicas={replicas} must be 1 or 3")
     if partitions is not None and not 1 <= partitions <= MAX_PARTITION_COUNT:
         raise InputError(f"--partitions={partitions} must be between 1 and {MAX_PARTITION_COUNT}")
-    if not 0 <= dashboard_port <= 65535:
-        raise InputError(f"--dashboard-port={dashboard_port} must be between 0 and 65535")
+    if not 0 <= dashboard_port <= MAX_PORT:
+        raise InputError(f"--dashboard-port={dashboard_port} must be between 0 and {MAX_PORT}")
     core_count = sizing.count_cores()
     options = DemoOptions(
         replica_count=replicas or _choose_replica_count(),

@@ -18,7 +18,7 @@ from joulefed.errors import InputError
 from joulefed.protocol.operator import RoundSummary
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.runtime.tasks import wait_for_first
-from joulefed.simulation.fleet.deployment import Deployment
+from joulefed.simulation.fleet.deployment import FleetDeployment
 from joulefed.simulation.fleet.interruption import Interruption
 from joulefed.simulation.fleet.processes import FleetProcesses
 from joulefed.simulation.fleet.progress import DemoProgress
@@ -89,7 +89,7 @@ class _Demo:
                 time_scale=options.time_scale,
             )
         )
-        self._deployment = Deployment(World(scenario), options.time_scale, self._cluster, stack)
+        self._deployment = FleetDeployment(World(scenario), options.time_scale, self._cluster, stack)
         self._fleet = stack.enter_context(FleetProcesses(self._deployment, directory / "fleet.log"))
         for spec in place_devices(scenario, options.process_count):
             interruption.check_signal()

@@ -9,7 +9,7 @@ from blake3 import blake3
 from msgspec.structs import asdict
 
 from joulefed.cluster.local import LOOPBACK_HOST, LocalCluster
-from joulefed.gateway.config import GatewayConfig
+from joulefed.gateway.config import GatewayConfig, format_coap_uri
 from joulefed.gateway.farm_store import SensorRecord
 from joulefed.planner.types import Indexes
 from joulefed.protocol.sensor_keys import SECRET_BYTES, Algorithm, derive_master_secret
@@ -21,7 +21,7 @@ from joulefed.simulation.world import World
 ALGORITHM = Algorithm.GCM
 
 
-class Deployment:
+class FleetDeployment:
     """Built once, before the fleet's processes fork. `stack` holds the gateways' ports until it closes."""
 
     def __init__(self, world: World, time_scale: float, cluster: LocalCluster, stack: ExitStack) -> None:
@@ -35,7 +35,7 @@ class Deployment:
         ]
         self._farm_addresses: list[list[GatewayAddress]] = [[] for _ in world.farms.ids]
         for farm, config in zip(world.gateways.farm, self.gateway_configs, strict=True):
-            uri = f"coap+tcp://{config.listen_host}:{config.listen_port}"
+            uri = format_coap_uri("tcp", config.listen_host, config.listen_port)
             self._farm_addresses[farm].append(GatewayAddress(config.gateway_id, uri))
 
     def build_sensor_config(self, sensor: int) -> SensorConfig:

@@ -15,14 +15,14 @@ from joulefed.gateway.hooks import Backhaul, GatewayHooks
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.simulation.dataset import DAY_S
 from joulefed.simulation.fleet.backhaul import SimulatedBackhaul
-from joulefed.simulation.fleet.deployment import Deployment
+from joulefed.simulation.fleet.deployment import FleetDeployment
 from joulefed.simulation.fleet.reports import Reporter
 from joulefed.simulation.fleet.scenario_clock import ScenarioClock
 
 
 class SimulatedGateway(GatewayHooks):
     def __init__(
-        self, deployment: Deployment, gateway: int, clock: ScenarioClock, reporter: Reporter
+        self, deployment: FleetDeployment, gateway: int, clock: ScenarioClock, reporter: Reporter
     ) -> None:
         self._deployment = deployment
         self._world = deployment.world

@@ -9,7 +9,7 @@ from joulefed.learning.trainer import load_trainer
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.sensor.device import Sensor
 from joulefed.sensor.transport import SensorTransport
-from joulefed.simulation.fleet.deployment import Deployment
+from joulefed.simulation.fleet.deployment import FleetDeployment
 from joulefed.simulation.fleet.gateway_model import SimulatedGateway
 from joulefed.simulation.fleet.reports import Command, Reporter, Start, read_message
 from joulefed.simulation.fleet.scenario_clock import ScenarioClock
@@ -27,7 +27,7 @@ class HostSpec:
     sensors: range = range(0)
 
 
-async def run_host(deployment: Deployment, spec: HostSpec, connection: socket.socket) -> None:
+async def run_host(deployment: FleetDeployment, spec: HostSpec, connection: socket.socket) -> None:
     """Run the devices of `spec` until the demo closes `connection`, or until one of them fails."""
     reader, writer = await asyncio.open_connection(sock=connection)
     reporter = Reporter(writer)
@@ -42,7 +42,7 @@ async def run_host(deployment: Deployment, spec: HostSpec, connection: socket.so
 
 
 async def _run_devices(
-    deployment: Deployment, spec: HostSpec, reader: asyncio.StreamReader, reporter: Reporter
+    deployment: FleetDeployment, spec: HostSpec, reader: asyncio.StreamReader, reporter: Reporter
 ) -> None:
     clock = ScenarioClock(deployment.time_scale)
     devices: list[SimulatedGateway | Sensor] = [

@@ -16,7 +16,7 @@ import uvloop
 
 from joulefed.errors import JoulefedError
 from joulefed.runtime.logs import configure_logging
-from joulefed.simulation.fleet.deployment import Deployment
+from joulefed.simulation.fleet.deployment import FleetDeployment
 from joulefed.simulation.fleet.host import HostSpec, run_host
 from joulefed.simulation.fleet.reports import Command, Flush, Report, read_message, write_message
 
@@ -35,7 +35,7 @@ class FleetProcesses:
     Call `start_host` before this process has a thread, an event loop or a pipe to another child.
     """
 
-    def __init__(self, deployment: Deployment, log_path: Path) -> None:
+    def __init__(self, deployment: FleetDeployment, log_path: Path) -> None:
         self.hosts: list[HostProcess] = []
         self.unflushed_hosts: set[HostProcess] = set()
         self._deployment = deployment

@@ -10,7 +10,7 @@ from joulefed.learning.trainer import load_trainer
 from joulefed.protocol import endpoints
 from joulefed.protocol.operator import ClusterStatus, Parameters, RoundKind, RoundSummary
 from joulefed.simulation.fleet.collector import Collector
-from joulefed.simulation.fleet.deployment import Deployment
+from joulefed.simulation.fleet.deployment import FleetDeployment
 from joulefed.simulation.fleet.processes import FleetProcesses
 from joulefed.simulation.fleet.progress import DemoProgress
 from joulefed.simulation.fleet.reports import Flush, Start
@@ -28,7 +28,11 @@ MAX_PROCESSING_FRACTION = 0.15  # Of a round's delay.
 
 class RoundDriver:
     def __init__(
-        self, deployment: Deployment, fleet: FleetProcesses, client: OperatorClient, progress: DemoProgress
+        self,
+        deployment: FleetDeployment,
+        fleet: FleetProcesses,
+        client: OperatorClient,
+        progress: DemoProgress,
     ) -> None:
         self._deployment = deployment
         self._scenario = deployment.world.scenario

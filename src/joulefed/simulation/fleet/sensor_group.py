@@ -8,7 +8,7 @@ import numpy as np
 from joulefed.protocol.messages import SensorProfile
 from joulefed.simulation.devices import draw_devices
 from joulefed.simulation.energy import EnergyLedger
-from joulefed.simulation.fleet.deployment import Deployment
+from joulefed.simulation.fleet.deployment import FleetDeployment
 from joulefed.simulation.fleet.reports import Reporter
 from joulefed.simulation.fleet.scenario_clock import ScenarioClock
 from joulefed.simulation.world import World
@@ -20,7 +20,7 @@ class SensorGroup:
     """`world` and `ledger` have one row for each of `sensors`, with the same draws as the whole fleet's."""
 
     def __init__(
-        self, deployment: Deployment, sensors: range, clock: ScenarioClock, reporter: Reporter
+        self, deployment: FleetDeployment, sensors: range, clock: ScenarioClock, reporter: Reporter
     ) -> None:
         scenario = deployment.world.scenario
         self.world = World(scenario, draw_devices(scenario, np.array(sensors)))

@@ -8,12 +8,12 @@ from itertools import pairwise
 import psutil
 
 from joulefed.errors import InputError
+from joulefed.gateway.config import MAX_READINGS_BYTES
 from joulefed.runtime.limits import raise_open_file_limit
 from joulefed.simulation.fleet.host import HostSpec
 from joulefed.simulation.scenario import Scenario, get_bounds
 
 MIN_RAW_BYTES = 32  # The fewest readings that cover one observation.
-MAX_RAW_BYTES = 2**24  # The highest `max_readings_bytes` of a gateway.
 MAX_TIME_SCALE = 100_000
 MIN_REAL_PERIOD_S = 15.0  # Leaves time within a round for a failover, or for other load on the machine.
 # Approximate costs: journal/stand-in-fleet.md.
@@ -50,9 +50,9 @@ def check_resources(scenario: Scenario, process_count: int, time_scale: float) -
     if not 0 < time_scale <= MAX_TIME_SCALE:
         raise InputError(f"--time-scale={time_scale:g} must be above 0 and at most {MAX_TIME_SCALE}")
     for raw_bytes in get_bounds(scenario.sensor.raw_bytes):
-        if not MIN_RAW_BYTES <= raw_bytes <= MAX_RAW_BYTES:
+        if not MIN_RAW_BYTES <= raw_bytes <= MAX_READINGS_BYTES:
             raise InputError(
-                f"sensor.raw_bytes={raw_bytes} must be between {MIN_RAW_BYTES} and {MAX_RAW_BYTES}"
+                f"sensor.raw_bytes={raw_bytes} must be between {MIN_RAW_BYTES} and {MAX_READINGS_BYTES}"
             )
     sensor_count, gateway_count = scenario.sensor_count, count_gateways(scenario)
     device_count = sensor_count + gateway_count
