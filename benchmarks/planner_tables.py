@@ -18,7 +18,7 @@ from alternatives.planner_variants import VARIANTS
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.simulation.bounds import compute_bounds
 from joulefed.simulation.experiment import run_policy
-from joulefed.simulation.scenario import load_scenario, override_scenario
+from joulefed.simulation.scenario_files import load_scenario, override_scenario
 from joulefed.simulation.world import World
 
 STRESS_SCENARIOS = (

@@ -50,7 +50,7 @@ def test_held_out_loss_falls_in_each_early_round(sensor_count):
     assert (np.diff(losses) < 0).all()
 
 
-def test_rotating_participants_beat_fixed_ones():
+def test_rotating_participants_reach_a_lower_loss_than_fixed_ones():
     trainer, dataset, _ = create_fleet()
     fixed = compute_losses(trainer, dataset, [range(0, 80, 4)] * 24)
     rotating = compute_losses(trainer, dataset, [range(index % 4, 80, 4) for index in range(24)])

@@ -30,7 +30,7 @@ EXTREMES = [
 @pytest.mark.filterwarnings("error::RuntimeWarning")
 @pytest.mark.parametrize("overrides", EXTREMES)
 @pytest.mark.parametrize("policy", [PolicyName.INCREMENTAL, PolicyName.BATCH, PolicyName.FEDCS])
-def test_run_has_no_violation_and_never_beats_the_delay_bound(policy, overrides):
+def test_run_has_no_violation_and_no_delay_below_the_bound(policy, overrides):
     world = build_world(SMALL_WORLD, overrides)
     for entry in run_policy(world, policy).rounds:
         assert entry.budget_violation_count == entry.capacity_violation_count == 0

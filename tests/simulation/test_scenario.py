@@ -6,7 +6,8 @@ import msgspec
 import pytest
 
 from joulefed.errors import InputError
-from joulefed.simulation.scenario import Scenario, list_built_in_scenarios, load_scenario
+from joulefed.simulation.scenario import Scenario
+from joulefed.simulation.scenario_files import list_built_in_scenarios, load_scenario
 
 
 def load_text(tmp_path, text):

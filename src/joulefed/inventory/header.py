@@ -37,15 +37,10 @@ def find_header(text: str, required: Sequence[str], optional: Sequence[str]) -> 
     Raise ValueError if it lacks one of the `required` columns or has a known column twice.
     """
     best = Header(",", 1, [], {})
-    for delimiter in DELIMITERS:
-        # Under the wrong delimiter, a row can exceed the csv module's limit on a field.
-        with suppress(csv.Error):
-            for row_number, cells in enumerate(
-                islice(read_rows(text[: 2**20], delimiter), MAX_HEADER_ROW_NUMBER), 1
-            ):
-                positions = _match_columns(cells, [*required, *optional])
-                if len(positions) > len(best.positions) or not any(best.cells):
-                    best = Header(delimiter, row_number, cells, positions)
+    for delimiter, row_number, cells in _iterate_candidate_rows(text):
+        positions = _match_columns(cells, [*required, *optional])
+        if len(positions) > len(best.positions) or not any(best.cells):
+            best = Header(delimiter, row_number, cells, positions)
     if missing := [column for column in required if column not in best.positions]:
         names = [
             f"{name} (or {COLUMN_ALIASES[name]})" if name in COLUMN_ALIASES else name for name in missing
@@ -58,6 +53,16 @@ def find_header(text: str, required: Sequence[str], optional: Sequence[str]) -> 
         if keys.count(keys[position]) > 1:
             raise ValueError(f"row {best.row_number}: the header has the column {column} twice")
     return best
+
+
+def _iterate_candidate_rows(text: str) -> Iterator[tuple[str, int, list[str]]]:
+    """Yield (delimiter, row_number, cells) for the first rows under each delimiter."""
+    for delimiter in DELIMITERS:
+        rows = islice(read_rows(text[: 2**20], delimiter), MAX_HEADER_ROW_NUMBER)
+        # Under the wrong delimiter, a row can exceed the csv module's limit on a field.
+        with suppress(csv.Error):
+            for row_number, cells in enumerate(rows, 1):
+                yield delimiter, row_number, cells
 
 
 def _match_columns(cells: Sequence[str], columns: Sequence[str]) -> dict[str, int]:

@@ -1,4 +1,4 @@
-"""Limits that no policy can beat in a given world."""
+"""Bounds on the results of any policy in a given world."""
 
 import math
 from collections import deque
@@ -9,7 +9,7 @@ import numpy as np
 
 from joulefed.planner.types import Floats, Indexes
 from joulefed.simulation.energy import EnergyLedger
-from joulefed.simulation.measures import compute_percentile, rank_within_groups
+from joulefed.simulation.statistics import compute_percentile, rank_within_groups
 from joulefed.simulation.world import World
 
 STEP_ROUND_COUNT = 4

@@ -27,7 +27,8 @@ from joulefed.simulation.devices import (
     draw_gateways,
     draw_sensors,
 )
-from joulefed.simulation.scenario import Scenario, override_scenario
+from joulefed.simulation.scenario import Scenario
+from joulefed.simulation.scenario_files import override_scenario
 from joulefed.simulation.world import World
 
 MIN_POSITIVE = 1e-9

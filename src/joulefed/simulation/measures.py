@@ -12,6 +12,7 @@ import numpy as np
 from joulefed.planner.types import Floats, Indexes, Records
 from joulefed.protocol.outcomes import Mode
 from joulefed.simulation.scenario import get_bounds
+from joulefed.simulation.statistics import compute_percentile, rank_within_groups
 from joulefed.simulation.world import World
 
 ROUNDS_PER_DAY = 96
@@ -99,20 +100,6 @@ def compute_round_delay(fetch_delays_s: Sequence[float], publish_delay_s: float,
     if not fetch_delays_s:
         return publish_delay_s
     return min(sorted(fetch_delays_s)[math.ceil(99 * len(fetch_delays_s) / 100) - 1], period_s)
-
-
-def compute_percentile(values: Sequence[float | None], percent: float) -> float | None:
-    """Return the percentile of the values that are not None, with linear interpolation."""
-    defined = [value for value in values if value is not None]
-    return float(np.percentile(defined, percent)) if defined else None
-
-
-def rank_within_groups(groups: Indexes) -> Indexes:
-    """Return, for each element, the number of earlier elements with the same value."""
-    order = np.argsort(groups, kind="stable")
-    ranks = np.empty_like(order)
-    ranks[order] = np.arange(len(order)) - np.searchsorted(groups[order], groups[order])
-    return ranks
 
 
 class MeasureRecorder:

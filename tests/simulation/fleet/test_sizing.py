@@ -5,7 +5,8 @@ import pytest
 
 from joulefed.errors import InputError
 from joulefed.simulation.fleet import sizing
-from joulefed.simulation.scenario import Scenario, load_scenario
+from joulefed.simulation.scenario import Scenario
+from joulefed.simulation.scenario_files import load_scenario
 
 
 def build_scenario(**fleet) -> Scenario:

@@ -12,7 +12,7 @@ from joulefed.cli.daemon import run_until_signal
 from joulefed.cli.model_source import load_model_source, wrap_weights
 from joulefed.cli.output import ConfigOption
 from joulefed.client.operator import OperatorClient
-from joulefed.config import ClientConfig
+from joulefed.config import MAX_PORT, ClientConfig
 from joulefed.dashboard.losses import track_losses
 from joulefed.dashboard.server import serve_dashboard
 from joulefed.errors import InputError
@@ -25,7 +25,7 @@ LossFunction = Callable[[Values], float]
 def run_command(
     config: ConfigOption,
     port: Annotated[
-        int, typer.Option(min=0, max=65535, help="Port on 127.0.0.1; 0 picks a free one.")
+        int, typer.Option(min=0, max=MAX_PORT, help="Port on 127.0.0.1; 0 picks a free one.")
     ] = 8080,
     readings: Annotated[
         Path | None,

@@ -16,7 +16,7 @@ from joulefed.errors import InputError, JoulefedError
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.simulation.fleet import sizing
 from joulefed.simulation.fleet.demo import DemoOptions, DemoResult, run_demo
-from joulefed.simulation.scenario import list_built_in_scenarios, load_scenario
+from joulefed.simulation.scenario_files import list_built_in_scenarios, load_scenario
 from joulefed.simulation.summary import format_measure_rows
 
 SCENARIO_HELP = f"A TOML file, or one of: {', '.join(list_built_in_scenarios())}."

@@ -19,11 +19,7 @@ from joulefed.simulation.advice import Advice, AdviceRecorder
 from joulefed.simulation.bounds import compute_bounds
 from joulefed.simulation.experiment import RoundObserver, Run, compare_policies, run_policy
 from joulefed.simulation.imported_fleet import import_fleet
-from joulefed.simulation.scenario import (
-    list_built_in_scenarios,
-    load_scenario,
-    override_scenario,
-)
+from joulefed.simulation.scenario_files import list_built_in_scenarios, load_scenario, override_scenario
 from joulefed.simulation.trace import TraceWriter
 from joulefed.simulation.world import World
 

@@ -4,7 +4,7 @@ import numpy as np
 
 from joulefed.planner.types import Floats, Indexes
 from joulefed.simulation.energy import EnergyLedger
-from joulefed.simulation.measures import rank_within_groups
+from joulefed.simulation.statistics import rank_within_groups
 from joulefed.simulation.world import World
 
 

@@ -128,16 +128,16 @@ class RoundRunner:
         last_reports["measured_s"][sensors] = times.measured_s[sensors]
         last_reports["reported_s"][sensors] = times.wake_s[sensors]
         commit_s = self._world.scenario.coordinator.commit_s
-        heard_s = self._simulation.backhaul.send_decisions(reports.rows["gateway"], now_s + commit_s)
+        received_s = self._simulation.backhaul.send_decisions(reports.rows["gateway"], now_s + commit_s)
         # A new sensor's profile takes a commit of its own.
-        heard_s += commit_s * (self._simulation.registry.planner_indexes[sensors] < 0)
+        received_s += commit_s * (self._simulation.registry.planner_indexes[sensors] < 0)
         plan = self._round.decide_check_ins(reports, now_s)
         if len(plan.assignments):
             self._record_assignments(plan.assignments)
         has_job = plan.decisions["mode"] != Mode.SIT_OUT.value
-        wake_s = heard_s + np.maximum(plan.decisions["wake_at_s"] - now_s, 0)
+        wake_s = received_s + np.maximum(plan.decisions["wake_at_s"] - now_s, 0)
         self._check_ins.schedule_polls(sensors, np.where(has_job, np.inf, wake_s))
-        if (is_started := has_job & (heard_s < self._end_s)).any():
+        if (is_started := has_job & (received_s < self._end_s)).any():
             self._job_runner.start_jobs(plan.decisions[is_started], wake_s[is_started], now_s)
 
     def _record_assignments(self, assignments: Records) -> None:
