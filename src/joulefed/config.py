@@ -11,6 +11,7 @@ from joulefed.errors import InputError
 from joulefed.protocol.fields import Name, Positive
 from joulefed.protocol.settings import ModelSettings, RoundSettings, Settings, check_cluster_policy
 
+MAX_CONFIG_BYTES = 2**22
 MAX_PARTITION_COUNT = 64
 MAX_PORT = 65535
 PartitionCount = Annotated[int, Meta(ge=1, le=MAX_PARTITION_COUNT)]
@@ -114,16 +115,23 @@ def format_url(scheme: str, host: str, port: int) -> str:
 def load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:
     """Read the TOML file at `path`. A relative path in it is relative to the file's directory."""
 
-    def resolve_path(_: type, value: str) -> Path:
+    def resolve_path(_: type, value: object) -> Path:
+        if not isinstance(value, str) or "\0" in value:
+            raise ValueError(f"Expected a path, got {value!r}")
         return path.absolute().parent / value
 
     try:
-        text = path.read_text(encoding="utf-8-sig")
-        return msgspec.toml.decode(text, type=config_type, dec_hook=resolve_path)
+        with path.open("rb") as file:
+            data = file.read(MAX_CONFIG_BYTES + 1)
+        if len(data) > MAX_CONFIG_BYTES:
+            raise ValueError(f"the file exceeds the limit of {MAX_CONFIG_BYTES // 2**20} MiB")
+        return msgspec.toml.decode(data.decode("utf-8-sig"), type=config_type, dec_hook=resolve_path)
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from error
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (msgspec.DecodeError, ValueError) as error:
         raise InputError(f"{path}: {error}") from error
+    except RecursionError as error:
+        raise InputError(f"{path}: arrays or tables are nested too deeply") from error
 
 
 def convert_fields(fields: Mapping[str, Any], config_type: type[ConfigT]) -> ConfigT:

@@ -2,6 +2,7 @@
 
 import io
 import json
+import tokenize
 import zipfile
 import zlib
 from pathlib import Path
@@ -22,11 +23,20 @@ FORMAT_VERSION = 1
 MAX_FILE_BYTES = 8 * MAX_PARAMETER_COUNT + 2**20  # The largest model as float64, and a header.
 
 _WEIGHTS_KEY = "weights"
+_NPZ_COMPRESSION_METHODS = {zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED}  # Those that NumPy writes.
 # MemoryError: an array's header states a shape that is far larger than the file.
+# RuntimeError: encryption or deep nesting.
+# AttributeError: a safetensors dtype that NumPy lacks.
 _DECODE_ERRORS = (
     ValueError,
     TypeError,
     MemoryError,
+    RuntimeError,
+    AttributeError,
+    EOFError,
+    OverflowError,
+    SyntaxError,
+    tokenize.TokenError,
     zlib.error,
     zipfile.BadZipFile,
     safetensors.SafetensorError,
@@ -129,6 +139,8 @@ def _check_size(byte_count: int) -> None:
 def _read_npz(path: Path) -> tuple[dict[str, NDArray[Any]], object]:
     with zipfile.ZipFile(path) as archive:
         _check_size(sum(member.file_size for member in archive.infolist()))
+        if {member.compress_type for member in archive.infolist()} - _NPZ_COMPRESSION_METHODS:
+            raise ValueError("the compression method is not stored or deflate")
         arrays = {
             name.removesuffix(".npy"): np.lib.format.read_array(io.BytesIO(archive.read(name)))
             for name in archive.namelist()

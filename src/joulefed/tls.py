@@ -3,11 +3,9 @@
 import ssl
 from collections.abc import Mapping
 from enum import StrEnum
-from pathlib import Path
 from typing import Any
 
 import msgspec
-from cryptography import x509
 
 from joulefed.config import TlsFiles
 from joulefed.errors import InputError
@@ -38,11 +36,6 @@ def parse_identity(peer_certificate: Mapping[str, Any]) -> Identity:
         farm_id=subject.get("organizationName", ""),
         serial=f"{int(peer_certificate['serialNumber'], 16):x}",
     )
-
-
-def read_expiry_time(certificate: Path) -> float:
-    """Return the Unix time at which the PEM file `certificate` expires."""
-    return x509.load_pem_x509_certificate(certificate.read_bytes()).not_valid_after_utc.timestamp()
 
 
 def create_server_context(files: TlsFiles) -> ssl.SSLContext:

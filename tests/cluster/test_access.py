@@ -134,3 +134,8 @@ async def test_supervisor_refuses_a_revoked_operator(cluster):
     async with asyncio.timeout(30):
         while await fetch_status_code(create_client_context(tls), url) != 403:
             await asyncio.sleep(0.1)
+
+
+async def test_deeply_nested_grant_is_a_bad_request(cluster):
+    url, body = build_url(cluster, "supervisor", "/v1/gate/grant"), b'{"a":' + b"[" * 1010
+    assert await fetch_status_code(create_role_context(cluster, Role.REPLICA), url, body) == 400

@@ -31,6 +31,16 @@ class _ModelReply(msgspec.Struct):
     values: bytes
 
 
+def _check_parameters(parameters: Parameters) -> None:
+    """Refuse invalid values before encoding alters them: JSON turns infinity into null, the default."""
+    try:
+        msgspec.msgpack.decode(msgspec.msgpack.encode(parameters), type=type(parameters))
+    except msgspec.ValidationError as error:
+        raise InputError(str(error)) from error
+    except (UnicodeEncodeError, OverflowError) as error:
+        raise InputError(f"{parameters!r}: {error}") from error
+
+
 class OperatorClient(AsyncClosable):
     """Each call tries the replicas in turn for `timeout_s`, then raises `UnavailableError`."""
 
@@ -47,6 +57,7 @@ class OperatorClient(AsyncClosable):
     async def call_endpoint(
         self, endpoint: Endpoint[ParametersT, ResultT], parameters: ParametersT
     ) -> ResultT:
+        _check_parameters(parameters)
         deadline_s = time.monotonic() + self._timeout_s
         timeout_s = FIRST_ATTEMPT_TIMEOUT_S
         while True:

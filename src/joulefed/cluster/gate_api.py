@@ -46,7 +46,7 @@ class GateApi:
         self._authorize_request(request, Role.REPLICA)
         try:
             grant = msgspec.json.decode(await request.read(), type=Grant)
-        except msgspec.DecodeError as error:
+        except (msgspec.DecodeError, RecursionError) as error:
             raise web.HTTPBadRequest(text=str(error)) from error
         self._submit_signal(Signal.START_GRANTED, grant.generation)
         return await self._handle_status(request)

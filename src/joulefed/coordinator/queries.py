@@ -3,6 +3,8 @@
 import asyncio
 import time
 
+from cryptography import x509
+
 from joulefed.coordinator import history, inspection, metrics
 from joulefed.coordinator.records import encode_stored
 from joulefed.coordinator.rounds import build_cluster_status
@@ -11,7 +13,6 @@ from joulefed.errors import InputError
 from joulefed.protocol import endpoints, operator
 from joulefed.protocol.codec import compute_partition
 from joulefed.storage.blobs import BlobKind, BlobNotFoundError, BlobRef
-from joulefed.tls import read_expiry_time
 
 OWNER_TIMEOUT_S = 3.0
 
@@ -23,7 +24,8 @@ class Queries:
         self._worker = worker
         self._tracker = worker.tracker
         self._read_blob = worker.blobs.read_blob
-        self._certificate_expiry_unix_s = read_expiry_time(worker.config.tls.certificate)
+        certificate = x509.load_pem_x509_certificate(worker.config.tls.certificate.read_bytes())
+        self._certificate_expiry_unix_s = certificate.not_valid_after_utc.timestamp()
 
     async def get_health(self, _: operator.Parameters) -> operator.Health:
         """Report whether this worker has caught up and reaches the metadata store; 503 if not."""
