@@ -58,3 +58,13 @@ monotonic clock.
 A client timeout short enough for a 5 s failover (about 3 s) would never let a 1 MB fetch finish on a 1 Mbit/s backhaul.
 The gateway's client keeps long timeouts. After 2 s without a reply it asks the other replicas who owns the partition, and
 abandons its attempts only if the owner has changed.
+
+## One search for the owner
+
+At first every request retried by itself. With 40,000 sensors and the leader killed at the peak, the first acknowledgement came
+after 3.8, 4.1, 5.1 and 5.6 s (real processes, on a 32-core machine with 15% of its CPU time stolen). Two causes were traced:
+
+- The successor answered thousands of redirections a second while it replayed, which stretched replay and claim to 2.3 s.
+- A live owner that failed one commit in an etcd election lost all its gateways to the next replica, at a TLS handshake each.
+
+Now a gateway runs one search, for which its other requests wait, and it stays with an answering replica for a second.

@@ -1,0 +1,155 @@
+"""Routing of a gateway's requests to the owner of its partition. Times are real seconds."""
+
+import asyncio
+import itertools
+import random
+import time
+from contextlib import suppress
+from dataclasses import dataclass
+
+from joulefed.client.transport import GatewayTransport
+from joulefed.config import ClientConfig
+from joulefed.errors import UnavailableError
+from joulefed.protocol import messages
+from joulefed.protocol.codec import compute_partition, rank_replicas
+from joulefed.protocol.messages import Reply, Request, Retry
+from joulefed.protocol.outcomes import RetryCause
+
+BASE_TIMEOUT_S = 5.0
+MAX_TIMEOUT_DOUBLING_COUNT = 4
+MIN_BACKHAUL_BYTES_PER_S = 10_000
+FETCH_TIMEOUT_S = 120.0
+PROBE_DELAY_S = 2.0  # No takeover happens earlier, and a probe costs a TLS handshake.
+PROBE_INTERVAL_S = 0.5
+RECLAIM_TIMEOUT_S = 1.0  # An owner whose commit failed in an etcd election usually resumes within this time.
+MIN_BACKOFF_S = 0.2
+MAX_BACKOFF_S = 15.0
+BACKOFF_FRACTION = 0.1  # Of the time since the first failure.
+
+_PROBE = messages.WatchRound(min_version=0, timeout_s=0)
+
+
+async def sleep_with_backoff(started_at_s: float, min_delay_s: float = MIN_BACKOFF_S) -> None:
+    backoff_s = min(BACKOFF_FRACTION * (time.monotonic() - started_at_s), MAX_BACKOFF_S)
+    await asyncio.sleep(max(backoff_s, min_delay_s) * random.uniform(0.5, 1.5))
+
+
+@dataclass(eq=False, slots=True)
+class _Attempt:
+    target: str
+    slow_at_s: float
+    interruption: asyncio.Timeout
+
+
+class OwnerRouter:
+    """Sends attempts to the presumed owner.
+
+    A slow backhaul and a frozen owner look alike, so a short timeout would be wrong for one of them. An
+    attempt therefore has a long timeout, and while it is slow the router asks the other replicas who the
+    owner is. A change of owner ends every attempt at once.
+    """
+
+    def __init__(self, config: ClientConfig, farm_id: str, transport: GatewayTransport) -> None:
+        partition = compute_partition(farm_id, config.partition_count)
+        self._urls = {replica.name: replica.get_worker_url(partition) for replica in config.replicas}
+        self._ranking = rank_replicas(list(self._urls), partition)
+        self._attempts: set[_Attempt] = set()
+        self._prober: asyncio.Task[None] | None = None
+        self._search: asyncio.Task[None] | None = None
+        self._transport = transport
+        self.target = self._ranking[0]
+        self.last_error: str | None = None
+
+    def cancel_tasks(self) -> None:
+        for task in (self._prober, self._search):
+            if task is not None:
+                task.cancel()
+
+    def start_search(self) -> None:
+        """One search serves all failed requests. Separate retries would slow a successor's replay."""
+        if self._search is None or self._search.done():
+            self._search = asyncio.create_task(self._search_owner())
+
+    async def wait_for_search(self) -> bool:
+        """Return whether a search was in progress."""
+        if self._search is None or self._search.done():
+            return False
+        await asyncio.shield(self._search)
+        return True
+
+    async def send_attempt(self, request: Request, failure_count: int) -> Reply | None:
+        """Send `request` to `target` once. Return None if no reply arrived."""
+        timeout_s = _compute_timeout(request) * 2 ** min(failure_count // 3, MAX_TIMEOUT_DOUBLING_COUNT)
+        wait_s = request.timeout_s if isinstance(request, messages.WatchRound) else 0.0
+        attempt = _Attempt(self.target, time.monotonic() + wait_s + PROBE_DELAY_S, asyncio.timeout(None))
+        self._attempts.add(attempt)
+        if wait_s == 0 and len(self._ranking) > 1 and (self._prober is None or self._prober.done()):
+            self._prober = asyncio.create_task(self._probe_while_slow())
+        try:
+            async with attempt.interruption:
+                reply = await self._transport.exchange(self._urls[attempt.target], request, timeout_s)
+        except (UnavailableError, TimeoutError) as error:
+            self.last_error = str(error) or "the partition's owner changed"
+            return None
+        finally:
+            self._attempts.discard(attempt)
+        if not isinstance(reply, Retry):
+            self.last_error = None
+        if isinstance(reply, messages.Decisions | messages.Accepted):
+            self._confirm_owner(attempt.target)
+        return reply
+
+    async def _search_owner(self) -> None:
+        started_at_s = time.monotonic()
+        for failure_count in itertools.count():
+            target = self.target
+            reply = await self.send_attempt(_PROBE, failure_count)
+            if reply is not None and (not isinstance(reply, Retry) or reply.cause is RetryCause.OVERLOADED):
+                return
+            if self.target != target:
+                continue
+            if reply is not None and reply.owner in self._urls:
+                self.target = reply.owner
+            elif reply is None or time.monotonic() > started_at_s + RECLAIM_TIMEOUT_S:
+                self.target = self._ranking[(self._ranking.index(target) + 1) % len(self._ranking)]
+            # Every second failure waits, which also slows a cycle of outdated redirections.
+            if self.target == target or failure_count % 2:
+                await sleep_with_backoff(started_at_s)
+
+    async def _probe_while_slow(self) -> None:
+        """Run until no attempt is slow or about to be."""
+        names = itertools.cycle(self._ranking)
+        while self._attempts:
+            slowest = min(self._attempts, key=lambda attempt: attempt.slow_at_s)
+            delay_s = slowest.slow_at_s - time.monotonic()
+            if delay_s > PROBE_DELAY_S:
+                return
+            if delay_s <= 0:
+                with suppress(UnavailableError):
+                    await self._probe_replica(next(name for name in names if name != slowest.target))
+            await asyncio.sleep(max(delay_s, PROBE_INTERVAL_S, -delay_s * BACKOFF_FRACTION))
+
+    async def _probe_replica(self, name: str) -> None:
+        reply = await self._transport.exchange(self._urls[name], _PROBE, BASE_TIMEOUT_S)
+        if isinstance(reply, messages.RoundChanged):
+            self._confirm_owner(name)
+        elif isinstance(reply, Retry) and reply.owner in self._urls:
+            self._confirm_owner(reply.owner)
+
+    def _confirm_owner(self, owner: str) -> None:
+        """Send to `owner` from now on, and end the attempts that wait for another replica."""
+        self.target = owner
+        for attempt in self._attempts:
+            if attempt.target != owner and attempt.interruption.when() is None:
+                attempt.interruption.reschedule(0)
+
+
+def _compute_timeout(request: Request) -> float:
+    match request:
+        case messages.WatchRound():
+            return BASE_TIMEOUT_S + request.timeout_s
+        case messages.FetchModel():
+            return FETCH_TIMEOUT_S
+        case messages.Batch():
+            return BASE_TIMEOUT_S + len(request.sums) / MIN_BACKHAUL_BYTES_PER_S
+    return BASE_TIMEOUT_S
