@@ -14,7 +14,6 @@ import tempfile
 import time
 from pathlib import Path
 
-import numpy as np
 import uvloop
 
 sys.path.insert(0, str(Path(__file__).absolute().parents[1]))
@@ -100,7 +99,6 @@ def summarize_trial(harness: Harness, lost_at_s: float) -> dict:
     delays_s = [item.received_at_s - item.sent_at_s for item in nearby]
     return {
         "resume_s": round(max(resumed_at_s.values()) - lost_at_s, 2),  # In the slowest partition.
-        "answer_delay_p99_s": round(float(np.percentile(delays_s, 99)), 2),
         "answer_delay_max_s": round(max(delays_s), 2),
         "updates_in_last_second": sum(
             len(item.request.members) for item in nearby if 0 < lost_at_s - item.sent_at_s < 1

@@ -1,4 +1,4 @@
-"""Runs one fault schedule and judges its history."""
+"""Runs one fault schedule and checks its history."""
 
 import asyncio
 import random
@@ -16,7 +16,7 @@ from joulefed.protocol.outcomes import RoundPhase
 from tests.faults.checker import check_history
 from tests.faults.checker.evidence import Violation
 from tests.faults.harness import Harness, open_harness
-from tests.faults.history import History, save_history
+from tests.faults.history import History, load_history, save_history
 from tests.faults.kinds import FAULT_KINDS
 from tests.faults.kinds.fault import Fault
 from tests.faults.schedules import Schedule
@@ -39,13 +39,13 @@ class Result(msgspec.Struct):
         return not self.violations and not self.errors
 
     def format_report(self) -> str:
-        """Return the verdict, the first violation of each rule, and the first errors."""
-        verdict = f"seed {self.seed} {'passed' if self.has_passed else 'FAILED'} in {self.duration_s:.0f} s"
+        """Return the outcome, the first violation of each rule, and the first errors."""
+        outcome = f"seed {self.seed} {'passed' if self.has_passed else 'FAILED'} in {self.duration_s:.0f} s"
         counts = Counter(violation.rule for violation in self.violations)
         examples = [
             f"{rule} ({counts[rule]}): {detail}" for rule, detail in dict(self.violations[::-1]).items()
         ]
-        return "\n  ".join([verdict, *examples, *list(dict.fromkeys(self.errors))[:5]])
+        return "\n  ".join([outcome, *examples, *list(dict.fromkeys(self.errors))[:5]])
 
 
 class StageError(Exception):
@@ -61,7 +61,7 @@ async def run_schedule(schedule: Schedule, directory: Path) -> Result:
             await run_stage(harness, "start", publish_first_round(harness, schedule.setup.device_transports))
             await _inject_faults(harness, schedule, result.counts)
             healed_at_s = time.monotonic()
-            harness.opens_rounds_early = not schedule.recovers_unaided
+            harness.opens_rounds_early = not schedule.recovers_without_operator
             await run_stage(harness, "publish after healing", harness.wait_for_new_versions())
             result.recovery_s = time.monotonic() - healed_at_s
             await run_stage(harness, "rejoin after healing", harness.wait_until_ready(*harness.replicas))
@@ -73,7 +73,7 @@ async def run_schedule(schedule: Schedule, directory: Path) -> Result:
             result.errors.append(str(error))
         result.errors += [f"client: {error!r}" for error in harness.fleet.context.errors]
     save_history(directory / "history.msgpack", harness.history)
-    result.violations = check_history(harness.history)
+    result.violations = check_history(load_history(directory / "history.msgpack"))
     result.counts = dict(result.counts + count_outcomes(harness.history))
     result.duration_s = time.monotonic() - started_at_s
     return result

@@ -27,7 +27,7 @@ class Schedule(msgspec.Struct, frozen=True):
     setup: Setup
     steps: list[Step]
     # After the faults, wait a period for each round instead of opening it with an operator's call.
-    recovers_unaided: bool = True
+    recovers_without_operator: bool = True
 
 
 # For a machine of any speed: no fault or overload makes a round miss a deadline of a real minute.

@@ -45,7 +45,7 @@ SCHEDULES = {
 
 @pytest.mark.parametrize("name", SCHEDULES)
 def test_promises_hold_and_rounds_resume(name, tmp_path):
-    result = uvloop.run(run_schedule(Schedule(*SCHEDULES[name], recovers_unaided=False), tmp_path))
+    result = uvloop.run(run_schedule(Schedule(*SCHEDULES[name], recovers_without_operator=False), tmp_path))
     assert result.has_passed, f"{result.format_report()}\nThe logs are in {tmp_path}"
     assert result.counts["rounds.published"] >= 2
     assert result.counts["updates.duplicate"] > 0

@@ -19,7 +19,7 @@ _MAX_BREAKPOINT_HOLD_S = 0.3
 class Trigger(StrEnum):
     WAKE_STORM = "wake_storm"
     UPLOAD_PEAK = "upload_peak"
-    PUBLISHED = "published"  # The first gateway has just heard of a new version.
+    PUBLISHED = "published"  # The first gateway has just been notified of a new version.
     # A worker has stored a blob of this kind on a majority, and has not made the swap that commits it.
     SEGMENT_WRITTEN = "segment_written"
     CHECKPOINT_WRITTEN = "checkpoint_written"

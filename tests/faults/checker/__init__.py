@@ -1,4 +1,4 @@
-"""Judges a history against the promises. Of joulefed it imports only the message and settings types."""
+"""Checks a history against the promises. Of joulefed it imports only the message and settings types."""
 
 from tests.faults.checker.budget import check_budgets, check_capacities, check_single_jobs
 from tests.faults.checker.devices import check_device_batches, check_job_states, check_nonces, check_readings

@@ -15,20 +15,22 @@ _REFUSED_STATES = (JobState.LATE, JobState.NOT_ASSIGNED, JobState.STALE_MODEL, J
 
 
 def check_job_states(evidence: Evidence) -> Iterator[Violation]:
-    """A sensor hears `saved` only after an acknowledgement, and a refusal only if there is none."""
+    """A sensor receives `saved` only after an acknowledgement, and a refusal only if there is none."""
     acknowledged_at_s = defaultdict(lambda: float("inf"))
     for upload in evidence.acknowledged:
         for member in upload.batch.members:
             acknowledged_at_s[member.sensor_id, upload.batch.round_id] = upload.acknowledged_at_s
     for sensor_id, sensor in evidence.history.device_sensors.items():
-        for heard_at_s, job in sensor.job_statuses:
+        for received_at_s, job in sensor.job_statuses:
             time_s = acknowledged_at_s[sensor_id, job.round_id]
-            if job.state == JobState.SAVED and heard_at_s < time_s:
+            if job.state == JobState.SAVED and received_at_s < time_s:
                 yield Violation(
-                    "saved.false_job_state", f"{sensor_id} heard {job} without an acknowledgement"
+                    "saved.false_job_state", f"{sensor_id} received {job} without an acknowledgement"
                 )
             if job.state in _REFUSED_STATES and time_s < float("inf"):
-                yield Violation("whole.false_job_state", f"{sensor_id} heard {job} of an acknowledged update")
+                yield Violation(
+                    "whole.false_job_state", f"{sensor_id} received {job} of an acknowledged update"
+                )
 
 
 def check_device_batches(evidence: Evidence) -> Iterator[Violation]:

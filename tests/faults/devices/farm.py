@@ -9,8 +9,8 @@ import numpy as np
 from msgspec.structs import asdict, replace
 
 from joulefed.cluster.local import LOOPBACK_HOST, LocalCluster
-from joulefed.cluster.ports import reserve_port_block
-from joulefed.gateway.config import GatewayConfig
+from joulefed.cluster.ports import reserve_ports
+from joulefed.gateway.config import GatewayConfig, format_coap_uri
 from joulefed.gateway.farm_store import FarmStore, SensorRecord
 from joulefed.protocol.sensor_keys import derive_master_secret
 from joulefed.sensor.config import GatewayAddress, SensorConfig
@@ -26,7 +26,6 @@ from tests.support.gateway_farm import OBSERVATIONS, get_secret
 
 _FARM_ID = "device-farm"
 _SENSOR_COUNT = 16
-_SCHEMES = {"tcp": "coap+tcp", "udp": "coap"}
 
 
 class DeviceFarm:
@@ -77,7 +76,7 @@ class DeviceFarm:
 
     def _add_gateway(self, gateway_id: str, transport: str) -> None:
         directory = self._cluster.directory / gateway_id
-        port = self._stack.enter_context(reserve_port_block(LOOPBACK_HOST)).getsockname()[1] + 1
+        port = self._stack.enter_context(reserve_ports(LOOPBACK_HOST))
         config = GatewayConfig(
             **asdict(self._cluster.issue_gateway_config(_FARM_ID, gateway_id)),
             farm_id=_FARM_ID,
@@ -100,7 +99,7 @@ class DeviceFarm:
                 )
                 for sensor_id, sensor in self._history.device_sensors.items()
             )
-        self._addresses.append(GatewayAddress(gateway_id, f"{_SCHEMES[transport]}://{LOOPBACK_HOST}:{port}"))
+        self._addresses.append(GatewayAddress(gateway_id, format_coap_uri(transport, LOOPBACK_HOST, port)))
         self.gateways.append(GatewayProcess(directory, config, self._history))
         self._fleet.context.start_task(self.gateways[-1].keep_running())
         self._fleet.add_client(_FARM_ID, gateway_id)  # It resolves the batches that a lost disk held.

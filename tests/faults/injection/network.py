@@ -2,7 +2,7 @@
 
 A replica advertises 127.0.0.1, where the proxies listen, and binds the same ports on `BACKEND_HOST`.
 Blocked bytes are held and delivered when the rule ends, even if their sender has timed out, so a request
-can take effect long after its sender gave up. TLS passes through unchanged.
+can take effect long after its sender timed out. TLS passes through unchanged.
 """
 
 import asyncio

@@ -28,7 +28,7 @@ async def restore_old_gateway_disk(fault: Fault) -> None:
 
 
 async def corrupt_gateway_files(fault: Fault) -> None:
-    """Damage the outbox and the cached model. The enrolment has no second copy, so it is left alone."""
+    """Damage the outbox and the cached model. The enrollment has no second copy, so it is left alone."""
     async with _keep_gateway_stopped(fault) as gateway:
         for pattern in ("outbox.sqlite*", "model.*"):
             gateway.disk.corrupt_files(pattern, 0.7, fault.generator)

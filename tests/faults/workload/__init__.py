@@ -1,1 +1,1 @@
-"""Recording clients that play gateways and their sensors, including their mistakes."""
+"""Recording clients that play gateways and their sensors, including their invalid requests."""

@@ -1,4 +1,4 @@
-"""A scripted gateway that adds the mistakes reported by the users of other systems."""
+"""A scripted gateway that adds repeated, conflicting, late and invalid requests."""
 
 import asyncio
 
@@ -6,7 +6,7 @@ from joulefed.protocol.messages import CheckIns, Decisions, Request
 from tests.faults.workload.batches import DEFECTS
 from tests.faults.workload.gateway import ScriptedGateway
 
-_MISTAKE_PROBABILITY = 0.35
+_ANOMALY_PROBABILITY = 0.35
 _REPLAY_PROBABILITY = 0.05
 _RECONNECT_PROBABILITY = 0.3
 _MAX_REPLAY_DELAY_S = 5.0  # Real seconds: several rounds.
@@ -14,6 +14,7 @@ _MAX_REPLAY_DELAY_S = 5.0  # Real seconds: several rounds.
 
 class ErraticGateway(ScriptedGateway):
     watch_timeout_s = 1.0
+    max_request_count = float("inf")
 
     def start_round(self) -> None:
         super().start_round()
@@ -57,10 +58,10 @@ class ErraticGateway(ScriptedGateway):
                 await self.send_batch(create_batch(sensor_ids[1:]))
 
         batch = create_batch()
-        if generator.random() > _MISTAKE_PROBABILITY:
+        if generator.random() > _ANOMALY_PROBABILITY:
             await self.send_batch(batch)
             return
-        mistakes = (
+        anomalies = (
             send_twice_at_once,
             retry_after_lost_acknowledgement,
             send_same_ids_with_other_content,
@@ -68,7 +69,7 @@ class ErraticGateway(ScriptedGateway):
             send_defective_batch_first,
             send_one_update_in_later_round,
         )
-        await generator.choice(mistakes)()
+        await generator.choice(anomalies)()
 
     async def _register_again(self) -> None:
         """Declare another capacity, and repeat that declaration when a newer one may have replaced it."""

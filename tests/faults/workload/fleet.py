@@ -24,7 +24,7 @@ class FleetShape(msgspec.Struct, frozen=True):
     sensor_count: int = 400
     farm_count: int = 7  # Every fourth farm has two gateways.
     capacity: int = 20
-    is_erratic: bool = True  # False: gateways make no mistakes, and use the product's client.
+    is_erratic: bool = True  # False: gateways send only valid requests, and use the product's client.
 
 
 class Fleet:

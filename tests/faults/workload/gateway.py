@@ -44,10 +44,11 @@ class FleetContext:
     errors: list[BaseException] = field(default_factory=list)
     drops_updates: bool = False
 
-    def start_task(self, coroutine: Coroutine) -> None:
+    def start_task(self, coroutine: Coroutine) -> asyncio.Task:
         task = asyncio.create_task(coroutine)
         self.tasks.add(task)
         task.add_done_callback(self._finish_task)
+        return task
 
     def _finish_task(self, task: asyncio.Task) -> None:
         self.tasks.discard(task)
@@ -57,6 +58,7 @@ class FleetContext:
 
 class ScriptedGateway:
     watch_timeout_s = 25.0
+    max_request_count = 8  # In flight, like the gateway daemon. Further work waits and forms larger batches.
 
     def __init__(
         self, context: FleetContext, client: ProbingClient | ProductClient, sensors: list[ScriptedSensor]
@@ -145,16 +147,21 @@ class ScriptedGateway:
         sensor.is_awake = False
 
     async def _flush_queues(self, batch_interval_s: float) -> None:
+        requests: set[asyncio.Task] = set()
         while True:
+            requests = {task for task in requests if not task.done()}
+            if len(requests) >= self.max_request_count:
+                await asyncio.wait(requests, return_when=asyncio.FIRST_COMPLETED)
             await self._has_work.wait()
             await asyncio.sleep(max(batch_interval_s / self.context.clock.time_scale, _MIN_BATCH_INTERVAL_S))
             self._has_work.clear()
             if self._waiting_sensors:
-                self.context.start_task(self._relay_check_ins(self._waiting_sensors, tuple(self._lost_jobs)))
+                relay = self._relay_check_ins(self._waiting_sensors, tuple(self._lost_jobs))
+                requests.add(self.context.start_task(relay))
                 self._waiting_sensors, self._lost_jobs = {}, []
             while self._finished_sensors:
                 (round_id, version), sensor_ids = self._finished_sensors.popitem()
-                self.context.start_task(self.upload_updates(round_id, version, sensor_ids))
+                requests.add(self.context.start_task(self.upload_updates(round_id, version, sensor_ids)))
 
     async def _relay_check_ins(
         self, answers: dict[ScriptedSensor, asyncio.Future], lost_jobs: tuple[LostJob, ...]
