@@ -1,4 +1,4 @@
-"""Whole rounds in real time, with an open-loop generator that plays every gateway of an uneven fleet.
+"""Whole rounds in real time, with an open-loop generator that acts as every gateway of an uneven fleet.
 
 The first round also registers every sensor. The top-level figures are those of the last round.
 """
@@ -33,9 +33,9 @@ async def measure_round(testbed: Testbed, kill_after_s: float | None) -> dict:
     start_cpu_s = measure_cpu_time(generators.processes)
     with testbed.monitor_replicas() as usages:
         round_id, opening_s = await testbed.schedule_round()
-        playing = asyncio.create_task(generators.call_actors(StormGateway.play_round, round_id, opening_s))
+        round_task = asyncio.create_task(generators.call_actors(StormGateway.run_round, round_id, opening_s))
         killed_replica = await kill_leader(testbed, opening_s + kill_after_s) if kill_after_s else None
-        records = await playing
+        records = await round_task
     update_count = sum(len(record.update_times_s) // 2 for record in records)
     summary = await testbed.verify_round(round_id, update_count, [record.acknowledged for record in records])
     figures = compute_round_figures(summary, records, opening_s)

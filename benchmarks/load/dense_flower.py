@@ -13,7 +13,7 @@ from pathlib import Path
 import psutil
 
 from joulefed.cluster.local import LOOPBACK_HOST
-from joulefed.cluster.ports import reserve_port_block
+from joulefed.cluster.ports import reserve_ports
 from joulefed.cluster.processes import set_parent_death_signal
 from joulefed.errors import JoulefedError
 from load.command_line import report_progress
@@ -29,7 +29,7 @@ def measure_flower_rounds(options: argparse.Namespace, round_count: int) -> list
     replica_cores, client_cores = divide_cores(options.cores)
     with ExitStack() as stack:
         log = stack.enter_context(tempfile.TemporaryFile("w+"))
-        port = stack.enter_context(reserve_port_block(LOOPBACK_HOST)).getsockname()[1] + 1
+        port = stack.enter_context(reserve_ports(LOOPBACK_HOST))
 
         def start_node(cores: Iterable[int], role: str, numbers: Iterable[int]) -> subprocess.Popen[str]:
             command = [

@@ -43,8 +43,8 @@ class DenseGateway(GeneratedGateway):
             slice_bytes=4 * layout.block_count * layout.block_size,
         )
 
-    async def play_round(self, round_id: int) -> tuple[float, UpdateTotals]:
-        """Return the monotonic time at which the gateway heard of the round's end, and its saved update."""
+    async def run_round(self, round_id: int) -> tuple[float, UpdateTotals]:
+        """Return the monotonic time at which the gateway received the round's end, and its saved update."""
         self.updates.draw_updates()
         await self.wait_for_status(lambda status: status.round_id == round_id)
         await asyncio.gather(self._obtain_job(round_id), self.fetch_version())
@@ -88,7 +88,7 @@ async def measure_joulefed_rounds(
         for _ in range(round_count):
             round_id, opening_s = await testbed.schedule_round()
             with testbed.monitor_replicas() as usages:
-                results = await testbed.generators.call_actors(DenseGateway.play_round, round_id)
+                results = await testbed.generators.call_actors(DenseGateway.run_round, round_id)
             end_times_s, acknowledged = zip(*results, strict=True)
             await testbed.verify_round(round_id, options.gateways, acknowledged)
             rounds.append(

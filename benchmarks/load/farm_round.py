@@ -36,7 +36,7 @@ class StormGateway(FarmGateway):
         self._saved_sensors: list[int] = []
         self._open_status: RoundStatus
 
-    async def play_round(self, round_id: int, opening_s: float) -> RoundRecord:
+    async def run_round(self, round_id: int, opening_s: float) -> RoundRecord:
         farm, record = self.farm, self._record
         window_end_s = opening_s + farm.scenario.fleet.wake_window_s
         wake_times_s = farm.random.uniform(opening_s, window_end_s, len(farm.sensor_ids)).tolist()

@@ -14,7 +14,7 @@ class JobTimeline:
     """The jobs of one round. It calls `add_update(time, sensor)` as soon as a job's end is known."""
 
     def __init__(self, farm: Farm, add_update: Callable[[float, int], None]) -> None:
-        self.lost_offloads: list[int] = []  # Sensors whose upload broke off; the gateway reports them.
+        self.lost_offloads: list[int] = []  # Sensors whose upload was aborted; the gateway reports them.
         self.is_cancelled = False
         self._farm = farm
         self._add_update = add_update

@@ -4,7 +4,8 @@ import asyncio
 import errno
 import shutil
 import threading
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
+from functools import partial
 from pathlib import Path
 
 import aiohttp
@@ -12,7 +13,7 @@ import pytest
 from aiohttp import web
 
 from joulefed.cluster.certificates import Authority
-from joulefed.cluster.ports import reserve_port_block
+from joulefed.cluster.ports import reserve_ports
 from joulefed.config import ReplicaAddress, ReplicaConfig
 from joulefed.errors import UnavailableError
 from joulefed.protocol.settings import RoundSettings
@@ -21,6 +22,7 @@ from joulefed.storage.blobs import BlobKind, BlobNotFoundError, BlobRef, LocalBl
 from joulefed.storage.peer_api import BLOBS_PATH, LISTING_PATH
 from joulefed.storage.replication import ReplicatedBlobStore
 from joulefed.tls import Role, create_client_context, create_server_context
+from tests.support import waiting
 
 HOST = "127.0.0.1"
 
@@ -84,8 +86,7 @@ async def replicas(tmp_path: Path, monkeypatch) -> AsyncIterator[list[Replica]]:
 
     monkeypatch.setattr(blobs, "replace_file", replace_file_with_faults)
     authority = Authority.create(tmp_path / "authority")
-    with reserve_port_block(HOST) as reservation:
-        first_port = reservation.getsockname()[1] + 1
+    with reserve_ports(HOST) as first_port:
         addresses = tuple(
             ReplicaAddress(f"replica-{index}", HOST, first_port + 8 * index) for index in range(3)
         )
@@ -110,10 +111,7 @@ async def replicas(tmp_path: Path, monkeypatch) -> AsyncIterator[list[Replica]]:
             await replica.runner.cleanup()
 
 
-async def wait_until(condition: Callable[[], bool]) -> None:
-    async with asyncio.timeout(30):
-        while not condition():
-            await asyncio.sleep(0.01)
+wait_until = partial(waiting.wait_until, timeout_s=30)
 
 
 def store_blob(holders: list[Replica], round_id: int, data: bytes, kind=BlobKind.SEGMENT) -> BlobRef:

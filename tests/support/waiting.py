@@ -5,7 +5,7 @@ import asyncio
 TIMEOUT_S = 60
 
 
-async def wait_until(predicate):
-    async with asyncio.timeout(TIMEOUT_S):
+async def wait_until(predicate, timeout_s=TIMEOUT_S):
+    async with asyncio.timeout(timeout_s):
         while not predicate():
             await asyncio.sleep(0.002)

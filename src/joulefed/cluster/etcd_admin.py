@@ -10,11 +10,10 @@ import structlog
 
 from joulefed.config import ReplicaConfig
 from joulefed.errors import UnavailableError
-from joulefed.storage.etcd_store import EtcdStore
+from joulefed.storage.etcd_store import ALL_KEYS, EtcdStore
 
 RETRY_INTERVAL_S = 0.2
 MIN_DEFRAGMENT_BYTES = 16 * 2**20
-ALL_KEYS = {"key": b"\0", "range_end": b"\0"}
 ResultT = TypeVar("ResultT")
 logger = structlog.get_logger()
 

@@ -18,11 +18,11 @@ BLOCK_SIZE = MAX_PARTITION_COUNT + 4
 @contextmanager
 def reserve_ports(host: str) -> Iterator[int]:
     """Yield the first of enough consecutive free ports for one replica. No other caller gets them."""
-    with reserve_port_block(host) as reservation:
+    with _reserve_port_block(host) as reservation:
         yield reservation.getsockname()[1] + 1
 
 
-def reserve_port_block(host: str) -> socket.socket:
+def _reserve_port_block(host: str) -> socket.socket:
     """Return a socket whose port is followed by enough free ports for one replica.
 
     No other caller on this machine gets the same block until the socket is closed.

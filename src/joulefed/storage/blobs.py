@@ -125,9 +125,6 @@ class LocalBlobStore:
         names = set(filter(FILE_NAME_PATTERN.fullmatch, _list_directory(self._directory / str(round_id))))
         return sorted(names - {ref.file_name for ref in self.corrupt_refs.copy() if ref.round_id == round_id})
 
-    def list_blobs(self, round_id: int) -> list[BlobRef]:
-        return [parse_file_name(self.partition, round_id, name) for name in self.list_file_names(round_id)]
-
     def measure_log_bytes(self, round_id: int) -> int:
         """Return the total size of the round's blobs of `LOG_KINDS`."""
         size_bytes = 0

@@ -18,7 +18,7 @@ REQUEST_TIMEOUT_S = 1.0
 # Longer than an election, during which every member fails.
 PREFERRED_MEMBER_TIMEOUT_S = 3.0
 
-_ALL_KEYS = {"key": b"\0", "range_end": b"\0"}
+ALL_KEYS = {"key": b"\0", "range_end": b"\0"}
 # etcd serves a transaction without a write as a read, which can be stale (journal/library-assumptions.md).
 _NO_OP_WRITE = {"request_delete_range": {"key": b"absent"}}
 # With this header, a member that knows no leader fails the request instead of queueing it.
@@ -43,10 +43,10 @@ class EtcdStore:
         )
 
     async def read_snapshot(self) -> Snapshot:
-        return _parse_snapshot(await self.call_api("/v3/kv/range", _ALL_KEYS))
+        return _parse_snapshot(await self.call_api("/v3/kv/range", ALL_KEYS))
 
     async def compare_and_swap(self, expected: Mapping[str, int], values: Mapping[str, bytes]) -> SwapResult:
-        read = {"request_range": _ALL_KEYS}
+        read = {"request_range": ALL_KEYS}
         puts = [{"request_put": {"key": key.encode(), "value": value}} for key, value in values.items()]
         comparisons = [
             {"key": key.encode(), "target": "MOD", "result": "EQUAL", "mod_revision": revision}

@@ -1,9 +1,7 @@
 """The metadata store of a single replica: one SQLite file that its processes share."""
 
 import asyncio
-import fcntl
 import sqlite3
-import time
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
@@ -12,6 +10,7 @@ from typing import TypeVar
 
 from joulefed.errors import InputError, UnavailableError
 from joulefed.runtime.fsync import exit_after_failed_fsync
+from joulefed.runtime.locks import acquire_file_lock
 from joulefed.storage.metadata import Entry, Snapshot, SwapResult, get_revision
 
 FORMAT_VERSION = 1
@@ -68,16 +67,8 @@ class SqliteStore:
     @contextmanager
     def _exclude_other_writers(self) -> Iterator[None]:
         """Before SQLite 3.51.3, the checkpoint after a commit can race with a writer and corrupt the file."""
-        deadline_s = time.monotonic() + LOCK_TIMEOUT_S
         with self._path.with_name(f"{self._path.name}-lock").open("a") as file:
-            while True:
-                try:
-                    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                    break
-                except BlockingIOError:
-                    if time.monotonic() >= deadline_s:
-                        raise
-                    time.sleep(0.001)
+            acquire_file_lock(file, LOCK_TIMEOUT_S, poll_interval_s=0.001)
             yield
 
     def _connect(self) -> sqlite3.Connection:
