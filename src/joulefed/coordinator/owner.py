@@ -22,7 +22,7 @@ from joulefed.protocol.outcomes import RetryCause, RoundPhase
 from joulefed.runtime.timeouts import wait_for_event
 from joulefed.tls import Identity
 
-MAX_CLUSTER_SWAPS_PER_S = 100
+MAX_CLUSTER_SWAPS_PER_S = 40  # A commit has a fixed CPU cost on every replica (journal/batching.md).
 MIN_COMMIT_INTERVAL_S = 0.02
 TRANSITION_POLL_INTERVAL_S = 0.03  # While the round is about to open, close or publish.
 NEAR_QUORUM_FRACTION = 0.97

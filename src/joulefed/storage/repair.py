@@ -23,8 +23,8 @@ REPAIR_INTERVAL_S = 5.0
 FULL_COMPARISON_INTERVAL_S = 3600.0
 IN_FLIGHT_DELAY_S = 1.0
 SCRUB_INTERVAL_S = 60.0
-SCRUB_BYTES_PER_S = 2e6
-SCRUB_BLOBS_PER_S = 20.0
+SCRUB_BYTES_PER_S = 250e3  # Per partition: one pass over the default quota takes about a day.
+SCRUB_BLOBS_PER_S = 10.0
 
 logger = structlog.get_logger()
 
