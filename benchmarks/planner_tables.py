@@ -4,13 +4,11 @@ import argparse
 import json
 import sys
 import time
-from concurrent.futures import ProcessPoolExecutor
-from dataclasses import asdict
+from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 sys.path.insert(0, str(Path(__file__).absolute().parents[1]))
 
@@ -21,6 +19,8 @@ from joulefed.simulation.experiment import run_policy
 from joulefed.simulation.scenario_files import load_scenario, override_scenario
 from joulefed.simulation.world import World
 
+QUORUMS = (10_000, 20_000, 2000)
+BASELINES = (PolicyName.BATCH, PolicyName.FEDCS, PolicyName.RANDOM)
 STRESS_SCENARIOS = (
     "solar",
     "solar_autumn",
@@ -90,9 +90,22 @@ ABLATION_CASES = [
     Case(*key, variant=name) for key, names in ABLATIONS.items() for name in (*names, "product")
 ]
 SUITES = {
-    "goals": [Case("hulda", quorum, policy) for policy in PolicyName for quorum in (20_000, 10_000, 2000)],
-    "loss": [Case("hulda", policy=policy, is_trained=True) for policy in PolicyName],
-    "stress": [Case(scenario, policy=policy) for policy in PolicyName for scenario in STRESS_SCENARIOS],
+    "goals": [
+        *(Case("hulda", quorum) for quorum in QUORUMS),
+        *(Case("hulda", quorum, policy) for quorum in QUORUMS for policy in BASELINES),
+    ],
+    "loss": [
+        Case("hulda", policy=policy, is_trained=True)
+        for policy in (PolicyName.INCREMENTAL, PolicyName.RANDOM)
+    ],
+    "stress": [
+        *(
+            Case(scenario, policy=policy)
+            for scenario in STRESS_SCENARIOS
+            for policy in (PolicyName.INCREMENTAL, PolicyName.BATCH)
+        ),
+        Case("herding", policy=PolicyName.GREEDY),
+    ],
     "stress_ablations": [case for case in ABLATION_CASES if case.scenario != "hulda"],
     "hulda_ablations": [
         *(case for case in ABLATION_CASES if case.scenario == "hulda"),
@@ -119,7 +132,7 @@ def run_case(case: Case, seed: int, round_count: int | None) -> dict[str, object
         "cpu_s": time.process_time() - started_s,
         "brownout_fraction": run.measures.job_brownout_count / max(run.measures.assigned_count, 1),
         "final_loss": run.losses[-1] if run.losses else None,
-        **msgspec.structs.asdict(run.measures),
+        **asdict(run.measures),
         **(asdict(compute_bounds(World(scenario))) if case.policy is PolicyName.INCREMENTAL else {}),
     }
 
@@ -145,7 +158,7 @@ def main() -> None:
             for case in SUITES[options.suite]
             for seed in options.seeds
         ]
-        for future in futures:
+        for future in as_completed(futures):
             print(json.dumps(future.result()) if options.json else format_row(future.result()), flush=True)
 
 
