@@ -17,7 +17,7 @@ MIN_RAW_BYTES = 32  # The fewest readings that cover one observation.
 MAX_TIME_SCALE = 100_000
 MIN_REAL_PERIOD_S = 15.0  # Leaves time within a round for a failover, or for other load on the machine.
 # Approximate costs: journal/stand-in-fleet.md.
-SENSOR_CPU_S = 0.01  # Of the fleet's processes, for one sensor and one round.
+SENSOR_CPU_S = 0.02  # Of the fleet's processes, for one sensor and one round.
 SENSOR_BYTES = 40_000
 GATEWAY_BYTES = 4_000_000
 PROCESS_BYTES = 25_000_000
@@ -35,9 +35,9 @@ def count_gateways(scenario: Scenario) -> int:
 
 
 def choose_time_scale(scenario: Scenario, core_count: int) -> float:
-    """Return the highest scale at which the wake storm takes half of the cores, and at least 1."""
+    """Return the highest scale at which the wake storm fits the cores, and at least 1."""
     storm_s = max(scenario.fleet.wake_window_s, scenario.round.deadline_s / 20)
-    cpu_limit = storm_s * core_count / 2 / (scenario.sensor_count * SENSOR_CPU_S)
+    cpu_limit = storm_s * core_count / (scenario.sensor_count * SENSOR_CPU_S)
     return max(1, math.floor(min(cpu_limit, scenario.round.period_s / MIN_REAL_PERIOD_S, MAX_TIME_SCALE)))
 
 
