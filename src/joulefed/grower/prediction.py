@@ -27,6 +27,7 @@ class Score(msgspec.Struct, frozen=True):
     example_count: int
     loss: float
     untrained_loss: float  # Of `Trainer.initialize_weights`.
+    plots_without_readings: list[str]  # Their observations are not scored; the id may be misspelled.
 
 
 class Predictor:
@@ -83,4 +84,7 @@ class Predictor:
         (loss_sum, example_count), (untrained_loss_sum, _) = totals.tolist()
         if example_count == 0:
             raise InputError(f"{observations_path}: the readings cover the plot and time of no observation")
-        return Score(int(example_count), loss_sum / example_count, untrained_loss_sum / example_count)
+        unmatched_ids = sorted(by_plot.keys() - {sensor.plot_id for sensor in self._sensors})
+        return Score(
+            int(example_count), loss_sum / example_count, untrained_loss_sum / example_count, unmatched_ids
+        )

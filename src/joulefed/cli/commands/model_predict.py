@@ -52,3 +52,5 @@ def run_command(
         print(
             f"Loss on {score.example_count} examples: {score.loss:.3f}; untrained: {score.untrained_loss:.3f}"
         )
+        if plot_ids := score.plots_without_readings:
+            print(f"Plots without readings ({len(plot_ids)}), such as {plot_ids[0]!r}, are not scored.")
