@@ -8,7 +8,7 @@ from joulefed.planner.round_state import RoundState
 from joulefed.planner.types import Indexes, Mask
 
 CYCLE_ROUND_COUNT = 90  # Every sensor should have an update applied within this many rounds.
-MIN_WAIT_ROUND_COUNT = 3  # A sensor that was served more recently is probably selected on merit.
+MIN_WAIT_ROUND_COUNT = 3  # A sensor that was served more recently is probably among the fastest.
 CATCH_UP_ROUND_COUNT = 3  # Overdue sensors are spread over this many rounds.
 MAX_SHARE = 0.5  # Of a gateway's airtime and capacity.
 MAX_AIRTIME_S = 10.0  # A longer upload would stall the local jobs that share its channel.

@@ -57,8 +57,8 @@ class Ranking:
     """A pool in order of service per gateway, with running totals of airtime and offloads.
 
     Shortest airtime first maximizes the updates that a channel delivers by any given time. Two things
-    depend on `target_at_s`, the time by which updates are useful. A sensor that is ready too late delays
-    nobody. A sensor that can train locally in time gets only the cores that the others leave spare.
+    depend on `target_at_s`, the time by which updates are useful. A sensor that is ready too late takes
+    no airtime. A sensor that can train locally in time gets only the cores that the others leave spare.
     `upload_survival` is the fraction of offloads that reach a core.
     """
 

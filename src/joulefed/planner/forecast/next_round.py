@@ -22,13 +22,13 @@ UNRECORDED_SUPPLY_FRACTION = 0.8
 DECLINE_ROUND_COUNT = 4.0
 
 
-def forecast_next_round(state: RoundState, sensors: SensorForecast) -> tuple[float, float]:
+def forecast_next_round(state: RoundState, sensors: SensorForecast, now_s: float) -> tuple[float, float]:
     """Return the reachable and the sustainable number of updates.
 
     They follow from the supply that the ledger shows, corrected by the error of that figure in this round.
     """
     next_opening_s = state.spec.opened_at_s + state.spec.settings.period_s
-    present = (state.sensors.has_arrived | state.sensors.is_known).nonzero()[0]
+    present = _find_present_sensors(state, now_s)
     job_count = float(_count_jobs(state, read_ledger_options(state, present, next_opening_s), present))
     arrived = state.sensors.has_arrived.nonzero()[0]
     actual_count = _count_jobs(state, sensors.first_options, arrived)
@@ -40,9 +40,18 @@ def forecast_next_round(state: RoundState, sensors: SensorForecast) -> tuple[flo
     reachable_count = max(
         _estimate_updates(state, job_count, REACHABLE_SIGMA_COUNT), state.accepted_count * is_cut_short
     )
-    return reachable_count, _estimate_updates(
+    sustainable_count = _estimate_updates(
         state, SUSTAINABLE_FRACTION * sustainable_count, SUSTAINABLE_SIGMA_COUNT
     )
+    if job_count < actual_count and state.spec.quorum < state.spec.settings.quorum:
+        sustainable_count = min(sustainable_count, state.accepted_count)
+    return reachable_count, sustainable_count
+
+
+def _find_present_sensors(state: RoundState, now_s: float) -> Indexes:
+    """Return the sensors that checked in, and those that may only have woken after the round closed."""
+    may_wake_later = state.sensors.is_known & (not state.has_window_ended(now_s))
+    return (state.sensors.has_arrived | may_wake_later).nonzero()[0]
 
 
 def _estimate_updates(state: RoundState, job_count: float, sigma_count: float) -> float:

@@ -14,9 +14,8 @@ from joulefed.protocol.outcomes import Mode
 # Earlier rounds count as this many jobs, so a large fleet notices a jump in loss within seconds.
 PRIOR_JOB_COUNT = 60.0
 PRIOR_DECAY = 0.05  # Per round, towards the defaults, so that an estimate without new evidence expires.
-LOSS_REPORT_DELAY_S = (
-    2.5  # A gateway reports a broken upload this long, plus half its airtime, after its end.
-)
+# A gateway reports an incomplete upload after its UPLOAD_GRACE_S plus half the airtime; this adds transit.
+LOSS_REPORT_DELAY_S = 2.5
 # A finish time is logistic around its prediction, with this scale plus a fraction of the job's duration.
 FINISH_SCALE_S = 0.4
 FINISH_SCALE_FRACTION = 0.06

@@ -19,7 +19,7 @@ from joulefed.protocol.outcomes import Mode
 LOCAL_PUNCTUALITY = 0.9
 OUTAGE_PRIOR_ODDS = 0.001
 OVERDUE_JOB_EVIDENCE = 2.0  # Log-likelihood ratio of an outage per overdue job of a silent farm.
-# Whether a round is worth trying is judged from this prior, so a past period of loss cannot stop all rounds.
+# Reachability of the quorum is estimated from this prior, so a past period of loss cannot stop all rounds.
 OPTIMISTIC_SURVIVAL = Survival(0.9, 1.0, 0.9)
 # Until a job has run, and once in this many rounds, the prior is that no job is lost.
 PROBE_ROUND_COUNT = 16

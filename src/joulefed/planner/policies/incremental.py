@@ -79,7 +79,7 @@ class IncrementalPolicy(Policy):
         statistics.reachable_count, statistics.sustainable_count = None, 0.0
         if settings.lowest_quorum < settings.quorum:
             statistics.reachable_count, statistics.sustainable_count = forecast_next_round(
-                state, self._forecast.sensors
+                state, self._forecast.sensors, now_s
             )
 
     def _rank_check_ins(self, options: Options, ranking: Ranking, now_s: float) -> FinishTimes:
