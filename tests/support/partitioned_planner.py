@@ -4,7 +4,7 @@ import numpy as np
 
 from joulefed.planner.guard import check_plan
 from joulefed.planner.planner import Planner
-from joulefed.planner.types import DECISION_DTYPE, Outlook, Plan, Reports
+from joulefed.planner.types import DECISION_DTYPE, SENSOR_DTYPE, Outlook, Plan, Reports
 
 HEARTBEAT_INTERVAL_S = 1.0
 
@@ -21,6 +21,8 @@ class PartitionedPlanner(Planner):
         self.partitions = [Planner(seed + index) for index in range(partition_count)]
         self._outlooks = [Outlook()] * partition_count
         self._heartbeat_at_s = -np.inf
+        self._profiles = np.empty(0, SENSOR_DTYPE)
+        self._local_sensors = np.empty(0, np.int64)
         self._global_sensors = [np.empty(0, np.int64) for _ in self.partitions]
 
     def declare_gateways(self, gateways):
@@ -30,9 +32,9 @@ class PartitionedPlanner(Planner):
 
     def declare_sensors(self, sensors):
         super().declare_sensors(sensors)
-        self._profiles = sensors
-        self._owners = sensors["farm"] % len(self.partitions)
-        self._local_sensors = np.full(len(sensors), -1)
+        self._profiles = np.concatenate((self._profiles, sensors))
+        self._owners = self._profiles["farm"] % len(self.partitions)
+        self._local_sensors = np.append(self._local_sensors, np.full(len(sensors), -1))
 
     def open_round(self, spec):
         for partition in (super(), *self.partitions):

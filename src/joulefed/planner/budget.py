@@ -43,7 +43,6 @@ class ReportTable(Table):
         "energy_j": ("f8", np.nan),
         "measured_at_s": ("f8", np.nan),
         "pending_j": ("f8", 0.0),
-        "safe_headroom_j": ("f8", 0.0),
         "has_labels": ("?", False),
         "goodput_bps": ("f8", 0.0, 1),
         "job_round_ids": ("i8", 0, JOB_HISTORY_LENGTH),
@@ -55,7 +54,6 @@ class ReportTable(Table):
     energy_j: Floats
     measured_at_s: Floats
     pending_j: Floats  # Cost of the jobs that may have run after the measurement.
-    safe_headroom_j: Floats  # More than the budget that a job left before the sensor last rebooted.
     has_labels: Mask
     goodput_bps: Floats
     # The newest jobs, oldest first. Column 0 also carries the cost of all earlier jobs, so a
@@ -136,7 +134,6 @@ class Ledger:
         table.measured_at_s[balances.sensors] = balances.measured_at_s
         rows = update.reports.rows.compress(update.is_newer)
         sensors = balances.sensors[update.is_newer]
-        self._record_reboots(sensors[rows["boot_count"] > table.boot_count[sensors]])
         table.boot_count[sensors] = rows["boot_count"]
         table.sequence[sensors] = rows["sequence"]
         table.recorded_round_id[sensors] = self.expiries.round_id[-1]
@@ -151,21 +148,6 @@ class Ledger:
         round_ids[:, :-1], history_j[:, :-1] = round_ids[:, 1:], history_j[:, 1:]
         round_ids[:, -1], history_j[:, -1] = round_id, costs_j
         table.job_round_ids[sensors], table.job_costs_j[sensors] = round_ids, history_j
-
-    def _record_reboots(self, sensors: Indexes) -> None:
-        """Treat a reboot that directly follows a job as a brown-out that the job caused."""
-        if not len(sensors):
-            return
-        table = self.reports
-        sensors = sensors[table.job_round_ids[sensors, -1] >= np.maximum(table.recorded_round_id[sensors], 1)]
-        cost_j, headroom_j = (
-            table.job_costs_j[sensors, -1],
-            table.energy_j[sensors] - table.pending_j[sensors],
-        )
-        # The cap keeps a reboot with another cause from excluding a full store.
-        table.safe_headroom_j[sensors] = (
-            np.minimum(headroom_j, table.safe_headroom_j[sensors] + cost_j) + cost_j
-        )
 
     def _find_expired_rounds(self, measured_at_s: Floats, age_s: Floats) -> Indexes:
         """Return the id of the newest round whose jobs all ended before each measurement; 0 if none."""

@@ -4,12 +4,11 @@ import numpy as np
 
 from joulefed.planner.budget import LedgerUpdate
 from joulefed.planner.round_state import RoundState
-from joulefed.planner.types import Floats, Indexes
+from joulefed.planner.types import Floats
 
 SHORTFALL_GRID_J = np.geomspace(1e-3, 1e3, 61)
-HISTORY_LENGTH = (
-    7  # The median ignores a one-time loss, such as a frost, which shows in two rounds of reports.
-)
+# The median over rounds ignores a one-time loss, such as a frost, which shows in two rounds of reports.
+HISTORY_LENGTH = 7
 MIN_EXPOSURE_PERIOD_COUNT = 10.0
 TOLERATED_RISK = 0.004
 # Each doubling of the tolerated risk ranks a job later by this fraction of the deadline, up to the maximum.
@@ -29,7 +28,7 @@ class DrainModel:
         old, new = update.previous_balances, update.balances
         self._samples.append((old.budget_j, new.budget_j, new.measured_at_s - old.measured_at_s))
 
-    def estimate_release_times(self, sensors: Indexes, headroom_j: Floats, exposure_s: Floats) -> Floats:
+    def estimate_release_times(self, headroom_j: Floats, exposure_s: Floats) -> Floats:
         """Return the earliest target time that justifies each job.
 
         `headroom_j` is the budget that the job leaves, and `exposure_s` the time since the measurement.
@@ -43,9 +42,6 @@ class DrainModel:
             fractions = DEFERRAL_FRACTION * np.log2(np.maximum(risks / TOLERATED_RISK, 1.0))
             fractions = MAX_DEFERRAL_FRACTION * np.tanh(fractions / MAX_DEFERRAL_FRACTION)
             release_at_s[rows] += spec.settings.close_after_s * fractions
-        is_repeat = headroom_j < self._state.ledger.reports.safe_headroom_j[sensors]
-        repeat_at_s = spec.opened_at_s + DEFERRAL_FRACTION * spec.settings.close_after_s
-        np.maximum(release_at_s, repeat_at_s, out=release_at_s, where=is_repeat)
         return release_at_s
 
     def store_rates(self) -> None:

@@ -37,10 +37,10 @@ class OptionTable(Table):
     def store_release_times(self, options: Options, drains: DrainModel, now_s: float) -> None:
         exposure_s, offload_j = now_s - options.measured_at_s, options.get_home_offloads()[2]
         self.offload_release_at_s[options.sensors] = drains.estimate_release_times(
-            options.sensors, options.budget_j - offload_j, exposure_s
+            options.budget_j - offload_j, exposure_s
         )
         self.local_release_at_s[options.sensors] = drains.estimate_release_times(
-            options.sensors, options.budget_j - options.local_j, exposure_s + options.train_s
+            options.budget_j - options.local_j, exposure_s + options.train_s
         )
 
     def copy_rows(self, source: "OptionTable", sensors: Indexes) -> None:
