@@ -102,8 +102,12 @@ async def check_large_fleet(page, client, monkeypatch):
 
 async def test_server_refuses_a_foreign_host_a_bad_query_and_a_used_port():
     async with serve_dashboard(client=None) as url, aiohttp.ClientSession(url) as session:
-        async with session.get("/", headers={"Host": "rebound.example"}) as response:
-            assert response.status == 403
+        for host in ("rebound.example", "a:b", "localhost:999999", "xn--"):
+            async with session.get("/", headers={"Host": host}) as response:
+                assert response.status == 403
+        for name, expected_status in (("main.js", 200), ("a" * 5000, 404)):
+            async with session.get(f"/static/{name}") as response:
+                assert response.status == expected_status
         async with session.get("/api/sensors?limit=0") as response:
             assert response.status == 400
         with pytest.raises(InputError, match="port="):

@@ -44,8 +44,12 @@ async def serve_dashboard(
 
 
 def _create_application(client: OperatorClient, losses: Mapping[int, float] | None) -> web.Application:
-    async def get_page(_: web.Request) -> web.FileResponse:
-        return web.FileResponse(STATIC_DIRECTORY / "index.html")
+    static_paths = {path.name: path for path in STATIC_DIRECTORY.iterdir()}
+
+    async def get_file(request: web.Request) -> web.FileResponse:
+        if (path := static_paths.get(request.match_info.get("name", "index.html"))) is None:
+            raise web.HTTPNotFound
+        return web.FileResponse(path)
 
     async def get_losses(_: web.Request) -> object:
         return None if losses is None else sorted(losses.items())[-HISTORY_ROUND_COUNT - 1 :]
@@ -63,8 +67,8 @@ def _create_application(client: OperatorClient, losses: Mapping[int, float] | No
         "sensors": find_sensors,
     }
     application = web.Application(middlewares=[_restrict_to_loopback])
-    application.router.add_get("/", get_page)
-    application.router.add_static("/static", STATIC_DIRECTORY)
+    application.router.add_get("/", get_file)
+    application.router.add_get("/static/{name}", get_file)
     for name, query in queries.items():
         application.router.add_get(f"/api/{name}", _create_handler(query))
     return application
@@ -88,7 +92,11 @@ def _create_handler(run_query: Callable[[web.Request], Awaitable[object]]) -> Ha
 @web.middleware
 async def _restrict_to_loopback(request: web.Request, handler: Handler) -> web.StreamResponse:
     """Refuse other Host headers: by DNS rebinding, any website could otherwise read the fleet's data."""
-    if request.url.host not in LOOPBACK_NAMES:
+    try:
+        host = request.url.host
+    except ValueError:
+        host = None
+    if host not in LOOPBACK_NAMES:
         raise web.HTTPForbidden(text=f"the Host header must name one of {LOOPBACK_NAMES}")
     response = await handler(request)
     response.headers.update(RESPONSE_HEADERS)

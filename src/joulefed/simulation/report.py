@@ -35,7 +35,7 @@ def describe_world(world: World) -> str:
 
 
 def describe_bounds(bounds: Bounds) -> str:
-    text = f"The fleet's energy allows at most {bounds.published_count_bound:,} published rounds."
+    text = f"The fleet's energy allows at most {bounds.published_count_bound:,} of these rounds to publish."
     if (delay_s := bounds.publish_delay_bound_p99_s) is None:
         return f"{text} Fewer jobs than the full quorum survive the drop-outs."
     return f"{text} At the full quorum, the p99 publish delay is at least {delay_s:.1f} s."
