@@ -75,7 +75,7 @@ class ReplicaConfig(ClientConfig, frozen=True, kw_only=True):
     etcd_executable: Path | None = None  # Default: `etcd` on PATH.
     time_scale: Positive = 1.0
     failover_timeout_s: Positive = 2.0  # Real seconds, whatever `time_scale` is.
-    commit_interval_s: Positive = 0.15  # Longest time that a partition holds a request before a commit.
+    commit_interval_s: Positive = 0.15  # Between a partition's commits; longer with many partitions.
     retention_s: Positive = 7 * 86400.0
     segment_quota_bytes: Annotated[int, Meta(gt=0)] = 20 * 2**30
 
