@@ -1,7 +1,7 @@
 # What the code assumes of its libraries
 
-Fault tests find only what they trigger. So a model that wrote none of the code listed its assumptions and read
-each against the library's source. "Tried" means that it was also observed by running it.
+Fault tests find only what they trigger. So the finished code's assumptions were listed, and each was read
+against the library's source. "Tried" means that it was also observed by running it.
 
 ## Mismatches
 

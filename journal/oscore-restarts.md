@@ -32,7 +32,7 @@ response verifies under it. Storing it earlier would let one forged hint lock th
 
 - We assumed that the 'kid context' is always wrapped in a CBOR byte string. libcoap 4.3.5 wraps it only during the negotiation, so
   its second block got 4.02. The gateway now accepts both forms. Our own client could not have shown this. The details of B.2 were checked against libcoap's
-  source and client, not against the RFC's text.
+  source and client, and only [later](library-assumptions.md) against the RFC's text.
 - aiocoap's `OscoreSiteWrapper` passes unprotected requests through to the site, and sends no reply to a failure over TCP. We do not use it.
 - From its source: a truncated option raises `IndexError`, and the group flag or a 6-byte Partial IV raise other errors from inside
   `unprotect`. `parse_option` refuses them first.

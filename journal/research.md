@@ -2,19 +2,19 @@
 
 ## What was opened
 
-The survey was made before any code, and read the papers at the level of abstracts and excerpts, not in full. For this entry only
+A survey of papers and systems preceded the code, and read the papers at the level of abstracts and excerpts, not in full. For this entry only
 three things were opened again: the abstract of Federated Select (arXiv 2208.09432), third-party quotations of the Broome equation,
-and the file `723170TYA.CSV` in pvlib 0.16.2. Every other finding below is repeated from the survey. Open a paper before citing it in `docs/`.
+and the file `723170TYA.CSV` in pvlib 0.16.2. Every other finding below is repeated from the survey.
 
-The user asked for "energy-constrained delay-greedy" selection. The survey found no paper that defines the term, so the `batch` policy
-is our reading of the user's description.
+The starting requirement was "energy-constrained delay-greedy" selection. The survey found no paper that defines the term, so the `batch` policy
+is our reading of it.
 
 ## Where a job runs
 
 - Chen et al. (2016) model multi-user offloading as a potential game, in which best responses converge if devices move one at a time.
   Herding is what happens when they all move at once. So the planner admits jobs in sequence against live counters.
 - Jošilo and Dán (arXiv 1604.05460) show that improvement paths can cycle at a server of fixed capacity. So the planner never
-  iterates to a fixed point: it makes one bounded pass, with hysteresis between rounds.
+  iterates to a fixed point: it makes one bounded pass. Hysteresis between rounds was planned, and a hash [replaced it](planner.md).
 - In LODCO (Mao et al. 2016) a harvesting device prices energy by how far its store is below a target charge.
 
 ## Who trains

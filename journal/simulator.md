@@ -48,7 +48,7 @@ The first runner declared every sensor before round 0. A real cluster learns of 
 forecast for that round: real first rounds spent 0.74 to 0.80 J per update, and the simulator 0.70. It now declares a
 sensor at its first check-in, and charges the extra commit for the profile and the extra message for rekeying.
 
-An independent review found that a transfer kept the goodput of its airtime request, so a `link_scale` event that began
+A later check of scenario files found that a transfer kept the goodput of its airtime request, so a `link_scale` event that began
 in mid-round missed every queued upload. In such a round, each transfer is now integrated over the changing rate.
 
 ## Comparison with the earlier coarse model

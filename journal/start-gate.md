@@ -2,8 +2,8 @@
 
 ## Problem
 
-etcd trusts its disk. In the design trials, a member that restarted from an old copy formed a majority with a
-lagging member, and an acknowledged write was lost. The design gives two rules for starting a member: its peers
+etcd trusts its disk. In an [early trial](research.md#storage-and-transport), a member that restarted from an old copy formed a majority with a
+lagging member, and an acknowledged write was lost. Two rules make it safe to start a member: its peers
 commit a write without it, or all three compare their stopped logs. This entry records how they became a protocol.
 
 ## Decisions
@@ -14,7 +14,7 @@ commit a write without it, or all three compare their stopped logs. This entry r
 | How does a permission expire? | A timeout: a paused process outlives it. | A generation number, random at start, that every transition increments. One activity runs per generation, and is cancelled with it. |
 | When does the last running member stop? | When asked for its position: a late request would stop a healthy member. | When two consecutive polls show both peers reachable and not voting. With a peer unreachable it keeps running, since it could not start again. |
 | How is a cluster created? | A marker that makes the first start pass `--initial-cluster-state=new`: a copy of the marker creates a second cluster. | `cluster bootstrap` boots etcd in isolation until it has logged the three membership entries. The result is an ordinary disk at (term 1, index 3), and the first start is rule 2. So every test and demo exercises the rarest path. |
-| How is the position read? | A parser of etcd's WAL, which would be home-made. A throwaway authority, as in the design. | Boot with no certificate and only Unix sockets, and read the `newRaft` log line. Booting three members at once this way takes 0.3 s, so every start does it. |
+| How is the position read? | A parser of etcd's WAL, which would be home-made. A throwaway authority, as first planned. | Boot with no certificate and only Unix sockets, and read the `newRaft` log line. Booting three members at once this way takes 0.3 s, so every start does it. |
 | How does an interrupted join resume? | A record of its steps. | It restarts with a new member id. A file `voter` is written only after the promotion, and data without it counts as absent. |
 | Does a dead worker stop etcd? | Yes, as first planned: with one replica gone, a worker's crash would stop the cluster until an operator vouches. | No. The member never stopped, so only the epoch is incremented. |
 | Who may vouch? | An operator's certificate: without a quorum, the revocation list cannot be read. | The replica's own certificate, on its machine. |
@@ -23,7 +23,7 @@ commit a write without it, or all three compare their stopped logs. This entry r
 The election timeout is 700 ms, with 50 ms heartbeats. With etcd's default of 1,000 ms, an election can take the
 workers' whole 2 s failover timeout. We did not measure other values.
 
-Two additions to the design:
+Two checks were added to the rules:
 
 - etcd checksums its log, but not the values in its database. Before a member serves, its keys must equal a peer's
   at the same revision. A test changes one byte of the revocation list on disk: the member is rejected twice, and

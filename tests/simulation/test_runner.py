@@ -1,4 +1,4 @@
-"""The physical rules, checked against values computed by hand, under a planner with fixed decisions."""
+"""The physical rules, checked against closed-form values, under a planner with fixed decisions."""
 
 import numpy as np
 import pytest
