@@ -113,6 +113,7 @@ async def run_trials(options: argparse.Namespace, directory: Path) -> dict:
         time_scale=1.0,
         parameter_count=ModelSettings().parameter_count,
         fleet=FleetShape(options.sensors, options.farms, capacity=60, is_erratic=False),
+        replica_overrides={"failover_timeout_s": options.timeout_s} if options.timeout_s else {},
         uses_proxies=False,
     )
     async with open_harness(directory, setup) as harness:
@@ -136,6 +137,7 @@ def main() -> None:
     parser.add_argument("--sensors", type=int, default=40_000)
     parser.add_argument("--farms", type=int, default=240, help="every fourth farm has two gateways")
     parser.add_argument("--partitions", type=int, default=1)
+    parser.add_argument("--timeout-s", type=float, help="the replicas' failover_timeout_s")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--output-directory", type=Path, help="keep the cluster's logs and data there")
     options = parser.parse_args()

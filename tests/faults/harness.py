@@ -70,7 +70,7 @@ class Harness:
         self.corrupt_replica: Replica | None = None
         self._owners_by_pid: dict[int, str] = {}
         self.opens_rounds_early = True
-        self._operator_lock = asyncio.Lock()  # Keeps a `resume` from taking effect after the final `pause`.
+        self.operator_lock = asyncio.Lock()  # Keeps a `resume` from taking effect after a `pause`.
 
     def log_event(self, text: str) -> None:
         with (self.cluster.directory / "events.log").open("a") as file:
@@ -121,7 +121,7 @@ class Harness:
     async def complete_history(self) -> None:
         """End the last round, stop the fleet, and add the cluster's final state to the history."""
         self.opens_rounds_early = False
-        async with self._operator_lock:
+        async with self.operator_lock:
             await retry_until_available(self.operator.pause)
         await self.fleet.stop()
         await self.fleet.resend_batches()
@@ -133,7 +133,7 @@ class Harness:
 
     async def _open_rounds(self) -> None:
         while self.opens_rounds_early:
-            async with self._operator_lock:
+            async with self.operator_lock:
                 await retry_until_available(lambda: self.operator.resume(open_after_s=0.0))
             await self.wait_for_status(RoundPhase.PUBLISHED, RoundPhase.ABANDONED)
 

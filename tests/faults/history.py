@@ -36,6 +36,7 @@ class RoundOutcome(msgspec.Struct):
     version: int
     quorum: int
     update_count: int
+    source_version: int | None = None  # Set if the round is a rollback.
 
 
 class DeviceSensor(msgspec.Struct):
@@ -58,6 +59,8 @@ class History(msgspec.Struct):
     # By replica and batch marker: when an fsync of a file that contains the marker first returned.
     sync_times_s: dict[str, dict[bytes, float]] = {}
     may_expire: bool = False  # Whether retention can delete a round during the run.
+    requested_rollbacks: list[int] = []  # The source version of each.
+    confirmed_rollbacks: list[int] = []
     device_sensors: dict[str, DeviceSensor] = {}
     nonce_digests: list[bytes] = []  # Of the key and the nonce of each OSCORE encryption.
 

@@ -89,6 +89,7 @@ async def run_stage(harness: Harness, name: str, stage: Awaitable):
 
 def count_outcomes(history: History) -> Counter:
     counts = Counter(f"rounds.{outcome.phase}" for outcome in history.rounds if outcome.round_id)
+    counts["rollbacks.confirmed"] = len(history.confirmed_rollbacks)
     for exchange in history.exchanges:
         counts[f"replies.{type(exchange.reply).__name__ if exchange.reply else 'unknown'}"] += 1
         match exchange.reply:

@@ -3,9 +3,20 @@
 from tests.faults.checker.budget import check_budgets, check_capacities, check_single_jobs
 from tests.faults.checker.devices import check_device_batches, check_job_states, check_nonces, check_readings
 from tests.faults.checker.evidence import Evidence, Violation
-from tests.faults.checker.forward import check_fetched_blocks, check_round_statuses, check_version_order
+from tests.faults.checker.forward import (
+    check_fetched_blocks,
+    check_rollbacks,
+    check_round_statuses,
+    check_version_order,
+)
 from tests.faults.checker.saved import check_majority_sync, check_receipts, check_versions
-from tests.faults.checker.whole import check_acceptances, check_final_answers, check_quorums, check_refusals
+from tests.faults.checker.whole import (
+    check_acceptances,
+    check_duplicates,
+    check_final_answers,
+    check_quorums,
+    check_refusals,
+)
 from tests.faults.history import History
 
 _CHECKS = (
@@ -18,7 +29,9 @@ _CHECKS = (
     check_version_order,
     check_fetched_blocks,
     check_round_statuses,
+    check_rollbacks,
     check_quorums,
+    check_duplicates,
     check_acceptances,
     check_refusals,
     check_final_answers,

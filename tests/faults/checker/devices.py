@@ -1,6 +1,6 @@
 """The promises as the reference sensors see them through real gateways, and promise 5."""
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterator
 
 import msgspec
@@ -16,13 +16,9 @@ _REFUSED_STATES = (JobState.LATE, JobState.NOT_ASSIGNED, JobState.STALE_MODEL, J
 
 def check_job_states(evidence: Evidence) -> Iterator[Violation]:
     """A sensor receives `saved` only after an acknowledgement, and a refusal only if there is none."""
-    acknowledged_at_s = defaultdict(lambda: float("inf"))
-    for upload in evidence.acknowledged:
-        for member in upload.batch.members:
-            acknowledged_at_s[member.sensor_id, upload.batch.round_id] = upload.acknowledged_at_s
     for sensor_id, sensor in evidence.history.device_sensors.items():
         for received_at_s, job in sensor.job_statuses:
-            time_s = acknowledged_at_s[sensor_id, job.round_id]
+            time_s = evidence.acknowledged_at_s[sensor_id, job.round_id]
             if job.state == JobState.SAVED and received_at_s < time_s:
                 yield Violation(
                     "saved.false_job_state", f"{sensor_id} received {job} without an acknowledgement"

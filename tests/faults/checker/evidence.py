@@ -86,8 +86,12 @@ class Evidence:
             and any(item.reply is None or _is_unavailable(item.reply) for item in upload.attempts)
         }
         self.acknowledged_by_round: dict[int, list[Batch]] = defaultdict(list)
+        # By sensor and round.
+        self.acknowledged_at_s: dict[tuple[str, int], float] = defaultdict(lambda: float("inf"))
         for upload in self.acknowledged:
             self.acknowledged_by_round[upload.batch.round_id].append(upload.batch)
+            for member in upload.batch.members:
+                self.acknowledged_at_s[member.sensor_id, upload.batch.round_id] = upload.acknowledged_at_s
 
     def _add_reports(self, exchange: Exchange) -> None:
         for index, check_in in enumerate(exchange.request.check_ins):

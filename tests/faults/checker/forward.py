@@ -1,6 +1,7 @@
 """Promise 3: versions only move forward, and every client sees the same history."""
 
 from bisect import bisect_left
+from collections import Counter
 from collections.abc import Iterator
 from itertools import accumulate
 
@@ -68,6 +69,15 @@ def check_round_statuses(evidence: Evidence) -> Iterator[Violation]:
             yield Violation(
                 "forward.lost_round", f"round {round_id} is missing from the list of ended rounds"
             )
+
+
+def check_rollbacks(evidence: Evidence) -> Iterator[Violation]:
+    """A confirmed rollback yields exactly one version, and any other at most one."""
+    history = evidence.history
+    done = Counter(item.source_version for item in history.rounds if item.source_version is not None)
+    confirmed, requested = Counter(history.confirmed_rollbacks), Counter(history.requested_rollbacks)
+    if history.rounds and not confirmed <= done <= requested:
+        yield Violation("forward.wrong_rollbacks", f"{requested=}, {confirmed=}, {done=}")
 
 
 def _get_version(reply: Reply | None) -> int | None:

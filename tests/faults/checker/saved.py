@@ -62,7 +62,8 @@ def check_versions(evidence: Evidence) -> Iterator[Violation]:
         batches = evidence.acknowledged_by_round[outcome.round_id]
         if any(batch.base_version != outcome.version - 1 for batch in batches):
             yield Violation("saved.wrong_base", f"{subject} contains an update of another base version")
-        base = np.frombuffer(history.models[outcome.version - 1], "<f4")
+        base_version = outcome.version - 1 if outcome.source_version is None else outcome.source_version
+        base = np.frombuffer(history.models[base_version], "<f4")
         expected = base + _compute_average(batches, history.layout).ravel()
         actual = np.frombuffer(history.models[outcome.version], "<f4")
         if not np.allclose(actual, expected, rtol=_TOLERANCE, atol=_TOLERANCE):

@@ -25,7 +25,7 @@ def check_quorums(evidence: Evidence) -> Iterator[Violation]:
     """A round is published if and only if its acknowledged updates reach its quorum."""
     settings = evidence.history.settings
     for outcome in evidence.history.rounds:
-        if outcome.round_id == 0:
+        if outcome.round_id == 0 or outcome.source_version is not None:
             continue
         update_count = sum(len(batch.members) for batch in evidence.acknowledged_by_round[outcome.round_id])
         detail = f"{outcome} has {update_count} acknowledged updates"
@@ -71,6 +71,17 @@ def check_refusals(evidence: Evidence) -> Iterator[Violation]:
             for refusal in attempt.reply.refusals:
                 if not _is_justified(evidence, attempt, refusal, open_until_s[upload.batch.round_id]):
                     yield Violation("whole.false_refusal", f"{upload} got {refusal}")
+
+
+def check_duplicates(evidence: Evidence) -> Iterator[Violation]:
+    """A refusal names every member that was already acknowledged as a duplicate, whatever else applies."""
+    for attempt in evidence.history.select_exchanges(Batch, Refused):
+        reasons = {refusal.sensor_id: refusal.reason for refusal in attempt.reply.refusals}
+        for member in attempt.request.members:
+            update = (member.sensor_id, attempt.request.round_id)
+            reason = reasons.get(member.sensor_id)
+            if evidence.acknowledged_at_s[update] < attempt.sent_at_s and reason != RefusalReason.DUPLICATE:
+                yield Violation("whole.missing_duplicate", f"the acknowledged {update=} got {reason=}")
 
 
 def check_final_answers(evidence: Evidence) -> Iterator[Violation]:

@@ -1,14 +1,18 @@
 """The kinds of fault. Each is a coroutine that injects its fault at once and heals it before it returns."""
 
-from tests.faults.kinds import clients, clocks, disks, gateways, networks, processes
+from tests.faults.kinds import clients, clocks, disks, gateways, networks, operators, processes
 
 _CLUSTER_FAULTS = [
-    function for module in (processes, networks, disks, clocks, clients) for function in module.FAULT_KINDS
+    function
+    for module in (processes, networks, disks, clocks, clients, operators)
+    for function in module.FAULT_KINDS
 ]
 FAULT_KINDS = {function.__name__: function for function in (*_CLUSTER_FAULTS, *gateways.FAULT_KINDS)}
 CLUSTER_KINDS = [function.__name__ for function in _CLUSTER_FAULTS]
 GATEWAY_KINDS = [function.__name__ for function in gateways.FAULT_KINDS]
 # These need peers, or lose data that a single replica has nowhere else.
 REPLICATED_KINDS = {
-    function.__name__ for module in (processes, networks, disks) for function in module.REPLICATED_KINDS
+    function.__name__
+    for module in (processes, networks, disks, operators)
+    for function in module.REPLICATED_KINDS
 }

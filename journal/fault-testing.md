@@ -1,0 +1,52 @@
+# Fault testing on real processes
+
+The five promises must hold while nodes fail under load. The harness was written by a model that wrote none of the product code. It had to
+run without root, leave `src/` untouched, and finish hundreds of schedules in minutes.
+
+## Injection
+
+| fault | options | choice |
+| --- | --- | --- |
+| network | namespaces with routing rules; `LD_PRELOAD`; loopback proxies | Proxies. Unprivileged namespaces are not available everywhere, and etcd makes its system calls without libc. A proxy can also hold a request past its sender's timeout and then deliver it, which is the case that fencing exists for. |
+| full disk | a small filesystem; a hook on `open`; `prlimit(RLIMIT_FSIZE)` | `prlimit`: no root, real short writes, and it reaches etcd, SQLite and the log files. The error is EFBIG, not ENOSPC. |
+| power loss | SIGKILL; a log of fsync calls; ext4's shutdown ioctl on a loop image | Both of the last two. The log is stricter for blobs, because ext4 saves earlier renames with any fsync. Only the image reaches etcd and SQLite, and it needs root. |
+| timing | delays after a client sees an event; breakpoints | Both. A hook holds a worker between the majority write of a segment, checkpoint, model or record and its swap, a window of milliseconds. |
+
+A proxy must know which replica opened a connection. The first version searched `/proc/<pid>/fd` for every connection. In a retry storm
+that took about half of the harness's CPU samples, check-ins took 1 to 3 s, and rounds were abandoned with no fault. Clients now have their own proxy ports.
+
+## The checker
+
+- It recomputes versions from the batches that clients sent, and budgets from the reports that they sent. It does not parse the product's log.
+- "On a majority" is checked directly. Each batch starts with an 8-byte marker, and the fsync hook logs the markers in each file.
+  Destroying a disk and looking for losses would have shown this bug only as a stall.
+- At the end every batch is sent again. That resolves unknown outcomes, and shows an acknowledgement that was forgotten.
+- `min_version` hides a stale replica from a well-behaved client, so separate readers fetch from each replica with `min_version=0`.
+- Clients wait 10 s for an attempt that they have already retried, because a deposed owner's reply arrives then.
+
+| planted bug | rule that the test waits for |
+| --- | --- |
+| acknowledgement before replication | `saved.no_majority` |
+| no fence | `saved.lost_update` |
+| no duplicate check | `saved.stored_twice` |
+| no start gate | `forward.stale_read` |
+
+## What it found
+
+The guess was that the start gate would fail first. No schedule broke it. Two of the three faults came from clocks.
+
+| finding | how | fix |
+| --- | --- | --- |
+| A forward jump of the cluster clock expired a job in the budget ledger. A sensor with 2.4 J got a 2.0 J job, with a reserve of 2 J. | `budget.exceeded` in one of the first three schedules that completed | Expiry needs the clock and a count of rounds. |
+| A replica that booted with its wall clock 30 days ahead deleted the retained segments and receipts. Batches acknowledged seconds earlier got `expired`. | Suspected from the code. Restarting one of three replicas did not show it, because a standby corrects its clock at the next change of the round. One replica did. | Retention needs the clock and a count of rounds. |
+| An empty `metadata.sqlite` started a new cluster at version 0. | 8 of 120 schedules on disk images, through a harness error (below) | The supervisor refuses to start. |
+| A rollback that was retried after a lost reply made two versions. | Reading the code; now a kind of fault | The request names the newest version. |
+
+## Errors of the harness
+
+- It copied the bootstrapped data onto the disk image without a sync, so a power loss emptied that copy. The fix syncs only the copy; a second
+  model checked that it is as strict.
+- Its own `resume` call could arrive after its final `pause`, which left a round open.
+- The failover benchmark first injected its fault 20 s into the round. The second round had published by then. It now waits for 60% of the quorum.
+- Its scripted gateways had no limit on requests in flight, unlike the daemon, so an outage became a retry storm in one process.
+- Schedules were meant to take 20 to 30 s. The median was about 70 s with 22 at once on 25 cores.

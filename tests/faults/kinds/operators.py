@@ -1,0 +1,44 @@
+"""An operator's commands during a fault."""
+
+import contextlib
+
+from joulefed.cluster.gate_client import GateClient
+from joulefed.errors import JoulefedError
+from tests.faults.harness import retry_until_available
+from tests.faults.injection.network import CLIENT, Rule, route_as_client
+from tests.faults.kinds.fault import Fault
+from tests.faults.kinds.processes import kill_at_once
+
+
+async def roll_back_with_lost_replies(fault: Fault) -> None:
+    """The client repeats a rollback whose reply is lost. That must yield one version, not two."""
+    harness = fault.harness
+    rule = Rule(lambda flow: flow.receiver == CLIENT and fault.generator.random() < 0.3, 0.0, resets=True)
+    async with harness.operator_lock:
+        status = await retry_until_available(harness.operator.pause)
+        version = fault.generator.randint(0, status.model_version)
+        harness.history.requested_rollbacks.append(version)
+        with harness.network.apply_rule(rule), contextlib.suppress(JoulefedError):
+            await harness.operator.roll_back_model(version)
+            harness.history.confirmed_rollbacks.append(version)
+        await retry_until_available(lambda: harness.operator.resume(open_after_s=0.0))
+
+
+async def vouch_for_second_replica(fault: Fault) -> None:
+    """Lose one replica, restart another with an intact disk, and override its start gate."""
+    harness = fault.harness
+    async with harness.disk_loss_lock, fault.lock_all_replicas():
+        # The damaged replica must be the lost one, or the other two could lack a blob.
+        fault.target = harness.corrupt_replica or fault.target
+        restarted = fault.shuffle_peers()[0]
+        kill_at_once([fault.target, restarted])
+        restarted.start()
+        config = route_as_client(harness.cluster.replica_configs[restarted.name])
+        async with GateClient(config.tls) as client:
+            await retry_until_available(lambda: client.vouch_for_disk(config.address))
+        await fault.wait_for_progress()
+        fault.target.start()
+
+
+REPLICATED_KINDS = (vouch_for_second_replica,)
+FAULT_KINDS = (roll_back_with_lost_replies, *REPLICATED_KINDS)
