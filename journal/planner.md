@@ -21,7 +21,7 @@ Starting jobs at once has the opposite fault: an early sensor with a 4.8 s uploa
 One number, the target time, couples farms and partitions. A standby poll is timed at the sensor's turn on its gateway, so
 the polls are a priority queue that needs no push channel. The first run gave 46.8 s at p99 against 72.7 s for `batch` on the tenth.
 
-The design proposed hysteresis on last round's gateway. Weighted rendezvous hashing is as stable, needs no state, and splits ties
+The first plan was hysteresis on last round's gateway. Weighted rendezvous hashing is as stable, needs no state, and splits ties
 by capacity in the first round as well.
 
 ## Tuning
@@ -40,7 +40,7 @@ We expected an idle channel to be free for any sensor. It is not: a long upload 
 ## What went wrong
 
 We ran 260 random scenarios of 1 to 600 sensors for 12 rounds each, and read every case that a baseline won. At that stage `incremental`
-published 2,211 of the 3,120 rounds, `batch` 2,065 and `random` 1,772; many rounds are impossible. Real processes and a separate scenario review found the rest.
+published 2,211 of the 3,120 rounds, `batch` 2,065 and `random` 1,772; many rounds are impossible. Real processes and further scenario files found the rest.
 
 | symptom | cause | fix | result |
 | --- | --- | --- | --- |
