@@ -59,3 +59,13 @@ async def test_job_over_budget_is_a_violation():
     job["mode"], job["gateway"], job["estimated_j"] = Mode.LOCAL, 0, 1.1
     log.commit_segment(replace(segment, plan=PlanEntry.pack_arrays(reports, Plan(job, job))))
     assert "budget:" in await find_violations(log)
+
+
+async def test_update_after_the_frozen_segment_is_a_violation():
+    log = start_round()
+    log.send_request(build_constant_batch(1, 0, "a"))
+    frozen = log.partition.position.update_segment
+    log.send_request(build_constant_batch(1, 0, "bc"))
+    log.partition.position = replace(log.partition.position, update_segment=frozen)
+    await log.end_round()
+    assert "frozen segments" in await find_violations(log)

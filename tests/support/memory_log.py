@@ -105,7 +105,7 @@ class MemoryLog:
             base = (await read_model(self.read_blob, model)).get_weights()
             weights = self.partition.accumulator.compute_version(base) + np.float32(weight_error)
             model = self.store_model(entry.round_id, summary.version, weights)
-        record = await build_record(self.read_blob, entry, summary, model)
+        record = await build_record(self.read_blob, entry, summary, model, self.view.get_update_segments())
         ref = self.store_blob(BlobKind.RECORD, entry.round_id, record)
         self.entry = replace(entry, phase=summary.phase, version=summary.version, model=model, record=ref)
         self.commit_fields(ended=RoundEnd(is_published, self.now_s))

@@ -27,6 +27,8 @@ async def check_record(
         causes.append(f"forward: version {summary.version} follows version {previous.summary.version}")
     if summary.update_count != updates.count:
         causes.append(f"saved: the record counts {summary.update_count} updates, the log {updates.count}")
+    if set(record.update_segments) != set({ref.partition: ref for ref in updates.segments}.values()):
+        causes.append("saved: the record's frozen segments are not the log's last segments with updates")
     if is_published and updates.count < summary.quorum:
         causes.append(f"whole: published with {updates.count} updates, below quorum={summary.quorum}")
     if not is_published and record.model != previous.model:
