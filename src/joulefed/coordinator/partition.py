@@ -73,6 +73,7 @@ class Partition:
             self.spec, self.is_round_active = segment.opened, True
             self.accumulator = Accumulator(self.layout)
             self.registry.update_counts.clear()
+            self.registry.updated_sensors.clear()
             self.checked_in = set()
             self.planner.open_round(segment.opened)
         if segment.plan is not None:
@@ -102,6 +103,7 @@ class Partition:
             self.batch_members.append((accepted.receipt, accepted.sensors))
             update_counts[accepted.gateway] = update_counts.get(accepted.gateway, 0) + len(accepted.sensors)
         accumulate_batches(self.accumulator, segment, self.layout)
+        self.registry.updated_sensors.update(sensors)
         self.planner.record_updates(np.array(sensors, np.int64), segment.now_s)
 
     def build_receipts(self) -> RoundReceipts:

@@ -35,6 +35,7 @@ class Registry(msgspec.Struct):
     last_check_in_at_s: list[float | None] = msgspec.field(default_factory=list)  # By gateway.
     profile_orders: list[int] = msgspec.field(default_factory=list)  # By sensor.
     update_counts: dict[int, int] = msgspec.field(default_factory=dict)  # By gateway, in the last round.
+    updated_sensors: set[int] = msgspec.field(default_factory=set)  # In the last round.
 
     @property
     def gateway_count(self) -> int:

@@ -178,6 +178,7 @@ class SensorExplanation(Result, frozen=True, kw_only=True):
     mode: str
     reason: str
     gateway_id: str | None
+    has_saved_update: bool  # In the current or last round.
 
 
 class SensorList(Result, frozen=True):
