@@ -15,7 +15,7 @@ from joulefed.protocol.codec import decode_reply, encode_message
 from joulefed.protocol.messages import FetchModel, Retry
 from joulefed.tls import create_client_context
 from tests.support.in_process_cli import run_in_process
-from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
+from tests.support.live_cluster import SENSOR_IDS, connect_gateway, create_cluster, publish_round
 from tests.support.messages import build_check_ins
 
 
@@ -54,6 +54,8 @@ def test_status_rounds_and_explain_describe_the_published_round(cluster):
     assert "published" in run_command(cluster, "rounds")
     explanation = run_command(cluster, "explain", "s0", "--json")
     assert explanation["offload_j"] < explanation["local_j"] < explanation["budget_j"] <= 15.0
+    explanations = [run_command(cluster, "explain", name, "--json") for name in SENSOR_IDS]
+    assert sum(item["has_saved_update"] for item in explanations) == 2
 
 
 def test_rollback_republishes_old_weights_and_prune_deletes_older_versions(cluster, tmp_path):

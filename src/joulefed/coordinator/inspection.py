@@ -69,6 +69,7 @@ def explain_sensors(
                 mode=Mode(explanation.mode).name.lower(),
                 reason=DecisionReason(explanation.reason).name.lower(),
                 gateway_id=farm.get_gateway_ids().get(explanation.gateway),
+                has_saved_update=farm.sensors[sensor_id] in partition.registry.updated_sensors,
             )
         )
     return SensorList(explanations)

@@ -14,7 +14,7 @@ def run_command(config_path: ConfigOption, as_json: JsonOption = False) -> None:
     if as_json:
         print_json({"name": config.name, "state": status.state})
     else:
-        print(f"Replica {config.name} is starting on its own disk.")
+        print(f"Replica {config.name} is {status.state} on its own disk.")
 
 
 async def _vouch_for_disk(config: ReplicaConfig) -> GateStatus:
