@@ -8,14 +8,14 @@ An acknowledged update must be on a majority of three replicas. A round of a mil
 
 ## Options
 
-The figures in this table come from the design research, on two shared cores.
+The figures in this table come from [early trials](research.md#storage-and-transport), on two shared cores.
 
 | option | finding | decision |
 | --- | --- | --- |
 | everything in etcd | a dense update exceeds one request | rejected |
 | PySyncObj, raftify, NATS JetStream | no fsync; unmaintained; lost acknowledged writes under Jepsen | rejected |
 | etcd over gRPC | 3.4 ms per guarded transaction, but the asyncio client has no TLS | rejected |
-| etcd over its JSON API, payloads in immutable blobs | 7.3 ms per transaction, 337 a second | chosen; a cluster needs 100 |
+| etcd over its JSON API, payloads in immutable blobs | 7.3 ms per transaction, 337 a second | chosen; a cluster needs under 100 |
 
 Blobs are immutable and named by digest, so their replication needs no ordering and no leader. One swap in
 etcd orders them. A swap returns every key in the same round trip, so a commit needs no separate read.
