@@ -88,3 +88,9 @@ cannot. Spending greedily from the first round is no bound at all, since a polic
 every interval of up to a day from the fullest possible stores, and take the least sum over divisions of the run.
 It is loose, because weak sensors are not full at dusk. On 800 sensors over 192 rounds, `batch` published 166 rounds
 against a bound of 192 in June, and 131 against 164 in October.
+
+## Small optimizations that did not help
+
+Replacing the four `np.lexsort` calls and skipping the event look-up when there is no event gave identical output. Fourteen rounds of
+`hulda` took 7.5 and 9.3 CPU-seconds, against 7.7 and 8.0 before, on a shared 2-core machine. The gain is below the noise, so the change was
+dropped. No line has more than 2% of the profile.
