@@ -57,6 +57,7 @@ class OwnerRouter:
         self._prober: asyncio.Task[None] | None = None
         self._search: asyncio.Task[None] | None = None
         self._transport = transport
+        self._next_probe_at_s = 0.0  # An owner that still answers is busy, not frozen.
         self.target = self._ranking[0]
         self.last_error: str | None = None
 
@@ -97,6 +98,7 @@ class OwnerRouter:
             self.last_error = None
         if isinstance(reply, messages.Decisions | messages.Accepted):
             self._confirm_owner(attempt.target)
+            self._next_probe_at_s = time.monotonic() + PROBE_DELAY_S
         return reply
 
     async def _search_owner(self) -> None:
@@ -121,7 +123,7 @@ class OwnerRouter:
         names = itertools.cycle(self._ranking)
         while self._attempts:
             slowest = min(self._attempts, key=lambda attempt: attempt.slow_at_s)
-            delay_s = slowest.slow_at_s - time.monotonic()
+            delay_s = max(slowest.slow_at_s, self._next_probe_at_s) - time.monotonic()
             if delay_s > PROBE_DELAY_S:
                 return
             if delay_s <= 0:

@@ -2,6 +2,8 @@
 
 import asyncio
 import itertools
+import math
+import time
 
 import aiohttp
 
@@ -10,6 +12,7 @@ from joulefed.protocol.endpoints import REPLY_CHUNK_BYTES, REQUEST_ID_BYTES
 from joulefed.runtime.timeouts import limit_wait
 
 CLOSE_TIMEOUT_S = 0.5
+SILENCE_TIMEOUT_S = 14.0
 # uvloop raises RuntimeError on a closed transport.
 _SEND_ERRORS = (aiohttp.ClientError, OSError, RuntimeError)
 
@@ -28,7 +31,7 @@ class Stream:
         self._request_numbers = itertools.count()
         self._replies: dict[bytes, asyncio.Future[bytes | None]] = {}
         self._chunks: list[bytes] = []
-        self._full_chunk_count = 0
+        self._silent_since_s = math.inf  # The first request since the last received chunk.
         self._error_type = UnavailableError
         self._cause = "the connection closed"
         self.is_closed = False
@@ -37,7 +40,7 @@ class Stream:
     async def exchange(self, request: bytes, timeout_s: float) -> bytes:
         request_id = (next(self._request_numbers) % 256**REQUEST_ID_BYTES).to_bytes(REQUEST_ID_BYTES)
         reply = self._replies[request_id] = asyncio.Future[bytes | None]()
-        full_chunk_count = self._full_chunk_count
+        self._silent_since_s = min(self._silent_since_s, time.monotonic())
         try:
             async with limit_wait(timeout_s):
                 await self._is_settled.wait()
@@ -47,8 +50,8 @@ class Stream:
                         return content
         except TimeoutError:
             cause = f"no response within {timeout_s:g} s"
-            if self._full_chunk_count > full_chunk_count:
-                # A large reply is arriving over a slow link. Closing would restart it at its first byte.
+            if time.monotonic() - self._silent_since_s < SILENCE_TIMEOUT_S:
+                # Closing would restart a large reply on a slow link, and cost a busy worker a handshake.
                 raise UnavailableError(f"{self._url}: {cause}") from None
             self.close(cause)
         except _SEND_ERRORS as error:
@@ -87,10 +90,9 @@ class Stream:
 
     def _add_chunk(self, request_id: bytes, chunk: bytes) -> None:
         self._chunks.append(chunk)
+        self._silent_since_s = math.inf
         if len(chunk) < REPLY_CHUNK_BYTES:
             reply = self._replies.get(request_id)
             if reply is not None and not reply.done():
                 reply.set_result(b"".join(self._chunks))
             self._chunks.clear()
-        else:
-            self._full_chunk_count += 1
