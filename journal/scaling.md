@@ -51,6 +51,10 @@ Now a gateway does not probe while the owner still answers, and closes a stream 
 
 The cost: a connection that silently loses every packet, to an owner that has not changed, is replaced after about 15 s instead of 5.
 
+At three times the capacity (`--wake-window 3 --batch-interval 0.1`, with other work on the machine), rounds took 50.7, 51.4 and 63.4 s. In the last run,
+answers stopped for about 10 s and then resumed, so the change may only have raised the threshold. We did not diagnose that stall, and did not repeat the
+million-sensor runs on one core.
+
 ## Open questions
 
 - Some dense rounds with 6 partitions take 3 to 9 s instead of 2. The one log that we kept shows no takeover and no failed write. We suspect the shared
