@@ -64,3 +64,17 @@ The guess was that the start gate would fail first. No schedule broke it. Two of
 The first two rows differ in three ways, so the client's own share of the gain is not known. A trace showed the cause: an owner whose swap timed out
 answered `unavailable`, every client left for the next replica, and the owner was back 0.13 s later. The shorter timeout helps after a kill
 (2.0 and 2.6 s) but not after a freeze (4.1 and 4.4 s), where clients wait 2 s before they probe. The default stays at 2 s, which meets the goal.
+
+## Soak
+
+Over 1,000 rounds, open files and etcd stayed flat, but the workers' memory did not. The first guess was a leak of Python objects; their count stayed level,
+while the allocator's free space grew. Memory of two workers, in MB:
+
+| allocator | round 100 | round 400 | round 500 |
+| --- | --- | --- | --- |
+| default | 186 | 210 | 215 |
+| `MALLOC_ARENA_MAX=1` | 186 | 205 | not measured |
+| `MALLOC_MMAP_THRESHOLD_=131072` | 181 | 186 | 188 |
+
+The fixed threshold maps every large buffer anew, which may slow dense rounds. That is not measured, so it is not the default.
+The checker's budget rule is quadratic in the number of rounds, so checking a soak takes longer than running it.
