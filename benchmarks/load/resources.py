@@ -39,6 +39,7 @@ class ReplicaMonitor:
 
     def __init__(self, process_id: int, data_directory: Path) -> None:
         self._processes = list_process_tree(process_id)
+        self._etcd_processes = [process for process in self._processes if process.name() == "etcd"]
         self._blob_directory = data_directory / "blobs"
         self._blob_sizes: dict[str, int] = {}
         self._samples: list[tuple[float, ...]] = []
@@ -57,11 +58,13 @@ class ReplicaMonitor:
 
     def summarize_usage(self) -> dict[str, float]:
         samples = np.array(self._samples)
-        _, cpu_s, received_bytes, sent_bytes, blob_bytes, blob_count = (samples[-1] - samples[0]).tolist()
+        totals = (samples[-1] - samples[0]).tolist()
+        _, cpu_s, received_bytes, sent_bytes, blob_bytes, blob_count, etcd_cpu_s = totals
         steps = np.diff(samples, axis=0)
         peak_rates = (steps / np.maximum(steps[:, :1], SAMPLE_INTERVAL_S)).max(axis=0, initial=0).tolist()
         return {
             "cpu_s": cpu_s,
+            "etcd_cpu_s": etcd_cpu_s,
             "peak_core_count": peak_rates[1],
             "peak_rss_bytes": self._peak_rss_bytes,
             "received_bytes": int(received_bytes),
@@ -93,6 +96,7 @@ class ReplicaMonitor:
             sum(counter.write_chars for counter in counters) - blob_bytes,
             blob_bytes,
             len(self._blob_sizes),
+            measure_cpu_time(self._etcd_processes),
         )
         self._peak_rss_bytes = max(self._peak_rss_bytes, measure_peak_rss(self._processes))
         self._samples.append(sample)
