@@ -1,7 +1,7 @@
 """Mutual TLS contexts, and the identity that a certificate states."""
 
 import ssl
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from enum import StrEnum
 from typing import Any
 
@@ -38,21 +38,25 @@ def parse_identity(peer_certificate: Mapping[str, Any]) -> Identity:
     )
 
 
-def create_server_context(files: TlsFiles) -> ssl.SSLContext:
+def create_server_context(files: TlsFiles, alpn_protocols: Sequence[str] = ()) -> ssl.SSLContext:
     """Return a context that requires a client certificate from the cluster's authority."""
-    context = _create_context(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), files)
+    context = _create_context(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), files, alpn_protocols)
     context.verify_mode = ssl.CERT_REQUIRED
     context.num_tickets = 0  # No client resumes a session.
     return context
 
 
-def create_client_context(files: TlsFiles) -> ssl.SSLContext:
+def create_client_context(files: TlsFiles, alpn_protocols: Sequence[str] = ()) -> ssl.SSLContext:
     """Return a context that verifies a replica's certificate and host name."""
-    return _create_context(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), files)
+    return _create_context(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), files, alpn_protocols)
 
 
-def _create_context(context: ssl.SSLContext, files: TlsFiles) -> ssl.SSLContext:
+def _create_context(
+    context: ssl.SSLContext, files: TlsFiles, alpn_protocols: Sequence[str]
+) -> ssl.SSLContext:
     context.minimum_version = ssl.TLSVersion.TLSv1_3
+    if alpn_protocols:
+        context.set_alpn_protocols(alpn_protocols)
     try:
         context.load_verify_locations(files.authority)
         context.load_cert_chain(files.certificate, files.key)

@@ -1,34 +1,32 @@
 import asyncio
 
-import aiohttp
 import pytest
-from aiohttp import test_utils, web
 
 from joulefed.client.stream import Stream
+from joulefed.cluster.certificates import Authority
 from joulefed.errors import UnavailableError
-from joulefed.protocol.endpoints import REPLY_CHUNK_BYTES, REQUEST_ID_BYTES
+from joulefed.protocol.endpoints import STREAM_PROTOCOL_NAME
+from joulefed.runtime.frames import FRAME_HEADER
+from joulefed.tls import Role, create_client_context, create_server_context
 
-CHUNK = bytes(REPLY_CHUNK_BYTES)
+HOST = "127.0.0.1"
 
 
 @pytest.fixture
-async def connection():
-    """A stream, and the server's end of it."""
-    socket, is_open, is_finished = web.WebSocketResponse(), asyncio.Event(), asyncio.Event()
-
-    async def accept_stream(request):
-        await socket.prepare(request)
-        is_open.set()
-        await is_finished.wait()
-        return socket
-
-    async with test_utils.RawTestServer(accept_stream) as server, aiohttp.ClientSession() as session:
-        stream = Stream(session, str(server.make_url("/")))
-        await is_open.wait()
-        yield stream, socket
-        stream.close()
-        is_finished.set()
-        await asyncio.wait([stream.reader])
+async def connection(request, tmp_path):
+    """A stream, and the reader and writer of the server's end. The parameter is the server's protocols."""
+    files = Authority.create(tmp_path / "authority").issue_certificate(tmp_path, Role.REPLICA, "r", host=HOST)
+    context = create_server_context(files, getattr(request, "param", [STREAM_PROTOCOL_NAME]))
+    accepted = asyncio.Future()
+    server = await asyncio.start_server(lambda *ends: accepted.set_result(ends), HOST, 0, ssl=context)
+    url = f"https://{HOST}:{server.sockets[0].getsockname()[1]}"
+    stream = Stream(create_client_context(files, [STREAM_PROTOCOL_NAME]), url)
+    reader, writer = await accepted
+    yield stream, reader, writer
+    stream.close()
+    writer.transport.abort()
+    server.close()
+    await asyncio.wait([stream.connection_task])
 
 
 @pytest.fixture
@@ -36,36 +34,55 @@ def short_silence_timeout(monkeypatch):
     monkeypatch.setattr("joulefed.client.stream.SILENCE_TIMEOUT_S", 0.1)
 
 
-async def start_exchange(stream, socket, timeout_s):
+async def start_exchange(stream, reader, timeout_s):
     task = asyncio.create_task(stream.exchange(b"request", timeout_s))
-    return task, (await socket.receive_bytes())[:REQUEST_ID_BYTES]
+    request_id, size_bytes = FRAME_HEADER.unpack(await reader.readexactly(FRAME_HEADER.size))
+    assert await reader.readexactly(size_bytes) == b"request"
+    return task, request_id
 
 
 async def test_timeout_behind_a_slow_reply_does_not_end_that_reply(connection, short_silence_timeout):
-    stream, socket = connection
-    fetch, fetch_id = await start_exchange(stream, socket, 60.0)
-    check_ins, _ = await start_exchange(stream, socket, 0.2)
-    await socket.send_bytes(fetch_id + CHUNK)
+    stream, reader, writer = connection
+    fetch, fetch_id = await start_exchange(stream, reader, 60.0)
+    check_ins, _ = await start_exchange(stream, reader, 0.2)
+    writer.write(FRAME_HEADER.pack(fetch_id, 9) + b"start ")
     with pytest.raises(UnavailableError, match="no response"):
         await check_ins
     assert not stream.is_closed
-    await socket.send_bytes(fetch_id + b"end")
-    assert await fetch == CHUNK + b"end"
+    writer.write(b"end")
+    assert await fetch == b"start end"
 
 
-async def test_timeout_without_any_chunk_closes_the_stream(connection, short_silence_timeout):
-    fetch, _ = await start_exchange(*connection, 60.0)
-    check_ins, _ = await start_exchange(*connection, 0.2)
+async def test_timeout_without_any_data_closes_the_stream(connection, short_silence_timeout):
+    stream, reader, _ = connection
+    fetch, _ = await start_exchange(stream, reader, 60.0)
+    check_ins, _ = await start_exchange(stream, reader, 0.2)
     for task in (check_ins, fetch):
         with pytest.raises(UnavailableError, match=r"no response within 0\.2 s"):
             await task
 
 
-async def test_timeout_before_the_silence_timeout_keeps_the_stream(connection):
-    stream, socket = connection
-    first, _ = await start_exchange(stream, socket, 0.2)
+async def test_timeout_before_the_silence_timeout_keeps_the_stream_and_discards_the_late_reply(connection):
+    stream, reader, writer = connection
+    first, first_id = await start_exchange(stream, reader, 0.2)
     with pytest.raises(UnavailableError, match="no response"):
         await first
-    retry, retry_id = await start_exchange(stream, socket, 60.0)
-    await socket.send_bytes(retry_id + b"reply")
+    retry, retry_id = await start_exchange(stream, reader, 60.0)
+    writer.write(FRAME_HEADER.pack(first_id, 4) + b"late" + FRAME_HEADER.pack(retry_id, 5) + b"reply")
     assert await retry == b"reply"
+
+
+async def test_connection_loss_within_a_reply_fails_the_request(connection):
+    stream, reader, writer = connection
+    task, request_id = await start_exchange(stream, reader, 600.0)
+    writer.write(FRAME_HEADER.pack(request_id, 9) + b"start")
+    writer.close()
+    with pytest.raises(UnavailableError):
+        await task
+    assert stream.is_closed
+
+
+@pytest.mark.parametrize("connection", [[]], indirect=True)
+async def test_server_without_the_stream_protocol_is_reported(connection):
+    with pytest.raises(UnavailableError, match="does not support protocol joulefed/1"):
+        await connection[0].exchange(b"request", 60.0)

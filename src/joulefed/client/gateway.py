@@ -13,7 +13,6 @@ from joulefed.protocol import messages
 from joulefed.protocol.messages import Reply, Request, Retry
 from joulefed.protocol.outcomes import ErrorCode, RetryCause
 from joulefed.runtime.closing import AsyncClosable
-from joulefed.tls import create_client_context
 
 
 class RequestRejectedError(JoulefedError):
@@ -27,7 +26,7 @@ class GatewayClient(AsyncClosable):
     """Create the client inside the event loop that uses it."""
 
     def __init__(self, config: ClientConfig, farm_id: str, transport: GatewayTransport | None = None) -> None:
-        self._transport = transport or GatewayTransport(create_client_context(config.tls))
+        self._transport = transport or GatewayTransport(config.tls)
         self._router = OwnerRouter(config, farm_id, self._transport)
 
     @property

@@ -1,52 +1,49 @@
-"""A gateway's WebSocket to one worker, which carries concurrent requests."""
+"""A gateway's stream to one worker: a TLS connection that carries concurrent requests."""
 
 import asyncio
 import itertools
 import math
+import socket
+import ssl
 import time
+from urllib.parse import urlsplit
 
-import aiohttp
+import aiohappyeyeballs
 
 from joulefed.errors import UnavailableError
-from joulefed.protocol.endpoints import REPLY_CHUNK_BYTES, REQUEST_ID_BYTES
+from joulefed.protocol.endpoints import MAX_STREAM_REPLY_BYTES, STREAM_PROTOCOL_NAME
+from joulefed.runtime.frames import FRAME_HEADER, FrameProtocol
 from joulefed.runtime.timeouts import limit_wait
 
-CLOSE_TIMEOUT_S = 0.5
 SILENCE_TIMEOUT_S = 14.0
-# uvloop raises RuntimeError on a closed transport.
-_SEND_ERRORS = (aiohttp.ClientError, OSError, RuntimeError)
+HAPPY_EYEBALLS_DELAY_S = 0.25  # RFC 8305.
 
 
-class StreamRefusedError(UnavailableError):
-    """The worker answered the opening handshake with an HTTP error, so no request was sent."""
-
-
-class Stream:
+class Stream(FrameProtocol):
     """Connects when created. Once it has failed or closed, it stays closed."""
 
-    def __init__(self, session: aiohttp.ClientSession, url: str) -> None:
+    def __init__(self, ssl_context: ssl.SSLContext, url: str) -> None:
+        super().__init__(MAX_STREAM_REPLY_BYTES)
         self._url = url
-        self._socket: aiohttp.ClientWebSocketResponse | None = None
-        self._is_settled = asyncio.Event()  # The socket is open, or will never be.
+        self._is_settled = asyncio.Event()  # The connection is open, or will never be.
         self._request_numbers = itertools.count()
-        self._replies: dict[bytes, asyncio.Future[bytes | None]] = {}
-        self._chunks: list[bytes] = []
-        self._silent_since_s = math.inf  # The first request since the last received chunk.
-        self._error_type = UnavailableError
-        self._cause = "the connection closed"
+        self._replies: dict[int, asyncio.Future[memoryview | None]] = {}
+        self._silent_since_s = math.inf  # The first request since data last arrived.
+        self._cause = ""
         self.is_closed = False
-        self.reader = asyncio.create_task(self._receive_replies(session))
+        self.connection_task = asyncio.create_task(self._open_connection(ssl_context))
 
-    async def exchange(self, request: bytes, timeout_s: float) -> bytes:
-        request_id = (next(self._request_numbers) % 256**REQUEST_ID_BYTES).to_bytes(REQUEST_ID_BYTES)
-        reply = self._replies[request_id] = asyncio.Future[bytes | None]()
+    async def exchange(self, request: bytes, timeout_s: float) -> memoryview:
+        request_id = next(self._request_numbers) % 2**32
+        reply = self._replies[request_id] = asyncio.get_running_loop().create_future()
         self._silent_since_s = min(self._silent_since_s, time.monotonic())
         try:
             async with limit_wait(timeout_s):
                 await self._is_settled.wait()
-                if self._socket is not None and not self.is_closed:
-                    await self._socket.send_bytes(request_id + request)
-                    if (content := await reply) is not None:
+                if not self.is_closed:
+                    self.write_data(FRAME_HEADER.pack(request_id, len(request)) + request)
+                    content: memoryview | None = await reply
+                    if content is not None:
                         return content
         except TimeoutError:
             cause = f"no response within {timeout_s:g} s"
@@ -54,45 +51,49 @@ class Stream:
                 # Closing would restart a large reply on a slow link, and cost a busy worker a handshake.
                 raise UnavailableError(f"{self._url}: {cause}") from None
             self.close(cause)
-        except _SEND_ERRORS as error:
-            self.close(str(error))
         finally:
             del self._replies[request_id]
-        raise self._error_type(f"{self._url}: {self._cause}")
+        raise UnavailableError(f"{self._url}: {self._cause}")
 
-    def close(self, cause: str | None = None) -> None:
+    def close(self, cause: str = "") -> None:
         """Fail every unanswered request, and end the connection."""
         if self.is_closed:
             return
         self.is_closed = True
-        self._cause = cause or self._cause
+        self._cause = cause or "the connection closed"
         self._is_settled.set()
         for reply in self._replies.values():
             if not reply.done():
                 reply.set_result(None)
-        if self.reader is not asyncio.current_task():
-            self.reader.cancel()
+        self.abort_connection()
+        self.connection_task.cancel()
 
-    async def _receive_replies(self, session: aiohttp.ClientSession) -> None:
-        timeout = aiohttp.ClientWSTimeout(ws_close=CLOSE_TIMEOUT_S)
-        try:
-            async with session.ws_connect(self._url, max_msg_size=0, timeout=timeout) as socket:
-                self._socket = socket
-                self._is_settled.set()
-                while (message := await socket.receive()).type is aiohttp.WSMsgType.BINARY:
-                    self._add_chunk(message.data[:REQUEST_ID_BYTES], message.data[REQUEST_ID_BYTES:])
-        except aiohttp.WSServerHandshakeError:
-            self._error_type = StreamRefusedError
-        except (aiohttp.ClientError, OSError) as error:
-            self._cause = str(error)
-        finally:
-            self.close()
+    def connection_lost(self, exc: Exception | None) -> None:
+        super().connection_lost(exc)
+        self.close(str(exc or ""))
 
-    def _add_chunk(self, request_id: bytes, chunk: bytes) -> None:
-        self._chunks.append(chunk)
+    def data_received(self, data: bytes | bytearray) -> None:
         self._silent_since_s = math.inf
-        if len(chunk) < REPLY_CHUNK_BYTES:
-            reply = self._replies.get(request_id)
-            if reply is not None and not reply.done():
-                reply.set_result(b"".join(self._chunks))
-            self._chunks.clear()
+        super().data_received(data)
+
+    def handle_message(self, request_id: int, message: memoryview) -> None:
+        reply = self._replies.get(request_id)
+        if reply is not None and not reply.done():
+            reply.set_result(message)
+
+    async def _open_connection(self, ssl_context: ssl.SSLContext) -> None:
+        loop, location = asyncio.get_running_loop(), urlsplit(self._url)
+        try:
+            addresses = await loop.getaddrinfo(location.hostname, location.port, type=socket.SOCK_STREAM)
+            tcp_socket = await aiohappyeyeballs.start_connection(
+                addresses, happy_eyeballs_delay=HAPPY_EYEBALLS_DELAY_S
+            )
+            transport, _ = await loop.create_connection(
+                lambda: self, sock=tcp_socket, ssl=ssl_context, server_hostname=location.hostname
+            )
+        except OSError as error:
+            self.close(str(error))
+            return
+        if transport.get_extra_info("ssl_object").selected_alpn_protocol() != STREAM_PROTOCOL_NAME:
+            self.close(f"the server does not support protocol {STREAM_PROTOCOL_NAME}")
+        self._is_settled.set()

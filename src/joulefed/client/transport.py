@@ -1,17 +1,17 @@
 """One attempt at a gateway request."""
 
 import asyncio
-import ssl
-from contextlib import suppress
 
 import msgspec
 
 from joulefed.client.calls import create_session, send_http_request
-from joulefed.client.stream import Stream, StreamRefusedError
+from joulefed.client.stream import Stream
+from joulefed.config import TlsFiles
 from joulefed.errors import UnavailableError
 from joulefed.protocol.codec import decode_reply, encode_message
-from joulefed.protocol.endpoints import GATEWAY_PATH, GATEWAY_STREAM_PATH, MAX_STREAM_REQUEST_BYTES
+from joulefed.protocol.endpoints import GATEWAY_PATH, MAX_STREAM_REQUEST_BYTES, STREAM_PROTOCOL_NAME
 from joulefed.protocol.messages import FetchModel, Reply, Request
+from joulefed.tls import create_client_context
 
 MAX_STREAM_FETCH_BLOCK_COUNT = 1024
 
@@ -19,8 +19,9 @@ MAX_STREAM_FETCH_BLOCK_COUNT = 1024
 class GatewayTransport:
     """Small messages share one stream per worker. A large one is a POST request, so it blocks no other."""
 
-    def __init__(self, ssl_context: ssl.SSLContext) -> None:
-        self._session = create_session(ssl_context)
+    def __init__(self, tls: TlsFiles) -> None:
+        self._stream_context = create_client_context(tls, [STREAM_PROTOCOL_NAME])
+        self._session = create_session(create_client_context(tls))
         self._streams: dict[str, Stream] = {}
 
     async def exchange(self, worker_url: str, request: Request, timeout_s: float) -> Reply:
@@ -33,17 +34,17 @@ class GatewayTransport:
     async def close(self) -> None:
         for stream in self._streams.values():
             stream.close()
-        await asyncio.gather(*(stream.reader for stream in self._streams.values()), return_exceptions=True)
+        tasks = [stream.connection_task for stream in self._streams.values()]
+        await asyncio.gather(*tasks, return_exceptions=True)
         await self._session.close()
 
-    async def _send_message(self, worker_url: str, request: Request, timeout_s: float) -> bytes:
+    async def _send_message(self, worker_url: str, request: Request, timeout_s: float) -> bytes | memoryview:
         message = encode_message(request)
         if len(message) <= MAX_STREAM_REQUEST_BYTES and not _has_large_reply(request):
             stream = self._streams.get(worker_url)
             if stream is None or stream.is_closed:
-                stream = self._streams[worker_url] = Stream(self._session, worker_url + GATEWAY_STREAM_PATH)
-            with suppress(StreamRefusedError):  # The response to the POST request names the cause.
-                return await stream.exchange(message, timeout_s)
+                stream = self._streams[worker_url] = Stream(self._stream_context, worker_url)
+            return await stream.exchange(message, timeout_s)
         _, content = await send_http_request(self._session, worker_url + GATEWAY_PATH, timeout_s, message)
         return content
 

@@ -1,4 +1,4 @@
-"""Authorization of HTTP requests by the role in the client's certificate."""
+"""Authorization of HTTP requests and streams by the role in the client's certificate."""
 
 import asyncio
 from collections.abc import Collection
@@ -35,9 +35,7 @@ class AccessControl:
         self._sweep_size = MIN_SWEEP_SIZE
 
     def authorize_request(self, request: web.Request) -> Identity:
-        identity = self.get_identity(request)
-        if identity.serial in self._revoked_serials:
-            raise AccessDeniedError(f"certificate {identity.serial} is revoked")
+        identity = self._get_valid_identity(request.transport)
         # The matched route's own path decides, so no spelling of the URL can select a weaker rule.
         resource = request.match_info.route.resource
         if resource is not None and identity.role not in get_allowed_roles(
@@ -46,8 +44,19 @@ class AccessControl:
             raise AccessDeniedError(f"role {identity.role} may not {request.method} {resource.canonical}")
         return identity
 
-    def get_identity(self, request: web.Request) -> Identity:
-        transport = request.transport
+    def authorize_stream(self, transport: asyncio.Transport) -> Identity:
+        identity = self._get_valid_identity(transport)
+        if identity.role is not Role.GATEWAY:
+            raise AccessDeniedError(f"role {identity.role} may not open a gateway stream")
+        return identity
+
+    def _get_valid_identity(self, transport: asyncio.Transport | None) -> Identity:
+        identity = self.get_identity(transport)
+        if identity.serial in self._revoked_serials:
+            raise AccessDeniedError(f"certificate {identity.serial} is revoked")
+        return identity
+
+    def get_identity(self, transport: asyncio.Transport | None) -> Identity:
         if transport is None:
             raise ConnectionResetError
         if transport not in self._identities:

@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections import Counter
 from collections.abc import Awaitable
-from typing import cast
+from functools import partial
 
 import msgspec
 import structlog
@@ -12,11 +12,11 @@ import structlog
 from joulefed.coordinator.batches import find_member_indexes, refuse_batch
 from joulefed.coordinator.blob_cache import BlobCache
 from joulefed.coordinator.formats import Model, RoundReceipts
-from joulefed.coordinator.metrics import count_reply
+from joulefed.coordinator.metrics import count_failure
 from joulefed.coordinator.partition import Partition
 from joulefed.coordinator.queueing import build_overload_reply
 from joulefed.coordinator.records import View, decode_stored
-from joulefed.coordinator.replies import ModelSelection, ServiceReply
+from joulefed.coordinator.replies import ModelSelection, ReplyCallback, ServiceReply
 from joulefed.coordinator.rounds import build_round_status
 from joulefed.coordinator.worker import Worker
 from joulefed.errors import InputError, UnavailableError
@@ -42,7 +42,8 @@ from joulefed.tls import Identity
 
 MAX_REQUESTS_PER_GATEWAY = 64  # Unanswered at one time.
 RETRY_AFTER_S = 0.2
-_UNAVAILABLE = Retry(RetryCause.UNAVAILABLE, RETRY_AFTER_S)
+UNAVAILABLE_REPLY = Retry(RetryCause.UNAVAILABLE, RETRY_AFTER_S)
+_FAILURE_TYPES = (Retry, Rejected, Refused)
 
 
 class GatewayService:
@@ -60,55 +61,45 @@ class GatewayService:
         layout = self._tracker.view.control.model.layout
         return layout.block_count * (4 * layout.block_size + 12) + 8 * 2**20
 
-    def submit_message(self, sender: Identity, data: bytes | memoryview) -> asyncio.Future[ServiceReply]:
-        """Start on the encoded request `data`. A future, unlike a coroutine, costs no task per check-in."""
-        outcome = self._route_message(sender, data)
-        if isinstance(outcome, asyncio.Future):
-            future = outcome
-        else:
-            future = asyncio.Future()
-            future.set_result(outcome)
-
-        def finish_request(_: object) -> None:
-            self._request_counts[sender.serial] -= 1
-            if not future.cancelled():
-                _record_reply(sender, future.result())
-
-        self._request_counts[sender.serial] += 1
-        future.add_done_callback(finish_request)
-        return future
-
-    def _route_message(
-        self, sender: Identity, data: bytes | memoryview
-    ) -> ServiceReply | asyncio.Future[ServiceReply]:
+    def submit_message(self, sender: Identity, data: bytes | memoryview, send_reply: ReplyCallback) -> None:
+        """Start on the encoded request `data`. `send_reply` is called once, possibly before this returns."""
+        request_count = self._request_counts[sender.serial] = self._request_counts[sender.serial] + 1
+        finish_request = partial(self._finish_request, sender, send_reply)
         if sender.serial in self._tracker.view.control.revoked_serials:
-            return Rejected(ErrorCode.FORBIDDEN, f"certificate {sender.serial} is revoked")
-        if self._request_counts[sender.serial] >= MAX_REQUESTS_PER_GATEWAY:
-            return build_overload_reply()
-        try:
-            request = decode_request(data)
-        except (msgspec.DecodeError, ValueError, OverflowError, RecursionError) as error:
-            return Rejected(ErrorCode.MALFORMED, str(error)[:300])
-        return self._route_request(sender, request)
+            finish_request(Rejected(ErrorCode.FORBIDDEN, f"certificate {sender.serial} is revoked"))
+        elif request_count > MAX_REQUESTS_PER_GATEWAY:
+            finish_request(build_overload_reply())
+        else:
+            try:
+                request = decode_request(data)
+            except (msgspec.DecodeError, ValueError, OverflowError, RecursionError) as error:
+                finish_request(Rejected(ErrorCode.MALFORMED, str(error)[:300]))
+            else:
+                self._route_request(sender, request, finish_request)
 
-    def _route_request(
-        self, sender: Identity, request: Request
-    ) -> ServiceReply | asyncio.Future[ServiceReply]:
+    def _finish_request(self, sender: Identity, send_reply: ReplyCallback, reply: ServiceReply) -> None:
+        self._request_counts[sender.serial] -= 1
+        if isinstance(reply, _FAILURE_TYPES):
+            _record_failure(sender, reply)
+        send_reply(reply)
+
+    def _route_request(self, sender: Identity, request: Request, send_reply: ReplyCallback) -> None:
         owner, view = self._worker.owner, self._tracker.view
         if isinstance(request, FetchModel):
-            return self._start_read(self._fetch_model(request))
-        if owner is None:
-            return Retry(RetryCause.NOT_OWNER, RETRY_AFTER_S, self._get_owner_hint())
-        if isinstance(request, WatchRound):
-            return self._start_read(self._watch_round(request))
-        if isinstance(request, Batch) and (
+            self._start_read(self._fetch_model(request), send_reply)
+        elif owner is None:
+            send_reply(Retry(RetryCause.NOT_OWNER, RETRY_AFTER_S, self._get_owner_hint()))
+        elif isinstance(request, WatchRound):
+            self._start_read(self._watch_round(request), send_reply)
+        elif isinstance(request, Batch) and (
             owner.partition.is_round_archived(request.round_id)
             or request.round_id < view.control.restored_round_id
         ):
-            return self._start_read(self._refuse_archived_batch(owner.partition, sender, request))
-        if isinstance(request, CheckIns) and request.min_version > view.round.version:
-            return self._start_read(self._route_after_read(sender, request))
-        return cast("asyncio.Future[ServiceReply]", owner.submit_request(sender, request))
+            self._start_read(self._refuse_archived_batch(owner.partition, sender, request), send_reply)
+        elif isinstance(request, CheckIns) and request.min_version > view.round.version:
+            self._start_read(self._route_after_read(sender, request), send_reply)
+        else:
+            owner.submit_request(sender, request, send_reply)
 
     def _get_owner_hint(self) -> str | None:
         """Return no name from an outdated view, which could keep a gateway away from the real owner."""
@@ -116,21 +107,23 @@ class GatewayService:
         is_current = time.monotonic() - self._tracker.current_at_s < config.failover_timeout_s
         return owner if is_current and owner != config.name else None
 
-    def _start_read(self, operation: Awaitable[ServiceReply]) -> asyncio.Future[ServiceReply]:
-        async def convert_errors() -> ServiceReply:
+    def _start_read(self, operation: Awaitable[ServiceReply], send_reply: ReplyCallback) -> None:
+        async def run_operation() -> None:
+            reply: ServiceReply = UNAVAILABLE_REPLY
             try:
-                return await operation
-            except UnavailableError:
-                return _UNAVAILABLE
+                reply = await operation
             except InputError as error:
-                return Rejected(ErrorCode.MALFORMED, str(error))
+                reply = Rejected(ErrorCode.MALFORMED, str(error))
+            finally:
+                send_reply(reply)
 
-        return self._tasks.start_task(convert_errors())
+        self._tasks.start_task(run_operation())
 
     async def _route_after_read(self, sender: Identity, request: CheckIns) -> ServiceReply:
         require_version(await self._tracker.read_view(), request.min_version)
-        outcome = self._route_request(sender, request)
-        return await outcome if isinstance(outcome, asyncio.Future) else outcome
+        reply: asyncio.Future[ServiceReply] = asyncio.Future()
+        self._route_request(sender, request, reply.set_result)
+        return await asyncio.shield(reply)
 
     async def _fetch_model(self, request: FetchModel) -> ServiceReply:
         layout = self._tracker.view.control.model.layout
@@ -159,6 +152,10 @@ class GatewayService:
         return refuse_batch(batch, sensors, receipts, RefusalReason.LATE)
 
 
+def build_size_rejection(size_bytes: int, max_bytes: int) -> Rejected:
+    return Rejected(ErrorCode.TOO_LARGE, f"the request has {size_bytes} bytes; the limit is {max_bytes}")
+
+
 def require_version(view: View, min_version: int) -> View:
     if view.round.version < min_version:
         raise UnavailableError(
@@ -167,8 +164,8 @@ def require_version(view: View, min_version: int) -> View:
     return view
 
 
-def _record_reply(sender: Identity, reply: ServiceReply) -> None:
-    count_reply(reply)
+def _record_failure(sender: Identity, reply: Retry | Rejected | Refused) -> None:
+    count_failure(reply)
     refusals = reply.refusals if isinstance(reply, Refused) else ()
     if refusals and any(refusal.reason is RefusalReason.INVALID_UPDATE for refusal in refusals):
         structlog.get_logger().warning("invalid_update", farm_id=sender.farm_id, gateway_id=sender.name)

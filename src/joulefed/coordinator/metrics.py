@@ -9,7 +9,6 @@ from prometheus_client import REGISTRY, Counter, Gauge, Histogram, generate_late
 from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
-from joulefed.coordinator.replies import ServiceReply
 from joulefed.protocol.messages import Refused, Rejected, Retry
 from joulefed.protocol.operator import ClusterStatus, FarmStatus, RoundSummary
 
@@ -23,12 +22,12 @@ _RETRIES = Counter("joulefed_retried_requests", "Gateway requests that were told
 Sample = tuple[str, str, float]  # Name without the prefix, help text, value.
 
 
-def count_reply(reply: ServiceReply) -> None:
+def count_failure(reply: Retry | Rejected | Refused) -> None:
     if isinstance(reply, Retry):
         _RETRIES.labels(reply.cause).inc()
     elif isinstance(reply, Rejected):
         _REJECTIONS.labels(reply.code).inc()
-    elif isinstance(reply, Refused):
+    else:
         for refusal in reply.refusals:
             _REFUSALS.labels(refusal.reason).inc()
 

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from collections.abc import Callable
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -51,12 +52,13 @@ class PartitionOwner:
         self._missing_update_count = math.inf
         self.partition = log.partition
 
-    def submit_request(self, sender: Identity, request: LoggedRequest) -> asyncio.Future[Reply]:
+    def submit_request(
+        self, sender: Identity, request: LoggedRequest, send_reply: Callable[[Reply], None]
+    ) -> None:
         was_empty = self._queue.item_count == 0
-        reply = self._queue.add_request(sender, request)
+        self._queue.add_request(sender, request, send_reply)
         if was_empty or self._is_commit_urgent():
             self._wakeup.set()
-        return reply
 
     def release_requests(self) -> None:
         """Tell every waiting request to retry. Called once the loop has ended."""
@@ -166,11 +168,14 @@ class PartitionOwner:
             requests = [(queued.sender, queued.request) for queued in taken]
             segment, outcomes = build_segment(self.partition, view, requests, now_s)
             await self._log.commit_segment(segment, view)
-            for queued, outcome in zip(taken, outcomes, strict=True):
-                if isinstance(outcome, CheckIns):
-                    queued.request = outcome
-                else:
-                    queued.send_reply(outcome)
-        finally:
-            self._queue.restore_unanswered(taken)
+        except BaseException:
+            self._queue.restore_requests(taken)
+            raise
+        unanswered = []
+        for queued, outcome in zip(taken, outcomes, strict=True):
+            if isinstance(outcome, CheckIns):
+                unanswered.append(replace(queued, request=outcome))
+            else:
+                queued.send_reply(outcome)
+        self._queue.restore_requests(unanswered)
         COMMIT_DURATION.observe(time.monotonic() - self._committed_at_s)

@@ -1,9 +1,10 @@
 """The bounded queue of requests that wait for a group commit."""
 
-import asyncio
 import random
 from collections import deque
-from dataclasses import dataclass
+from collections.abc import Callable
+
+import msgspec
 
 from joulefed.coordinator.segments import LoggedRequest
 from joulefed.protocol.messages import Batch, CheckIns, Reply, Retry
@@ -21,18 +22,13 @@ def build_overload_reply() -> Retry:
     return Retry(RetryCause.OVERLOADED, random.uniform(*OVERLOAD_RETRY_RANGE_S))
 
 
-@dataclass(slots=True)
-class QueuedRequest:
+class QueuedRequest(msgspec.Struct):
     sender: Identity
     request: LoggedRequest
-    reply: asyncio.Future[Reply]
+    send_reply: Callable[[Reply], None]
     item_count: int = 1
     update_count: int = 0
     size_bytes: int = 0
-
-    def send_reply(self, reply: Reply) -> None:
-        if not self.reply.done():
-            self.reply.set_result(reply)
 
 
 class RequestQueue:
@@ -46,20 +42,21 @@ class RequestQueue:
     def fills_segment(self) -> bool:
         return self.item_count >= MAX_SEGMENT_ITEMS or self._size_bytes >= MAX_SEGMENT_BYTES / 2
 
-    def add_request(self, sender: Identity, request: LoggedRequest) -> asyncio.Future[Reply]:
-        """Queue `request`. If the queue is full, the returned future already holds a `Retry`."""
-        queued = QueuedRequest(sender, request, asyncio.Future())
+    def add_request(
+        self, sender: Identity, request: LoggedRequest, send_reply: Callable[[Reply], None]
+    ) -> None:
+        """Queue `request`, or reply with a `Retry` if the queue is full."""
+        queued = QueuedRequest(sender, request, send_reply)
         if isinstance(request, CheckIns):
             queued.item_count += len(request.check_ins) + len(request.lost_jobs)
         elif isinstance(request, Batch):
             queued.item_count = queued.update_count = len(request.members)
             queued.size_bytes = len(request.blocks) + len(request.weights) + len(request.sums)
         if self.item_count >= MAX_QUEUED_ITEMS or self._size_bytes >= MAX_QUEUED_BYTES:
-            queued.send_reply(build_overload_reply())
+            send_reply(build_overload_reply())
         else:
             self._requests.append(queued)
             self._adjust_totals(queued, 1)
-        return queued.reply
 
     def take_requests(self) -> list[QueuedRequest]:
         """Remove the oldest requests, as many as one segment holds."""
@@ -71,12 +68,11 @@ class RequestQueue:
             self._adjust_totals(taken[-1], -1)
         return taken
 
-    def restore_unanswered(self, taken: list[QueuedRequest]) -> None:
-        """Put the requests of `taken` that have no reply back at the front."""
-        for queued in reversed(taken):
-            if not queued.reply.done():
-                self._requests.appendleft(queued)
-                self._adjust_totals(queued, 1)
+    def restore_requests(self, unanswered: list[QueuedRequest]) -> None:
+        """Put `unanswered`, which came from `take_requests`, back at the front."""
+        for queued in reversed(unanswered):
+            self._requests.appendleft(queued)
+            self._adjust_totals(queued, 1)
 
     def reply_to_all_requests(self, reply: Reply) -> None:
         while self._requests:

@@ -1,12 +1,14 @@
 """Replies to gateways, encoded one chunk at a time."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from joulefed.learning.blocks import Blocks, Values
 from joulefed.protocol.codec import encode_message
-from joulefed.protocol.endpoints import REPLY_CHUNK_BYTES
 from joulefed.protocol.messages import ModelBlocks, Reply
+
+# A TLS connection keeps a buffer as large as its largest write, which thousands of connections multiply.
+CHUNK_BYTES = 2**15
 
 _EMPTY_BINARY = encode_message(b"")
 _BIN_32_MARKER = b"\xc6"  # MessagePack: a 32-bit length and that many bytes follow.
@@ -24,14 +26,15 @@ class ModelSelection:
     def size_bytes(self) -> int:
         return len(self._encode_header()) + self._value_bytes
 
-    def encode_parts(self) -> Iterator[bytes | memoryview]:
-        yield self._encode_header()
+    def encode_chunks(self, prefix: bytes = b"") -> Iterator[bytes | memoryview]:
+        """Yield `prefix` and the encoded reply, in chunks of at most `CHUNK_BYTES`."""
+        yield prefix + self._encode_header()
         if self.blocks is None or len(self.blocks) == len(self.weights):
-            yield self.weights.data.cast("B")
+            yield from split_chunks(self.weights.data)
             return
-        step = max(1, REPLY_CHUNK_BYTES // self.weights[0].nbytes)
+        step = max(1, CHUNK_BYTES // self.weights[0].nbytes)
         for start in range(0, len(self.blocks), step):
-            yield self.weights.take(self.blocks[start : start + step], axis=0).data.cast("B")
+            yield from split_chunks(self.weights.take(self.blocks[start : start + step], axis=0).data)
 
     @property
     def _value_bytes(self) -> int:
@@ -44,21 +47,9 @@ class ModelSelection:
 
 
 ServiceReply = Reply | ModelSelection
+ReplyCallback = Callable[[ServiceReply], None]
 
 
-def encode_chunks(reply: ServiceReply) -> Iterable[bytes]:
-    """Return chunks of `REPLY_CHUNK_BYTES`, and then one shorter chunk, which may be empty."""
-    if isinstance(reply, ModelSelection):
-        return _split_chunks(reply.encode_parts())
-    data = encode_message(reply)
-    return [data] if len(data) < REPLY_CHUNK_BYTES else _split_chunks([memoryview(data)])
-
-
-def _split_chunks(parts: Iterable[bytes | memoryview]) -> Iterator[bytes]:
-    chunk = b""
-    for part in parts:
-        while len(part) >= (missing_bytes := REPLY_CHUNK_BYTES - len(chunk)):
-            yield chunk + part[:missing_bytes]
-            chunk, part = b"", part[missing_bytes:]
-        chunk += part
-    yield chunk
+def split_chunks(data: bytes | memoryview) -> Iterator[memoryview]:
+    view = memoryview(data).cast("B")
+    return (view[start : start + CHUNK_BYTES] for start in range(0, len(view), CHUNK_BYTES))

@@ -1,8 +1,9 @@
-"""A worker's HTTPS server. It serves its peers from the start, and clients once it has caught up."""
+"""A worker's TLS server. It serves its peers from the start, and clients once it has caught up."""
 
-from collections.abc import Sequence
+import asyncio
+from collections.abc import Callable, Sequence
 from functools import partial
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 from aiohttp import web
@@ -11,24 +12,39 @@ from aiohttp.typedefs import Handler
 from joulefed.config import ReplicaConfig
 from joulefed.coordinator.access import AccessControl, AccessDeniedError
 from joulefed.coordinator.gateway_api import GatewayApi, build_gateway_response
-from joulefed.coordinator.gateway_service import RETRY_AFTER_S, GatewayService
+from joulefed.coordinator.gateway_service import UNAVAILABLE_REPLY, GatewayService
+from joulefed.coordinator.gateway_stream import GatewayStream
 from joulefed.coordinator.openapi import build_openapi_description
 from joulefed.coordinator.operator_api import OPERATIONS, OperatorApi
+from joulefed.coordinator.replies import ReplyCallback
 from joulefed.coordinator.worker import Worker
 from joulefed.errors import InputError, JoulefedError, UnavailableError
-from joulefed.protocol.endpoints import GATEWAY_PATH, GATEWAY_STREAM_PATH, Endpoint
-from joulefed.protocol.messages import Rejected, Retry
+from joulefed.protocol.endpoints import GATEWAY_PATH, STREAM_PROTOCOL_NAME, Endpoint
+from joulefed.protocol.messages import Rejected
 from joulefed.protocol.operator import ErrorBody
-from joulefed.protocol.outcomes import ErrorCode, RetryCause
-from joulefed.tls import create_server_context
+from joulefed.protocol.outcomes import ErrorCode
+from joulefed.tls import Identity, create_server_context
 
 LISTEN_BACKLOG = 4096
 MAX_JSON_BYTES = 2**20
 
 
+class _ProtocolSelector(asyncio.Protocol):
+    """After the TLS handshake, passes the connection to the protocol that `create_protocol` returns."""
+
+    def __init__(self, create_protocol: Callable[[asyncio.Transport], asyncio.Protocol]) -> None:
+        self._create_protocol = create_protocol
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        protocol = self._create_protocol(cast(asyncio.Transport, transport))
+        transport.set_protocol(protocol)
+        protocol.connection_made(transport)
+
+
 class Server:
     def __init__(self) -> None:
         self._access = AccessControl()
+        self._service: GatewayService | None = None
         self._apis: tuple[GatewayApi, OperatorApi] | None = None
 
     async def start_listening(
@@ -36,7 +52,6 @@ class Server:
     ) -> None:
         app = web.Application(middlewares=[self._guard_request], client_max_size=MAX_JSON_BYTES)
         app.router.add_post(GATEWAY_PATH, self._handle_gateway_post)
-        app.router.add_get(GATEWAY_STREAM_PATH, self._handle_gateway_stream)
         app.router.add_get("/openapi.json", _handle_openapi)
         for endpoint in OPERATIONS:
             app.router.add_route(endpoint.method, endpoint.path, partial(self._handle_operation, endpoint))
@@ -44,16 +59,26 @@ class Server:
         # Without decompression, Content-Length bounds the size of a body.
         runner = web.AppRunner(app, access_log=None, auto_decompress=False)
         await runner.setup()
+
+        def create_protocol(transport: asyncio.Transport) -> asyncio.Protocol:
+            if transport.get_extra_info("ssl_object").selected_alpn_protocol() == STREAM_PROTOCOL_NAME:
+                return self._create_stream(transport)
+            assert runner.server is not None
+            return runner.server()
+
         host, port = config.bind_host, config.address.get_worker_port(partition)
-        context = create_server_context(config.tls)
+        context = create_server_context(config.tls, [STREAM_PROTOCOL_NAME, "http/1.1"])
         try:
-            await web.TCPSite(runner, host, port, ssl_context=context, backlog=LISTEN_BACKLOG).start()
+            await asyncio.get_running_loop().create_server(
+                partial(_ProtocolSelector, create_protocol), host, port, ssl=context, backlog=LISTEN_BACKLOG
+            )
         except OSError as error:
             raise JoulefedError(f"cannot listen on {host}:{port}: {error.strerror}") from error
 
     async def serve_clients(self, worker: Worker) -> None:
         """Answer gateways and operators, and follow the revocations, until cancelled."""
-        self._apis = (GatewayApi(GatewayService(worker)), OperatorApi(worker))
+        self._service = GatewayService(worker)
+        self._apis = (GatewayApi(self._service), OperatorApi(worker))
         while True:
             self._access.set_revoked_serials(worker.tracker.view.control.revoked_serials)
             await worker.tracker.status_changed.wait()
@@ -64,10 +89,20 @@ class Server:
         return self._apis
 
     async def _handle_gateway_post(self, request: web.Request) -> web.StreamResponse:
-        return await self._get_apis()[0].handle_post(request, self._access.get_identity(request))
+        return await self._get_apis()[0].handle_post(request, self._access.get_identity(request.transport))
 
-    async def _handle_gateway_stream(self, request: web.Request) -> web.StreamResponse:
-        return await self._get_apis()[0].handle_stream(request, self._access.get_identity(request))
+    def _create_stream(self, transport: asyncio.Transport) -> GatewayStream:
+        try:
+            return GatewayStream(partial(self._submit_message, self._access.authorize_stream(transport)))
+        except AccessDeniedError as error:
+            rejection = Rejected(ErrorCode.FORBIDDEN, str(error))
+            return GatewayStream(lambda _, send_reply: send_reply(rejection))
+
+    def _submit_message(self, sender: Identity, message: memoryview, send_reply: ReplyCallback) -> None:
+        if self._service is None:
+            send_reply(UNAVAILABLE_REPLY)
+        else:
+            self._service.submit_message(sender, message, send_reply)
 
     async def _handle_operation(self, endpoint: Endpoint[Any, Any], request: web.Request) -> web.Response:
         return await self._get_apis()[1].handle_request(endpoint, request)
@@ -86,7 +121,7 @@ class Server:
             return _build_error_response(error, 400)
         except (UnavailableError, ConnectionError, TimeoutError) as error:
             if is_gateway_path:
-                return build_gateway_response(Retry(RetryCause.UNAVAILABLE, RETRY_AFTER_S), 503)
+                return build_gateway_response(UNAVAILABLE_REPLY, 503)
             return _build_error_response(error, 503)
 
 

@@ -7,13 +7,9 @@ from joulefed.protocol import operator
 
 GATE_STATUS_PATH = "/v1/gate"  # Served by the supervisor.
 GATEWAY_PATH = "/v1/gateway"
-# A WebSocket whose binary messages are a request id, which the reply repeats, and then a gateway message.
-GATEWAY_STREAM_PATH = "/v1/gateway/stream"
-REQUEST_ID_BYTES = 4
+STREAM_PROTOCOL_NAME = "joulefed/1"  # A connection that negotiates it through ALPN carries frames, not HTTP.
 MAX_STREAM_REQUEST_BYTES = 2**19  # A larger request is the body of a POST to `GATEWAY_PATH`.
-# A reply is split into messages of this size after the id; the first shorter message ends it. A TLS
-# connection keeps a buffer as large as its largest write, which thousands of connections multiply.
-REPLY_CHUNK_BYTES = 2**15
+MAX_STREAM_REPLY_BYTES = 2**25  # Twice the largest model.
 MIN_VERSION_HEADER = "Joulefed-Min-Version"
 
 ParametersT = TypeVar("ParametersT", bound=operator.Parameters)

@@ -14,7 +14,6 @@ from joulefed.config import ClientConfig
 from joulefed.errors import UnavailableError
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.messages import CheckIns, Reply, Request, Retry
-from joulefed.tls import create_client_context
 from tests.faults.history import Exchange, History
 
 _ATTEMPT_TIMEOUT_S = 1.5
@@ -52,7 +51,7 @@ class ProbingClient:
     def __init__(self, config: ClientConfig, recorder: Recorder, generator: random.Random) -> None:
         partition = compute_partition(recorder.farm_id, config.partition_count)
         self._urls = {replica.name: replica.get_worker_url(partition) for replica in config.replicas}
-        self._transport = GatewayTransport(create_client_context(config.tls))
+        self._transport = GatewayTransport(config.tls)
         self._recorder = recorder
         self._generator = generator
         self._owner = config.replicas[0].name
