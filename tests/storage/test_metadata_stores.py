@@ -32,7 +32,7 @@ def run_etcd_member(config: ReplicaConfig) -> Iterator[subprocess.Popen]:
     trusted_root.write_bytes(read_replica_root(config.tls))
     command = build_member_command(config, data.executable, trusted_root)
     with subprocess.Popen(
-        command, cwd=data.directory, env=build_environment(), stderr=subprocess.DEVNULL
+        command, cwd=data.directory, env=build_environment(config), stderr=subprocess.DEVNULL
     ) as process:
         try:
             yield process

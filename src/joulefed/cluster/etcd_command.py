@@ -1,5 +1,6 @@
 """The command line of an etcd member, and the meaning of its exit."""
 
+import math
 import os
 import socket
 from collections.abc import Mapping
@@ -11,8 +12,10 @@ from joulefed.cluster.etcd_executable import EtcdExecutable
 from joulefed.config import ReplicaConfig
 
 # A new leader is elected 0.7 to 1.4 s after the old one fails, within the workers' failover timeout.
-HEARTBEAT_INTERVAL_MS = 50
+HEARTBEAT_INTERVAL_MS = 100
 ELECTION_TIMEOUT_MS = 700
+# More threads than its load needs make etcd spend CPU on waking them (journal/scaling.md).
+PARTITIONS_PER_THREAD = 16
 
 # Failures that say nothing about the stored data.
 ENVIRONMENT_ERRORS = (
@@ -48,6 +51,7 @@ def build_member_command(config: ReplicaConfig, etcd: EtcdExecutable, trusted_ro
         "election-timeout": ELECTION_TIMEOUT_MS,
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": "10s",
+        "backend-batch-interval": "1s",  # The write-ahead log, not the database file, makes a swap durable.
         "snapshot-count": 5000,
         "max-snapshots": 2,
         "max-wals": 2,
@@ -81,13 +85,14 @@ def build_isolated_command(config: ReplicaConfig, etcd: EtcdExecutable, new_toke
     return _build_command(config, etcd, flags)
 
 
-def build_environment() -> dict[str, str]:
-    """Return this process's environment without the variables that would configure etcd."""
-    return {
+def build_environment(config: ReplicaConfig) -> dict[str, str]:
+    """Return this process's environment, with a thread limit and without etcd's own variables."""
+    inherited = {
         name: value
         for name, value in os.environ.items()
         if not name.startswith("ETCD_") or name == "ETCD_UNSUPPORTED_ARCH"
     }
+    return {**inherited, "GOMAXPROCS": str(math.ceil(config.partition_count / PARTITIONS_PER_THREAD))}
 
 
 def is_data_rejected(exit_code: int, log: str) -> bool:

@@ -82,7 +82,7 @@ class EtcdData:
             subprocess.Popen(
                 build_isolated_command(self._config, self.executable, new_token),
                 cwd=socket_directory,
-                env=build_environment(),
+                env=build_environment(self._config),
                 stdin=subprocess.DEVNULL,
                 stderr=subprocess.PIPE,
                 preexec_fn=set_parent_death_signal,

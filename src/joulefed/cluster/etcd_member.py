@@ -37,7 +37,7 @@ class EtcdMember:
         self._log_tail = b""
         self._process = await asyncio.create_subprocess_exec(
             *build_member_command(self._config, self.data.executable, trusted_root),
-            env=build_environment(),
+            env=build_environment(self._config),
             stdin=asyncio.subprocess.DEVNULL,
             stderr=asyncio.subprocess.PIPE,
             pass_fds=[self._lock_descriptor],
