@@ -12,9 +12,9 @@ from joulefed.learning.aggregation import (
     Update,
     build_batch,
     clip_update,
-    parse_block_sums,
     view_block_sums,
 )
+from joulefed.learning.validation import find_batch_errors
 from joulefed.protocol.messages import Member
 from joulefed.protocol.settings import MAX_PARAMETER_COUNT, ModelLayout
 
@@ -43,10 +43,9 @@ def test_clipped_batches_are_accepted_and_yield_the_weighted_mean(groups):
     total = Accumulator(LAYOUT)
     for group in groups:
         batch = build_batch(1, 0, {f"s{index}": update for index, update in enumerate(group)})
-        block_sums = parse_block_sums(batch, LAYOUT, 10.0, 1000.0)
-        np.testing.assert_equal(view_block_sums(batch, LAYOUT), block_sums)
+        assert not find_batch_errors([batch], LAYOUT, 10.0, 1000.0)
         partition = Accumulator(LAYOUT)
-        partition.add_sums(block_sums)
+        partition.add_sums(view_block_sums(batch, LAYOUT))
         total.merge(partition)
 
     base = np.arange(12, dtype=np.float32).reshape(6, 2)
@@ -99,13 +98,16 @@ def test_invalid_update_cannot_be_clipped(value, weight):
         ({"sums": encode_array([19, 0, 19, 0], "<f4")}, "clip_norm"),  # Each block alone is in range.
     ],
 )
-def test_invalid_batch_is_refused(changes, message):
+def test_invalid_batch_is_refused_and_its_neighbours_are_not(changes, message):
     batch = build_batch(1, 0, {"a": create_update([0, 3], [[1, 1], [1, 1]], 2.0)})
-    parse_block_sums(batch, LAYOUT, 10.0, 1000.0)
-    with pytest.raises(InputError, match=message):
-        parse_block_sums(replace(batch, **changes), LAYOUT, 10.0, 1000.0)
+    invalid = replace(batch, **changes)
+    errors = find_batch_errors([invalid, batch, invalid, batch], LAYOUT, 10.0, 1000.0)
+    assert errors.keys() == {0, 2}
+    assert all(message in error for error in errors.values())
 
 
 def test_rounding_in_the_largest_block_does_not_refuse_a_clipped_update():
     update = clip_update(create_update([0], np.ones((1, MAX_PARAMETER_COUNT)), 3.3), 7.0, 1000.0)
-    parse_block_sums(build_batch(1, 0, {"a": update}), ModelLayout(1, MAX_PARAMETER_COUNT), 7.0, 1000.0)
+    assert not find_batch_errors(
+        [build_batch(1, 0, {"a": update})], ModelLayout(1, MAX_PARAMETER_COUNT), 7.0, 1000.0
+    )

@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from joulefed.gateway.change_signal import ChangeSignal
-from joulefed.learning.aggregation import parse_block_sums
+from joulefed.learning.validation import find_batch_errors
 from joulefed.protocol import messages
 from joulefed.protocol.codec import compute_batch_digest, decode_request, encode_message
 from joulefed.protocol.outcomes import DecisionReason, Mode, RefusalReason, RoundPhase
@@ -80,7 +80,7 @@ class FakeCoordinator:
         return self._decide_batch(request)
 
     def _decide_batch(self, batch):
-        parse_block_sums(batch, self.layout, self.status.clip_norm, self.status.max_weight)
+        assert not find_batch_errors([batch], self.layout, self.status.clip_norm, self.status.max_weight)
         refusals = []
         for member in batch.members:
             if receipt := self._receipts.get((batch.round_id, member.sensor_id)):

@@ -11,8 +11,7 @@ from joulefed.coordinator.formats import BlobReader, Checkpoint, RoundRecord, Se
 from joulefed.coordinator.partition import Partition
 from joulefed.coordinator.records import View, decode_stored
 from joulefed.coordinator.replay import list_log
-from joulefed.errors import InputError
-from joulefed.learning.aggregation import parse_block_sums
+from joulefed.learning.validation import find_batch_errors
 from joulefed.planner.guard import BudgetViolationError, check_plan
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.storage.blobs import BlobKind, BlobRef
@@ -103,8 +102,7 @@ class LogChecker:
         for accepted in segment.batches:
             if (accepted.batch.round_id, accepted.batch.base_version) != (segment.round_id, base_version):
                 causes.append("whole: a batch of another round or base version was accepted")
-            try:
-                parse_block_sums(accepted.batch, partition.layout, settings.clip_norm, settings.max_weight)
-            except InputError as error:
-                causes.append(f"whole: an invalid batch was accepted: {error}")
+        batches = [accepted.batch for accepted in segment.batches]
+        errors = find_batch_errors(batches, partition.layout, settings.clip_norm, settings.max_weight)
+        causes += [f"whole: an invalid batch was accepted: {error}" for error in errors.values()]
         return causes

@@ -9,8 +9,7 @@ from joulefed.coordinator.formats import AcceptedBatch
 from joulefed.coordinator.partition import Partition
 from joulefed.coordinator.records import RoundEntry
 from joulefed.coordinator.registry import Registry
-from joulefed.errors import InputError
-from joulefed.learning.aggregation import parse_block_sums
+from joulefed.learning.validation import find_batch_errors
 from joulefed.protocol.codec import compute_batch_digest
 from joulefed.protocol.messages import Accepted, Batch, Receipt, Refusal, Refused, Reply, Retry
 from joulefed.protocol.outcomes import RefusalReason, RetryCause, RoundPhase
@@ -57,13 +56,19 @@ class BatchValidator:
         job_gateways = np.full(len(indexes), -1)
         job_gateways[is_known] = self._partition.planner.get_job_gateways(indexes[is_known])
         remaining = iter(job_gateways.tolist())
+        settings = self._entry.settings
+        errors = find_batch_errors(
+            [batch for _, batch in batches], self._partition.layout, settings.clip_norm, settings.max_weight
+        )
         return [
-            self._decide_batch(sender, batch, sensors, list(islice(remaining, len(sensors))))
-            for (sender, batch), sensors in zip(batches, members, strict=True)
+            self._decide_batch(
+                sender, batch, sensors, list(islice(remaining, len(sensors))), index not in errors
+            )
+            for index, ((sender, batch), sensors) in enumerate(zip(batches, members, strict=True))
         ]
 
     def _decide_batch(
-        self, sender: Identity, batch: Batch, sensors: list[int], job_gateways: list[int]
+        self, sender: Identity, batch: Batch, sensors: list[int], job_gateways: list[int], is_valid: bool
     ) -> Reply:
         partition, entry = self._partition, self._entry
         if partition.is_round_archived(batch.round_id):
@@ -75,7 +80,7 @@ class BatchValidator:
             return refuse_batch(batch, sensors, {}, RefusalReason.LATE)
         if entry.phase is not RoundPhase.OPEN:
             return refuse_batch(batch, sensors, partition.receipts, RefusalReason.LATE)
-        refusals = self._find_refusals(sender, batch, sensors, job_gateways)
+        refusals = self._find_refusals(sender, batch, sensors, job_gateways, is_valid)
         if refusals:
             return Refused(refusals)
         if self._now_s > entry.opened_at_s + entry.settings.deadline_s:
@@ -87,10 +92,13 @@ class BatchValidator:
         return Accepted(receipt)
 
     def _find_refusals(
-        self, sender: Identity, batch: Batch, sensors: list[int], job_gateways: list[int]
+        self, sender: Identity, batch: Batch, sensors: list[int], job_gateways: list[int], is_valid: bool
     ) -> list[Refusal]:
         gateway = self._partition.registry.find_gateway(sender.farm_id, sender.name)
-        content_reason = self._check_content(batch)
+        # This reason applies to all members, since a sum does not show which one is at fault.
+        content_reason = None if is_valid else RefusalReason.INVALID_UPDATE
+        if batch.base_version != self._entry.version:
+            content_reason = RefusalReason.STALE_MODEL
         refusals = []
         seen: set[int] = set()
         for member, sensor, job_gateway in zip(batch.members, sensors, job_gateways, strict=True):
@@ -103,14 +111,3 @@ class BatchValidator:
                 refusals.append(Refusal(member.sensor_id, content_reason or RefusalReason.INVALID_UPDATE))
             seen.add(sensor)
         return refusals
-
-    def _check_content(self, batch: Batch) -> RefusalReason | None:
-        """Return the reason that applies to all members, since a sum does not show which one is at fault."""
-        if batch.base_version != self._entry.version:
-            return RefusalReason.STALE_MODEL
-        settings = self._entry.settings
-        try:
-            parse_block_sums(batch, self._partition.layout, settings.clip_norm, settings.max_weight)
-        except InputError:
-            return RefusalReason.INVALID_UPDATE
-        return None

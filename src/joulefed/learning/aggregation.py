@@ -1,4 +1,4 @@
-"""Per-block federated averaging: clip and sum at a gateway, validate and accumulate at the coordinator."""
+"""Per-block federated averaging: clip and sum at a gateway, accumulate at the coordinator."""
 
 import math
 from collections.abc import Mapping, Sequence
@@ -13,8 +13,6 @@ from joulefed.learning.blocks import (
     Blocks,
     Floats,
     Values,
-    parse_blocks,
-    parse_values,
 )
 from joulefed.protocol.messages import Batch, Member
 from joulefed.protocol.settings import ModelLayout
@@ -22,9 +20,7 @@ from joulefed.protocol.settings import ModelLayout
 # Below this weight a float32 sum or its square can underflow, which would bypass the norm check.
 MIN_WEIGHT = 1e-6
 
-_WEIGHT_DTYPE = np.dtype("<f8")
-_WEIGHT_TOLERANCE = 1 + 1e-9
-_SQUARED_NORM_TOLERANCE = 1.01  # Covers a float32 dot product over the largest block.
+WEIGHT_DTYPE = np.dtype("<f8")
 
 
 class Update(NamedTuple):
@@ -83,49 +79,18 @@ def build_batch(round_id: int, base_version: int, updates: Mapping[str, Update])
         base_version=base_version,
         members=[Member(sensor_id, float(update.weight)) for sensor_id, update in updates.items()],
         blocks=np.asarray(block_sums.blocks, BLOCK_DTYPE).tobytes(),
-        weights=np.asarray(block_sums.weights, _WEIGHT_DTYPE).tobytes(),
+        weights=np.asarray(block_sums.weights, WEIGHT_DTYPE).tobytes(),
         sums=np.asarray(block_sums.sums, VALUE_DTYPE).tobytes(),
     )
 
 
 def view_block_sums(batch: Batch, layout: ModelLayout) -> BlockSums:
-    """Return read-only views of a `batch` that `parse_block_sums` has accepted."""
+    """Return read-only views of a `batch` in which `find_batch_errors` found no error."""
     return BlockSums(
         np.frombuffer(batch.blocks, BLOCK_DTYPE),
-        np.frombuffer(batch.weights, _WEIGHT_DTYPE),
+        np.frombuffer(batch.weights, WEIGHT_DTYPE),
         np.frombuffer(batch.sums, VALUE_DTYPE).reshape(-1, layout.block_size),
     )
-
-
-def parse_block_sums(batch: Batch, layout: ModelLayout, clip_norm: float, max_weight: float) -> BlockSums:
-    """Return read-only views of `batch`, or raise InputError if it exceeds what clipped members yield."""
-    blocks = parse_blocks(batch.blocks, layout)
-    sums = parse_values(batch.sums, len(blocks), layout)
-    expected_bytes = len(blocks) * _WEIGHT_DTYPE.itemsize
-    if len(batch.weights) != expected_bytes:
-        raise InputError(f"weights has {len(batch.weights)} bytes, expected {expected_bytes}")
-    weights = np.frombuffer(batch.weights, _WEIGHT_DTYPE)
-
-    min_weight = min(MIN_WEIGHT, max_weight)
-    total_weight = 0.0
-    for member in batch.members:
-        if not min_weight <= member.weight <= max_weight:
-            raise InputError(
-                f"weight={member.weight} of {member.sensor_id!r} is outside [{min_weight}, {max_weight}]"
-            )
-        total_weight += member.weight
-    if not (weights.min() >= min_weight and weights.max() <= total_weight * _WEIGHT_TOLERANCE):
-        raise InputError(f"a block's weight is outside [{min_weight}, {total_weight}]")
-
-    # A weighted mean of clipped updates is within clip_norm in each block. By Jensen's inequality the
-    # weighted squared norms of all block means also sum to at most total_weight * clip_norm ** 2.
-    # A NaN or an infinity fails both comparisons, so the sums are read only once.
-    with np.errstate(over="ignore", invalid="ignore"):
-        weighted_squares = np.vecdot(sums, sums) / weights
-    limit = clip_norm**2 * _SQUARED_NORM_TOLERANCE
-    if not (weighted_squares.sum() <= total_weight * limit and (weighted_squares / weights).max() <= limit):
-        raise InputError(f"sums are non-finite or exceed what clip_norm={clip_norm:g} allows")
-    return BlockSums(blocks, weights, sums)
 
 
 class Accumulator:

@@ -28,11 +28,16 @@ def count_slice_blocks(layout: ModelLayout, slice_bytes: int) -> int:
     return min(max(slice_bytes // (layout.block_size * VALUE_DTYPE.itemsize), 1), layout.block_count)
 
 
-def parse_blocks(data: bytes, layout: ModelLayout) -> Blocks:
-    """Decode one or more strictly increasing block indexes of `layout`, or raise InputError."""
+def count_blocks(data: bytes) -> int:
+    """Return the number of encoded block indexes in `data`, or raise InputError unless it is positive."""
     if not data or len(data) % BLOCK_DTYPE.itemsize:
         raise InputError(f"blocks has {len(data)} bytes, expected a positive multiple of 4")
-    blocks: Blocks = np.frombuffer(data, BLOCK_DTYPE)
+    return len(data) // BLOCK_DTYPE.itemsize
+
+
+def parse_blocks(data: bytes, layout: ModelLayout) -> Blocks:
+    """Decode one or more strictly increasing block indexes of `layout`, or raise InputError."""
+    blocks: Blocks = np.frombuffer(data, BLOCK_DTYPE, count_blocks(data))
     if (blocks[1:] <= blocks[:-1]).any():
         raise InputError("blocks is not strictly increasing")
     if blocks[-1] >= layout.block_count:
