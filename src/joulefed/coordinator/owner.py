@@ -13,6 +13,7 @@ from joulefed.coordinator.formats import BlobReader, RoundEnd, Segment
 from joulefed.coordinator.history import find_record
 from joulefed.coordinator.log_writer import LogWriter, ViewChangedError
 from joulefed.coordinator.metrics import COMMIT_DURATION, QUEUED_ITEMS
+from joulefed.coordinator.pacing import CommitPacer
 from joulefed.coordinator.queueing import RequestQueue
 from joulefed.coordinator.records import View
 from joulefed.coordinator.segments import LoggedRequest, build_segment
@@ -23,8 +24,6 @@ from joulefed.protocol.outcomes import RetryCause, RoundPhase
 from joulefed.runtime.timeouts import wait_for_event
 from joulefed.tls import Identity
 
-MAX_CLUSTER_SWAPS_PER_S = 40  # A commit has a fixed CPU cost on every replica (journal/batching.md).
-MIN_COMMIT_INTERVAL_S = 0.02
 TRANSITION_POLL_INTERVAL_S = 0.03  # While the round is about to open, close or publish.
 NEAR_QUORUM_FRACTION = 0.97
 MAX_OPENING_WAIT_S = 1.0
@@ -43,12 +42,7 @@ class PartitionOwner:
         self._log = log
         self._queue = RequestQueue()
         self._wakeup = asyncio.Event()
-        self._commit_interval_s = max(
-            config.commit_interval_s / config.time_scale,
-            config.partition_count / MAX_CLUSTER_SWAPS_PER_S,
-            MIN_COMMIT_INTERVAL_S,
-        )
-        self._committed_at_s = -math.inf
+        self._pacer = CommitPacer(config.commit_interval_s / config.time_scale, config.partition_count)
         self._missing_update_count = math.inf
         self.partition = log.partition
 
@@ -147,7 +141,7 @@ class PartitionOwner:
     def _schedule_commit(self, time_s: float, opening_s: float) -> float:
         if self._queue.item_count == 0:
             return math.inf
-        due_s = time_s if self._is_commit_urgent() else self._committed_at_s + self._commit_interval_s
+        due_s = time_s if self._is_commit_urgent() else self._pacer.due_at_s
         # Check-ins that race with the opening wait for it, which saves each sensor a poll.
         return max(due_s, opening_s + MAX_OPENING_WAIT_S) if opening_s <= time_s else due_s
 
@@ -162,7 +156,8 @@ class PartitionOwner:
 
     async def _commit_requests(self, view: View, now_s: float) -> None:
         """Commit the oldest requests as one segment; reply only after the swap has succeeded."""
-        self._committed_at_s = time.monotonic()
+        started_at_s = time.monotonic()
+        self._pacer.record_commit(started_at_s)
         taken = self._queue.take_requests()
         try:
             requests = [(queued.sender, queued.request) for queued in taken]
@@ -178,4 +173,4 @@ class PartitionOwner:
             else:
                 queued.send_reply(outcome)
         self._queue.restore_requests(unanswered)
-        COMMIT_DURATION.observe(time.monotonic() - self._committed_at_s)
+        COMMIT_DURATION.observe(time.monotonic() - started_at_s)

@@ -1,0 +1,31 @@
+import numpy as np
+import pytest
+
+from joulefed.coordinator.pacing import BURST_COMMIT_COUNT, MIN_COMMIT_INTERVAL_S, CommitPacer
+
+
+def list_commit_times(pacer, start_s, commit_count):
+    times_s = []
+    for _ in range(commit_count):
+        times_s.append(max(pacer.due_at_s, start_s))
+        pacer.record_commit(times_s[-1])
+    return times_s
+
+
+def test_each_idle_period_allows_one_burst():
+    pacer = CommitPacer(1.0, 1)
+    for start_s in (0.0, 900.0):
+        gaps_s = np.diff(list_commit_times(pacer, start_s, 30))
+        assert gaps_s[: BURST_COMMIT_COUNT - 1] == pytest.approx(MIN_COMMIT_INTERVAL_S)
+        assert gaps_s[BURST_COMMIT_COUNT:] == pytest.approx(1.0)
+
+
+def test_urgent_commits_delay_the_next_one_by_at_most_one_interval():
+    pacer = CommitPacer(1.0, 1)
+    for _ in range(100):
+        pacer.record_commit(5.0)
+    assert pacer.due_at_s == 6.0
+
+
+def test_many_partitions_lengthen_the_interval():
+    assert np.diff(list_commit_times(CommitPacer(0.1, 20), 0.0, 30))[-1] == pytest.approx(0.5)
