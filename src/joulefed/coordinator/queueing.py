@@ -11,7 +11,9 @@ from joulefed.protocol.messages import Batch, CheckIns, Reply, Retry
 from joulefed.protocol.outcomes import RetryCause
 from joulefed.tls import Identity
 
-MAX_QUEUED_ITEMS = 40_000
+SHARED_ITEM_COUNT = 40_000  # Past it, a gateway adds check-ins only up to an equal share of this count.
+MAX_ITEMS_FOR_CHECK_INS = 70_000  # The remainder is for updates, which complete the round.
+MAX_QUEUED_ITEMS = 80_000
 MAX_QUEUED_BYTES = 128 * 2**20
 MAX_SEGMENT_ITEMS = 10_000
 MAX_SEGMENT_BYTES = 16 * 2**20
@@ -35,6 +37,7 @@ class RequestQueue:
     def __init__(self) -> None:
         self._requests: deque[QueuedRequest] = deque()
         self._size_bytes = 0
+        self._gateway_item_counts: dict[str, int] = {}  # By certificate serial; no count is zero.
         self.item_count = 0
         self.update_count = 0
 
@@ -52,11 +55,11 @@ class RequestQueue:
         elif isinstance(request, Batch):
             queued.item_count = queued.update_count = len(request.members)
             queued.size_bytes = len(request.blocks) + len(request.weights) + len(request.sums)
-        if self.item_count >= MAX_QUEUED_ITEMS or self._size_bytes >= MAX_QUEUED_BYTES:
-            send_reply(build_overload_reply())
-        else:
+        if self.item_count < self._choose_item_limit(sender, request) and self._size_bytes < MAX_QUEUED_BYTES:
             self._requests.append(queued)
             self._adjust_totals(queued, 1)
+        else:
+            send_reply(build_overload_reply())
 
     def take_requests(self) -> list[QueuedRequest]:
         """Remove the oldest requests, as many as one segment holds."""
@@ -79,7 +82,17 @@ class RequestQueue:
             for queued in self.take_requests():
                 queued.send_reply(reply)
 
+    def _choose_item_limit(self, sender: Identity, request: LoggedRequest) -> int:
+        if not isinstance(request, CheckIns):
+            return MAX_QUEUED_ITEMS
+        counts = self._gateway_item_counts
+        is_within_share = counts.get(sender.serial, 0) * len(counts) < SHARED_ITEM_COUNT
+        return MAX_ITEMS_FOR_CHECK_INS if is_within_share else SHARED_ITEM_COUNT
+
     def _adjust_totals(self, queued: QueuedRequest, sign: int) -> None:
         self.item_count += sign * queued.item_count
         self.update_count += sign * queued.update_count
         self._size_bytes += sign * queued.size_bytes
+        serial = queued.sender.serial
+        if item_count := self._gateway_item_counts.pop(serial, 0) + sign * queued.item_count:
+            self._gateway_item_counts[serial] = item_count
