@@ -36,6 +36,8 @@ def summarize_rounds(rounds: list[dict[str, float]]) -> dict:
 
 
 async def measure_dense_rounds(options: argparse.Namespace) -> dict:
+    if options.link_mbps and not options.skip_flower:
+        raise InputError("--link-mbps limits only joulefed, so it requires --skip-flower")
     flower_version = None if options.skip_flower else get_flower_version(options.flower_python)
     try:
         model = msgspec.convert({"parameter_count": options.parameters}, ModelSettings)

@@ -4,52 +4,16 @@ The first round also registers every sensor. The top-level figures are those of 
 """
 
 import argparse
-import asyncio
-import time
 
 from msgspec.structs import replace
 
 from joulefed.cluster.specification import choose_batch_interval, choose_partition_count
 from joulefed.protocol.outcomes import PolicyName
-from load.command_line import parse_count, parse_duration, report_progress, run_benchmark
+from load.command_line import parse_count, parse_duration, run_benchmark
 from load.farm_round import StormGateway
 from load.farms import connect_fleet, scale_reference_fleet
-from load.resources import measure_cpu_time
-from load.round_figures import compute_round_figures
-from load.testbed import READY_TIMEOUT_S, Testbed, add_testbed_options, start_testbed
-
-
-async def kill_leader(testbed: Testbed, kill_at_s: float) -> str:
-    leader = (await testbed.operator.get_status(include_replicas=False)).leader
-    await asyncio.sleep(kill_at_s - time.monotonic())
-    report_progress(f"killing {leader}")
-    await asyncio.to_thread(testbed.cluster.kill_replica, leader)
-    return leader
-
-
-async def measure_round(testbed: Testbed, kill_after_s: float | None) -> dict:
-    generators = testbed.generators
-    await generators.call_actors(StormGateway.prepare_round)
-    start_cpu_s = measure_cpu_time(generators.processes)
-    with testbed.monitor_replicas() as usages:
-        round_id, opening_s = await testbed.schedule_round()
-        round_task = asyncio.create_task(generators.call_actors(StormGateway.run_round, round_id, opening_s))
-        killed_replica = await kill_leader(testbed, opening_s + kill_after_s) if kill_after_s else None
-        records = await round_task
-    update_count = sum(len(record.update_times_s) // 2 for record in records)
-    summary = await testbed.verify_round(round_id, update_count, [record.acknowledged for record in records])
-    figures = compute_round_figures(summary, records, opening_s)
-    report_progress(
-        f"round {round_id}: {figures['round_delay_s']:.1f} s, "
-        f"of which the coordinator {figures['coordinator_delay_fraction']:.1%}"
-    )
-    return {
-        **figures,
-        "killed_replica": killed_replica,
-        "cpu_per_update_s": sum(usage["cpu_s"] for usage in usages.values()) / update_count,
-        "generator_cpu_s": measure_cpu_time(generators.processes) - start_cpu_s,
-        "replicas": usages,
-    }
+from load.storm import measure_round
+from load.testbed import READY_TIMEOUT_S, add_testbed_options, start_testbed
 
 
 async def measure_wake_storm(options: argparse.Namespace) -> dict:
@@ -60,8 +24,8 @@ async def measure_wake_storm(options: argparse.Namespace) -> dict:
         options, settings, scenario.model, choose_partition_count(options.sensors)
     ) as testbed:
         await connect_fleet(testbed, scenario, StormGateway)
-        rounds = [await measure_round(testbed, None) for _ in range(options.rounds - 1)]
-        last_round = await measure_round(testbed, options.kill_after)
+        rounds = [await measure_round(testbed, StormGateway) for _ in range(options.rounds - 1)]
+        last_round = await measure_round(testbed, StormGateway, options.kill_after)
         testbed.cluster.start()
         await testbed.operator.wait_until_ready(READY_TIMEOUT_S)
         return {

@@ -17,6 +17,7 @@ from joulefed.protocol.operator import RoundSummary
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 from load.command_line import parse_count, parse_duration, report_progress
+from load.links import create_links
 from load.pool import GeneratorPool
 from load.resources import ReplicaMonitor
 from load.updates import UpdateTotals, verify_version
@@ -30,6 +31,7 @@ def add_testbed_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--cores", type=parse_count, help="pin each replica to this many cores of its own")
     parser.add_argument("--partitions", type=parse_count, help="default: derived from the load")
     parser.add_argument("--commit-interval", type=parse_duration, help="seconds; default: the replica's")
+    parser.add_argument("--link-mbps", type=parse_count, help="limit each replica's link; requires root")
     parser.add_argument("--data-dir", type=Path, help="keep data and logs here; default: a temporary one")
 
 
@@ -75,6 +77,11 @@ class Testbed:
             yield usages
         usages.update({name: monitor.summarize_usage() for name, monitor in monitors.items()})
 
+    def count_takeovers(self) -> int:
+        """Return how often a worker has claimed a partition, which it also does after a failed commit."""
+        paths = map(self.cluster.get_log_path, self.cluster.replica_configs)
+        return sum(path.read_bytes().count(b"ownership_acquired") for path in paths)
+
     async def verify_round(
         self, round_id: int, acknowledged_count: int, acknowledged: Iterable[UpdateTotals]
     ) -> RoundSummary:
@@ -104,17 +111,20 @@ async def start_testbed(
 ) -> AsyncIterator[Testbed]:
     """Start a paused cluster and idle generator processes."""
     replica_cores, generator_cores = divide_cores(options.cores)
-    command_prefixes = {
-        f"replica-{number}": build_pinning_prefix(cores) for number, cores in enumerate(replica_cores, 1)
-    }
+    cores_by_name = {f"replica-{number}": cores for number, cores in enumerate(replica_cores, 1)}
     with (
+        create_links(list(cores_by_name), options.link_mbps) as links,
         tempfile.TemporaryDirectory(prefix="joulefed-benchmark-") as temporary_directory,
         LocalCluster(
             options.data_dir or Path(temporary_directory),
             settings,
             partition_count=options.partitions or default_partition_count,
             model=model,
-            command_prefixes=command_prefixes,
+            hosts={name: link.host for name, link in links.items()},
+            command_prefixes={
+                name: [*link.command_prefix, *build_pinning_prefix(cores_by_name[name])]
+                for name, link in links.items()
+            },
             start_paused=True,
             **({"commit_interval_s": options.commit_interval} if options.commit_interval else {}),
         ) as cluster,

@@ -1,0 +1,64 @@
+"""Rate-limited links between the replicas and the generator, in private network namespaces (Linux, root)."""
+
+import ctypes
+import os
+import subprocess
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from typing import NamedTuple
+
+from joulefed.cluster.local import LOOPBACK_HOST
+from joulefed.errors import InputError
+
+CLONE_NEWNET = 0x40000000
+NETWORK = "198.18.0"  # RFC 2544 reserves it for benchmarks.
+# One FIFO for all connections, so bulk transfers delay and drop etcd's packets too.
+QUEUE_OPTIONS = "burst 256kb latency 20ms"
+
+
+class Link(NamedTuple):
+    host: str
+    command_prefix: list[str]  # Runs a command behind the link.
+
+
+@contextmanager
+def create_links(replica_names: Sequence[str], rate_mbps: int | None) -> Iterator[dict[str, Link]]:
+    """Yield a full-duplex link with an MTU of 1,500 bytes for each replica, or loopback without a rate.
+
+    With a rate, the calling thread moves permanently to a namespace that reaches only the replicas.
+    """
+    if rate_mbps is None:
+        yield dict.fromkeys(replica_names, Link(LOOPBACK_HOST, []))
+        return
+    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET):
+        raise InputError(f"--link-mbps={rate_mbps} requires root: {os.strerror(ctypes.get_errno())}")
+    _run_commands(
+        "ip link set lo up",
+        "ip link add name switch up type bridge",
+        f"ip address add {NETWORK}.254/24 dev switch",
+    )
+    links = {}
+    with ExitStack() as stack:
+        for number, name in enumerate(replica_names, 1):
+            namespace, host = f"joulefed-{os.getpid()}-{name}", f"{NETWORK}.{number}"
+            _run_commands(f"ip netns add {namespace}")
+            stack.callback(_run_commands, f"ip netns delete {namespace}")
+            _run_commands(
+                f"ip link add name {name} type veth peer name eth0 netns {namespace}",
+                f"ip link set {name} master switch up",
+                f"ip -netns {namespace} link set lo up",
+                f"ip -netns {namespace} link set eth0 up",
+                f"ip -netns {namespace} address add {host}/24 dev eth0",
+                f"tc qdisc add dev {name} root tbf rate {rate_mbps}mbit {QUEUE_OPTIONS}",
+                f"tc -netns {namespace} qdisc add dev eth0 root tbf rate {rate_mbps}mbit {QUEUE_OPTIONS}",
+            )
+            links[name] = Link(host, ["ip", "netns", "exec", namespace])
+        yield links
+
+
+def _run_commands(*commands: str) -> None:
+    for command in commands:
+        try:
+            subprocess.run(command.split(), check=True)
+        except (OSError, subprocess.CalledProcessError) as error:
+            raise InputError(f"--link-mbps requires iproute2 and network namespaces: {error}") from error
