@@ -7,6 +7,7 @@ from joulefed.coordinator.queueing import (
     SHARED_ITEM_COUNT,
     RequestQueue,
 )
+from joulefed.coordinator.registry import Registry
 from joulefed.protocol.messages import Batch, Member
 from joulefed.protocol.outcomes import RetryCause
 from tests.support.memory_log import GATEWAY
@@ -27,7 +28,7 @@ def fill_queue(queue, serials, request):
 
 
 def test_full_queue_answers_with_a_retry_and_keeps_its_order():
-    queue = RequestQueue()
+    queue = RequestQueue(Registry())
     fill_queue(queue, range(100), CHECK_INS)
     queue.restore_requests(queue.take_requests())
     serials = [int(queued.sender.serial) for queued in queue.take_requests()]
@@ -35,12 +36,12 @@ def test_full_queue_answers_with_a_retry_and_keeps_its_order():
 
 
 def test_gateway_that_fills_the_queue_does_not_exclude_another():
-    queue = RequestQueue()
+    queue = RequestQueue(Registry())
     assert fill_queue(queue, ["a"] * 100, CHECK_INS) == SHARED_ITEM_COUNT
     assert fill_queue(queue, ["b"] * 100, CHECK_INS) == SHARED_ITEM_COUNT * 1.5
 
 
 def test_updates_are_queued_after_check_ins_have_reached_their_limit():
-    queue = RequestQueue()
+    queue = RequestQueue(Registry())
     assert fill_queue(queue, range(100), CHECK_INS) == MAX_ITEMS_FOR_CHECK_INS
     assert fill_queue(queue, range(100), BATCH) == MAX_QUEUED_ITEMS

@@ -8,14 +8,12 @@ import numpy as np
 from joulefed.coordinator.formats import AcceptedBatch
 from joulefed.coordinator.partition import Partition
 from joulefed.coordinator.records import RoundEntry
-from joulefed.coordinator.registry import Registry
+from joulefed.coordinator.registry import UNKNOWN_SENSOR, Registry
 from joulefed.learning.validation import find_batch_errors
 from joulefed.protocol.codec import compute_batch_digest
 from joulefed.protocol.messages import Accepted, Batch, Receipt, Refusal, Refused, Reply, Retry
 from joulefed.protocol.outcomes import RefusalReason, RetryCause, RoundPhase
 from joulefed.tls import Identity
-
-UNKNOWN_SENSOR = -1
 
 
 def find_member_indexes(registry: Registry, farm_id: str, batch: Batch) -> list[int]:

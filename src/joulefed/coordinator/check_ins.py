@@ -1,114 +1,104 @@
-"""Conversion of check-ins to the planner's arrays, and of its plan to decisions."""
+"""Planning of one segment's check-ins, and conversion of the plan to decisions."""
 
 import math
+from collections.abc import Sequence
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 import structlog
 
 from joulefed.coordinator.formats import PlanEntry
+from joulefed.coordinator.packing import PackedCheckIns
 from joulefed.coordinator.partition import Partition
 from joulefed.coordinator.records import View
-from joulefed.coordinator.registry import Farm
+from joulefed.coordinator.registry import UNKNOWN_SENSOR
 from joulefed.coordinator.rounds import OVERDUE_POLL_S, is_opening_due
 from joulefed.planner.guard import BudgetViolationError, check_plan
-from joulefed.planner.types import REPORT_DTYPE, Reports
-from joulefed.protocol.messages import CheckIn, Decision
+from joulefed.planner.types import REPORT_DTYPE, Indexes, Plan, Records, Reports
+from joulefed.protocol.messages import Decision
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 
 _UNREGISTERED = Decision(Mode.SIT_OUT, DecisionReason.UNREGISTERED, wait_s=0.0)
 _MODES = {mode.value: mode for mode in Mode}
 _REASONS = {reason.value: reason for reason in DecisionReason}
-_DECISION_FIELDS = ["mode", "reason", "gateway", "estimated_j", "budget_j", "wake_at_s"]
+
+OrderT = TypeVar("OrderT", int, Indexes)
 
 logger = structlog.get_logger()
 
 
-def get_report_order(check_in: CheckIn) -> int:
+class PlannedCheckIns(NamedTuple):
+    entry: PlanEntry | None
+    first_check_in_count: int  # Sensors that had not yet checked in during the round.
+    decisions: list[Decision]  # One per check-in, in the order of the requests.
+
+
+def get_report_order(boot_count: OrderT, sequence: OrderT) -> OrderT:
     """Return (boot_count, sequence) as one integer with the same ordering."""
-    return check_in.boot_count << 31 | check_in.sequence
+    return boot_count << 31 | sequence
 
 
-class CheckInBatch:
-    """The check-ins of one segment, with the newest report of each sensor."""
+def plan_check_ins(
+    partition: Partition, view: View, requests: Sequence[PackedCheckIns], now_s: float
+) -> PlannedCheckIns:
+    reports, report_rows = _merge_reports(requests)
+    if not len(reports.rows):
+        return PlannedCheckIns(None, 0, [_UNREGISTERED] * len(report_rows))
+    plan = _build_plan(partition, view, reports, now_s)
+    # While a failover delays the opening, sensors poll instead of sleeping through the round.
+    default_wait_s = OVERDUE_POLL_S if is_opening_due(view, now_s) else None
+    decisions = [*_build_decisions(plan.decisions, requests, now_s, default_wait_s), _UNREGISTERED]
+    return PlannedCheckIns(
+        PlanEntry.pack_arrays(reports, plan),
+        int(np.count_nonzero(~partition.has_checked_in[reports.rows["sensor"]])),
+        [decisions[row] for row in report_rows.tolist()],
+    )
 
-    def __init__(self, partition: Partition, view: View, now_s: float) -> None:
-        self._partition = partition
-        self._view = view
-        self._now_s = now_s
-        self._reports: dict[int, tuple[CheckIn, Farm, int]] = {}
-        self._decisions: dict[int, tuple[int, int, int, float, float, float]] = {}
-        # While a failover delays the opening, sensors poll instead of sleeping through the round.
-        self._default_wait_s = OVERDUE_POLL_S if is_opening_due(view, now_s) else None
 
-    def add_check_ins(self, farm: Farm, gateway: int, check_ins: list[CheckIn]) -> None:
-        for check_in in check_ins:
-            sensor = farm.sensors.get(check_in.sensor_id)
-            if sensor is not None:
-                earlier = self._reports.get(sensor)
-                if earlier is None or get_report_order(check_in) > get_report_order(earlier[0]):
-                    self._reports[sensor] = (check_in, farm, gateway)
+def _merge_reports(requests: Sequence[PackedCheckIns]) -> tuple[Reports, Indexes]:
+    """Return each sensor's newest report, and each check-in's row in them: -1 for an unknown sensor."""
+    rows = np.frombuffer(b"".join([request.reports for request in requests]), REPORT_DTYPE)
+    goodput_bps = np.empty((len(rows), max((len(request.farm.gateways) for request in requests), default=0)))
+    for slot in range(goodput_bps.shape[1]):
+        parts = [request.goodput_bps.get(slot) or bytes(8 * request.check_in_count) for request in requests]
+        goodput_bps[:, slot] = np.frombuffer(b"".join(parts))
+    newest_first = np.argsort(-get_report_order(rows["boot_count"], rows["sequence"]), kind="stable")
+    sensors, indexes = np.unique(rows["sensor"][newest_first], return_index=True)
+    newest = newest_first[indexes]
+    selected = np.sort(newest[sensors != UNKNOWN_SENSOR])
+    report_rows = np.full(len(rows), -1)
+    report_rows[selected] = np.arange(len(selected))
+    reports = Reports(rows.take(selected), goodput_bps.take(selected, axis=0))
+    return reports, report_rows[newest[sensors.searchsorted(rows["sensor"])]]
 
-    def count_first_check_ins(self) -> int:
-        return len(set(self._reports) - self._partition.checked_in)
 
-    def build_plan(self) -> PlanEntry | None:
-        if not self._reports:
-            return None
-        planner, now_s = self._partition.planner, self._now_s
-        reports = self._build_reports()
-        peers = [
-            head.outlook for index, head in enumerate(self._view.heads) if index != self._partition.index
-        ]
-        plan = planner.build_plan(reports, now_s, peers, is_open=self._view.round.phase is RoundPhase.OPEN)
-        try:
-            check_plan(planner, reports, plan, now_s)
-        except BudgetViolationError as error:
-            # A defect in a policy makes this batch sit out; it must not stop the partition.
-            logger.error("plan_rejected", cause=str(error))
-            plan = planner.build_plan(reports, now_s, peers, is_open=False)
-            check_plan(planner, reports, plan, now_s)
-        self._decisions = dict(zip(self._reports, plan.decisions[_DECISION_FIELDS].tolist(), strict=True))
-        return PlanEntry.pack_arrays(reports, plan)
+def _build_plan(partition: Partition, view: View, reports: Reports, now_s: float) -> Plan:
+    planner = partition.planner
+    peers = [head.outlook for index, head in enumerate(view.heads) if index != partition.index]
+    plan = planner.build_plan(reports, now_s, peers, is_open=view.round.phase is RoundPhase.OPEN)
+    try:
+        check_plan(planner, reports, plan, now_s)
+    except BudgetViolationError as error:
+        # A defect in a policy makes this batch sit out; it must not stop the partition.
+        logger.error("plan_rejected", cause=str(error))
+        plan = planner.build_plan(reports, now_s, peers, is_open=False)
+        check_plan(planner, reports, plan, now_s)
+    return plan
 
-    def _build_reports(self) -> Reports:
-        slot_count = max(len(farm.gateways) for _, farm, _ in self._reports.values())
-        goodput_bps = [0.0] * (len(self._reports) * slot_count)
-        rows: list[tuple[float, ...]] = []
-        for sensor, (check_in, farm, relay) in self._reports.items():
-            for gateway_id, rate_bps in check_in.goodput_bps.items():
-                gateway = farm.gateways.get(gateway_id)
-                if gateway is not None and gateway.entry.profile is not None:
-                    goodput_bps[len(rows) * slot_count + gateway.slot] = rate_bps
-            rows.append(
-                (
-                    sensor,
-                    relay,
-                    check_in.boot_count,
-                    check_in.sequence,
-                    check_in.energy_j,
-                    check_in.age_s,
-                    check_in.last_job_round_id,
-                    check_in.has_labels,
-                )
-            )
-        return Reports(
-            np.array(rows, REPORT_DTYPE), np.array(goodput_bps, np.float64).reshape(-1, slot_count)
-        )
 
-    def get_decisions(self, farm: Farm, check_ins: list[CheckIn]) -> list[Decision]:
-        """Return the answers to `check_ins`, which were added before `build_plan`."""
-        gateway_ids = farm.get_gateway_ids()
-        decisions = []
-        for check_in in check_ins:
-            sensor = farm.sensors.get(check_in.sensor_id)
-            if sensor is None:
-                decisions.append(_UNREGISTERED)
-                continue
-            mode, reason, gateway, estimated_j, budget_j, wake_at_s = self._decisions[sensor]
-            wait_s = max(wake_at_s - self._now_s, 0.0) if wake_at_s < math.inf else self._default_wait_s
-            decisions.append(
-                Decision(
-                    _MODES[mode], _REASONS[reason], gateway_ids.get(gateway), estimated_j, budget_j, wait_s
-                )
-            )
-        return decisions
+def _build_decisions(
+    rows: Records, requests: Sequence[PackedCheckIns], now_s: float, default_wait_s: float | None
+) -> list[Decision]:
+    gateway_ids: dict[int, str] = {}
+    for request in requests:
+        gateway_ids |= request.farm.get_gateway_ids()
+    waits_s = np.maximum(rows["wake_at_s"] - now_s, 0.0).tolist()
+    columns = (
+        [_MODES[mode] for mode in rows["mode"].tolist()],
+        [_REASONS[reason] for reason in rows["reason"].tolist()],
+        map(gateway_ids.get, rows["gateway"].tolist()),
+        rows["estimated_j"].tolist(),
+        rows["budget_j"].tolist(),
+        [wait_s if wait_s < math.inf else default_wait_s for wait_s in waits_s],
+    )
+    return list(map(Decision, *columns))

@@ -76,7 +76,10 @@ class Declarations:
             return Rejected(ErrorCode.LIMIT_EXCEEDED, detail)
         self._new_sensor_counts[farm_id] += new_count
         for check_in in request.check_ins:
-            key, order = (farm_id, check_in.sensor_id), get_report_order(check_in)
+            key, order = (
+                (farm_id, check_in.sensor_id),
+                get_report_order(check_in.boot_count, check_in.sequence),
+            )
             sensor = known.get(check_in.sensor_id)
             stored_order = -1 if sensor is None else self._registry.profile_orders[sensor]
             newest_order = self.sensors[key].report_order if key in self.sensors else stored_order

@@ -40,7 +40,7 @@ class PartitionOwner:
         self._tracker = tracker
         self._read_blob = read_blob
         self._log = log
-        self._queue = RequestQueue()
+        self._queue = RequestQueue(log.partition.registry)
         self._wakeup = asyncio.Event()
         self._pacer = CommitPacer(config.commit_interval_s / config.time_scale, config.partition_count)
         self._missing_update_count = math.inf

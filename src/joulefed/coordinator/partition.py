@@ -9,7 +9,7 @@ from joulefed.coordinator.records import Counts, LogPosition
 from joulefed.coordinator.registry import Registry
 from joulefed.learning.aggregation import Accumulator, view_block_sums
 from joulefed.planner.planner import Planner
-from joulefed.planner.types import RoundSpec
+from joulefed.planner.types import Mask, RoundSpec
 from joulefed.protocol.messages import Receipt
 from joulefed.protocol.outcomes import Mode
 from joulefed.protocol.settings import ModelLayout
@@ -47,12 +47,11 @@ class Partition:
         self.registry = Registry()
         self.planner = Planner(seed=index)
         self.retained_rounds: dict[int, RetainedRound] = {}
-        self.now_s = 0.0
         self.segment_count = 0  # Since the last checkpoint.
         self.is_round_active = False
         # The state of one round, from its opening until the checkpoint that follows its end.
         self.spec: RoundSpec | None = None
-        self.checked_in: set[int] = set()
+        self.has_checked_in: Mask = np.zeros(0, bool)  # By sensor.
         self.receipts: dict[int, Receipt] = {}
         self.batch_members: list[tuple[Receipt, list[int]]] = []
         self.accumulator = Accumulator(layout)
@@ -62,24 +61,25 @@ class Partition:
         partition = cls(ref.partition, layout)
         partition.registry = msgspec.msgpack.decode(checkpoint.registry, type=Registry)
         partition.planner = Planner.import_state(checkpoint.planner)
+        partition.has_checked_in = np.zeros(partition.registry.sensor_count, bool)
         partition.apply_checkpoint(checkpoint, ref)
         return partition
 
     def apply_segment(self, segment: Segment, ref: BlobRef) -> None:
         self.position = advance_position(self.position, segment, ref)
         self.segment_count += 1
-        self.now_s = now_s = segment.now_s
+        now_s = segment.now_s
         if segment.opened is not None:
             self.spec, self.is_round_active = segment.opened, True
             self.accumulator = Accumulator(self.layout)
             self.registry.update_counts.clear()
             self.registry.updated_sensors.clear()
-            self.checked_in = set()
+            self.has_checked_in[:] = False
             self.planner.open_round(segment.opened)
         if segment.plan is not None:
             reports, plan = segment.plan.unpack_arrays()
             self.planner.apply_plan(reports, plan, now_s)
-            self.checked_in.update(reports.rows["sensor"].tolist())
+            self.has_checked_in[reports.rows["sensor"]] = True
             for gateway in set(reports.rows["gateway"].tolist()):
                 self.registry.last_check_in_at_s[gateway] = now_s
         if segment.batches:
@@ -90,6 +90,8 @@ class Partition:
             self.planner.declare_gateways(self.registry.register_gateways(segment.gateways))
         if segment.sensors:
             self.planner.declare_sensors(self.registry.register_sensors(segment.sensors))
+            added_count = self.registry.sensor_count - len(self.has_checked_in)
+            self.has_checked_in = np.append(self.has_checked_in, np.zeros(added_count, bool))
         if segment.ended is not None:
             self.is_round_active = False
             self.planner.end_round(segment.ended.is_published, segment.ended.closed_at_s)

@@ -6,6 +6,8 @@ from collections.abc import Callable
 
 import msgspec
 
+from joulefed.coordinator.packing import pack_check_ins
+from joulefed.coordinator.registry import Registry
 from joulefed.coordinator.segments import LoggedRequest
 from joulefed.protocol.messages import Batch, CheckIns, Reply, Retry
 from joulefed.protocol.outcomes import RetryCause
@@ -34,7 +36,8 @@ class QueuedRequest(msgspec.Struct):
 
 
 class RequestQueue:
-    def __init__(self) -> None:
+    def __init__(self, registry: Registry) -> None:
+        self._registry = registry
         self._requests: deque[QueuedRequest] = deque()
         self._size_bytes = 0
         self._gateway_item_counts: dict[str, int] = {}  # By certificate serial; no count is zero.
@@ -49,17 +52,24 @@ class RequestQueue:
         self, sender: Identity, request: LoggedRequest, send_reply: Callable[[Reply], None]
     ) -> None:
         """Queue `request`, or reply with a `Retry` if the queue is full."""
+        if (
+            self.item_count >= self._choose_item_limit(sender, request)
+            or self._size_bytes >= MAX_QUEUED_BYTES
+        ):
+            send_reply(build_overload_reply())
+            return
         queued = QueuedRequest(sender, request, send_reply)
         if isinstance(request, CheckIns):
             queued.item_count += len(request.check_ins) + len(request.lost_jobs)
+            # The decoded objects are in the CPU's cache now, and would not be at the commit.
+            packed = pack_check_ins(self._registry, sender, request)
+            if packed is not None and not packed.has_unknown_sensor:
+                queued.request = packed
         elif isinstance(request, Batch):
             queued.item_count = queued.update_count = len(request.members)
             queued.size_bytes = len(request.blocks) + len(request.weights) + len(request.sums)
-        if self.item_count < self._choose_item_limit(sender, request) and self._size_bytes < MAX_QUEUED_BYTES:
-            self._requests.append(queued)
-            self._adjust_totals(queued, 1)
-        else:
-            send_reply(build_overload_reply())
+        self._requests.append(queued)
+        self._adjust_totals(queued, 1)
 
     def take_requests(self) -> list[QueuedRequest]:
         """Remove the oldest requests, as many as one segment holds."""

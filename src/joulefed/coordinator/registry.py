@@ -10,6 +10,7 @@ from joulefed.coordinator.formats import GatewayEntry, SensorEntry
 from joulefed.planner.types import GATEWAY_DTYPE, SENSOR_DTYPE, Records
 from joulefed.protocol.messages import GatewayProfile
 
+UNKNOWN_SENSOR = -1
 UNDECLARED_PROFILE = GatewayProfile(capacity=0, core_count=1, job_cpu_s=0.0)
 
 

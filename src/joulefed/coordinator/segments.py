@@ -1,22 +1,23 @@
 """Step 1 of a group commit: decide on the waiting requests without changing the partition."""
 
 from collections.abc import Sequence
+from itertools import islice
 
 import numpy as np
 
 from joulefed.coordinator.batches import BatchValidator
-from joulefed.coordinator.check_ins import CheckInBatch
+from joulefed.coordinator.check_ins import plan_check_ins
 from joulefed.coordinator.declarations import Declarations
 from joulefed.coordinator.formats import Segment
+from joulefed.coordinator.packing import PackedCheckIns, pack_check_ins
 from joulefed.coordinator.partition import Partition
 from joulefed.coordinator.records import View
-from joulefed.coordinator.registry import Farm
 from joulefed.coordinator.rounds import build_round_status
 from joulefed.protocol.messages import Batch, CheckIns, Connect, Decisions, Declare, Rejected, Reply
 from joulefed.protocol.outcomes import ErrorCode, RoundPhase
 from joulefed.tls import Identity
 
-LoggedRequest = Connect | Declare | CheckIns | Batch
+LoggedRequest = Connect | Declare | CheckIns | PackedCheckIns | Batch
 
 
 def build_segment(
@@ -30,29 +31,29 @@ def build_segment(
     registry = partition.registry
     status = build_round_status(view, now_s)
     declarations = Declarations(registry, partition.layout, status)
-    check_ins = CheckInBatch(partition, view, now_s)
     outcomes: dict[int, Reply | CheckIns] = {}
     batches: dict[int, tuple[Identity, Batch]] = {}
-    planned: dict[int, tuple[Farm, int, CheckIns]] = {}
+    check_ins: dict[int, PackedCheckIns] = {}
     for index, (sender, request) in enumerate(requests):
-        if isinstance(request, Batch):
+        if isinstance(request, PackedCheckIns):
+            check_ins[index] = request
+        elif isinstance(request, Batch):
             batches[index] = (sender, request)
         elif isinstance(request, Connect):
             outcomes[index] = declarations.connect_gateway(sender, request)
         elif isinstance(request, Declare):
             outcomes[index] = declarations.declare_gateway(sender, request)
-        elif (gateway := registry.find_gateway(sender.farm_id, sender.name)) is None:
+        elif registry.find_gateway(sender.farm_id, sender.name) is None:
             outcomes[index] = Rejected(ErrorCode.STALE_CONNECTION, "send Connect before CheckIns")
-        elif any(check_in.profile is not None for check_in in request.check_ins):
-            outcomes[index] = declarations.declare_sensors(sender.farm_id, request)
+        elif packed := pack_check_ins(registry, sender, request):
+            check_ins[index] = packed
         else:
-            farm = registry.farms[sender.farm_id]
-            check_ins.add_check_ins(farm, gateway.index, request.check_ins)
-            planned[index] = (farm, gateway.index, request)
+            outcomes[index] = declarations.declare_sensors(sender.farm_id, request)
 
-    plan = check_ins.build_plan()
-    for index, (farm, _, request) in planned.items():
-        outcomes[index] = Decisions(check_ins.get_decisions(farm, request.check_ins), status)
+    planned = plan_check_ins(partition, view, list(check_ins.values()), now_s)
+    decisions = iter(planned.decisions)
+    for index, packed in check_ins.items():
+        outcomes[index] = Decisions(list(islice(decisions, packed.check_in_count)), status)
     validator = BatchValidator(partition, view.round, now_s)
     if batches:
         outcomes.update(zip(batches, validator.decide_batches(list(batches.values())), strict=True))
@@ -61,25 +62,23 @@ def build_segment(
         round_id=partition.position.round_id,
         previous=partition.position.newest,
         now_s=now_s,
-        plan=plan,
-        first_check_in_count=check_ins.count_first_check_ins() if is_open else 0,
+        plan=planned.entry,
+        first_check_in_count=planned.first_check_in_count if is_open else 0,
         batches=tuple(validator.accepted),
-        lost_sensors=_find_lost_sensors(partition, list(planned.values())) if is_open else (),
+        lost_sensors=_find_lost_sensors(partition, list(check_ins.values())) if is_open else (),
         gateways=tuple(declarations.gateways.values()),
         sensors=tuple(declarations.sensors.values()),
     )
     return segment, [outcomes[index] for index in range(len(requests))]
 
 
-def _find_lost_sensors(
-    partition: Partition, requests: Sequence[tuple[Farm, int, CheckIns]]
-) -> tuple[int, ...]:
+def _find_lost_sensors(partition: Partition, requests: Sequence[PackedCheckIns]) -> tuple[int, ...]:
     """Return the sensors whose job of this round was reported lost by the job's own gateway."""
     claims = [
-        (farm.sensors[job.sensor_id], gateway)
-        for farm, gateway, request in requests
+        (request.farm.sensors[job.sensor_id], request.gateway)
+        for request in requests
         for job in request.lost_jobs
-        if job.round_id == partition.position.round_id and job.sensor_id in farm.sensors
+        if job.round_id == partition.position.round_id and job.sensor_id in request.farm.sensors
     ]
     if not claims:
         return ()
