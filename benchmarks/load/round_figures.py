@@ -25,6 +25,7 @@ def compute_round_figures(summary: RoundSummary, records: Sequence[RoundRecord],
         "coordinator_delay_fraction": (check_in["p99_s"] + update["p99_s"] + quorum_to_publish_s)
         / round_delay_s,
         "round_delay_s": round_delay_s,
+        "last_fetch_delay_s": max(record.version_fetched_at_s for record in records) - opening_s,
         "publish_delay_s": publish_delay_s,
         "quorum_to_publish_s": quorum_to_publish_s,
         **{f"check_in_{key}": value for key, value in check_in.items()},

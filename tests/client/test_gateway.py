@@ -9,7 +9,7 @@ from joulefed.client import routing
 from joulefed.client.gateway import GatewayClient, RequestRejectedError
 from joulefed.config import ClientConfig, ReplicaAddress
 from joulefed.errors import UnavailableError
-from joulefed.protocol.messages import Decisions, Rejected, Retry, RoundChanged, WatchRound
+from joulefed.protocol.messages import Decisions, FetchModel, Rejected, Retry, RoundChanged, WatchRound
 from joulefed.protocol.outcomes import ErrorCode, RetryCause
 from tests.support.messages import build_check_ins
 
@@ -45,36 +45,43 @@ class ScriptedTransport:
         pass
 
 
-async def send_check_ins(transport, request_count=1):
+async def send_requests(transport, request_count=1, request=CHECK_INS):
     """Return the names of the replicas that gave the final replies."""
     replicas = tuple(ReplicaAddress(name, name, 1) for name in "abc")
     async with GatewayClient(
         ClientConfig(partition_count=1, replicas=replicas, tls=None), "f", transport
     ) as client:
-        replies = await asyncio.gather(*(client.send_request(CHECK_INS) for _ in range(request_count)))
+        replies = await asyncio.gather(*(client.send_request(request) for _ in range(request_count)))
     return {reply.decisions[0] for reply in replies}
 
 
 async def test_failed_requests_share_one_search_and_age_their_reports():
     transport = ScriptedTransport(a=[DEAD], b=[build_redirect("a"), build_redirect("c")], c=[OWNER])
-    assert await send_check_ins(transport, 20) == {"c"}
+    assert await send_requests(transport, 20) == {"c"}
     assert transport.request_counts["b"] == 2
     assert transport.last_request.check_ins[0].age_s > 0
 
 
 async def test_owner_that_fails_one_commit_keeps_its_gateways():
     transport = ScriptedTransport(a=[Retry(RetryCause.UNAVAILABLE, 0.01), OWNER], b=[OWNER], c=[OWNER])
-    assert await send_check_ins(transport) == {"a"}
+    assert await send_requests(transport) == {"a"}
 
 
 @pytest.mark.parametrize("behaviour", [FROZEN, build_redirect(None)])
 async def test_frozen_or_isolated_owner_is_abandoned(monkeypatch, behaviour):
     monkeypatch.setattr(routing, "PROBE_DELAY_S", 0.01)
     monkeypatch.setattr(routing, "RECLAIM_TIMEOUT_S", 0.01)
-    assert await send_check_ins(ScriptedTransport(a=[behaviour], b=[build_redirect("c")], c=[OWNER])) == {"c"}
+    assert await send_requests(ScriptedTransport(a=[behaviour], b=[build_redirect("c")], c=[OWNER])) == {"c"}
+
+
+async def test_fetch_from_a_frozen_owner_is_abandoned(monkeypatch):
+    for name in ("PROBE_DELAY_S", "FETCH_WAIT_S"):
+        monkeypatch.setattr(routing, name, 0.01)
+    transport = ScriptedTransport(a=[FROZEN], b=[build_redirect("c")], c=[OWNER])
+    assert await send_requests(transport, request=FetchModel(0)) == {"c"}
 
 
 async def test_rejection_during_a_search_is_raised():
     transport = ScriptedTransport(a=[DEAD], b=[Rejected(ErrorCode.FORBIDDEN, "revoked")], c=[OWNER])
     with pytest.raises(RequestRejectedError, match="revoked"):
-        await send_check_ins(transport)
+        await send_requests(transport)

@@ -19,6 +19,7 @@ BASE_TIMEOUT_S = 5.0
 MAX_TIMEOUT_DOUBLING_COUNT = 4
 MIN_BACKHAUL_BYTES_PER_S = 10_000
 FETCH_TIMEOUT_S = 120.0
+FETCH_WAIT_S = 13.0  # Two replicas with 1 Gbit/s links send a version to 7,500 gateways in this time.
 PROBE_DELAY_S = 2.0  # No takeover happens earlier, and a probe costs a TLS handshake.
 PROBE_INTERVAL_S = 0.5
 RECLAIM_TIMEOUT_S = 1.0  # An owner whose commit failed in an etcd election usually resumes within this time.
@@ -81,11 +82,10 @@ class OwnerRouter:
     async def send_attempt(self, request: Request, failure_count: int) -> Reply | None:
         """Send `request` to `target` once. Return None if no reply arrived."""
         timeout_s = _compute_timeout(request) * 2 ** min(failure_count // 3, MAX_TIMEOUT_DOUBLING_COUNT)
-        wait_s = request.timeout_s if isinstance(request, messages.WatchRound) else 0.0
-        attempt = _Attempt(self.target, time.monotonic() + wait_s + PROBE_DELAY_S, asyncio.timeout(None))
+        probe_delay_s = _get_expected_wait(request) + PROBE_DELAY_S
+        attempt = _Attempt(self.target, time.monotonic() + probe_delay_s, asyncio.timeout(None))
         self._attempts.add(attempt)
-        if wait_s == 0 and len(self._ranking) > 1 and (self._prober is None or self._prober.done()):
-            self._prober = asyncio.create_task(self._probe_while_slow())
+        probe_timer = asyncio.get_running_loop().call_later(probe_delay_s, self._start_probing)
         try:
             async with attempt.interruption:
                 reply = await self._transport.exchange(self._urls[attempt.target], request, timeout_s)
@@ -93,6 +93,7 @@ class OwnerRouter:
             self.last_error = str(error) or "the partition's owner changed"
             return None
         finally:
+            probe_timer.cancel()
             self._attempts.discard(attempt)
         if not isinstance(reply, Retry):
             self.last_error = None
@@ -117,6 +118,10 @@ class OwnerRouter:
             # Every second failure waits, which also slows a cycle of outdated redirections.
             if self.target == target or failure_count % 2:
                 await sleep_with_backoff(started_at_s)
+
+    def _start_probing(self) -> None:
+        if len(self._ranking) > 1 and (self._prober is None or self._prober.done()):
+            self._prober = asyncio.create_task(self._probe_while_slow())
 
     async def _probe_while_slow(self) -> None:
         """Run until no attempt is slow or about to be."""
@@ -144,6 +149,13 @@ class OwnerRouter:
         for attempt in self._attempts:
             if attempt.target != owner and attempt.interruption.when() is None:
                 attempt.interruption.reschedule(0)
+
+
+def _get_expected_wait(request: Request) -> float:
+    """Return how long a healthy owner may hold `request`."""
+    if isinstance(request, messages.WatchRound):
+        return request.timeout_s
+    return FETCH_WAIT_S if isinstance(request, messages.FetchModel) else 0.0
 
 
 def _compute_timeout(request: Request) -> float:

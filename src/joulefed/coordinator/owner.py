@@ -9,11 +9,11 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from joulefed.config import ReplicaConfig
+from joulefed.coordinator.commit_pacing import CommitPacer
 from joulefed.coordinator.formats import BlobReader, RoundEnd, Segment
 from joulefed.coordinator.history import find_record
 from joulefed.coordinator.log_writer import LogWriter, ViewChangedError
 from joulefed.coordinator.metrics import COMMIT_DURATION, QUEUED_ITEMS
-from joulefed.coordinator.pacing import CommitPacer
 from joulefed.coordinator.queueing import RequestQueue
 from joulefed.coordinator.records import View
 from joulefed.coordinator.segments import LoggedRequest, build_segment

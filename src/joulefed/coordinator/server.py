@@ -14,6 +14,7 @@ from joulefed.coordinator.access import AccessControl, AccessDeniedError
 from joulefed.coordinator.gateway_api import GatewayApi, build_gateway_response
 from joulefed.coordinator.gateway_service import UNAVAILABLE_REPLY, GatewayService
 from joulefed.coordinator.gateway_stream import GatewayStream
+from joulefed.coordinator.model_pacing import ModelPacer
 from joulefed.coordinator.openapi import build_openapi_description
 from joulefed.coordinator.operator_api import OPERATIONS, OperatorApi
 from joulefed.coordinator.replies import ReplyCallback
@@ -44,6 +45,7 @@ class _ProtocolSelector(asyncio.Protocol):
 class Server:
     def __init__(self) -> None:
         self._access = AccessControl()
+        self._pacer = ModelPacer()
         self._service: GatewayService | None = None
         self._apis: tuple[GatewayApi, OperatorApi] | None = None
 
@@ -76,12 +78,14 @@ class Server:
             raise JoulefedError(f"cannot listen on {host}:{port}: {error.strerror}") from error
 
     async def serve_clients(self, worker: Worker) -> None:
-        """Answer gateways and operators, and follow the revocations, until cancelled."""
+        """Answer gateways and operators, and follow revocations and ownership, until cancelled."""
         self._service = GatewayService(worker)
         self._apis = (GatewayApi(self._service), OperatorApi(worker))
         while True:
-            self._access.set_revoked_serials(worker.tracker.view.control.revoked_serials)
-            await worker.tracker.status_changed.wait()
+            view = worker.tracker.view
+            self._access.set_revoked_serials(view.control.revoked_serials)
+            self._pacer.owned_partition_count = sum(head.owner == worker.config.name for head in view.heads)
+            await worker.tracker.view_changed.wait()
 
     def _get_apis(self) -> tuple[GatewayApi, OperatorApi]:
         if self._apis is None:
@@ -93,10 +97,12 @@ class Server:
 
     def _create_stream(self, transport: asyncio.Transport) -> GatewayStream:
         try:
-            return GatewayStream(partial(self._submit_message, self._access.authorize_stream(transport)))
+            return GatewayStream(
+                partial(self._submit_message, self._access.authorize_stream(transport)), self._pacer
+            )
         except AccessDeniedError as error:
             rejection = Rejected(ErrorCode.FORBIDDEN, str(error))
-            return GatewayStream(lambda _, send_reply: send_reply(rejection))
+            return GatewayStream(lambda _, send_reply: send_reply(rejection), self._pacer)
 
     def _submit_message(self, sender: Identity, message: memoryview, send_reply: ReplyCallback) -> None:
         if self._service is None:

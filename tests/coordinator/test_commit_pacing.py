@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from joulefed.coordinator.pacing import BURST_COMMIT_COUNT, MIN_COMMIT_INTERVAL_S, CommitPacer
+from joulefed.coordinator.commit_pacing import BURST_COMMIT_COUNT, MIN_COMMIT_INTERVAL_S, CommitPacer
 
 
 def list_commit_times(pacer, start_s, commit_count):
