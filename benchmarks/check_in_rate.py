@@ -5,50 +5,16 @@ The fleet and the partition count grow with `--cores`, so that every core has th
 
 import argparse
 import asyncio
-import itertools
 import time
-from collections.abc import Iterable
 
-from joulefed.protocol.messages import MAX_ITEMS_PER_REQUEST, CheckIns
 from load.command_line import parse_count, parse_duration, report_progress, run_benchmark
-from load.farms import FarmGateway, connect_fleet, scale_reference_fleet
+from load.farms import connect_fleet, scale_reference_fleet
 from load.resources import measure_cpu_time
+from load.saturation import SaturatingGateway
 from load.testbed import REPLICA_COUNT, add_testbed_options, start_testbed
 
 SENSORS_PER_CORE = 125_000
 WARM_UP_S = 5.0
-
-
-class SaturatingGateway(FarmGateway):
-    async def register_sensors(self) -> None:
-        self.farm.start_period()
-        sensors = range(len(self.farm.sensor_ids))
-        for start in sensors[::MAX_ITEMS_PER_REQUEST]:
-            await self._send_check_ins(sensors[start : start + MAX_ITEMS_PER_REQUEST])
-
-    async def send_continuously(self, request_size: int, start_s: float, end_s: float) -> int:
-        """Return the number of check-ins answered between `start_s` and `end_s`.
-
-        A larger farm has more requests in flight. No sensor is in two of them, which the coordinator
-        would merge.
-        """
-        sensors = range(len(self.farm.sensor_ids))
-        group_count = max(1, len(sensors) // (2 * request_size))
-
-        async def send_group(group: range) -> int:
-            answered_count, cycle = 0, itertools.cycle(group)
-            while time.monotonic() < end_s:
-                count = await self._send_check_ins(itertools.islice(cycle, min(request_size, len(group))))
-                answered_count += count * (start_s <= time.monotonic() < end_s)
-            return answered_count
-
-        return sum(
-            await asyncio.gather(*(send_group(sensors[start::group_count]) for start in range(group_count)))
-        )
-
-    async def _send_check_ins(self, sensors: Iterable[int]) -> int:
-        request = CheckIns(self.status.version, self.farm.build_check_ins(sensors))
-        return len((await self.client.send_request(request)).decisions)
 
 
 async def measure_check_in_rate(options: argparse.Namespace) -> dict:
@@ -58,14 +24,12 @@ async def measure_check_in_rate(options: argparse.Namespace) -> dict:
     async with start_testbed(options, settings, scenario.model, REPLICA_COUNT * core_count) as testbed:
         generators = testbed.generators
         await connect_fleet(testbed, scenario, SaturatingGateway)
-        await generators.call_actors(SaturatingGateway.register_sensors)
+        await generators.call_actors(SaturatingGateway.prepare_requests, options.request_size)
         _, opening_s = await testbed.schedule_round()
         report_progress(f"sending for {WARM_UP_S + options.duration:g} s")
         start_s = opening_s + WARM_UP_S
         sending = asyncio.create_task(
-            generators.call_actors(
-                SaturatingGateway.send_continuously, options.request_size, start_s, start_s + options.duration
-            )
+            generators.call_actors(SaturatingGateway.send_continuously, start_s, start_s + options.duration)
         )
         await asyncio.sleep(start_s - time.monotonic())
         start_cpu_s = measure_cpu_time(generators.processes)

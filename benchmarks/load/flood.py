@@ -8,16 +8,15 @@ from collections import Counter
 from joulefed.client.gateway import GatewayClient
 from joulefed.client.transport import GatewayTransport
 from joulefed.config import ClientConfig
-from joulefed.protocol.codec import compute_partition, rank_replicas
 from joulefed.protocol.messages import CheckIn, CheckIns, Connect, Decisions, Declare
 from load.farms import Farm
+from load.gateway import REPLY_TIMEOUT_S, get_preferred_owner_url
 
 GATEWAY_ID = "gateway"
 REQUEST_SIZE = 64
 # A sensor is rarely in two queued requests, which the coordinator would merge.
 DISTINCT_REQUEST_COUNT = 8
 CLOSED_LOOP_REQUEST_COUNT = 4
-REPLY_TIMEOUT_S = 60.0
 
 
 class FloodRecord:
@@ -34,9 +33,7 @@ class FloodGateway:
         self._transport = GatewayTransport(config.tls)
         self._client = GatewayClient(config, farm_id, self._transport)
         self._farm = farm
-        partition = compute_partition(farm_id, config.partition_count)
-        urls = {replica.name: replica.get_worker_url(partition) for replica in config.replicas}
-        self._owner_url = urls[rank_replicas(list(urls), partition)[0]]
+        self._owner_url = get_preferred_owner_url(config, farm_id)
 
     async def register_sensors(self) -> None:
         client, farm = self._client, self._farm

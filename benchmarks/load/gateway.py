@@ -8,14 +8,21 @@ from joulefed.client.gateway import GatewayClient
 from joulefed.config import ClientConfig
 from joulefed.errors import JoulefedError
 from joulefed.protocol import messages
-from joulefed.protocol.codec import compute_batch_digest
+from joulefed.protocol.codec import compute_batch_digest, compute_partition, rank_replicas
 from joulefed.protocol.messages import GatewayProfile, RoundStatus
 from joulefed.protocol.outcomes import RefusalReason
 from joulefed.protocol.settings import ModelLayout
 from load.updates import UpdateSource
 
+REPLY_TIMEOUT_S = 60.0  # For requests that are not retried.
 # Gateways connect before the measurement. The limit is per generator process.
 _connection_slots = asyncio.Semaphore(128)
+
+
+def get_preferred_owner_url(config: ClientConfig, farm_id: str) -> str:
+    partition = compute_partition(farm_id, config.partition_count)
+    urls = {replica.name: replica.get_worker_url(partition) for replica in config.replicas}
+    return urls[rank_replicas(list(urls), partition)[0]]
 
 
 class GeneratedGateway:
