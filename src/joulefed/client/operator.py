@@ -60,10 +60,11 @@ class OperatorClient(AsyncClosable):
         _check_parameters(parameters)
         deadline_s = time.monotonic() + self._timeout_s
         timeout_s = FIRST_ATTEMPT_TIMEOUT_S
+        partition = parameters.partition if isinstance(parameters, operator.BlobQuery) else 0
         while True:
             causes = []
             for replica in tuple(self._replicas):
-                url, started_at_s = replica.get_worker_url(0), time.monotonic()
+                url, started_at_s = replica.get_worker_url(partition), time.monotonic()
                 try:
                     result = await call_endpoint(
                         self._session, url, endpoint, parameters, timeout_s, self._min_version
