@@ -89,11 +89,13 @@ async def measure_joulefed_rounds(
             round_id, opening_s = await testbed.schedule_round()
             with testbed.monitor_replicas() as usages:
                 results = await testbed.generators.call_actors(DenseGateway.run_round, round_id)
+                replicated_at_s = await testbed.wait_for_all_copies(round_id)  # Its CPU and memory count too.
             end_times_s, acknowledged = zip(*results, strict=True)
             await testbed.verify_round(round_id, options.gateways, acknowledged)
             rounds.append(
                 {
                     "round_s": max(end_times_s) - opening_s,
+                    "third_copy_s": replicated_at_s - opening_s,
                     "cpu_s": max(usage["cpu_s"] for usage in usages.values()),
                     "total_cpu_s": sum(usage["cpu_s"] for usage in usages.values()),
                     "peak_rss_bytes": max(usage["peak_rss_bytes"] for usage in usages.values()),

@@ -1,6 +1,7 @@
 """Three replicas with TLS and fsync, and the generator processes beside them."""
 
 import argparse
+import asyncio
 import os
 import tempfile
 import time
@@ -81,6 +82,20 @@ class Testbed:
         """Return how often a worker has claimed a partition, which it also does after a failed commit."""
         paths = map(self.cluster.get_log_path, self.cluster.replica_configs)
         return sum(path.read_bytes().count(b"ownership_acquired") for path in paths)
+
+    async def wait_for_all_copies(self, round_id: int) -> float:
+        """Return the monotonic time at which every replica holds every segment of the round."""
+        async with asyncio.timeout(READY_TIMEOUT_S):
+            while True:
+                listings = {
+                    frozenset(
+                        path.name for path in config.data_directory.glob(f"blobs/*/{round_id}/segment.*")
+                    )
+                    for config in self.cluster.replica_configs.values()
+                }
+                if len(listings) == 1:
+                    return time.monotonic()
+                await asyncio.sleep(0.1)
 
     async def verify_round(
         self, round_id: int, acknowledged_count: int, acknowledged: Iterable[UpdateTotals]

@@ -9,6 +9,7 @@ from aiohttp import web
 
 from joulefed.config import ReplicaConfig
 from joulefed.errors import UnavailableError
+from joulefed.protocol.codec import rank_replicas
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.runtime.timeouts import limit_wait
 from joulefed.storage.blobs import BlobKind, BlobRef, LocalBlobStore
@@ -20,6 +21,9 @@ from joulefed.storage.repair import Repairer
 
 MIN_WRITE_TIMEOUT_S = 2.0
 MAX_WRITE_TIMEOUT_S = 8.0
+# Sending a larger segment to both peers at once would halve the link's rate for the copy that it needs.
+MAX_EAGER_SEGMENT_BYTES = 4 * 2**20
+HEDGE_DELAY_S = 1.0
 
 
 class ReplicatedBlobStore:
@@ -28,23 +32,27 @@ class ReplicatedBlobStore:
     def __init__(self, config: ReplicaConfig, partition: int, session: aiohttp.ClientSession) -> None:
         self._local = LocalReplica(config.name, LocalBlobStore(config.data_directory, partition))
         self._peers = [PeerReplica(address, partition, session) for address in config.peers]
+        ranking = rank_replicas([replica.name for replica in config.replicas], partition)
+        self._peers.sort(key=lambda peer: ranking.index(peer.name))  # The first is the likely successor.
         self._majority_count = len(config.replicas) // 2 + 1
         self._repairer = Repairer(self._local, self._peers)
         self._writes = BackgroundTasks()
         self._last_write_duration_s = 0.0
 
     async def write_to_majority(self, kind: BlobKind, round_id: int, data: bytes) -> BlobRef:
-        """Return once any majority of the replicas has synced `data`. The remaining write continues."""
+        """Return once any majority of the replicas has synced `data`.
+
+        The remaining write continues. For a large segment it starts only if another write fails or is slow,
+        and otherwise the third replica's repair fetches the segment.
+        """
         ref = BlobRef(self._local.partition, kind, round_id, await compute_digest_async(data))
         # The timeout follows the last duration, so that a majority of slow disks still makes progress.
         timeout_s = min(max(MIN_WRITE_TIMEOUT_S, 2 * self._last_write_duration_s), MAX_WRITE_TIMEOUT_S)
         timeout_s += len(data) / MIN_TRANSFER_BYTES_PER_S
-        writes = {self._writes.start_task(self._local.write_blob(ref, data))}
-        writes.update(self._writes.start_task(peer.write_blob(ref, data, timeout_s)) for peer in self._peers)
         started_at_s = time.monotonic()
         try:
             async with limit_wait(timeout_s):
-                await self._wait_for_majority(writes)
+                await self._write_copies(ref, data, timeout_s)
         except TimeoutError as error:
             raise UnavailableError(f"no majority stored the {kind} within {timeout_s:.1f} s") from error
         finally:
@@ -85,15 +93,37 @@ class ReplicatedBlobStore:
         """Return the local bytes of log blobs per round. `run_repair` adds those from before a restart."""
         return dict(self._local.round_sizes)
 
-    async def _wait_for_majority(self, writes: set[asyncio.Task[None]]) -> None:
-        missing_count = self._majority_count
+    async def _write_copies(self, ref: BlobRef, data: bytes, timeout_s: float) -> None:
+        spare_peers = list(self._peers)
+        writes: dict[asyncio.Task[None], PeerReplica | None] = {
+            self._writes.start_task(self._local.write_blob(ref, data)): None
+        }
+
+        def start_peer_write() -> None:
+            if spare_peers:
+                peer = spare_peers.pop(0)
+                writes[self._writes.start_task(peer.write_blob(ref, data, timeout_s))] = peer
+
+        start_peer_write()
+        is_eager = ref.kind is not BlobKind.SEGMENT or len(data) <= MAX_EAGER_SEGMENT_BYTES
+        if is_eager:
+            start_peer_write()
+        holders: list[PeerReplica | None] = []
         causes: list[str] = []
-        while missing_count > 0:
-            if len(writes) < missing_count:
+        while len(holders) < self._majority_count:
+            if len(holders) + len(writes) < self._majority_count:
                 raise UnavailableError(f"no majority stored the blob: {'; '.join(causes)}")
-            finished, writes = await asyncio.wait(writes, return_when=asyncio.FIRST_COMPLETED)
+            hedge_delay_s = HEDGE_DELAY_S if spare_peers else None
+            finished, _ = await asyncio.wait(
+                writes, timeout=hedge_delay_s, return_when=asyncio.FIRST_COMPLETED
+            )
             for write in finished:
+                replica = writes.pop(write)
                 if error := write.exception():
                     causes.append(str(error))
                 else:
-                    missing_count -= 1
+                    holders.append(replica)
+            if causes or not finished:
+                start_peer_write()
+        if not is_eager:
+            self._peers.sort(key=lambda peer: peer not in holders)  # A paused peer delays only one write.
