@@ -1,6 +1,8 @@
 from msgspec.structs import replace
 
+from joulefed.coordinator.formats import MIN_COMPRESSED_REPORT_COUNT, Segment
 from joulefed.coordinator.partition import Partition
+from joulefed.coordinator.records import decode_stored
 from joulefed.coordinator.replay import replay_log, sum_round_updates
 from joulefed.coordinator.segments import build_segment
 from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM, Accepted, Connect, Declare
@@ -77,3 +79,17 @@ async def test_replay_rebuilds_the_state_of_the_owner():
     assert follower.planner.get_budgets(log.now_s).tolist() == owner.planner.get_budgets(log.now_s).tolist()
     recomputed = await sum_round_updates(log.read_blob, owner.position.update_segment, MODEL.layout)
     assert follower.accumulator.sums[0, 0] == recomputed.sums[0, 0] == 0.25
+
+
+async def test_compressed_plan_is_replayed():
+    log = start_round([f"s{index}" for index in range(MIN_COMPRESSED_REPORT_COUNT)])
+    reply = log.send_request(build_check_ins(log.partition.registry.farms["farm"].sensors, profile=None))
+    newest = log.partition.position.newest
+    entry = decode_stored(log.blobs[newest], Segment).plan
+    assert entry.is_compressed and len(entry.unpack_assignments()) == 0
+    assert entry.unpack_arrays()[1].decisions["budget_j"].tolist() == [
+        item.budget_j for item in reply.decisions
+    ]
+    follower = await replay_log(log.read_blob, Partition(0, MODEL.layout), newest)
+    assert follower.position == log.partition.position
+    assert follower.planner.get_budgets(0.0).tolist() == log.partition.planner.get_budgets(0.0).tolist()

@@ -3,16 +3,21 @@
 from collections.abc import Awaitable, Callable
 
 import numpy as np
+import zstandard
 from numpy.typing import NDArray
 
 from joulefed.coordinator.records import LogPosition, Stored
-from joulefed.planner.types import DECISION_DTYPE, REPORT_DTYPE, Plan, Reports, RoundSpec
+from joulefed.planner.types import DECISION_DTYPE, REPORT_DTYPE, Plan, Records, Reports, RoundSpec
 from joulefed.protocol.messages import Batch, GatewayProfile, Receipt, Row, SensorProfile
 from joulefed.protocol.operator import RoundSummary
 from joulefed.protocol.settings import ModelLayout, RoundSettings
 from joulefed.storage.blobs import BlobRef
 
 BlobReader = Callable[[BlobRef], Awaitable[bytes]]
+
+MIN_COMPRESSED_REPORT_COUNT = 32
+_COMPRESSOR = zstandard.ZstdCompressor(level=1)
+_DECOMPRESSOR = zstandard.ZstdDecompressor()
 
 
 class GatewayEntry(Row, frozen=True):
@@ -49,20 +54,28 @@ class PlanEntry(Row, frozen=True):
     goodput_bps: bytes
     assignments: bytes
     decisions: bytes
+    is_compressed: bool = False  # Each of the other fields is then one Zstandard frame.
 
     @classmethod
     def pack_arrays(cls, reports: Reports, plan: Plan) -> "PlanEntry":
         arrays = (reports.rows, reports.goodput_bps, plan.assignments, plan.decisions)
-        return cls(*(array.tobytes() for array in arrays))
+        is_compressed = len(reports.rows) >= MIN_COMPRESSED_REPORT_COUNT
+        rows, goodput_bps, assignments, decisions = (
+            _COMPRESSOR.compress(array.tobytes()) if is_compressed else array.tobytes() for array in arrays
+        )
+        return cls(rows, goodput_bps, assignments, decisions, is_compressed)
 
     def unpack_arrays(self) -> tuple[Reports, Plan]:
-        rows = np.frombuffer(self.reports, REPORT_DTYPE)
-        return (
-            Reports(rows, np.frombuffer(self.goodput_bps, "<f8").reshape(len(rows), -1)),
-            Plan(
-                np.frombuffer(self.assignments, DECISION_DTYPE), np.frombuffer(self.decisions, DECISION_DTYPE)
-            ),
-        )
+        rows = np.frombuffer(self._decompress_field(self.reports), REPORT_DTYPE)
+        goodput_bps = np.frombuffer(self._decompress_field(self.goodput_bps), "<f8").reshape(len(rows), -1)
+        decisions = np.frombuffer(self._decompress_field(self.decisions), DECISION_DTYPE)
+        return Reports(rows, goodput_bps), Plan(self.unpack_assignments(), decisions)
+
+    def unpack_assignments(self) -> Records:
+        return np.frombuffer(self._decompress_field(self.assignments), DECISION_DTYPE)
+
+    def _decompress_field(self, data: bytes) -> bytes:
+        return _DECOMPRESSOR.decompress(data) if self.is_compressed else data
 
 
 class LogEntry(Stored, frozen=True, kw_only=True):

@@ -22,9 +22,9 @@ def advance_position(position: LogPosition, segment: Segment, ref: BlobRef) -> L
         position = replace(position, round_id=segment.round_id, counts=Counts(), update_segment=None)
     counts = Counts(update_count=sum(len(accepted.sensors) for accepted in segment.batches))
     if segment.plan is not None:
-        _, plan = segment.plan.unpack_arrays()
-        offload_count = int(np.count_nonzero(plan.assignments["mode"] == Mode.OFFLOAD.value))
-        counts += Counts(segment.first_check_in_count, len(plan.assignments), offload_count)
+        assignments = segment.plan.unpack_assignments()
+        offload_count = int(np.count_nonzero(assignments["mode"] == Mode.OFFLOAD.value))
+        counts += Counts(segment.first_check_in_count, len(assignments), offload_count)
     return replace(
         position,
         sequence=position.sequence + 1,
