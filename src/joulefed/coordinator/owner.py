@@ -29,6 +29,8 @@ NEAR_QUORUM_FRACTION = 0.97
 MAX_OPENING_WAIT_S = 1.0
 CHECKPOINT_DELAY_S = 20.0  # On the cluster clock; the gateways fetch the new version first.
 MAX_IDLE_SEGMENT_COUNT = 2000
+READ_COALESCING_S = 0.04
+MIN_COALESCED_REQUEST_COUNT = 64  # In the previous commit.
 
 
 class PartitionOwner:
@@ -43,6 +45,7 @@ class PartitionOwner:
         self._queue = RequestQueue(log.partition.registry)
         self._wakeup = asyncio.Event()
         self._pacer = CommitPacer(config.commit_interval_s / config.time_scale, config.partition_count)
+        self._committed_request_count = 0
         self._missing_update_count = math.inf
         self.partition = log.partition
 
@@ -130,10 +133,22 @@ class PartitionOwner:
         elif read_due_s <= time_s:
             await self._tracker.read_view()
         else:
-            self._wakeup.clear()
-            await wait_for_event(
-                self._wakeup, min(commit_due_s, self._log.heartbeat_due_s, read_due_s) - time_s
+            await self._wait_for_requests(
+                min(commit_due_s, self._log.heartbeat_due_s, read_due_s) - time_s, is_open
             )
+
+    async def _wait_for_requests(self, timeout_s: float, is_open: bool) -> None:
+        self._wakeup.clear()
+        if (
+            is_open
+            and self._queue.item_count
+            and self._committed_request_count >= MIN_COALESCED_REQUEST_COUNT
+        ):
+            # Requests wait for the commit in any case. Blocking the loop leaves them in their sockets, and
+            # reading many at once costs far less than waking up for each (journal/batching.md).
+            time.sleep(min(timeout_s, READ_COALESCING_S))
+            timeout_s = 0.0
+        await wait_for_event(self._wakeup, timeout_s)
 
     def _is_commit_urgent(self) -> bool:
         return self._queue.fills_segment or self._queue.update_count >= max(self._missing_update_count, 1)
@@ -159,6 +174,7 @@ class PartitionOwner:
         started_at_s = time.monotonic()
         self._pacer.record_commit(started_at_s)
         taken = self._queue.take_requests()
+        self._committed_request_count = len(taken)
         try:
             requests = [(queued.sender, queued.request) for queued in taken]
             segment, outcomes = build_segment(self.partition, view, requests, now_s)
