@@ -25,6 +25,7 @@ from joulefed.runtime.timeouts import wait_for_event
 from joulefed.tls import Identity
 
 TRANSITION_POLL_INTERVAL_S = 0.03  # While the round is about to open, close or publish.
+MAX_CLUSTER_POLLS_PER_S = 200
 NEAR_QUORUM_FRACTION = 0.97
 MAX_OPENING_WAIT_S = 1.0
 CHECKPOINT_DELAY_S = 20.0  # On the cluster clock; the gateways fetch the new version first.
@@ -45,6 +46,11 @@ class PartitionOwner:
         self._queue = RequestQueue(log.partition.registry)
         self._wakeup = asyncio.Event()
         self._pacer = CommitPacer(config.commit_interval_s / config.time_scale, config.partition_count)
+        self._poll_interval_s = TRANSITION_POLL_INTERVAL_S
+        if log.partition.index > 0:  # Only the leader's polls delay the close.
+            self._poll_interval_s = max(
+                TRANSITION_POLL_INTERVAL_S, config.partition_count / MAX_CLUSTER_POLLS_PER_S
+            )
         self._committed_request_count = 0
         self._missing_update_count = math.inf
         self.partition = log.partition
@@ -162,7 +168,7 @@ class PartitionOwner:
 
     def _schedule_read(self, view: View, opening_s: float) -> float:
         """Heartbeats refresh the view often enough, except around a change of the round's phase."""
-        poll_s = self._tracker.current_at_s + TRANSITION_POLL_INTERVAL_S
+        poll_s = self._tracker.current_at_s + self._poll_interval_s
         is_near_quorum = self._missing_update_count <= (1 - NEAR_QUORUM_FRACTION) * view.round.quorum + 100
         is_close_near = is_near_quorum and self._missing_update_count < view.round.quorum
         if len(view.heads) > 1 and (is_close_near or view.round.phase is RoundPhase.CLOSED):

@@ -28,6 +28,7 @@ from joulefed.storage.replication import ReplicatedBlobStore
 
 RETRY_INTERVAL_S = 0.1
 PRELOAD_FRACTION = 0.4  # Of the failover timeout: how long before a takeover the replay starts.
+MAX_VIEW_AGE_FRACTION = 0.8  # Of the failover timeout.
 CLAIM_ATTEMPT_COUNT = 5
 SUMS_TIMEOUT_S = 2.0
 
@@ -128,7 +129,21 @@ class Worker:
                 await self._replay_to_head(view)
             else:
                 self._partition = None
-            await asyncio.sleep(min(max(due_s - time.monotonic(), 0.01), timeout_s / HEARTBEATS_PER_TIMEOUT))
+            await self._wait_for_next_read(due_s)
+
+    async def _wait_for_next_read(self, takeover_due_s: float) -> None:
+        """Wait one heartbeat interval, or longer while arriving segments show that the owner is alive."""
+        timeout_s, started_at_s = self.config.failover_timeout_s, time.monotonic()
+        latest_s = min(
+            max(takeover_due_s, started_at_s + 0.01), started_at_s + MAX_VIEW_AGE_FRACTION * timeout_s
+        )
+        while True:
+            read_at_s = (
+                max(started_at_s, self.blobs.get_last_receive_time()) + timeout_s / HEARTBEATS_PER_TIMEOUT
+            )
+            if (delay_s := min(read_at_s, latest_s) - time.monotonic()) <= 0:
+                return
+            await asyncio.sleep(max(delay_s, 0.001))
 
     async def _claim_head(self, view: View) -> LogWriter | None:
         """Replay first and swap last, so that the head is never held by a worker that cannot serve."""

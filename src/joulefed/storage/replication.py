@@ -35,6 +35,7 @@ class ReplicatedBlobStore:
         ranking = rank_replicas([replica.name for replica in config.replicas], partition)
         self._peers.sort(key=lambda peer: ranking.index(peer.name))  # The first is the likely successor.
         self._majority_count = len(config.replicas) // 2 + 1
+        self._peer_api = PeerApi(self._local)
         self._repairer = Repairer(self._local, self._peers)
         self._writes = BackgroundTasks()
         self._last_write_duration_s = 0.0
@@ -73,7 +74,11 @@ class ReplicatedBlobStore:
 
     def get_routes(self) -> list[web.RouteDef]:
         """Return the peer endpoints. The caller must restrict them to replica certificates."""
-        return PeerApi(self._local).get_routes()
+        return self._peer_api.get_routes()
+
+    def get_last_receive_time(self) -> float:
+        """Return the monotonic time at which a peer last stored a blob here."""
+        return self._peer_api.received_at_s
 
     async def catch_up(self, require_all_peers: bool) -> None:
         """Retry until this replica holds the newest rounds' blobs and all that have one copy elsewhere."""
