@@ -84,13 +84,11 @@ class Testbed:
         return sum(path.read_bytes().count(b"ownership_acquired") for path in paths)
 
     async def wait_for_all_copies(self, round_id: int) -> float:
-        """Return the monotonic time at which every replica holds every segment of the round."""
+        """Return the monotonic time at which every replica holds every staged batch of the round."""
         async with asyncio.timeout(READY_TIMEOUT_S):
             while True:
                 listings = {
-                    frozenset(
-                        path.name for path in config.data_directory.glob(f"blobs/*/{round_id}/segment.*")
-                    )
+                    frozenset(path.name for path in config.data_directory.glob(f"blobs/*/{round_id}/batch.*"))
                     for config in self.cluster.replica_configs.values()
                 }
                 if len(listings) == 1:

@@ -20,12 +20,5 @@ def test_each_idle_period_allows_one_burst():
         assert gaps_s[BURST_COMMIT_COUNT:] == pytest.approx(1.0)
 
 
-def test_urgent_commits_delay_the_next_one_by_at_most_one_interval():
-    pacer = CommitPacer(1.0, 1)
-    for _ in range(100):
-        pacer.record_commit(5.0)
-    assert pacer.due_at_s == 6.0
-
-
 def test_many_partitions_lengthen_the_interval():
     assert np.diff(list_commit_times(CommitPacer(0.1, 20), 0.0, 30))[-1] == pytest.approx(0.5)

@@ -10,7 +10,7 @@ import numpy as np
 from joulefed.coordinator.formats import BlobReader, Checkpoint, RoundRecord, Segment
 from joulefed.coordinator.partition import Partition
 from joulefed.coordinator.records import View, decode_stored
-from joulefed.coordinator.replay import list_log
+from joulefed.coordinator.replay import list_log, read_segment
 from joulefed.learning.validation import find_batch_errors
 from joulefed.planner.guard import BudgetViolationError, check_plan
 from joulefed.protocol.outcomes import RoundPhase
@@ -64,7 +64,7 @@ class LogChecker:
                 checkpoint = decode_stored(await self._read_blob(ref), Checkpoint)
                 partition = Partition.load_checkpoint(checkpoint, ref, layout)
             elif partition is not None:
-                segment = decode_stored(await self._read_blob(ref), Segment)
+                segment = await read_segment(self._read_blob, ref)
                 self._check_segment(partition, segment, ref)
                 partition.apply_segment(segment, ref)
         return PartitionFindings(first_round_id, self._updates, self._violations)

@@ -16,7 +16,6 @@ class CommitPacer:
         self.due_at_s = -math.inf
 
     def record_commit(self, time_s: float) -> None:
-        """An urgent commit, which starts before `due_at_s`, delays the next one by at most one interval."""
         oldest_token_at_s = time_s - (BURST_COMMIT_COUNT - 1) * self._interval_s
-        self._next_token_at_s = min(max(self._next_token_at_s, oldest_token_at_s), time_s) + self._interval_s
+        self._next_token_at_s = max(self._next_token_at_s, oldest_token_at_s) + self._interval_s
         self.due_at_s = max(self._next_token_at_s, time_s + MIN_COMMIT_INTERVAL_S)

@@ -39,7 +39,7 @@ class AcceptedBatch(Row, frozen=True):
     receipt: Receipt
     gateway: int
     sensors: list[int]
-    batch: Batch
+    batch: Batch  # Stored without its sums if the blob with the receipt's digest holds the whole batch.
 
 
 class RoundEnd(Row, frozen=True):

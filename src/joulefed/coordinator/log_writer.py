@@ -18,6 +18,7 @@ from joulefed.coordinator.records import (
     get_head_key,
 )
 from joulefed.coordinator.retention import choose_retained_round
+from joulefed.coordinator.staging import BatchStager
 from joulefed.coordinator.views import ViewTracker
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.storage.blobs import BlobKind, BlobRef
@@ -56,6 +57,7 @@ class LogWriter:
         self._head_revision = head_revision
         self._writes = BackgroundTasks()
         self.partition = partition
+        self.stager = BatchStager(partition, blobs)
         self.swapped_at_s = time.monotonic()
 
     @property
@@ -75,7 +77,9 @@ class LogWriter:
         if segment.is_empty:
             await self._advance_head(self.partition.position, view)
             return
-        ref = await self._write_blob(BlobKind.SEGMENT, segment.round_id, segment)
+        ref = await self._write_blob(
+            BlobKind.SEGMENT, segment.round_id, self.stager.remove_staged_sums(segment, view)
+        )
         await self._advance_head(advance_position(self.partition.position, segment, ref), view)
         self.partition.apply_segment(segment, ref)
 

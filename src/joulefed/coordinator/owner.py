@@ -19,8 +19,9 @@ from joulefed.coordinator.records import View
 from joulefed.coordinator.segments import LoggedRequest, build_segment
 from joulefed.coordinator.views import ViewTracker
 from joulefed.planner.types import RoundSpec
-from joulefed.protocol.messages import CheckIns, Reply, Retry
+from joulefed.protocol.messages import Batch, CheckIns, Reply, Retry
 from joulefed.protocol.outcomes import RetryCause, RoundPhase
+from joulefed.runtime.tasks import BackgroundTasks, wait_for_first
 from joulefed.runtime.timeouts import wait_for_event
 from joulefed.tls import Identity
 
@@ -45,6 +46,8 @@ class PartitionOwner:
         self._log = log
         self._queue = RequestQueue(log.partition.registry)
         self._wakeup = asyncio.Event()
+        self._is_released = asyncio.Event()
+        self._tasks = BackgroundTasks()
         self._pacer = CommitPacer(config.commit_interval_s / config.time_scale, config.partition_count)
         self._poll_interval_s = TRANSITION_POLL_INTERVAL_S
         if log.partition.index > 0:  # Only the leader's polls delay the close.
@@ -58,6 +61,24 @@ class PartitionOwner:
     def submit_request(
         self, sender: Identity, request: LoggedRequest, send_reply: Callable[[Reply], None]
     ) -> None:
+        if isinstance(request, Batch) and self._log.stager.claim_batch(sender, request):
+            self._tasks.start_task(self._stage_batch(sender, request, send_reply))
+        else:
+            self._queue_request(sender, request, send_reply)
+
+    async def _stage_batch(self, sender: Identity, batch: Batch, send_reply: Callable[[Reply], None]) -> None:
+        try:
+            await wait_for_first(
+                self._log.stager.stage_batch(batch, self._tracker.view), self._is_released.wait()
+            )
+        finally:
+            self._queue_request(sender, batch, send_reply)
+            if self._is_released.is_set():
+                self.release_requests()
+
+    def _queue_request(
+        self, sender: Identity, request: LoggedRequest, send_reply: Callable[[Reply], None]
+    ) -> None:
         was_empty = self._queue.item_count == 0
         self._queue.add_request(sender, request, send_reply)
         if was_empty or self._is_commit_urgent():
@@ -65,6 +86,7 @@ class PartitionOwner:
 
     def release_requests(self) -> None:
         """Tell every waiting request to retry. Called once the loop has ended."""
+        self._is_released.set()
         self._queue.reply_to_all_requests(Retry(RetryCause.UNAVAILABLE, 0.1))
         QUEUED_ITEMS.set(0)
 
@@ -178,7 +200,8 @@ class PartitionOwner:
     async def _commit_requests(self, view: View, now_s: float) -> None:
         """Commit the oldest requests as one segment; reply only after the swap has succeeded."""
         started_at_s = time.monotonic()
-        self._pacer.record_commit(started_at_s)
+        if not self._is_commit_urgent():
+            self._pacer.record_commit(started_at_s)
         taken = self._queue.take_requests()
         self._committed_request_count = len(taken)
         try:

@@ -2,10 +2,14 @@
 
 from collections.abc import Callable, Iterable
 
+import msgspec
+from msgspec.structs import replace
+
 from joulefed.coordinator.formats import BlobReader, Checkpoint, LogEntry, Segment
 from joulefed.coordinator.partition import Partition, accumulate_batches
 from joulefed.coordinator.records import decode_stored
 from joulefed.learning.aggregation import Accumulator
+from joulefed.protocol.messages import Batch
 from joulefed.protocol.settings import ModelLayout
 from joulefed.storage.blobs import BlobKind, BlobRef
 
@@ -30,15 +34,30 @@ async def list_log(
     return refs[::-1]
 
 
+async def read_segment(read_blob: BlobReader, ref: BlobRef) -> Segment:
+    """Return the segment with the sums of its staged batches."""
+    segment = decode_stored(await read_blob(ref), Segment)
+    batches = list(segment.batches)
+    for index, accepted in enumerate(batches):
+        if not accepted.batch.sums:
+            batch_ref = BlobRef(
+                ref.partition, BlobKind.BATCH, ref.round_id, accepted.receipt.batch_digest.hex()
+            )
+            batches[index] = replace(
+                accepted, batch=msgspec.msgpack.decode(await read_blob(batch_ref), type=Batch)
+            )
+    return replace(segment, batches=tuple(batches))
+
+
 async def replay_log(read_blob: BlobReader, partition: Partition, newest: BlobRef | None) -> Partition:
     """Return the state at `newest`: `partition` advanced, or a new object if there is a later checkpoint."""
     applied = partition.position.newest
     for ref in await list_log(read_blob, newest, lambda ref: ref != applied):
-        data = await read_blob(ref)
         if ref.kind is BlobKind.CHECKPOINT:
-            partition = Partition.load_checkpoint(decode_stored(data, Checkpoint), ref, partition.layout)
+            checkpoint = decode_stored(await read_blob(ref), Checkpoint)
+            partition = Partition.load_checkpoint(checkpoint, ref, partition.layout)
         else:
-            partition.apply_segment(decode_stored(data, Segment), ref)
+            partition.apply_segment(await read_segment(read_blob, ref), ref)
     return partition
 
 
@@ -54,5 +73,5 @@ async def sum_segments(read_blob: BlobReader, refs: Iterable[BlobRef], layout: M
     """Return the sums of the batches in the segments `refs`, added in that order."""
     accumulator = Accumulator(layout)
     for ref in refs:
-        accumulate_batches(accumulator, decode_stored(await read_blob(ref), Segment), layout)
+        accumulate_batches(accumulator, await read_segment(read_blob, ref), layout)
     return accumulator

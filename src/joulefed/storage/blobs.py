@@ -24,13 +24,14 @@ logger = structlog.get_logger()
 
 class BlobKind(StrEnum):
     SEGMENT = "segment"
+    BATCH = "batch"
     CHECKPOINT = "checkpoint"
     RECEIPTS = "receipts"
     MODEL = "model"
     RECORD = "record"
 
 
-LOG_KINDS = frozenset({BlobKind.SEGMENT, BlobKind.CHECKPOINT, BlobKind.RECEIPTS})
+LOG_KINDS = frozenset({BlobKind.SEGMENT, BlobKind.BATCH, BlobKind.CHECKPOINT, BlobKind.RECEIPTS})
 FILE_NAME_PATTERN = re.compile(rf"(?:{'|'.join(BlobKind)})\.[0-9a-f]{{64}}")
 
 

@@ -21,8 +21,6 @@ from joulefed.storage.repair import Repairer
 
 MIN_WRITE_TIMEOUT_S = 2.0
 MAX_WRITE_TIMEOUT_S = 8.0
-# Sending a larger segment to both peers at once would halve the link's rate for the copy that it needs.
-MAX_EAGER_SEGMENT_BYTES = 4 * 2**20
 HEDGE_DELAY_S = 1.0
 
 
@@ -43,8 +41,9 @@ class ReplicatedBlobStore:
     async def write_to_majority(self, kind: BlobKind, round_id: int, data: bytes) -> BlobRef:
         """Return once any majority of the replicas has synced `data`.
 
-        The remaining write continues. For a large segment it starts only if another write fails or is slow,
-        and otherwise the third replica's repair fetches the segment.
+        The remaining write continues. For a staged batch it starts only if another write fails or is slow,
+        and otherwise the third replica's repair fetches the batch. Sending it to both peers at once
+        would halve the link's rate for the copy that the acknowledgement needs.
         """
         ref = BlobRef(self._local.partition, kind, round_id, await compute_digest_async(data))
         # The timeout follows the last duration, so that a majority of slow disks still makes progress.
@@ -110,7 +109,7 @@ class ReplicatedBlobStore:
                 writes[self._writes.start_task(peer.write_blob(ref, data, timeout_s))] = peer
 
         start_peer_write()
-        is_eager = ref.kind is not BlobKind.SEGMENT or len(data) <= MAX_EAGER_SEGMENT_BYTES
+        is_eager = ref.kind is not BlobKind.BATCH
         if is_eager:
             start_peer_write()
         holders: list[PeerReplica | None] = []
