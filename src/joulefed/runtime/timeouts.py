@@ -7,6 +7,22 @@ from contextlib import asynccontextmanager, suppress
 TICK_COUNT = 10
 
 
+class _Countdown:
+    """A recursive closure would form a cycle, which keeps the task's result until a garbage collection."""
+
+    def __init__(self, timeout: asyncio.Timeout, tick_s: float) -> None:
+        self._timeout = timeout
+        self._tick_s = tick_s
+        self._count_tick(0)
+
+    def _count_tick(self, tick_count: int) -> None:
+        loop = asyncio.get_running_loop()
+        if tick_count == TICK_COUNT:
+            self._timeout.reschedule(loop.time())
+        else:
+            self.timer = loop.call_later(self._tick_s, self._count_tick, tick_count + 1)
+
+
 @asynccontextmanager
 async def limit_wait(timeout_s: float) -> AsyncIterator[None]:
     """Raise `TimeoutError` after `TICK_COUNT` consecutive timers that add up to `timeout_s`.
@@ -14,22 +30,12 @@ async def limit_wait(timeout_s: float) -> AsyncIterator[None]:
     After a stall, `asyncio.timeout` fires before the loop reads a response that arrived in time. Here
     a stall of any length consumes one timer.
     """
-    loop = asyncio.get_running_loop()
-    timer: asyncio.TimerHandle
     async with asyncio.timeout(None) as timeout:
-
-        def count_tick(tick_count: int) -> None:
-            nonlocal timer
-            if tick_count == TICK_COUNT:
-                timeout.reschedule(loop.time())
-            else:
-                timer = loop.call_later(timeout_s / TICK_COUNT, count_tick, tick_count + 1)
-
-        timer = loop.call_later(timeout_s / TICK_COUNT, count_tick, 1)
+        countdown = _Countdown(timeout, timeout_s / TICK_COUNT)
         try:
             yield
         finally:
-            timer.cancel()
+            countdown.timer.cancel()
 
 
 async def wait_for_event(event: asyncio.Event, timeout_s: float) -> None:
