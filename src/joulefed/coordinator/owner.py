@@ -31,7 +31,7 @@ NEAR_QUORUM_FRACTION = 0.97
 MAX_OPENING_WAIT_S = 1.0
 CHECKPOINT_DELAY_S = 20.0  # On the cluster clock; the gateways fetch the new version first.
 MAX_IDLE_SEGMENT_COUNT = 2000
-READ_COALESCING_S = 0.04
+READ_COALESCING_S = 0.1
 MIN_COALESCED_REQUEST_COUNT = 64  # In the previous commit.
 
 
@@ -162,21 +162,22 @@ class PartitionOwner:
             await self._tracker.read_view()
         else:
             await self._wait_for_requests(
-                min(commit_due_s, self._log.heartbeat_due_s, read_due_s) - time_s, is_open
+                min(commit_due_s, self._log.heartbeat_due_s, read_due_s) - time_s, view
             )
 
-    async def _wait_for_requests(self, timeout_s: float, is_open: bool) -> None:
+    async def _wait_for_requests(self, timeout_s: float, view: View) -> None:
         self._wakeup.clear()
-        if (
-            is_open
-            and self._queue.item_count
-            and self._committed_request_count >= MIN_COALESCED_REQUEST_COUNT
-        ):
+        is_busy = self._queue.item_count > 0 and self._committed_request_count >= MIN_COALESCED_REQUEST_COUNT
+        if is_busy and view.round.phase is RoundPhase.OPEN and not self._is_close_near(view):
             # Requests wait for the commit in any case. Blocking the loop leaves them in their sockets, and
             # reading many at once costs far less than waking up for each (journal/batching.md).
             time.sleep(min(timeout_s, READ_COALESCING_S))
             timeout_s = 0.0
         await wait_for_event(self._wakeup, timeout_s)
+
+    def _is_close_near(self, view: View) -> bool:
+        is_near_quorum = self._missing_update_count <= (1 - NEAR_QUORUM_FRACTION) * view.round.quorum + 100
+        return is_near_quorum and self._missing_update_count < view.round.quorum
 
     def _is_commit_urgent(self) -> bool:
         return self._queue.fills_segment or self._queue.update_count >= max(self._missing_update_count, 1)
@@ -191,9 +192,7 @@ class PartitionOwner:
     def _schedule_read(self, view: View, opening_s: float) -> float:
         """Heartbeats refresh the view often enough, except around a change of the round's phase."""
         poll_s = self._tracker.current_at_s + self._poll_interval_s
-        is_near_quorum = self._missing_update_count <= (1 - NEAR_QUORUM_FRACTION) * view.round.quorum + 100
-        is_close_near = is_near_quorum and self._missing_update_count < view.round.quorum
-        if len(view.heads) > 1 and (is_close_near or view.round.phase is RoundPhase.CLOSED):
+        if len(view.heads) > 1 and (self._is_close_near(view) or view.round.phase is RoundPhase.CLOSED):
             return poll_s
         return max(poll_s, opening_s)
 
