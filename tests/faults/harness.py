@@ -50,6 +50,8 @@ class Setup(msgspec.Struct, frozen=True):
     uses_proxies: bool = True
     uses_disk_images: bool = False
     planted_bug: str = ""
+    # Unless 0, a batch with larger sums is staged, and small commits use compression and read coalescing.
+    max_inline_sums_bytes: int = 0
 
 
 class ProxiedCluster(LocalCluster):
@@ -207,6 +209,7 @@ async def open_harness(directory: Path, setup: Setup) -> AsyncIterator[Harness]:
             )
             stack.callback(replica.disk.close)
             replica.control.planted_bug = setup.planted_bug.encode()
+            replica.control.max_inline_sums_bytes = setup.max_inline_sums_bytes
             # Separate machines have unrelated monotonic clocks.
             replica.control.monotonic_offset_s = random.Random(f"{setup.seed}/{name}").uniform(0, 1e5)
         stack.enter_context(cluster)

@@ -74,6 +74,9 @@ async def run_schedule(schedule: Schedule, directory: Path) -> Result:
         result.errors += [f"client: {error!r}" for error in harness.fleet.context.errors]
     save_history(directory / "history.msgpack", harness.history)
     result.violations = check_history(load_history(directory / "history.msgpack"))
+    for replica in harness.replicas.values():
+        result.counts += replica.read_counters()
+    result.counts["schedules.with_staged_batches"] = int("batches.committed_staged" in result.counts)
     result.counts = dict(result.counts + count_outcomes(harness.history))
     result.duration_s = time.monotonic() - started_at_s
     return result
@@ -123,7 +126,9 @@ async def _inject_faults(harness: Harness, schedule: Schedule, counts: Counter) 
 
     tasks = []
     try:
-        for index, step in enumerate(schedule.steps):
+        steps = [*schedule.staging_steps, *schedule.steps]
+        # With negative indexes for `staging_steps`, the other steps' generators do not depend on them.
+        for index, step in enumerate(steps, start=-len(schedule.staging_steps)):
             generator = random.Random(f"{schedule.setup.seed}/{index}")
             replica = await wait_for_trigger(harness, step.trigger, generator)
             fault = Fault(harness, replica or harness.find_leader(), step.duration_s, generator)

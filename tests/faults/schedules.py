@@ -6,6 +6,7 @@ A seed fixes the setup and the steps. It does not fix the interleaving of the pr
 import random
 
 import msgspec
+from msgspec.structs import replace
 
 from joulefed.protocol.outcomes import PolicyName
 from tests.faults.harness import Setup
@@ -28,16 +29,31 @@ class Schedule(msgspec.Struct, frozen=True):
     steps: list[Step]
     # After the faults, wait a period for each round instead of opening it with an operator's call.
     recovers_without_operator: bool = True
+    staging_steps: list[Step] = []  # These run before `steps`.
 
 
 # For a machine of any speed: no fault or overload makes a round miss a deadline of a real minute.
 QUICK_SETUP = Setup(deadline_s=3000.0, fleet=FleetShape(sensor_count=160, farm_count=5))
+SINGLE_UPDATE_SUMS_BYTES = 4096  # As `max_inline_sums_bytes`, it mixes staged and inline batches.
+
+_COMMON_TRIGGERS = [trigger for trigger in Trigger if trigger is not Trigger.BATCH_WRITTEN]
+_STAGING_KINDS = (
+    "kill_replica",
+    "pause_replica_for_a_round",
+    "cut_power",
+    "cut_all_power",
+    "fail_fsync",
+    "fill_disk",
+    "erase_disk",
+    "restore_old_disk",
+)
 
 
 def create_schedule(seed: int) -> Schedule:
     """Every third seed repeats one kind of fault alone, taking the kinds in turn. The others mix kinds.
 
     Every fourth seed adds real gateway daemons and sensors, and their faults.
+    Half of the seeds stage batches, and start with a fault between a staged write and its commit.
     """
     generator = random.Random(seed)
     is_mix = seed % 3 != 0
@@ -57,7 +73,7 @@ def create_schedule(seed: int) -> Schedule:
         Step(
             kind=kind,
             trigger=generator.choice(
-                (*Trigger, Trigger.WAKE_STORM, Trigger.UPLOAD_PEAK, Trigger.UPLOAD_PEAK)
+                (*_COMMON_TRIGGERS, Trigger.WAKE_STORM, Trigger.UPLOAD_PEAK, Trigger.UPLOAD_PEAK)
             ),
             duration_s=generator.uniform(0.1, 5.0),
             targets_peer=generator.random() < 0.3,
@@ -69,4 +85,17 @@ def create_schedule(seed: int) -> Schedule:
         trigger = generator.choice((Trigger.WAKE_STORM, Trigger.UPLOAD_PEAK))
         step = Step(kind, trigger, generator.uniform(0.1, 5.0), next_after_s=generator.uniform(0.0, 2.0))
         steps.insert(generator.randrange(len(steps)), step)
-    return Schedule(setup, steps)
+    schedule = Schedule(setup, steps)
+    return _add_staging(schedule, kinds) if seed // 3 % 2 else schedule
+
+
+def _add_staging(schedule: Schedule, allowed_kinds: list[str]) -> Schedule:
+    generator = random.Random(f"{schedule.setup.seed}/staging")
+    setup = replace(schedule.setup, max_inline_sums_bytes=generator.choice((1, SINGLE_UPDATE_SUMS_BYTES)))
+    step = Step(
+        kind=generator.choice([kind for kind in _STAGING_KINDS if kind in allowed_kinds]),
+        trigger=Trigger.BATCH_WRITTEN,
+        duration_s=generator.uniform(0.1, 5.0),
+        targets_peer=generator.random() < 0.3,
+    )
+    return replace(schedule, setup=setup, staging_steps=[step])

@@ -17,9 +17,9 @@ from tests.faults.triggers import Trigger, wait_for_trigger
 
 
 @contextlib.asynccontextmanager
-async def start_with_bug(directory, planted_bug):
+async def start_with_bug(directory, planted_bug, **setup_fields):
     """Yield a fault that targets the leader, and lasts until the test ends."""
-    setup = replace(QUICK_SETUP, partition_count=1, planted_bug=planted_bug)
+    setup = replace(QUICK_SETUP, partition_count=1, planted_bug=planted_bug, **setup_fields)
     async with open_harness(directory, setup) as harness, asyncio.timeout(2 * STAGE_TIMEOUT_S):
         await publish_first_round(harness)
         yield Fault(harness, harness.find_leader(), 2 * STAGE_TIMEOUT_S, random.Random(0))
@@ -36,6 +36,11 @@ async def test_acknowledgement_before_replication_is_reported(tmp_path):
     async with start_with_bug(tmp_path, "acknowledge_before_replication") as fault:
         for peer in fault.shuffle_peers():
             peer.control.fsync_delay_s = 0.3
+        await wait_for_violation(fault.harness, "saved.no_majority")
+
+
+async def test_staged_batch_without_replication_is_reported(tmp_path):
+    async with start_with_bug(tmp_path, "stage_batches_locally", max_inline_sums_bytes=1) as fault:
         await wait_for_violation(fault.harness, "saved.no_majority")
 
 

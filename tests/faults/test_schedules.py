@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from tests.faults.kinds import FAULT_KINDS
 from tests.faults.runner import run_schedule
-from tests.faults.schedules import QUICK_SETUP, Schedule, Step, create_schedule
+from tests.faults.schedules import QUICK_SETUP, SINGLE_UPDATE_SUMS_BYTES, Schedule, Step, create_schedule
 from tests.faults.triggers import Trigger
 
 SCHEDULES = {
@@ -21,8 +21,9 @@ SCHEDULES = {
         ],
     ),
     "power_loss_and_old_disk": (
-        replace(QUICK_SETUP, partition_count=1),
+        replace(QUICK_SETUP, partition_count=1, max_inline_sums_bytes=SINGLE_UPDATE_SUMS_BYTES),
         [
+            Step("pause_replica_for_a_round", Trigger.BATCH_WRITTEN),
             Step("cut_all_power", Trigger.UPLOAD_PEAK, 0.5),
             Step("leave_majority_with_old_disk", Trigger.UPLOAD_PEAK, 0.0),
         ],
@@ -45,13 +46,18 @@ SCHEDULES = {
 
 @pytest.mark.parametrize("name", SCHEDULES)
 def test_promises_hold_and_rounds_resume(name, tmp_path):
-    result = uvloop.run(run_schedule(Schedule(*SCHEDULES[name], recovers_without_operator=False), tmp_path))
+    schedule = Schedule(*SCHEDULES[name], recovers_without_operator=False)
+    result = uvloop.run(run_schedule(schedule, tmp_path))
     assert result.has_passed, f"{result.format_report()}\nThe logs are in {tmp_path}"
     assert result.counts["rounds.published"] >= 2
     assert result.counts["updates.duplicate"] > 0
+    if schedule.setup.max_inline_sums_bytes:
+        assert result.counts["batches.committed_staged"] > 0
+        assert result.counts["plans.compressed"] > 0
 
 
 def test_200_seeds_cover_every_kind_of_fault_and_every_trigger():
-    steps = [step for seed in range(200) for step in create_schedule(seed).steps]
+    schedules = map(create_schedule, range(200))
+    steps = [step for schedule in schedules for step in (*schedule.staging_steps, *schedule.steps)]
     assert {step.kind for step in steps} == FAULT_KINDS.keys()
     assert {step.trigger for step in steps} == set(Trigger)

@@ -25,6 +25,7 @@ class Trigger(StrEnum):
     CHECKPOINT_WRITTEN = "checkpoint_written"
     MODEL_WRITTEN = "model_written"
     RECORD_WRITTEN = "record_written"
+    BATCH_WRITTEN = "batch_written"  # Requires `Setup.max_inline_sums_bytes`.
 
 
 async def wait_for_trigger(harness: Harness, trigger: Trigger, generator: random.Random) -> Replica | None:

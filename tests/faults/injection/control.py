@@ -7,6 +7,7 @@ from pathlib import Path
 
 DIRECTORY_VARIABLE = "JOULEFED_FAULT_DIRECTORY"
 SYNC_LOG_NAME = "syncs.jsonl"
+COUNTER_LOG_NAME = "counters.log"
 REPOSITORY_DIRECTORY = Path(__file__).absolute().parents[3]
 _STARTUP_DIRECTORY = Path(__file__).absolute().with_name("startup")
 
@@ -21,6 +22,7 @@ class Control(ctypes.Structure):
         ("breakpoint", ctypes.c_char * 16),  # A worker waits after writing a blob of this kind to a majority.
         ("is_at_breakpoint", ctypes.c_bool),
         ("planted_bug", ctypes.c_char * 32),
+        ("max_inline_sums_bytes", ctypes.c_int),  # 0: the product's thresholds apply.
     )
 
 

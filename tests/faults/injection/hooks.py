@@ -9,7 +9,13 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from tests.faults.injection.control import DIRECTORY_VARIABLE, SYNC_LOG_NAME, Control, map_control
+from tests.faults.injection.control import (
+    COUNTER_LOG_NAME,
+    DIRECTORY_VARIABLE,
+    SYNC_LOG_NAME,
+    Control,
+    map_control,
+)
 from tests.faults.injection.patching import wrap_method
 from tests.faults.markers import find_markers
 
@@ -24,6 +30,11 @@ def install_hooks() -> None:
     os.fdatasync = _wrap_fsync(os.fdatasync, control, log_descriptor)
     _skew_clocks(control)
     if "joulefed.coordinator" in sys.orig_argv:
+        from tests.faults.injection.thresholds import install_counters, lower_thresholds
+
+        install_counters(directory / COUNTER_LOG_NAME)
+        if control.max_inline_sums_bytes:
+            lower_thresholds(control.max_inline_sums_bytes)
         _install_breakpoint(control)
     if control.planted_bug:
         from tests.faults.injection.planted_bugs import PLANTED_BUGS

@@ -1,7 +1,13 @@
-"""Replacement of the product's methods inside its own processes."""
+"""Replacement of the product's methods and constants inside its own processes."""
 
 import functools
 from collections.abc import Callable
+
+
+def replace_attribute(owner: object, name: str, value: object) -> None:
+    """Set the attribute `name` of `owner`, or raise AttributeError if it does not exist."""
+    getattr(owner, name)
+    setattr(owner, name, value)
 
 
 def wrap_method(owner: type) -> Callable[[Callable], None]:

@@ -26,6 +26,15 @@ def acknowledge_before_replication() -> None:
         return ref
 
 
+def stage_batches_locally() -> None:
+    @wrap_method(ReplicatedBlobStore)
+    async def _write_copies(original, store, ref, data, timeout_s):
+        if ref.kind is BlobKind.BATCH:
+            await store._local.write_blob(ref, data)
+        else:
+            await original(store, ref, data, timeout_s)
+
+
 def remove_fence() -> None:
     @wrap_method(ViewTracker)
     async def swap_values(original, tracker, expected, values):
@@ -51,5 +60,11 @@ def remove_start_gate() -> None:
 
 PLANTED_BUGS = {
     function.__name__: function
-    for function in (acknowledge_before_replication, remove_fence, remove_duplicate_check, remove_start_gate)
+    for function in (
+        acknowledge_before_replication,
+        stage_batches_locally,
+        remove_fence,
+        remove_duplicate_check,
+        remove_start_gate,
+    )
 }

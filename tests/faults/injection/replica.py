@@ -4,13 +4,14 @@ import asyncio
 import contextlib
 import resource
 import signal
+from collections import Counter
 from collections.abc import Callable, Iterator
 
 import psutil
 
 from joulefed.cluster.local import LocalCluster
 from joulefed.errors import InputError
-from tests.faults.injection.control import create_environment, map_control
+from tests.faults.injection.control import COUNTER_LOG_NAME, create_environment, map_control
 from tests.faults.injection.disk import Disk
 
 _FULL_DISK_FILE_BYTES = 100
@@ -25,6 +26,9 @@ class Replica:
         self.disk = disk_type(cluster.replica_configs[name].data_directory, directory, self.control)
         self.lock = asyncio.Lock()  # Held by a fault that stops the processes or changes the disk.
         self._cluster = cluster
+        self._counter_log = directory / COUNTER_LOG_NAME
+        # A line that started below the size limit of a full disk could be truncated.
+        self._counter_log.write_text("\n" * _FULL_DISK_FILE_BYTES)
         cluster.environments[name] = create_environment(directory)
 
     def start(self) -> None:
@@ -37,6 +41,9 @@ class Replica:
     def send_signal(self, signal_number: int) -> None:
         if self._cluster.is_running(self.name):
             self._cluster.signal_replica(self.name, signal_number)
+
+    def read_counters(self) -> Counter:
+        return Counter(self._counter_log.read_text().split())
 
     def list_processes(self) -> list[psutil.Process]:
         """Return the supervisor, followed by etcd and the workers."""

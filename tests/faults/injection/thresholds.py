@@ -1,0 +1,65 @@
+"""Hooks that make a small fleet reach staging, compression and read coalescing, and count their uses."""
+
+import contextlib
+import os
+import time
+from pathlib import Path
+from types import SimpleNamespace
+
+from joulefed.coordinator import formats, owner, staging
+from joulefed.coordinator.log_writer import LogWriter
+from joulefed.storage.blobs import BlobKind
+from joulefed.storage.replication import ReplicatedBlobStore
+from tests.faults.injection.patching import replace_attribute, wrap_method
+
+
+def lower_thresholds(max_inline_sums_bytes: int) -> None:
+    replace_attribute(staging, "MAX_INLINE_SUMS_BYTES", max_inline_sums_bytes)
+    replace_attribute(formats, "MIN_COMPRESSED_REPORT_COUNT", 2)
+    replace_attribute(owner, "MIN_COALESCED_REQUEST_COUNT", 2)
+    # Offsets the owner's fixed margin of 100 updates: at quorum=100, coalescing ends after 80 updates.
+    replace_attribute(owner, "NEAR_QUORUM_FRACTION", 1.8)
+
+
+def install_counters(log_path: Path) -> None:
+    """Append a line with a counter's name to `log_path` for each increment."""
+    descriptor = os.open(log_path, os.O_WRONLY | os.O_APPEND)
+
+    def increment_counter(name: str) -> None:
+        with contextlib.suppress(OSError):  # A full disk loses the increment.
+            os.write(descriptor, f"{name}\n".encode())
+
+    @wrap_method(LogWriter)
+    async def commit_segment(original, writer, segment, view):
+        stored = writer.stager.remove_staged_sums(segment, view)
+        staged_digests = set(writer.stager._epoch_revisions)
+        await original(writer, segment, view)
+        for accepted in stored.batches:
+            if not accepted.batch.sums:
+                increment_counter("batches.committed_staged")
+            elif accepted.receipt.batch_digest in staged_digests:
+                increment_counter("batches.committed_inline_after_epoch_change")
+            else:
+                increment_counter("batches.committed_inline")
+        if segment.plan is not None:
+            increment_counter("plans.compressed" if segment.plan.is_compressed else "plans.uncompressed")
+
+    @wrap_method(ReplicatedBlobStore)
+    async def write_to_majority(original, store, kind, *arguments, **options):
+        ref = await original(store, kind, *arguments, **options)
+        if kind is BlobKind.BATCH:
+            increment_counter("batch_blobs.written")
+        return ref
+
+    @wrap_method(ReplicatedBlobStore)
+    async def read_blob(original, store, ref):
+        # Unlike `Path.exists`, `os.access` does not raise on a failed disk.
+        if ref.kind is BlobKind.BATCH and not os.access(store._local._store.get_path(ref), os.F_OK):
+            increment_counter("batch_blobs.read_without_local_copy")
+        return await original(store, ref)
+
+    def sleep_and_count(duration_s: float) -> None:
+        increment_counter("reads.coalesced")
+        time.sleep(duration_s)
+
+    replace_attribute(owner, "time", SimpleNamespace(**vars(time) | {"sleep": sleep_and_count}))
