@@ -7,7 +7,6 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from joulefed.coordinator.gateway_stream import MAX_UNSENT_REPLY_COUNT, GatewayStream
-from joulefed.coordinator.model_pacing import ModelPacer
 from joulefed.coordinator.replies import CHUNK_BYTES, ModelSelection
 from joulefed.protocol.codec import decode_reply
 from joulefed.protocol.endpoints import MAX_STREAM_REQUEST_BYTES
@@ -22,7 +21,9 @@ class Connection:
     def __init__(self):
         self.requests = []
         self.transport = Mock(spec=asyncio.Transport, is_closing=lambda: False)
-        self.stream = GatewayStream(lambda *request: self.requests.append(request), ModelPacer())
+        self.stream = GatewayStream(
+            lambda *request: self.requests.append(request), lambda transfer: transfer.start_sending()
+        )
         self.stream.connection_made(self.transport)
 
     def send_request(self, request_id):

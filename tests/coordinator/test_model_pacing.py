@@ -18,11 +18,11 @@ async def link(monkeypatch):
     """100 transfers on a stopped clock. At the minimum rate, each takes one second."""
     link = SimpleNamespace(time_s=0.0, started=[], delivered=set())
     monkeypatch.setattr(model_pacing, "time", SimpleNamespace(monotonic=lambda: link.time_s))
-    pacer = ModelPacer()
+    link.pacer = pacer = ModelPacer()
     pacer.owned_partition_count = 2
     for index in range(100):
         callbacks = partial(link.started.append, index), partial(link.delivered.__contains__, index)
-        pacer.add_transfer(Transfer(MIN_REPLICA_BYTES_PER_S / 2, *callbacks))
+        pacer.add_transfer("a", Transfer(MIN_REPLICA_BYTES_PER_S / 2, *callbacks))
     assert len(link.started) == MAX_UNDELIVERED_COUNT
     return link
 
@@ -31,6 +31,13 @@ async def test_each_delivery_starts_one_transfer(link):
     link.delivered |= {1, 5}
     await wait_until(lambda: len(link.started) > MAX_UNDELIVERED_COUNT)
     assert link.started == list(range(MAX_UNDELIVERED_COUNT + 2))
+
+
+async def test_gateway_with_many_transfers_does_not_delay_another(link):
+    link.pacer.add_transfer("b", Transfer(1, partial(link.started.append, "b"), lambda: False))
+    link.delivered |= {1, 5}
+    await wait_until(lambda: len(link.started) > MAX_UNDELIVERED_COUNT)
+    assert link.started[MAX_UNDELIVERED_COUNT:] == [MAX_UNDELIVERED_COUNT, "b"]
 
 
 async def test_transfers_start_at_the_minimum_rate_without_any_delivery(link):

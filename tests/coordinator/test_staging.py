@@ -1,12 +1,17 @@
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
 from joulefed.audit.auditor import audit_log
 from joulefed.coordinator import staging
+from joulefed.coordinator.partition import Partition
 from joulefed.coordinator.replay import read_segment
 from joulefed.coordinator.segments import build_segment
 from joulefed.coordinator.staging import BatchStager
 from joulefed.errors import UnavailableError
+from joulefed.protocol.settings import MAX_PARAMETER_COUNT, ModelLayout
+from joulefed.storage.backlog import Backlog
 from joulefed.storage.blobs import BlobKind, BlobRef, compute_digest
 from tests.support.memory_log import GATEWAY, start_round
 from tests.support.messages import build_constant_batch
@@ -61,9 +66,32 @@ async def test_segment_keeps_the_sums_after_a_failed_write_or_a_new_epoch(log, i
     )
 
 
+async def test_staged_batches_of_the_largest_model_leave_backlog_for_a_segment(log):
+    backlog, pending_kinds = Backlog("replica"), []
+
+    class StalledBlobStore:
+        async def write_to_majority(self, kind, round_id, data):
+            with backlog.admit_write(len(data)):
+                pending_kinds.append(kind)
+                await asyncio.Future()
+
+    store, batch = StalledBlobStore(), replace(BATCH, sums=bytes(4 * MAX_PARAMETER_COUNT))
+    stager = BatchStager(Partition(0, ModelLayout(1, MAX_PARAMETER_COUNT)), store)
+    writes = [
+        *(stager.stage_batch(batch, log.view) for _ in range(8)),
+        store.write_to_majority(BlobKind.SEGMENT, 1, b""),
+    ]
+    tasks = [asyncio.create_task(write) for write in writes]
+    await asyncio.sleep(0)
+    for task in tasks:
+        task.cancel()
+    assert set(pending_kinds) == {BlobKind.BATCH, BlobKind.SEGMENT}
+
+
 def test_each_job_permits_one_staged_batch(log):
     stager = BatchStager(log.partition, None)
     for batch in (replace(BATCH, sums=b"small"), replace(BATCH, round_id=2), build_constant_batch(1, 0, "z")):
         assert not stager.claim_batch(GATEWAY, batch)
+    assert not stager.claim_batch(GATEWAY, replace(BATCH, sums=bytes(2**20)))  # Larger than the model.
     assert not stager.claim_batch(replace(GATEWAY, farm_id="other"), BATCH)
     assert [stager.claim_batch(GATEWAY, BATCH) for _ in range(2)] == [True, False]

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 from functools import partial
 
 from joulefed.coordinator.gateway_service import MAX_REQUESTS_PER_GATEWAY, build_size_rejection
-from joulefed.coordinator.model_pacing import ModelPacer, Transfer
+from joulefed.coordinator.model_pacing import Transfer
 from joulefed.coordinator.replies import (
     CHUNK_BYTES,
     ModelSelection,
@@ -28,12 +28,14 @@ MAX_UNSENT_REPLY_COUNT = 4 * MAX_REQUESTS_PER_GATEWAY
 
 class GatewayStream(FrameProtocol):
     def __init__(
-        self, submit_message: Callable[[memoryview, ReplyCallback], None], pacer: ModelPacer
+        self,
+        submit_message: Callable[[memoryview, ReplyCallback], None],
+        add_transfer: Callable[[Transfer], None],
     ) -> None:
         super().__init__(MAX_STREAM_REQUEST_BYTES)
         self._submit_message = submit_message
-        self._pacer = pacer
-        self._unsent_count = 0  # Includes the replies that wait in `pacer`.
+        self._add_transfer = add_transfer
+        self._unsent_count = 0  # Includes the replies that wait in the pacer.
         self._unsent_replies: deque[Iterator[bytes | memoryview]] = deque()
         self._is_writable = True
 
@@ -62,7 +64,7 @@ class GatewayStream(FrameProtocol):
         if isinstance(reply, ModelSelection):
             chunks = reply.encode_chunks(FRAME_HEADER.pack(request_id, reply.size_bytes))
             self._unsent_count += 1
-            self._pacer.add_transfer(
+            self._add_transfer(
                 Transfer(reply.size_bytes, partial(self._send_chunks, chunks), self._is_drained)
             )
         else:

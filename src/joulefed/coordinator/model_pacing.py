@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -25,13 +25,14 @@ class ModelPacer:
 
     def __init__(self) -> None:
         self.owned_partition_count = 0  # Of the replica, whose workers share the link.
-        self._waiting: deque[Transfer] = deque()
+        self._waiting: OrderedDict[str, deque[Transfer]] = OrderedDict()  # By gateway, served round-robin.
         self._undelivered: list[Transfer] = []
         self._due_at_s = 0.0
 
-    def add_transfer(self, transfer: Transfer) -> None:
-        self._waiting.append(transfer)
-        if len(self._waiting) == 1:
+    def add_transfer(self, gateway_serial: str, transfer: Transfer) -> None:
+        was_idle = not self._waiting
+        self._waiting.setdefault(gateway_serial, deque()).append(transfer)
+        if was_idle:
             self._due_at_s = max(self._due_at_s, time.monotonic())
             self._start_transfers()
 
@@ -41,7 +42,10 @@ class ModelPacer:
         recent = self._undelivered[-MAX_UNDELIVERED_COUNT:]
         self._undelivered = [transfer for transfer in recent if not transfer.is_delivered()]
         while self._waiting and (len(self._undelivered) < MAX_UNDELIVERED_COUNT or self._due_at_s <= now_s):
-            transfer = self._waiting.popleft()
+            gateway_serial, transfers = self._waiting.popitem(last=False)
+            transfer = transfers.popleft()
+            if transfers:
+                self._waiting[gateway_serial] = transfers
             self._due_at_s = min(self._due_at_s, now_s) + transfer.size_bytes / bytes_per_s
             self._undelivered.append(transfer)
             transfer.start_sending()

@@ -61,7 +61,11 @@ class PartitionOwner:
     def submit_request(
         self, sender: Identity, request: LoggedRequest, send_reply: Callable[[Reply], None]
     ) -> None:
-        if isinstance(request, Batch) and self._log.stager.claim_batch(sender, request):
+        if (
+            isinstance(request, Batch)
+            and self._tracker.view.round.phase is RoundPhase.OPEN
+            and self._log.stager.claim_batch(sender, request)
+        ):
             self._tasks.start_task(self._stage_batch(sender, request, send_reply))
         else:
             self._queue_request(sender, request, send_reply)

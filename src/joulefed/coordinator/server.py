@@ -97,12 +97,13 @@ class Server:
 
     def _create_stream(self, transport: asyncio.Transport) -> GatewayStream:
         try:
-            return GatewayStream(
-                partial(self._submit_message, self._access.authorize_stream(transport)), self._pacer
-            )
+            sender = self._access.authorize_stream(transport)
         except AccessDeniedError as error:
             rejection = Rejected(ErrorCode.FORBIDDEN, str(error))
-            return GatewayStream(lambda _, send_reply: send_reply(rejection), self._pacer)
+            return GatewayStream(lambda _, send_reply: send_reply(rejection), lambda _: None)
+        return GatewayStream(
+            partial(self._submit_message, sender), partial(self._pacer.add_transfer, sender.serial)
+        )
 
     def _submit_message(self, sender: Identity, message: memoryview, send_reply: ReplyCallback) -> None:
         if self._service is None:

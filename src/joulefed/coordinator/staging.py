@@ -12,8 +12,10 @@ from joulefed.coordinator.partition import Partition
 from joulefed.coordinator.records import View
 from joulefed.coordinator.registry import UNKNOWN_SENSOR
 from joulefed.errors import UnavailableError
+from joulefed.learning.blocks import VALUE_DTYPE
 from joulefed.protocol.codec import encode_message
 from joulefed.protocol.messages import Batch
+from joulefed.storage import backlog
 from joulefed.storage.blobs import BlobKind
 from joulefed.storage.metadata import EPOCH_KEY
 from joulefed.storage.replication import ReplicatedBlobStore
@@ -29,7 +31,10 @@ class BatchStager:
     def __init__(self, partition: Partition, blobs: ReplicatedBlobStore) -> None:
         self._partition = partition
         self._blobs = blobs
-        self._write_slots = asyncio.Semaphore(MAX_CONCURRENT_WRITE_COUNT)
+        self._model_bytes = VALUE_DTYPE.itemsize * partition.layout.block_count * partition.layout.block_size
+        # A backlog that staged batches fill would refuse the segment that commits them.
+        write_count = max(backlog.MAX_BYTES // (2 * self._model_bytes), 1)
+        self._write_slots = asyncio.Semaphore(min(write_count, MAX_CONCURRENT_WRITE_COUNT))
         self._round_id = 0
         self._claimed_sensors: set[int] = set()
         self._epoch_revisions: dict[bytes, int] = {}  # By batch digest: the revision before the write.
@@ -37,7 +42,8 @@ class BatchStager:
     def claim_batch(self, sender: Identity, batch: Batch) -> bool:
         """Return whether to stage `batch`. One blob per job bounds the blobs of refused batches."""
         partition = self._partition
-        if len(batch.sums) <= MAX_INLINE_SUMS_BYTES or batch.round_id != partition.position.round_id:
+        is_large = MAX_INLINE_SUMS_BYTES < len(batch.sums) <= self._model_bytes
+        if not is_large or batch.round_id != partition.position.round_id:
             return False
         if batch.round_id != self._round_id:
             self._round_id, self._claimed_sensors, self._epoch_revisions = batch.round_id, set(), {}
