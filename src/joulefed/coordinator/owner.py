@@ -27,6 +27,7 @@ from joulefed.tls import Identity
 
 TRANSITION_POLL_INTERVAL_S = 0.03  # While the round is about to open, close or publish.
 MAX_CLUSTER_POLLS_PER_S = 200
+LEADER_POLL_FRACTION = 0.1  # Of the round's age: a short round can pass its quorum between two heartbeats.
 NEAR_QUORUM_FRACTION = 0.97
 MAX_OPENING_WAIT_S = 1.0
 CHECKPOINT_DELAY_S = 20.0  # On the cluster clock; the gateways fetch the new version first.
@@ -198,6 +199,14 @@ class PartitionOwner:
         poll_s = self._tracker.current_at_s + self._poll_interval_s
         if len(view.heads) > 1 and (self._is_close_near(view) or view.round.phase is RoundPhase.CLOSED):
             return poll_s
+        if len(view.heads) > 1 and self.partition.index == 0 and view.round.phase is RoundPhase.OPEN:
+            clock = self._tracker.clock
+            return (
+                poll_s
+                + LEADER_POLL_FRACTION
+                * max(clock.get_time() - view.round.opened_at_s, 0.0)
+                / clock.time_scale
+            )
         return max(poll_s, opening_s)
 
     async def _commit_requests(self, view: View, now_s: float) -> None:

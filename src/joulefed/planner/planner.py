@@ -173,6 +173,7 @@ class Planner:
             reachable_count=count or 0.0,
             has_forecast=count is not None,
             sustainable_count=self._statistics.sustainable_count,
+            sensor_count=self.fleet.sensors.row_count,
         )
 
     def explain_sensor(self, sensor: int, now_s: float) -> Explanation:

@@ -91,6 +91,7 @@ class Outlook(msgspec.Struct, frozen=True, array_like=True):
     lossless_count: int = 0  # Updates by the deadline if no further job is lost.
     variance: float = 0.0  # Of the number of updates by the target time.
     supply_curve: bytes = b""  # See forecast/curve.py.
+    sensor_count: int = 0  # Between rounds: the declared sensors.
 
 
 class Explanation(msgspec.Struct, frozen=True):

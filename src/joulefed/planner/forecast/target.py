@@ -95,9 +95,14 @@ def _sum_partitions(
 ) -> _Totals:
     current = [peer for peer in peers if peer.round_id == state.spec.round_id]
     with_curve = [peer for peer in current if peer.supply_curve]
-    # For a moment, a peer without a curve is assumed to resemble this partition; then, to be empty.
+    # For a moment, a peer without a curve is assumed to supply as much per sensor; then, to be empty.
     is_starting = state.get_elapsed_time(now_s) < state.arrivals.first_arrival_s + PEER_GRACE_S
-    assumed_count = (len(peers) - len(with_curve)) * is_starting
+    own_count = max(state.fleet.sensors.row_count, 1)
+    assumed_count = is_starting * sum(
+        (peer.sensor_count or own_count) / own_count
+        for peer in peers
+        if peer.round_id != state.spec.round_id or not peer.supply_curve
+    )
     total_curve = own_curve * (1 + assumed_count)
     for peer in with_curve:
         curve = _decode_cached_curve(peer.supply_curve)
