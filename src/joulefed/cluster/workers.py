@@ -12,7 +12,11 @@ from joulefed.cluster.processes import set_parent_death_signal, stop_process
 from joulefed.runtime.tasks import wait_for_first
 
 # With these, glibc reuses a segment's buffers instead of mapping new pages for each (journal/scaling.md).
-ALLOCATOR_SETTINGS = {"MALLOC_MMAP_THRESHOLD_": str(32 * 2**20), "MALLOC_TRIM_THRESHOLD_": str(256 * 2**20)}
+ALLOCATOR_SETTINGS = {
+    "MALLOC_ARENA_MAX": "1",
+    "MALLOC_MMAP_THRESHOLD_": str(32 * 2**20),
+    "MALLOC_TRIM_THRESHOLD_": str(256 * 2**20),
+}
 
 logger = structlog.get_logger()
 
