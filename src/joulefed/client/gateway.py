@@ -5,13 +5,13 @@ from typing import overload
 
 from msgspec.structs import replace
 
-from joulefed.client.routing import MIN_BACKOFF_S, OwnerRouter, sleep_with_backoff
+from joulefed.client.routing import MIN_BACKOFF_S, OwnerRouter, is_overload_reply, sleep_with_backoff
 from joulefed.client.transport import GatewayTransport
 from joulefed.config import ClientConfig
 from joulefed.errors import JoulefedError
 from joulefed.protocol import messages
 from joulefed.protocol.messages import Reply, Request, Retry
-from joulefed.protocol.outcomes import ErrorCode, RetryCause
+from joulefed.protocol.outcomes import ErrorCode
 from joulefed.runtime.closing import AsyncClosable
 
 
@@ -63,7 +63,7 @@ class GatewayClient(AsyncClosable):
                 raise RequestRejectedError(reply.code, reply.detail)
             if reply is not None and not isinstance(reply, Retry):
                 return reply
-            is_overloaded = reply is not None and reply.cause is RetryCause.OVERLOADED
+            is_overloaded = is_overload_reply(reply)
             if not is_overloaded and router.target == target:
                 router.start_search()
             if is_overloaded or failure_count:

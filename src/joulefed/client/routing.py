@@ -15,8 +15,9 @@ from joulefed.protocol.codec import compute_partition, rank_replicas
 from joulefed.protocol.messages import Reply, Request, Retry
 from joulefed.protocol.outcomes import RetryCause
 
-BASE_TIMEOUT_S = 5.0
-MAX_TIMEOUT_DOUBLING_COUNT = 4
+BASE_TIMEOUT_S = 15.0  # Above any wait in an owner's queue: a resent request doubles its work.
+PROBE_TIMEOUT_S = 5.0
+MAX_TIMEOUT_DOUBLING_COUNT = 2
 MIN_BACKHAUL_BYTES_PER_S = 10_000
 FETCH_TIMEOUT_S = 120.0
 FETCH_WAIT_S = 13.0  # Two replicas with 1 Gbit/s links send a version to 7,500 gateways in this time.
@@ -28,6 +29,10 @@ MAX_BACKOFF_S = 15.0
 BACKOFF_FRACTION = 0.1  # Of the time since the first failure.
 
 _PROBE = messages.WatchRound(min_version=0, timeout_s=0)
+
+
+def is_overload_reply(reply: Reply | None) -> bool:
+    return isinstance(reply, Retry) and reply.cause is RetryCause.OVERLOADED
 
 
 async def sleep_with_backoff(started_at_s: float, min_delay_s: float = MIN_BACKOFF_S) -> None:
@@ -99,6 +104,7 @@ class OwnerRouter:
             self.last_error = None
         if isinstance(reply, messages.Decisions | messages.Accepted):
             self._confirm_owner(attempt.target)
+        if isinstance(reply, messages.Decisions | messages.Accepted) or is_overload_reply(reply):
             self._next_probe_at_s = time.monotonic() + PROBE_DELAY_S
         return reply
 
@@ -107,7 +113,7 @@ class OwnerRouter:
         for failure_count in itertools.count():
             target = self.target
             reply = await self.send_attempt(_PROBE, failure_count)
-            if reply is not None and (not isinstance(reply, Retry) or reply.cause is RetryCause.OVERLOADED):
+            if reply is not None and (not isinstance(reply, Retry) or is_overload_reply(reply)):
                 return
             if self.target != target:
                 continue
@@ -137,7 +143,7 @@ class OwnerRouter:
             await asyncio.sleep(max(delay_s, PROBE_INTERVAL_S, -delay_s * BACKOFF_FRACTION))
 
     async def _probe_replica(self, name: str) -> None:
-        reply = await self._transport.exchange(self._urls[name], _PROBE, BASE_TIMEOUT_S)
+        reply = await self._transport.exchange(self._urls[name], _PROBE, PROBE_TIMEOUT_S)
         if isinstance(reply, messages.RoundChanged):
             self._confirm_owner(name)
         elif isinstance(reply, Retry) and reply.owner in self._urls:

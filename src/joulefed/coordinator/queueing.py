@@ -1,6 +1,7 @@
 """The bounded queue of requests that wait for a group commit."""
 
 import random
+import time
 from collections import deque
 from collections.abc import Callable
 
@@ -16,6 +17,7 @@ from joulefed.tls import Identity
 SHARED_ITEM_COUNT = 40_000  # Past it, a gateway adds check-ins only up to an equal share of this count.
 MAX_ITEMS_FOR_CHECK_INS = 70_000  # The remainder is for updates, which complete the round.
 MAX_QUEUED_ITEMS = 80_000
+MAX_WAIT_FOR_CHECK_INS_S = 4.0  # On a slow machine, the item limits alone allow waits past the timeouts.
 MAX_QUEUED_BYTES = 128 * 2**20
 MAX_SEGMENT_ITEMS = 10_000
 MAX_SEGMENT_BYTES = 16 * 2**20
@@ -30,6 +32,7 @@ class QueuedRequest(msgspec.Struct):
     sender: Identity
     request: LoggedRequest
     send_reply: Callable[[Reply], None]
+    queued_at_s: float
     item_count: int = 1
     update_count: int = 0
     size_bytes: int = 0
@@ -58,7 +61,7 @@ class RequestQueue:
         ):
             send_reply(build_overload_reply())
             return
-        queued = QueuedRequest(sender, request, send_reply)
+        queued = QueuedRequest(sender, request, send_reply, time.monotonic())
         if isinstance(request, CheckIns):
             queued.item_count += len(request.check_ins) + len(request.lost_jobs)
             # The decoded objects are in the CPU's cache now, and would not be at the commit.
@@ -95,6 +98,8 @@ class RequestQueue:
     def _choose_item_limit(self, sender: Identity, request: LoggedRequest) -> int:
         if not isinstance(request, CheckIns):
             return MAX_QUEUED_ITEMS
+        if self._requests and time.monotonic() - self._requests[0].queued_at_s > MAX_WAIT_FOR_CHECK_INS_S:
+            return 0
         counts = self._gateway_item_counts
         is_within_share = counts.get(sender.serial, 0) * len(counts) < SHARED_ITEM_COUNT
         return MAX_ITEMS_FOR_CHECK_INS if is_within_share else SHARED_ITEM_COUNT
