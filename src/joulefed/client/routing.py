@@ -4,7 +4,6 @@ import asyncio
 import itertools
 import random
 import time
-from contextlib import suppress
 from dataclasses import dataclass
 
 from joulefed.client.transport import GatewayTransport
@@ -23,6 +22,7 @@ FETCH_TIMEOUT_S = 120.0
 FETCH_WAIT_S = 13.0  # Two replicas with 1 Gbit/s links send a version to 7,500 gateways in this time.
 PROBE_DELAY_S = 2.0  # No takeover happens earlier, and a probe costs a TLS handshake.
 PROBE_INTERVAL_S = 0.5
+TAKEOVER_WAIT_S = 2.0  # An owner that keeps its partition this long after the first probe is only busy.
 RECLAIM_TIMEOUT_S = 1.0  # An owner whose commit failed in an etcd election usually resumes within this time.
 MIN_BACKOFF_S = 0.2
 MAX_BACKOFF_S = 15.0
@@ -130,24 +130,32 @@ class OwnerRouter:
             self._prober = asyncio.create_task(self._probe_while_slow())
 
     async def _probe_while_slow(self) -> None:
-        """Run until no attempt is slow or about to be."""
-        names = itertools.cycle(self._ranking)
+        """Run until no attempt is slow or about to be. A standby is asked until it names no owner."""
+        failure_count = 0
         while self._attempts:
             slowest = min(self._attempts, key=lambda attempt: attempt.slow_at_s)
             delay_s = max(slowest.slow_at_s, self._next_probe_at_s) - time.monotonic()
             if delay_s > PROBE_DELAY_S:
                 return
             if delay_s <= 0:
-                with suppress(UnavailableError):
-                    await self._probe_replica(next(name for name in names if name != slowest.target))
-            await asyncio.sleep(max(delay_s, PROBE_INTERVAL_S, -delay_s * BACKOFF_FRACTION))
+                standbys = [name for name in self._ranking if name != slowest.target]
+                failure_count += not await self._probe_replica(standbys[failure_count % len(standbys)])
+            backoff_s = min((-delay_s - TAKEOVER_WAIT_S) / 2, PROBE_TIMEOUT_S)
+            await asyncio.sleep(delay_s + 0.001 if delay_s > 0 else max(PROBE_INTERVAL_S, backoff_s))
 
-    async def _probe_replica(self, name: str) -> None:
-        reply = await self._transport.exchange(self._urls[name], _PROBE, PROBE_TIMEOUT_S)
+    async def _probe_replica(self, name: str) -> bool:
+        """Return whether the replica named an owner."""
+        try:
+            reply = await self._transport.exchange(self._urls[name], _PROBE, PROBE_TIMEOUT_S)
+        except UnavailableError:
+            return False
+        owner = reply.owner if isinstance(reply, Retry) else None
         if isinstance(reply, messages.RoundChanged):
-            self._confirm_owner(name)
-        elif isinstance(reply, Retry) and reply.owner in self._urls:
-            self._confirm_owner(reply.owner)
+            owner = name
+        if owner is None or owner not in self._urls:
+            return False
+        self._confirm_owner(owner)
+        return True
 
     def _confirm_owner(self, owner: str) -> None:
         """Send to `owner` from now on, and end the attempts that wait for another replica."""

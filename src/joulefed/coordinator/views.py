@@ -13,6 +13,8 @@ from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.storage.metadata import MetadataStore, Snapshot
 
 MIN_READ_INTERVAL_S = 0.02
+MAX_READ_INTERVAL_S = 0.4
+READ_INTERVAL_FACTOR = 4  # Of the last read's duration, so that reads leave a busy machine CPU for commits.
 
 
 class ViewTracker:
@@ -22,6 +24,7 @@ class ViewTracker:
         self._store = store
         self._tasks = BackgroundTasks()
         self._read: asyncio.Task[None] | None = None
+        self._read_interval_s = MIN_READ_INTERVAL_S
         self._revision = max(entry.revision for entry in snapshot.values())
         self.view = parse_view(snapshot)
         self.clock = ClusterClock(time_scale)
@@ -58,9 +61,11 @@ class ViewTracker:
         return value
 
     async def _read_snapshot(self) -> None:
-        await asyncio.sleep(max(self.current_at_s + MIN_READ_INTERVAL_S - time.monotonic(), 0.0))
+        await asyncio.sleep(max(self.current_at_s + self._read_interval_s - time.monotonic(), 0.0))
         started_at_s = time.monotonic()
         self._record_snapshot(await self._store.read_snapshot(), started_at_s)
+        interval_s = READ_INTERVAL_FACTOR * (time.monotonic() - started_at_s)
+        self._read_interval_s = min(max(interval_s, MIN_READ_INTERVAL_S), MAX_READ_INTERVAL_S)
 
     def _record_snapshot(self, snapshot: Snapshot, started_at_s: float) -> View:
         """Adopt `snapshot` unless a concurrent operation has already returned a newer one."""
