@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tests.faults.checker import check_history
 from tests.faults.harness import open_harness
+from tests.faults.injection.network import Service
 from tests.faults.kinds.disks import leave_majority_with_old_disk
 from tests.faults.kinds.fault import Fault
 from tests.faults.kinds.processes import pause_replica_for_a_round
@@ -64,5 +65,9 @@ async def test_missing_fence_is_reported(tmp_path):
 
 async def test_missing_start_gate_is_reported(tmp_path):
     async with start_with_bug(tmp_path, "remove_start_gate") as fault:
-        fault.harness.fleet.context.start_task(leave_majority_with_old_disk(fault))
+        # The lagging replica keeps receiving blobs. Without the segment of its last known head, no worker of
+        # the stale majority could replay the log, take over and serve the stale version.
+        fault.harness.fleet.context.start_task(
+            leave_majority_with_old_disk(fault, unblocked_services={Service.WORKER})
+        )
         await wait_for_violation(fault.harness, "forward.stale_read")

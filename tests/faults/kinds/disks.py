@@ -2,9 +2,9 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Container
 
-from tests.faults.injection.network import Rule
+from tests.faults.injection.network import Flow, Rule, Service
 from tests.faults.kinds.fault import Fault
 from tests.faults.kinds.networks import is_peer_flow
 from tests.faults.kinds.processes import kill_at_once, restart_repeatedly, start_in_random_order
@@ -103,17 +103,23 @@ async def leave_majority_with_empty_disk(fault: Fault) -> None:
         await _leave_stale_majority(fault, fault.target.disk.erase)
 
 
-async def leave_majority_with_old_disk(fault: Fault) -> None:
+async def leave_majority_with_old_disk(fault: Fault, unblocked_services: Container[Service] = ()) -> None:
     async with _allow_disk_loss(fault):
-        await _leave_stale_majority(fault, fault.target.disk.restore_copy)
+        await _leave_stale_majority(fault, fault.target.disk.restore_copy, unblocked_services)
 
 
-async def _leave_stale_majority(fault: Fault, lose_disk: Callable[[], None]) -> None:
+async def _leave_stale_majority(
+    fault: Fault, lose_disk: Callable[[], None], unblocked_services: Container[Service] = ()
+) -> None:
     """Publish without one replica, then leave only that one and the target, which has lost its disk."""
     harness = fault.harness
     lagging, witness = fault.shuffle_peers()
+
+    def is_blocked_flow(flow: Flow) -> bool:
+        return is_peer_flow(flow, lagging.name) and flow.service not in unblocked_services
+
     async with fault.lock_all_replicas():
-        with harness.network.apply_rule(Rule(lambda flow: is_peer_flow(flow, lagging.name), resets=True)):
+        with harness.network.apply_rule(Rule(is_blocked_flow, resets=True)):
             await fault.wait_for_progress()
             kill_at_once([fault.target, witness])
         await asyncio.to_thread(lose_disk)
