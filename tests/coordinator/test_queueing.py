@@ -48,7 +48,7 @@ def test_updates_are_queued_after_check_ins_have_reached_their_limit():
 
 
 def test_check_ins_are_not_queued_behind_an_overdue_request(monkeypatch):
-    monkeypatch.setattr("joulefed.coordinator.queueing.MAX_WAIT_FOR_CHECK_INS_S", -1.0)
+    monkeypatch.setattr("joulefed.coordinator.queueing.MAX_WAIT_FOR_CHECK_INS_S", 1e-9)
     queue = RequestQueue(Registry())
     assert fill_queue(queue, range(3), CHECK_INS) == ITEMS_PER_REQUEST
     assert fill_queue(queue, range(100), BATCH) == MAX_QUEUED_ITEMS

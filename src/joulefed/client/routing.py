@@ -21,6 +21,7 @@ MIN_BACKHAUL_BYTES_PER_S = 10_000
 FETCH_TIMEOUT_S = 120.0
 FETCH_WAIT_S = 13.0  # Two replicas with 1 Gbit/s links send a version to 7,500 gateways in this time.
 PROBE_DELAY_S = 2.0  # No takeover happens earlier, and a probe costs a TLS handshake.
+PROBE_LATENCY_FACTOR = 3  # After a slow reply, the probe delay is this multiple of its latency.
 PROBE_INTERVAL_S = 0.5
 TAKEOVER_WAIT_S = 2.0  # An owner that keeps its partition this long after the first probe is only busy.
 RECLAIM_TIMEOUT_S = 1.0  # An owner whose commit failed in an etcd election usually resumes within this time.
@@ -87,8 +88,9 @@ class OwnerRouter:
     async def send_attempt(self, request: Request, failure_count: int) -> Reply | None:
         """Send `request` to `target` once. Return None if no reply arrived."""
         timeout_s = _compute_timeout(request) * 2 ** min(failure_count // 3, MAX_TIMEOUT_DOUBLING_COUNT)
+        started_at_s = time.monotonic()
         probe_delay_s = _get_expected_wait(request) + PROBE_DELAY_S
-        attempt = _Attempt(self.target, time.monotonic() + probe_delay_s, asyncio.timeout(None))
+        attempt = _Attempt(self.target, started_at_s + probe_delay_s, asyncio.timeout(None))
         self._attempts.add(attempt)
         probe_timer = asyncio.get_running_loop().call_later(probe_delay_s, self._start_probing)
         try:
@@ -104,8 +106,9 @@ class OwnerRouter:
             self.last_error = None
         if isinstance(reply, messages.Decisions | messages.Accepted):
             self._confirm_owner(attempt.target)
-        if isinstance(reply, messages.Decisions | messages.Accepted) or is_overload_reply(reply):
-            self._next_probe_at_s = time.monotonic() + PROBE_DELAY_S
+            self._defer_probes(PROBE_LATENCY_FACTOR * (time.monotonic() - started_at_s))
+        elif is_overload_reply(reply):
+            self._defer_probes(BASE_TIMEOUT_S)
         return reply
 
     async def _search_owner(self) -> None:
@@ -124,6 +127,9 @@ class OwnerRouter:
             # Every second failure waits, which also slows a cycle of outdated redirections.
             if self.target == target or failure_count % 2:
                 await sleep_with_backoff(started_at_s)
+
+    def _defer_probes(self, delay_s: float) -> None:
+        self._next_probe_at_s = time.monotonic() + min(max(delay_s, PROBE_DELAY_S), BASE_TIMEOUT_S)
 
     def _start_probing(self) -> None:
         if len(self._ranking) > 1 and (self._prober is None or self._prober.done()):

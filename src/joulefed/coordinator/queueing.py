@@ -21,11 +21,12 @@ MAX_WAIT_FOR_CHECK_INS_S = 4.0  # On a slow machine, the item limits alone allow
 MAX_QUEUED_BYTES = 128 * 2**20
 MAX_SEGMENT_ITEMS = 10_000
 MAX_SEGMENT_BYTES = 16 * 2**20
-OVERLOAD_RETRY_RANGE_S = (0.5, 2.0)
+OVERLOAD_RETRY_FACTORS = (0.5, 2.0)  # Of the queue's wait, or of one second if that is longer.
 
 
-def build_overload_reply() -> Retry:
-    return Retry(RetryCause.OVERLOADED, random.uniform(*OVERLOAD_RETRY_RANGE_S))
+def build_overload_reply(queue_wait_s: float = 0.0) -> Retry:
+    scale_s = min(max(queue_wait_s, 1.0), MAX_WAIT_FOR_CHECK_INS_S)
+    return Retry(RetryCause.OVERLOADED, scale_s * random.uniform(*OVERLOAD_RETRY_FACTORS))
 
 
 class QueuedRequest(msgspec.Struct):
@@ -59,7 +60,7 @@ class RequestQueue:
             self.item_count >= self._choose_item_limit(sender, request)
             or self._size_bytes >= MAX_QUEUED_BYTES
         ):
-            send_reply(build_overload_reply())
+            send_reply(build_overload_reply(self._measure_wait()))
             return
         queued = QueuedRequest(sender, request, send_reply, time.monotonic())
         if isinstance(request, CheckIns):
@@ -95,10 +96,13 @@ class RequestQueue:
             for queued in self.take_requests():
                 queued.send_reply(reply)
 
+    def _measure_wait(self) -> float:
+        return time.monotonic() - self._requests[0].queued_at_s if self._requests else 0.0
+
     def _choose_item_limit(self, sender: Identity, request: LoggedRequest) -> int:
         if not isinstance(request, CheckIns):
             return MAX_QUEUED_ITEMS
-        if self._requests and time.monotonic() - self._requests[0].queued_at_s > MAX_WAIT_FOR_CHECK_INS_S:
+        if self._measure_wait() > MAX_WAIT_FOR_CHECK_INS_S:
             return 0
         counts = self._gateway_item_counts
         is_within_share = counts.get(sender.serial, 0) * len(counts) < SHARED_ITEM_COUNT
