@@ -72,6 +72,14 @@ async def test_timeout_before_the_silence_timeout_keeps_the_stream_and_discards_
     assert await retry == b"reply"
 
 
+async def test_cancelled_request_closes_a_silent_stream(connection, short_silence_timeout):
+    stream, reader, _ = connection
+    check_ins, _ = await start_exchange(stream, reader, 60.0)
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(check_ins, 0.2)
+    assert stream.is_closed
+
+
 async def test_connection_loss_within_a_reply_fails_the_request(connection):
     stream, reader, writer = connection
     task, request_id = await start_exchange(stream, reader, 600.0)

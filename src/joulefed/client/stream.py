@@ -47,10 +47,11 @@ class Stream(FrameProtocol):
                         return content
         except TimeoutError:
             cause = f"no response within {timeout_s:g} s"
-            if time.monotonic() - self._silent_since_s < SILENCE_TIMEOUT_S:
-                # Closing would restart a large reply on a slow link, and cost a busy worker a handshake.
-                raise UnavailableError(f"{self._url}: {cause}") from None
-            self.close(cause)
+            self._close_if_silent(cause)
+            raise UnavailableError(f"{self._url}: {cause}") from None
+        except asyncio.CancelledError:  # The caller's own timeout can be the shorter one.
+            self._close_if_silent(f"no response within {SILENCE_TIMEOUT_S:g} s")
+            raise
         finally:
             del self._replies[request_id]
         raise UnavailableError(f"{self._url}: {self._cause}")
@@ -80,6 +81,11 @@ class Stream(FrameProtocol):
         reply = self._replies.get(request_id)
         if reply is not None and not reply.done():
             reply.set_result(message)
+
+    def _close_if_silent(self, cause: str) -> None:
+        """Closing sooner would restart a large reply on a slow link, and cost a busy worker a handshake."""
+        if time.monotonic() - self._silent_since_s >= SILENCE_TIMEOUT_S:
+            self.close(cause)
 
     async def _open_connection(self, ssl_context: ssl.SSLContext) -> None:
         loop, location = asyncio.get_running_loop(), urlsplit(self._url)

@@ -13,7 +13,7 @@ from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.storage.metadata import MetadataStore, Snapshot
 
 MIN_READ_INTERVAL_S = 0.02
-MAX_READ_INTERVAL_S = 0.4
+MAX_READ_INTERVAL_S = 0.3  # An owner that waits for a read sends no heartbeat.
 READ_INTERVAL_FACTOR = 4  # Of the last read's duration, so that reads leave a busy machine CPU for commits.
 
 
