@@ -48,3 +48,39 @@ First round, `incremental`, 1 s batches. The HTTP client is in the commit tagged
 HTTP/1.1 needs a connection per concurrent request, so gateways make TLS handshakes during the storm. The generator's
 three cores were nearly saturated in the HTTP run, which inflates its latency. The stream's row also has chunked replies and
 a later planner, so this is not the gain of the stream alone. Large messages still use HTTP, so they block no check-in.
+
+## Frames and callbacks instead of a WebSocket
+
+A profile at a million sensors put about a quarter of an owner's Python time in the WebSocket's coroutines, futures and queue. Options:
+
+- `aiofastnet` under aiohttp: 24.9 against 25.7 CPU-seconds at 40,000 sensors, and no gain in a dense round. Dropped.
+- `picows` has callbacks, but no public way to share a port with aiohttp. Not built.
+- An 8-byte header on a connection selected by ALPN. Chosen; the WebSocket is in commit 2b26686.
+
+We expected a large gain, and saw none at a million sensors (267 against 269 CPU-seconds, an hour apart). A two-comparison method had 5% of the samples, which
+pointed to cold caches: the worker woke from idle for each request. So a busy owner now blocks between commits and reads its sockets in bursts.
+Second rounds of `--sensors 250000 --cores 2 --batch-interval 1 --commit-interval 0.4`; the cells of a column ran at the same time:
+
+| commit | adds | CPU per update, ms | again |
+| --- | --- | --- | --- |
+| 2b26686 | | 1.28 | 1.22 |
+| 5511a46 | frames, etcd settings, joint validation, packed check-ins, compression | 1.01 | |
+| 972b07b | reads every 40 ms | 0.87 | |
+| 22d228d | fewer polls of etcd | 0.80 | 0.85 |
+| bdb9e37 | no reference cycle in `limit_wait` | | 0.85 |
+| d4fab8b | reads every 100 ms | | 0.81 |
+
+At 40,000 sensors, frames and joint validation together took the owner from 13.4 to 9.8 CPU-seconds; they were not separated.
+
+## The trade-offs again, three runs each
+
+The same load, seeds 21 to 23. `PYTHONPATH=benchmarks/alternatives/http_requests` selects HTTP.
+
+| transport; batch and commit interval | first round, s | second round, s | its delay fraction, % | its CPU per update, ms |
+| --- | --- | --- | --- | --- |
+| stream; 1 s, 0.4 s (chosen) | 50.2, 50.6, 50.2 | 46.8, 47.1, 46.4 | 5.8, 6.1, 5.8 | 0.58, 0.74, 0.55 |
+| HTTP; 1 s, 0.4 s | 75.3, 81.0, 78.6 | 48.1, 50.0, 47.8 | 7.7, 8.1, 7.4 | 1.03, 1.21, 0.96 |
+| stream; 0.25 s, 0.4 s | 49.8, 50.6, 49.4 | 45.7, 46.7, 45.7 | 2.8, 3.2, 2.7 | 0.70, 0.88, 0.71 |
+| stream; 1 s, 0.15 s | 49.2, 50.3, 49.6 | 46.4, 47.2, 46.4 | 5.0, 5.2, 5.1 | 0.81, 1.09, 0.84 |
+
+HTTP also needs about twice the memory. Batches of 0.25 s now buy 1 to 2% of the round delay for a fifth to a quarter more CPU.

@@ -65,6 +65,14 @@ The first two rows differ in three ways, so the client's own share of the gain i
 answered `unavailable`, every client left for the next replica, and the owner was back 0.13 s later. The shorter timeout helps after a kill
 (2.0 and 2.6 s) but not after a freeze (4.1 and 4.4 s), where clients wait 2 s before they probe. The default stays at 2 s, which meets the goal.
 
+## After the second pass on speed
+
+The schedules' batches were too small to be staged, so half of the seeds now lower the thresholds for staging, compression and read coalescing. Seeds 3000 to 3245 at 478676b and
+4000 to 4245 at 2e3ed63 had no violation and no stall.
+
+The test of the planted start gate bug timed out once. The lagging replica's etcd knew a head whose segment that replica lacked, so the stale majority served nothing,
+and there was no stale read to report. That test now leaves blob traffic open; its bug, rule, seed and timeouts are unchanged.
+
 ## Soak
 
 Over 1,000 rounds, open files and etcd stayed flat, but the workers' memory did not. The first guess was a leak of Python objects; their count stayed level,

@@ -5,6 +5,8 @@ between runs. `batching.md` and `standbys.md` cover the three trade-offs.
 
 ## Roofline
 
+The measured columns are of commit 2b26686. "Second pass" has the later figures.
+
 `benchmarks/roofline.py` measures each primitive and multiplies by a round's counts. In the quietest runs: 15 µs per small TLS message,
 1.5 ns per TLS byte, 0.24 ns per hashed byte, 0.4 ms per synced file plus 0.55 ns per byte, and 0.4 µs to decode a check-in and encode its decision.
 
@@ -55,9 +57,22 @@ At three times the capacity (`--wake-window 3 --batch-interval 0.1`, with other 
 answers stopped for about 10 s and then resumed, so the change may only have raised the threshold. We did not diagnose that stall, and did not repeat the
 million-sensor runs on one core.
 
+## Second pass
+
+`batching.md`, `dense-rounds.md`, `links.md` and `overload.md` have the larger changes. We had thought that only a native request path would help; fewer
+wake-ups did. A million sensors now take 145 to 212 CPU-seconds (2b26686, alternately: 244 to 313), about six times the bound, and 5.4 GB sent and 3.6 GB stored, 6% above it.
+40,000 sensors take 12.9 to 14.3 (20.0 to 21.3).
+
+| change, alone | effect, one run each |
+| --- | --- |
+| `GOMAXPROCS=1` for etcd; heartbeats of 100 ms instead of 50; database commits every 1 s | etcd at 40,000 sensors: 9.7 to 7.7; 8.1; 8.5 CPU-seconds, and 5.8 together. An earlier trial had lost this in the total's noise |
+| check-ins packed into rows on arrival | one core per replica: 175,000 to 332,000 and 273,000 check-ins a second |
+| Zstandard for reports and decisions | 8 cores: 1.38 (under a profiler) to 2.05 million a second; one core: 273,000 either way. The shared disk had been receiving about 535 MB/s |
+
+From 1 to 8 cores, that last pair gave 7.5 times. Three later pairs on another machine gave 5.0, 4.7 and 6.1: its single core was much faster, and its eight barely.
+
 ## Open questions
 
-- Some dense rounds with 6 partitions take 3 to 9 s instead of 2. The one log that we kept shows no takeover and no failed write. We suspect the shared
-  virtual disk, which receives 1.9 GB in about a second, but did not show it.
-- Check-ins per second grow 5.4 times from 1 to 8 cores, with the whole machine busy. Separate machines would answer both questions. That run was not made.
+- Does the check-in rate grow 6 times on separate machines? On one machine, a check-in costs 6 µs with 3 cores busy and 8 to 9 µs with 32. The benchmarks start
+  their replicas locally, so that run was not made.
 - With 333,000 sensors in one partition, five times the intended size, the planner's forecast refresh took most of the owner's samples.
