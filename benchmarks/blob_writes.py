@@ -10,8 +10,8 @@ from pathlib import Path
 from aiohttp import web
 
 from joulefed.client.calls import create_session
-from joulefed.cluster.local import LocalCluster
 from joulefed.config import ReplicaConfig
+from joulefed.deployment.local import LocalCluster
 from joulefed.protocol.settings import RoundSettings
 from joulefed.storage.blobs import BlobKind
 from joulefed.storage.replication import ReplicatedBlobStore

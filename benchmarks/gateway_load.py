@@ -23,12 +23,12 @@ from msgspec.structs import asdict
 
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.operator import OperatorClient
-from joulefed.cluster.local import LocalCluster
-from joulefed.cluster.ports import reserve_ports
 from joulefed.config import save_config
+from joulefed.deployment.local import LocalCluster
+from joulefed.deployment.ports import reserve_ports
 from joulefed.errors import JoulefedError
 from joulefed.gateway.config import GatewayConfig
-from joulefed.gateway.farm_store import FarmStore, SensorRecord
+from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
 from joulefed.learning.trainer import load_trainer
 from joulefed.protocol.outcomes import PolicyName, RoundPhase
 from joulefed.protocol.sensor_keys import derive_master_secret

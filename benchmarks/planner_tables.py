@@ -14,10 +14,10 @@ sys.path.insert(0, str(Path(__file__).absolute().parents[1]))
 
 from alternatives.planner_variants import VARIANTS
 from joulefed.protocol.outcomes import PolicyName
-from joulefed.simulation.bounds import compute_bounds
 from joulefed.simulation.experiment import run_policy
-from joulefed.simulation.scenario_files import load_scenario, override_scenario
-from joulefed.simulation.world import World
+from joulefed.simulation.reporting.bounds import compute_bounds
+from joulefed.simulation.world.model import World
+from joulefed.simulation.world.scenario_files import load_scenario, override_scenario
 
 QUORUMS = (10_000, 20_000, 2000)
 BASELINES = (PolicyName.BATCH, PolicyName.FEDCS, PolicyName.RANDOM)

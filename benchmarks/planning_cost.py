@@ -20,10 +20,10 @@ sys.path.insert(0, str(Path(__file__).absolute().parents[1]))
 from alternatives.planner_variants import VARIANTS
 from joulefed.planner.planner import Planner
 from joulefed.protocol.outcomes import PolicyName
-from joulefed.simulation.scenario import FleetTable, Scenario
 from joulefed.simulation.virtual import coordinator
 from joulefed.simulation.virtual.runner import Simulation
-from joulefed.simulation.world import World
+from joulefed.simulation.world.model import World
+from joulefed.simulation.world.scenario import FleetTable, Scenario
 
 PLANNER_METHODS = (
     "open_round",

@@ -17,8 +17,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from joulefed.cluster.certificates import Authority
-from joulefed.cluster.local import LOOPBACK_HOST
+from joulefed.deployment.certificates import Authority
+from joulefed.deployment.local import LOOPBACK_HOST
 from joulefed.planner.types import DECISION_DTYPE, REPORT_DTYPE
 from joulefed.protocol.codec import decode_request, encode_message
 from joulefed.protocol.messages import CheckIn, CheckIns, Decision

@@ -7,7 +7,7 @@ import argparse
 
 from msgspec.structs import replace
 
-from joulefed.cluster.specification import choose_batch_interval, choose_partition_count
+from joulefed.deployment.specification import choose_batch_interval, choose_partition_count
 from joulefed.protocol.outcomes import PolicyName
 from load.command_line import parse_count, parse_duration, run_benchmark
 from load.farm_round import StormGateway

@@ -58,4 +58,4 @@ An exception while a segment is built or replayed would end each worker that tak
 but extreme messages could raise one. 2,878 random scenarios of four rounds, with 0, 5e-324, 1e12, 2**31-1 and empty lists
 in the gateways' declarations and check-ins, under a 1.5 GB memory limit, found none. They found one in the
 operator's settings: `period_s = 5e-324` raised `IndexError` in the ledger. `period_s` and `deadline_s` now have a
-minimum of 1 ms. `tests/coordinator/test_extreme_input.py` is a short form of that search.
+minimum of 1 ms. `tests/coordinator/state/test_extreme_input.py` is a short form of that search.

@@ -42,13 +42,13 @@ job. Instead it admits any enrolled sensor, once per round, into a queue bounded
 ## Libraries
 
 - aiocoap 0.4.18's `Block1Spool` holds ten transfers: of 30 interleaved uploads, 20 got 4.08. It compares its size limit with one block: with a limit
-  of 4,096 bytes it took 2,000 blocks of 1,024. `gateway/blockwise.py` keeps one transfer per sensor within 64 MiB.
+  of 4,096 bytes it took 2,000 blocks of 1,024. `gateway/coap/blockwise.py` keeps one transfer per sensor within 64 MiB.
 - From aiocoap's source: it binds with `SO_REUSEPORT`, so a second gateway on one port would take part of the traffic, and its TCP
   client opens one connection per concurrent first request. We bind exclusively first, and connect under a lock.
 - cbor2 decodes tags without a bound: a 200 kB rational took 0.75 s of CPU on the event loop. Tags are refused before decoding.
 - pycddl 0.6 rejected valid vectors (a float for `number`, nested arrays). zcbor validates the CDDL instead.
 - Debian 12's libcoap 4.3.1 has no OSCORE, hence `unprotected_port`. libcoap 4.3.5, built from source, passes the same transfers with
-  OSCORE over UDP and TCP (`COAP_CLIENT=... pytest tests/gateway/test_libcoap.py`).
+  OSCORE over UDP and TCP (`COAP_CLIENT=... pytest tests/gateway/coap/test_libcoap.py`).
 
 ## A thousand sensors
 

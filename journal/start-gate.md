@@ -33,7 +33,7 @@ Two checks were added to the rules:
 
 ## Exploration
 
-`tests/cluster/gate_model.py` runs the product's transition function for three replicas around an abstract Raft,
+`tests/supervisor/start_gate/gate_model.py` runs the product's transition function for three replicas around an abstract Raft,
 with crashes, delayed and lost messages, learners, and one old or empty disk at a time. It has 62,049 states. None
 loses a committed entry, and from each, fault-free steps can make all three replicas serve. It catches seven planted
 bugs: no gate; an answer that voids nothing; an answer while etcd runs; three members starting; a fixed pair; a

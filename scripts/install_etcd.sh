@@ -6,7 +6,7 @@ set -euo pipefail
 mkdir -p "${1:?usage: install_etcd.sh TOOLS_DIRECTORY}/bin"
 target="$(cd "$1" && pwd)/bin/etcd"
 
-# The same range as in src/joulefed/cluster/etcd_executable.py.
+# The same range as in src/joulefed/supervisor/etcd/executable.py.
 is_supported() {
     [[ "$("$1" --version 2>/dev/null)" =~ etcd\ Version:\ 3\.([46]\.|5\.([6-9]|[1-9][0-9])) ]]
 }

@@ -11,12 +11,12 @@ LAYERS = [
     {"__main__"},
     {"cli"},
     {"simulation"},
-    {"grower", "dashboard"},
-    {"cluster"},
+    {"deployment", "dashboard"},
+    {"supervisor"},
     {"gateway", "sensor", "audit"},
     {"coordinator"},
     {"client"},
-    {"storage", "inventory", "modelfile"},
+    {"storage", "csv_files", "modelfile"},
     {"tls"},
     {"planner", "learning", "config"},
     {"runtime"},
@@ -51,7 +51,11 @@ def test_imports_point_to_lower_layers():
 
 
 def test_pure_modules_import_no_io():
-    paths = [*ROOT.glob("planner/**/*.py"), *ROOT.glob("learning/*.py"), ROOT / "cluster/gate.py"]
-    paths += [ROOT / f"coordinator/{name}.py" for name in STATE_MACHINES]
+    paths = [
+        *ROOT.glob("planner/**/*.py"),
+        *ROOT.glob("learning/*.py"),
+        ROOT / "supervisor/start_gate/gate.py",
+    ]
+    paths += [ROOT / f"coordinator/state/{name}.py" for name in STATE_MACHINES]
     imports = [(path.name, name) for path in paths for name in list_imports(path)]
     assert [(source, name) for source, name in imports if is_io_module(name)] == []

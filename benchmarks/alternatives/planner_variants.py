@@ -46,7 +46,7 @@ VARIANTS = {
     "no_fairness": replace_attribute("fairness.MAX_SHARE", 0.0),
     "no_standby": replace_attribute("forecast.target.STANDBY_FACTOR", 0.0),
     "no_quorum_margin": replace_attribute("forecast.target.MARGIN_SIGMA_COUNT", 0.0),
-    "no_straggler_margin": replace_attribute("forecast.supply.LOCAL_PUNCTUALITY", 1.0),
+    "no_straggler_margin": replace_attribute("forecast.supply.LOCAL_ON_TIME_PROBABILITY", 1.0),
     "fixed_survival": replace_attribute("forecast.progress.PRIOR_JOB_COUNT", 1e12),
     "no_outage_detection": replace_attribute("forecast.supply.OUTAGE_PRIOR_ODDS", 0.0),
     "no_drain_model": replace_attribute("forecast.drains.TOLERATED_RISK", 1e9),

@@ -6,7 +6,7 @@ import math
 import time
 from collections.abc import Awaitable, Callable, Iterable
 
-from joulefed.gateway.check_ins import MAX_REQUESTS_IN_FLIGHT
+from joulefed.gateway.backhaul.check_ins import MAX_REQUESTS_IN_FLIGHT
 from joulefed.protocol.messages import MAX_ITEMS_PER_REQUEST
 
 TIMER_RESOLUTION_S = 0.001

@@ -12,10 +12,10 @@ from pathlib import Path
 
 import psutil
 
-from joulefed.cluster.local import LOOPBACK_HOST
-from joulefed.cluster.ports import reserve_ports
-from joulefed.cluster.processes import set_parent_death_signal
+from joulefed.deployment.local import LOOPBACK_HOST
+from joulefed.deployment.ports import reserve_ports
 from joulefed.errors import JoulefedError
+from joulefed.supervisor.processes import set_parent_death_signal
 from load.command_line import report_progress
 from load.resources import measure_cpu_time, measure_peak_rss
 from load.testbed import build_pinning_prefix, divide_cores

@@ -9,9 +9,9 @@ import numpy as np
 from joulefed.config import ClientConfig
 from joulefed.errors import InputError
 from joulefed.protocol.messages import CheckIn, GatewayProfile, SensorProfile
-from joulefed.simulation.devices import draw_devices, draw_farm_sizes
-from joulefed.simulation.scenario import FleetTable, Scenario
-from joulefed.simulation.world import World
+from joulefed.simulation.world.devices import draw_devices, draw_farm_sizes
+from joulefed.simulation.world.model import World
+from joulefed.simulation.world.scenario import FleetTable, Scenario
 from load.command_line import report_progress
 from load.gateway import GeneratedGateway
 from load.testbed import Testbed
@@ -28,7 +28,7 @@ def scale_reference_fleet(sensor_count: int, seed: int, **fleet_overrides: float
         raise InputError(str(error)) from error
 
 
-class Farm:
+class GeneratedFarm:
     """One farm with one gateway. A sensor is an index into its columns."""
 
     def __init__(self, world: World, index: int, rows: np.ndarray, profiles: np.ndarray) -> None:
@@ -84,7 +84,7 @@ class Farm:
 
 
 class FarmGateway(GeneratedGateway):
-    def __init__(self, config: ClientConfig, farm: Farm) -> None:
+    def __init__(self, config: ClientConfig, farm: GeneratedFarm) -> None:
         super().__init__(config, farm.farm_id, farm.gateway_profile, farm.scenario.model.layout, farm.updates)
         self.farm = farm
 
@@ -112,5 +112,5 @@ def _create_gateways(
     gateways = []
     for farm, config in configs:
         rows = np.arange(*world.sensors.farm.searchsorted([farm, farm + 1]))
-        gateways.append(gateway_type(config, Farm(world, farm, rows, profiles[rows])))
+        gateways.append(gateway_type(config, GeneratedFarm(world, farm, rows, profiles[rows])))
     return gateways

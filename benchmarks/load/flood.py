@@ -9,7 +9,7 @@ from joulefed.client.gateway import GatewayClient
 from joulefed.client.transport import GatewayTransport
 from joulefed.config import ClientConfig
 from joulefed.protocol.messages import CheckIn, CheckIns, Connect, Decisions, Declare
-from load.farms import Farm
+from load.farms import GeneratedFarm
 from load.gateway import REPLY_TIMEOUT_S, get_preferred_owner_url
 
 GATEWAY_ID = "gateway"
@@ -29,7 +29,7 @@ class FloodRecord:
 
 
 class FloodGateway:
-    def __init__(self, config: ClientConfig, farm_id: str, farm: Farm) -> None:
+    def __init__(self, config: ClientConfig, farm_id: str, farm: GeneratedFarm) -> None:
         self._transport = GatewayTransport(config.tls)
         self._client = GatewayClient(config, farm_id, self._transport)
         self._farm = farm

@@ -7,13 +7,13 @@ from collections.abc import Callable
 
 from joulefed.protocol.messages import Decision
 from joulefed.protocol.outcomes import Mode
-from load.farms import Farm
+from load.farms import GeneratedFarm
 
 
 class JobTimeline:
     """The jobs of one round. It calls `add_update(time, sensor)` as soon as a job's end is known."""
 
-    def __init__(self, farm: Farm, add_update: Callable[[float, int], None]) -> None:
+    def __init__(self, farm: GeneratedFarm, add_update: Callable[[float, int], None]) -> None:
         self.lost_offloads: list[int] = []  # Sensors whose upload was aborted; the gateway reports them.
         self.is_cancelled = False
         self._farm = farm

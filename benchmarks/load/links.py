@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from typing import NamedTuple
 
-from joulefed.cluster.local import LOOPBACK_HOST
+from joulefed.deployment.local import LOOPBACK_HOST
 from joulefed.errors import InputError
 
 CLONE_NEWNET = 0x40000000

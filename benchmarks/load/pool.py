@@ -13,8 +13,8 @@ from typing import Any, Self
 import psutil
 import uvloop
 
-from joulefed.cluster.processes import set_parent_death_signal
 from joulefed.errors import JoulefedError
+from joulefed.supervisor.processes import set_parent_death_signal
 
 # The state of a generator process.
 _loop: asyncio.AbstractEventLoop

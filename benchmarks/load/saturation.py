@@ -14,7 +14,7 @@ from joulefed.protocol.codec import encode_message
 from joulefed.protocol.endpoints import STREAM_PROTOCOL_NAME
 from joulefed.protocol.messages import MAX_ITEMS_PER_REQUEST, CheckIns, Retry
 from joulefed.tls import create_client_context
-from load.farms import Farm, FarmGateway
+from load.farms import FarmGateway, GeneratedFarm
 from load.gateway import REPLY_TIMEOUT_S, get_preferred_owner_url
 
 SEQUENCE_PLACEHOLDER = 0x7FABCDEF
@@ -29,7 +29,7 @@ decode_reply = msgspec.msgpack.Decoder(EncodedDecisions | Retry).decode
 
 
 class SaturatingGateway(FarmGateway):
-    def __init__(self, config: ClientConfig, farm: Farm) -> None:
+    def __init__(self, config: ClientConfig, farm: GeneratedFarm) -> None:
         super().__init__(config, farm)
         self._config = config
 

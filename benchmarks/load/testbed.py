@@ -12,7 +12,7 @@ from pathlib import Path
 
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.operator import OperatorClient
-from joulefed.cluster.local import LocalCluster
+from joulefed.deployment.local import LocalCluster
 from joulefed.errors import InputError, JoulefedError
 from joulefed.protocol.operator import RoundSummary
 from joulefed.protocol.outcomes import RoundPhase

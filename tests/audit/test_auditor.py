@@ -2,8 +2,8 @@ import pytest
 from msgspec.structs import replace
 
 from joulefed.audit.auditor import audit_log
-from joulefed.coordinator.formats import AcceptedBatch, PlanEntry
-from joulefed.coordinator.segments import build_segment
+from joulefed.coordinator.log.formats import AcceptedBatch, PlanEntry
+from joulefed.coordinator.state.segments import build_segment
 from joulefed.planner.types import Plan
 from joulefed.protocol.outcomes import Mode, RoundPhase
 from tests.support.memory_log import GATEWAY, start_round

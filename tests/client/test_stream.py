@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from joulefed.client.stream import Stream
-from joulefed.cluster.certificates import Authority
+from joulefed.deployment.certificates import Authority
 from joulefed.errors import UnavailableError
 from joulefed.protocol.endpoints import STREAM_PROTOCOL_NAME
 from joulefed.runtime.frames import FRAME_HEADER
@@ -31,7 +31,7 @@ async def connection(request, tmp_path):
 
 @pytest.fixture
 def short_silence_timeout(monkeypatch):
-    monkeypatch.setattr("joulefed.client.stream.SILENCE_TIMEOUT_S", 0.1)
+    monkeypatch.setattr("joulefed.client.stream.IDLE_TIMEOUT_S", 0.1)
 
 
 async def start_exchange(stream, reader, timeout_s):

@@ -11,9 +11,9 @@ import pytest
 from playwright.async_api import async_playwright, expect
 
 from joulefed.client.operator import OperatorClient
-from joulefed.cluster.local import LocalCluster
 from joulefed.dashboard.losses import track_losses
 from joulefed.dashboard.server import serve_dashboard
+from joulefed.deployment.local import LocalCluster
 from joulefed.errors import InputError
 from joulefed.protocol.operator import FarmStatus, Fleet, GatewayLoad
 from joulefed.protocol.settings import RoundSettings

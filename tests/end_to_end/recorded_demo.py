@@ -13,8 +13,8 @@ import numpy as np
 
 from joulefed.cli.main import main
 from joulefed.client.transport import GatewayTransport
-from joulefed.gateway.delivery import UpdateDelivery
-from joulefed.gateway.service import SensorService
+from joulefed.gateway.backhaul.delivery import UpdateDelivery
+from joulefed.gateway.jobs.service import SensorService
 from joulefed.learning.series import Readings, decode_readings, encode_readings
 from joulefed.protocol.codec import encode_message
 from joulefed.protocol.messages import Accepted, Batch

@@ -12,8 +12,8 @@ from typing import Any, TypeVar
 import msgspec
 
 from joulefed.client.operator import OperatorClient
-from joulefed.cluster.local import LocalCluster
 from joulefed.config import ClientConfig
+from joulefed.deployment.local import LocalCluster
 from joulefed.errors import UnavailableError
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.messages import Decisions, RoundChanged, RoundStatus
@@ -26,7 +26,7 @@ from tests.faults.injection.image_disk import ImageDisk
 from tests.faults.injection.network import BACKEND_HOST, Network, route_as_client
 from tests.faults.injection.replica import Replica
 from tests.faults.injection.sockets import has_socket
-from tests.faults.workload.fleet import Fleet, FleetShape
+from tests.faults.workload.fleet import FleetShape, ScriptedFleet
 
 ResultT = TypeVar("ResultT")
 _POLL_INTERVAL_S = 0.2
@@ -65,7 +65,7 @@ class Harness:
         self.history = history
         self.replicas: dict[str, Replica] = {}
         self.network = Network(self._find_socket_owner)
-        self.fleet = Fleet(cluster, history, setup.fleet, setup.seed)
+        self.fleet = ScriptedFleet(cluster, history, setup.fleet, setup.seed)
         self.device_farm = DeviceFarm(cluster, history, self.fleet)
         self.operator = OperatorClient(cluster.client_config)
         self.disk_loss_lock = asyncio.Lock()

@@ -10,9 +10,9 @@ from msgspec.structs import asdict
 
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.operator import OperatorClient
-from joulefed.cluster.local import LocalCluster
-from joulefed.cluster.ports import reserve_ports
 from joulefed.config import save_config
+from joulefed.deployment.local import LocalCluster
+from joulefed.deployment.ports import reserve_ports
 from joulefed.gateway.config import GatewayConfig
 from joulefed.protocol.settings import RoundSettings
 from joulefed.sensor.config import FileSensorConfig, GatewayAddress

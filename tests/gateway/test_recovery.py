@@ -9,10 +9,10 @@ import pytest
 
 from joulefed.client.gateway import RequestRejectedError
 from joulefed.errors import InputError, JoulefedError
-from joulefed.gateway import delivery
-from joulefed.gateway.database import StorageError
-from joulefed.gateway.model_cache import load_cached_model
-from joulefed.gateway.outbox import Outbox, seal_batch
+from joulefed.gateway.backhaul import delivery
+from joulefed.gateway.store.database import StorageError
+from joulefed.gateway.store.model_cache import load_cached_model
+from joulefed.gateway.store.outbox import Outbox, seal_batch
 from joulefed.learning.aggregation import Update
 from joulefed.protocol.messages import Batch, Connect, Declare, Expired, FetchModel, Message, ModelBlocks
 from joulefed.protocol.outcomes import ErrorCode, Mode

@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 
 from joulefed.planner.guard import check_plan
 from joulefed.planner.planner import Planner
-from joulefed.planner.types import Outlook, RoundSpec
+from joulefed.planner.types import PartitionForecast, RoundSpec
 from joulefed.protocol.fields import MAX_QUANTITY
 from joulefed.protocol.outcomes import Mode, PolicyName
 from joulefed.protocol.settings import RoundSettings
@@ -124,7 +124,7 @@ class Partition:
             age_s=[self.draw_quantity(500.0) for _ in sensors],
             last_job_round_id=[max(self.round_id - self.random.choice([1, 1, 2, 6]), 0) for _ in sensors],
         )
-        peers = self.random.choice([[], [], [Outlook()], [self.planner.get_outlook(self.now_s)]])
+        peers = self.random.choice([[], [], [PartitionForecast()], [self.planner.get_outlook(self.now_s)]])
         plan = self.planner.build_plan(reports, self.now_s, peers, is_open=self.random.random() < 0.95)
         check_plan(self.planner, reports, plan, self.now_s)
         if self.random.random() < 0.85:  # Otherwise the commit fails and the plan is discarded.

@@ -6,10 +6,10 @@ import msgspec
 import pytest
 
 from joulefed.protocol.outcomes import PolicyName
-from joulefed.simulation.measures import MeasureRecorder
-from joulefed.simulation.scenario import Scenario
+from joulefed.simulation.reporting.measures import MeasureRecorder
 from joulefed.simulation.virtual.runner import Simulation
-from joulefed.simulation.world import World
+from joulefed.simulation.world.model import World
+from joulefed.simulation.world.scenario import Scenario
 from tests.support.partitioned_planner import PartitionedPlanner
 
 FLEET = "round.batch_interval_s = 2.0\nfleet.farm_sizes = [260, 140, 120, 80]\n"

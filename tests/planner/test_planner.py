@@ -5,7 +5,7 @@ import pytest
 from joulefed.errors import InputError
 from joulefed.planner.planner import Planner
 from joulefed.planner.quorum import choose_quorum
-from joulefed.planner.types import Outlook
+from joulefed.planner.types import PartitionForecast
 from joulefed.protocol.outcomes import DecisionReason, Mode
 from joulefed.protocol.settings import RoundSettings
 from tests.support.planner_fleet import build_reports, commit_reports, create_planner, open_round
@@ -103,7 +103,7 @@ def test_partition_takes_over_the_share_of_an_empty_silent_or_stalled_peer():
     empty = Planner()
     open_round(empty, 40, "incremental")
     assert count_jobs(live) < 30
-    for peer in (stalled, Outlook(), empty.get_outlook(60.0)):
+    for peer in (stalled, PartitionForecast(), empty.get_outlook(60.0)):
         assert count_jobs(peer) >= 40
 
 
@@ -119,13 +119,13 @@ def test_updates_delayed_by_a_failover_are_not_taken_as_lost():
 
 def test_quorum_is_lowered_only_if_the_forecast_cannot_reach_it():
     def choose_for_two_partitions(reachable_count, sustainable_count):
-        outlook = Outlook(
+        outlook = PartitionForecast(
             reachable_count=reachable_count, sustainable_count=sustainable_count, has_forecast=True
         )
         return choose_quorum(settings, [outlook, outlook])
 
     settings = RoundSettings(quorum=100, min_quorum=20)
-    assert choose_quorum(settings, [Outlook()]) == 100
+    assert choose_quorum(settings, [PartitionForecast()]) == 100
     assert choose_for_two_partitions(50, 5) == 100
     assert choose_for_two_partitions(49, 30) == 60
     assert choose_for_two_partitions(49, 5) == 20

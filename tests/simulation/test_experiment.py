@@ -3,8 +3,8 @@
 import pytest
 
 from joulefed.protocol.outcomes import PolicyName
-from joulefed.simulation.bounds import compute_publish_delay_bound, compute_published_count_bound
 from joulefed.simulation.experiment import run_policy
+from joulefed.simulation.reporting.bounds import compute_publish_delay_bound, compute_published_count_bound
 from tests.support.worlds import build_world
 
 SMALL_WORLD = "round_count = 3\nfleet.farm_sizes = [30, 9, 1]\nround.batch_interval_s = 2"

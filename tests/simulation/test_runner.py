@@ -6,7 +6,7 @@ import pytest
 from joulefed.planner.planner import Planner
 from joulefed.planner.types import DECISION_DTYPE, Plan
 from joulefed.protocol.outcomes import Mode, PolicyName
-from joulefed.simulation.measures import Outcome
+from joulefed.simulation.reporting.measures import Outcome
 from joulefed.simulation.virtual.backhaul import CHECK_IN_BYTES, MEMBER_BYTES
 from joulefed.simulation.virtual.job_energy import JobEnergyMeter
 from joulefed.simulation.virtual.runner import Simulation

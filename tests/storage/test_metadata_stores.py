@@ -12,17 +12,17 @@ from pathlib import Path
 
 import pytest
 
-from joulefed.cluster.certificates import read_replica_root
-from joulefed.cluster.etcd_command import build_environment, build_member_command
-from joulefed.cluster.etcd_data import EtcdData
-from joulefed.cluster.local import LocalCluster
 from joulefed.config import ReplicaConfig
+from joulefed.deployment.local import LocalCluster
 from joulefed.errors import InputError, UnavailableError
 from joulefed.protocol.settings import RoundSettings
 from joulefed.storage import etcd_store, sqlite_store
 from joulefed.storage.factory import open_metadata_store
 from joulefed.storage.metadata import EPOCH_KEY, MetadataStore, Snapshot, get_revision, increment_epoch
 from joulefed.storage.sqlite_store import SqliteStore
+from joulefed.supervisor.certificate_files import read_replica_root
+from joulefed.supervisor.etcd.command import build_environment, build_member_command
+from joulefed.supervisor.etcd.data import EtcdData
 
 
 @contextmanager

@@ -12,9 +12,9 @@ import aiohttp
 import pytest
 from aiohttp import web
 
-from joulefed.cluster.certificates import Authority
-from joulefed.cluster.ports import reserve_ports
 from joulefed.config import ReplicaAddress, ReplicaConfig
+from joulefed.deployment.certificates import Authority
+from joulefed.deployment.ports import reserve_ports
 from joulefed.errors import UnavailableError
 from joulefed.protocol.settings import RoundSettings
 from joulefed.storage import backlog, blobs, repair, replication

@@ -9,7 +9,7 @@ import numpy as np
 from joulefed.config import ReplicaAddress, TlsFiles
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.daemon import Gateway
-from joulefed.gateway.farm_store import FarmStore, SensorRecord
+from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
 from joulefed.learning.series import Readings, encode_readings
 from joulefed.learning.trainer import load_trainer
 from joulefed.protocol.messages import SensorProfile

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import psutil
 
-from joulefed.cluster.ports import reserve_ports
+from joulefed.deployment.ports import reserve_ports
 
 REPOSITORY = Path(__file__).parents[2]
 END_MARKER = "end of block"

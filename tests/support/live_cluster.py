@@ -3,7 +3,7 @@
 import asyncio
 
 from joulefed.client.gateway import GatewayClient
-from joulefed.cluster.local import LocalCluster
+from joulefed.deployment.local import LocalCluster
 from joulefed.protocol.messages import Connect, Declare, WatchRound
 from joulefed.protocol.outcomes import Mode, RoundPhase
 from joulefed.protocol.settings import RoundSettings

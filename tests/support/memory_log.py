@@ -3,12 +3,12 @@
 import numpy as np
 from msgspec.structs import replace
 
-from joulefed.coordinator import rounds
-from joulefed.coordinator.formats import Model, RoundEnd, RoundRecord, Segment
-from joulefed.coordinator.history import build_record, read_model
-from joulefed.coordinator.partition import Partition
-from joulefed.coordinator.records import Control, Head, RoundEntry, View, encode_stored
-from joulefed.coordinator.segments import build_segment
+from joulefed.coordinator.log.formats import Model, RoundEnd, RoundRecord, Segment
+from joulefed.coordinator.log.history import build_record, read_model
+from joulefed.coordinator.log.records import Control, Head, RoundEntry, View, encode_stored
+from joulefed.coordinator.state import rounds
+from joulefed.coordinator.state.partition import Partition
+from joulefed.coordinator.state.segments import build_segment
 from joulefed.planner.types import RoundSpec
 from joulefed.protocol.messages import CheckIns, Connect, Declare
 from joulefed.protocol.operator import RoundKind, RoundSummary

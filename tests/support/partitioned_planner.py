@@ -4,7 +4,7 @@ import numpy as np
 
 from joulefed.planner.guard import check_plan
 from joulefed.planner.planner import Planner
-from joulefed.planner.types import DECISION_DTYPE, SENSOR_DTYPE, Outlook, Plan, Reports
+from joulefed.planner.types import DECISION_DTYPE, SENSOR_DTYPE, PartitionForecast, Plan, Reports
 
 HEARTBEAT_INTERVAL_S = 1.0
 
@@ -19,7 +19,7 @@ class PartitionedPlanner(Planner):
     def __init__(self, partition_count, seed=0):
         super().__init__(seed)
         self.partitions = [Planner(seed + index) for index in range(partition_count)]
-        self._outlooks = [Outlook()] * partition_count
+        self._outlooks = [PartitionForecast()] * partition_count
         self._heartbeat_at_s = -np.inf
         self._profiles = np.empty(0, SENSOR_DTYPE)
         self._local_sensors = np.empty(0, np.int64)

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import cbor2
 
-from joulefed.gateway.farm_store import FarmStore, SensorRecord
+from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
 from joulefed.learning.series import decode_observations
 from joulefed.protocol.settings import ModelSettings
 

@@ -6,10 +6,10 @@ import msgspec
 import numpy as np
 
 from joulefed.planner.planner import Planner
-from joulefed.simulation.measures import MeasureRecorder
-from joulefed.simulation.scenario import Scenario
+from joulefed.simulation.reporting.measures import MeasureRecorder
 from joulefed.simulation.virtual.runner import Simulation
-from joulefed.simulation.world import World
+from joulefed.simulation.world.model import World
+from joulefed.simulation.world.scenario import Scenario
 
 
 def build_world(*texts):

@@ -7,6 +7,6 @@ import math
 import sys
 
 if "joulefed.coordinator" in sys.orig_argv:
-    from joulefed.coordinator import worker
+    from joulefed.coordinator.worker import partition_worker as worker
 
     worker.PRELOAD_FRACTION = math.inf

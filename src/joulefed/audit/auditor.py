@@ -12,9 +12,9 @@ from joulefed.audit.log_checks import LogChecker, LoggedUpdates, PartitionFindin
 from joulefed.audit.version_checks import check_record
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig
-from joulefed.coordinator.formats import BlobReader, RoundRecord
-from joulefed.coordinator.history import iterate_records, read_record
-from joulefed.coordinator.records import View, decode_stored
+from joulefed.coordinator.log.formats import BlobReader, RoundRecord
+from joulefed.coordinator.log.history import iterate_records, read_record
+from joulefed.coordinator.log.records import View, decode_stored
 from joulefed.errors import InputError, JoulefedError
 from joulefed.protocol import endpoints
 from joulefed.protocol.operator import BlobQuery, Parameters

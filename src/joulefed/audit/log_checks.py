@@ -7,10 +7,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from joulefed.coordinator.formats import BlobReader, Checkpoint, RoundRecord, Segment
-from joulefed.coordinator.partition import Partition
-from joulefed.coordinator.records import View, decode_stored
-from joulefed.coordinator.replay import list_log, read_segment
+from joulefed.coordinator.log.formats import BlobReader, Checkpoint, RoundRecord, Segment
+from joulefed.coordinator.log.records import View, decode_stored
+from joulefed.coordinator.log.replay import list_log, read_segment
+from joulefed.coordinator.state.partition import Partition
 from joulefed.learning.validation import find_batch_errors
 from joulefed.planner.guard import BudgetViolationError, check_plan
 from joulefed.protocol.outcomes import RoundPhase

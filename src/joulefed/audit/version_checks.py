@@ -3,10 +3,10 @@
 import numpy as np
 
 from joulefed.audit.log_checks import LoggedUpdates
-from joulefed.coordinator.formats import BlobReader, RoundRecord
-from joulefed.coordinator.history import find_record, read_model
-from joulefed.coordinator.records import View
-from joulefed.coordinator.replay import sum_segments
+from joulefed.coordinator.log.formats import BlobReader, RoundRecord
+from joulefed.coordinator.log.history import find_record, read_model
+from joulefed.coordinator.log.records import View
+from joulefed.coordinator.log.replay import sum_segments
 from joulefed.protocol.operator import RoundKind
 from joulefed.protocol.outcomes import RoundPhase
 

@@ -9,8 +9,8 @@ import typer
 
 from joulefed.cli.connection import load_client_config
 from joulefed.cli.output import print_json
-from joulefed.cluster.deployment import Deployment
-from joulefed.cluster.revocation import revoke_serials
+from joulefed.deployment.bundles import Deployment
+from joulefed.deployment.revocation import revoke_serials
 
 ClusterOption = Annotated[
     Path, typer.Option("--cluster", metavar="DIR", help="The directory that `cluster init` wrote.")

@@ -10,8 +10,8 @@ from joulefed.cli.connection import call_cluster
 from joulefed.config import ConfigKind, load_config
 from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig
-from joulefed.gateway.farm_store import FarmStore, SensorRecord
-from joulefed.gateway.model_cache import CachedModel, load_cached_model
+from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
+from joulefed.gateway.store.model_cache import CachedModel, load_cached_model
 from joulefed.learning.blocks import Values
 from joulefed.modelfile import load_model, reshape_weights
 from joulefed.protocol.settings import ModelSettings

@@ -15,7 +15,7 @@ from joulefed.protocol.endpoints import MAX_STREAM_REPLY_BYTES, STREAM_PROTOCOL_
 from joulefed.runtime.frames import FRAME_HEADER, FrameProtocol
 from joulefed.runtime.timeouts import limit_wait
 
-SILENCE_TIMEOUT_S = 14.0
+IDLE_TIMEOUT_S = 14.0
 HAPPY_EYEBALLS_DELAY_S = 0.25  # RFC 8305.
 
 
@@ -50,7 +50,7 @@ class Stream(FrameProtocol):
             self._close_if_silent(cause)
             raise UnavailableError(f"{self._url}: {cause}") from None
         except asyncio.CancelledError:  # The caller's own timeout can be the shorter one.
-            self._close_if_silent(f"no response within {SILENCE_TIMEOUT_S:g} s")
+            self._close_if_silent(f"no response within {IDLE_TIMEOUT_S:g} s")
             raise
         finally:
             del self._replies[request_id]
@@ -84,7 +84,7 @@ class Stream(FrameProtocol):
 
     def _close_if_silent(self, cause: str) -> None:
         """Closing sooner would restart a large reply on a slow link, and cost a busy worker a handshake."""
-        if time.monotonic() - self._silent_since_s >= SILENCE_TIMEOUT_S:
+        if time.monotonic() - self._silent_since_s >= IDLE_TIMEOUT_S:
             self.close(cause)
 
     async def _open_connection(self, ssl_context: ssl.SSLContext) -> None:

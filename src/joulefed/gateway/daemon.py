@@ -8,21 +8,21 @@ import structlog
 
 from joulefed.clock import Clock
 from joulefed.errors import InputError, JoulefedError
-from joulefed.gateway.authentication import ProtectedSite, UnprotectedSite
-from joulefed.gateway.check_ins import CheckInBatcher
+from joulefed.gateway.backhaul.check_ins import CheckInBatcher
+from joulefed.gateway.backhaul.declarations import Declarer
+from joulefed.gateway.backhaul.delivery import UpdateDelivery
+from joulefed.gateway.backhaul.round_tracker import RoundTracker
+from joulefed.gateway.coap.authentication import ProtectedSite, UnprotectedSite
+from joulefed.gateway.coap.listener import open_listener
+from joulefed.gateway.coap.resources import SensorResources
 from joulefed.gateway.config import GatewayConfig, Transport
-from joulefed.gateway.database import StorageError
-from joulefed.gateway.declarations import Declarer
-from joulefed.gateway.delivery import UpdateDelivery
-from joulefed.gateway.farm_store import Farm, FarmStore, SensorRecord
 from joulefed.gateway.hooks import Backhaul, GatewayHooks
-from joulefed.gateway.job_pool import JobPool
-from joulefed.gateway.listener import open_listener
-from joulefed.gateway.model_cache import CachedModel, ModelCache
-from joulefed.gateway.outbox import Outbox
-from joulefed.gateway.resources import SensorResources
-from joulefed.gateway.round_tracker import RoundTracker
-from joulefed.gateway.service import SensorService
+from joulefed.gateway.jobs.job_pool import JobPool
+from joulefed.gateway.jobs.service import SensorService
+from joulefed.gateway.store.database import StorageError
+from joulefed.gateway.store.farm_store import Farm, FarmStore, SensorRecord
+from joulefed.gateway.store.model_cache import CachedModel, ModelCache
+from joulefed.gateway.store.outbox import Outbox
 from joulefed.learning.blocks import BLOCK_DTYPE, parse_blocks
 from joulefed.learning.trainer import load_trainer
 from joulefed.protocol.messages import GatewayProfile

@@ -4,7 +4,7 @@ from typing import ClassVar, NamedTuple
 
 import numpy as np
 
-from joulefed.planner.fleet import Fleet
+from joulefed.planner.fleet import DeclaredFleet
 from joulefed.planner.table import Table
 from joulefed.planner.types import Floats, Indexes, Mask, Reports, RoundSpec
 
@@ -74,7 +74,7 @@ class ExpiryTable(Table):
 class Ledger:
     """Budget = reported energy - idle use since the measurement - jobs that may have run since."""
 
-    def __init__(self, fleet: Fleet) -> None:
+    def __init__(self, fleet: DeclaredFleet) -> None:
         self._fleet = fleet
         self.reports = ReportTable()
         self.expiries = ExpiryTable(ROUND_HISTORY_LENGTH)

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from joulefed.planner.budget import Balances
-from joulefed.planner.fleet import Fleet
+from joulefed.planner.fleet import DeclaredFleet
 from joulefed.planner.types import Floats, Indexes
 
 MIN_GOODPUT_BPS = 1e-3  # A slower link counts as no link, which keeps every quotient finite.
@@ -21,7 +21,7 @@ class Costs(NamedTuple):
     local_airtime_s: Floats  # Download and upload together.
 
 
-def compute_costs(fleet: Fleet, balances: Balances) -> Costs:
+def compute_costs(fleet: DeclaredFleet, balances: Balances) -> Costs:
     table, sensors = fleet.sensors, balances.sensors
     gateways = fleet.farms.gateways.take(table.farm[sensors], axis=0)
     goodput_bps = balances.goodput_bps[:, : gateways.shape[1]]

@@ -11,7 +11,7 @@ from joulefed.protocol.messages import SensorProfile
 DEFAULT_LATENCY_S = 0.5
 
 
-class SensorTable(Table):
+class SensorColumns(Table):
     COLUMNS: ClassVar = {"farm": ("i8", 0), **dict.fromkeys(SensorProfile.__struct_fields__, ("f8", 0.0))}
     farm: Indexes
     train_j: Floats
@@ -66,9 +66,9 @@ class FarmTable(Table):
     gateways: Indexes  # (farm_count, slot_count); -1 for a slot without a declared gateway.
 
 
-class Fleet:
+class DeclaredFleet:
     def __init__(self) -> None:
-        self.sensors = SensorTable()
+        self.sensors = SensorColumns()
         # Row 0 exists from the start, so that masked lookups of gateway -1 are always in range.
         self.gateways = GatewayTable(1)
         self.farms = FarmTable()

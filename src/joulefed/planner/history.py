@@ -31,7 +31,7 @@ class SensorHistory(Table):
     gateway: Indexes
 
 
-class Survival(NamedTuple):
+class JobSuccessRates(NamedTuple):
     """Probabilities that a job passes a stage."""
 
     upload: float = 0.9  # The gateway does not report the offload as lost.
@@ -49,6 +49,6 @@ class Statistics(msgspec.Struct):
     drain_rates: list[list[float]] = []  # Of the newest rounds; see forecast/drains.py.
     wake_windows_s: list[float] = []  # Of the newest rounds, oldest first.
     close_delay_s: float | None = None  # Of the last published round.
-    survival: Survival = Survival()
+    survival: JobSuccessRates = JobSuccessRates()
     reachable_count: float | None = None  # Forecast of the next round's updates.
     sustainable_count: float = 0.0  # The part of it that following rounds could reach as well.

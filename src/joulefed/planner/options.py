@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from joulefed.planner.arrays import hash_to_unit_interval
 from joulefed.planner.budget import Balances
 from joulefed.planner.costs import compute_costs
-from joulefed.planner.fleet import Fleet, GatewayTable
+from joulefed.planner.fleet import DeclaredFleet, GatewayTable
 from joulefed.planner.types import Floats, Indexes, Mask
 from joulefed.protocol.outcomes import DecisionReason
 
@@ -53,7 +53,7 @@ class Options(NamedTuple):
 
 
 def build_options(
-    fleet: Fleet, table: GatewayTable, balances: Balances, reserve_j: float, remaining_s: float
+    fleet: DeclaredFleet, table: GatewayTable, balances: Balances, reserve_j: float, remaining_s: float
 ) -> Options:
     """Return the options that fit each budget and the capacity in `table`, and take at most `remaining_s`."""
     costs = compute_costs(fleet, balances)

@@ -11,7 +11,7 @@ from joulefed.planner.budget import Ledger, LedgerUpdate
 from joulefed.planner.checkpoint import decode_checkpoint, encode_checkpoint
 from joulefed.planner.costs import compute_costs
 from joulefed.planner.decisions import NO_JOBS, build_sit_outs, overwrite_decisions
-from joulefed.planner.fleet import Fleet
+from joulefed.planner.fleet import DeclaredFleet
 from joulefed.planner.history import SensorHistory, Statistics
 from joulefed.planner.options import Options
 from joulefed.planner.policies.base import Policy
@@ -19,9 +19,18 @@ from joulefed.planner.policies.batch import BatchPolicy
 from joulefed.planner.policies.greedy import GreedyPolicy
 from joulefed.planner.policies.incremental import IncrementalPolicy
 from joulefed.planner.policies.local_only import FedCsPolicy, RandomPolicy
-from joulefed.planner.round_state import JobStatus, RoundState
+from joulefed.planner.round_state import JobPhase, RoundState
 from joulefed.planner.table import Table
-from joulefed.planner.types import Explanation, Floats, Indexes, Outlook, Plan, Records, Reports, RoundSpec
+from joulefed.planner.types import (
+    Explanation,
+    Floats,
+    Indexes,
+    PartitionForecast,
+    Plan,
+    Records,
+    Reports,
+    RoundSpec,
+)
 from joulefed.protocol.outcomes import DecisionReason, PolicyName
 
 
@@ -43,7 +52,7 @@ class Planner:
     }
 
     def __init__(self, seed: int = 0) -> None:
-        self.fleet = Fleet()
+        self.fleet = DeclaredFleet()
         self.ledger = Ledger(self.fleet)
         self._history = SensorHistory()
         self._statistics = Statistics(seed)
@@ -97,14 +106,14 @@ class Planner:
         self._policy.end_round(now_s)
         if is_published:
             self._statistics.close_delay_s = float(state.get_elapsed_time(now_s))
-            served = jobs.decisions["sensor"][jobs.status == JobStatus.ACCEPTED.value]
+            served = jobs.decisions["sensor"][jobs.status == JobPhase.ACCEPTED.value]
             history.served_round_number[served] = self._statistics.round_number
         for reason in (DecisionReason.STANDBY, DecisionReason.AWAITING_PLAN):
             history.reason[history.reason == reason.value] = DecisionReason.NOT_NEEDED.value
         self._policy = self._observation = None
 
     def build_plan(
-        self, reports: Reports, now_s: float, peers: Sequence[Outlook] = (), *, is_open: bool = True
+        self, reports: Reports, now_s: float, peers: Sequence[PartitionForecast] = (), *, is_open: bool = True
     ) -> Plan:
         """Decide on `reports`. No budget, job or capacity changes, so the plan may be discarded.
 
@@ -149,12 +158,12 @@ class Planner:
     def record_updates(self, sensors: Indexes, now_s: float) -> None:
         """Record that the open round has accepted the updates of `sensors`."""
         if self.round_state and len(sensors):
-            self.round_state.end_jobs(sensors, JobStatus.ACCEPTED, now_s)
+            self.round_state.end_jobs(sensors, JobPhase.ACCEPTED, now_s)
 
     def record_lost_jobs(self, sensors: Indexes, now_s: float) -> None:
         """Record that the jobs of `sensors` will yield no update. Their energy and slots stay charged."""
         if self.round_state and len(sensors):
-            self.round_state.end_jobs(sensors, JobStatus.LOST, now_s)
+            self.round_state.end_jobs(sensors, JobPhase.LOST, now_s)
 
     def get_job_gateways(self, sensors: Indexes) -> Indexes:
         """Return the gateway of each sensor's job in the open round; -1 without a job."""
@@ -164,11 +173,11 @@ class Planner:
             gateways[indexes >= 0] = state.jobs.decisions["gateway"][indexes[indexes >= 0]]
         return gateways
 
-    def get_outlook(self, now_s: float) -> Outlook:
+    def get_outlook(self, now_s: float) -> PartitionForecast:
         if self._policy:
             return self._policy.get_outlook(now_s)
         count = self._statistics.reachable_count
-        return Outlook(
+        return PartitionForecast(
             self._statistics.round_id,
             reachable_count=count or 0.0,
             has_forecast=count is not None,

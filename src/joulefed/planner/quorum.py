@@ -2,11 +2,11 @@
 
 from collections.abc import Sequence
 
-from joulefed.planner.types import Outlook
+from joulefed.planner.types import PartitionForecast
 from joulefed.protocol.settings import RoundSettings
 
 
-def choose_quorum(settings: RoundSettings, outlooks: Sequence[Outlook]) -> int:
+def choose_quorum(settings: RoundSettings, outlooks: Sequence[PartitionForecast]) -> int:
     """Return `settings.quorum`, lowered towards `min_quorum` only if the forecast cannot reach it.
 
     `outlooks` holds each partition's outlook from between the rounds.

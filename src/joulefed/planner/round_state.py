@@ -9,7 +9,7 @@ from joulefed.planner.arrivals import Arrivals
 from joulefed.planner.budget import Balances, Ledger
 from joulefed.planner.costs import compute_costs
 from joulefed.planner.decisions import overwrite_decisions
-from joulefed.planner.fleet import Fleet
+from joulefed.planner.fleet import DeclaredFleet
 from joulefed.planner.history import SensorHistory, Statistics
 from joulefed.planner.options import Options, build_options
 from joulefed.planner.queues import Queues
@@ -21,7 +21,7 @@ from joulefed.protocol.outcomes import Mode
 KNOWN_ROUND_COUNT = 2  # A sensor is expected to check in if it was seen within this many rounds.
 
 
-class JobStatus(IntEnum):
+class JobPhase(IntEnum):
     RUNNING = 0
     ACCEPTED = 1
     LOST = 2
@@ -57,7 +57,12 @@ class RoundFarms(Table):
 
 class RoundState:
     def __init__(
-        self, spec: RoundSpec, fleet: Fleet, ledger: Ledger, history: SensorHistory, statistics: Statistics
+        self,
+        spec: RoundSpec,
+        fleet: DeclaredFleet,
+        ledger: Ledger,
+        history: SensorHistory,
+        statistics: Statistics,
     ) -> None:
         self.spec, self.fleet, self.ledger = spec, fleet, ledger
         self.history, self.statistics = history, statistics
@@ -136,15 +141,15 @@ class RoundState:
         self.jobs.airtime_s[indexes] = airtime_s
         self.sensors.job_index[sensors] = indexes
 
-    def end_jobs(self, sensors: Indexes, status: JobStatus, now_s: float) -> None:
+    def end_jobs(self, sensors: Indexes, status: JobPhase, now_s: float) -> None:
         """Set the status of the jobs of `sensors`. An update overrides a loss, and is final."""
         self._record_contact(sensors, now_s)
         jobs, indexes = self.jobs, self.sensors.job_index[sensors]
         indexes = indexes[indexes >= 0]
         previous = jobs.status[indexes]
-        indexes = indexes[(previous != JobStatus.ACCEPTED.value) & (previous != status.value)]
+        indexes = indexes[(previous != JobPhase.ACCEPTED.value) & (previous != status.value)]
         jobs.status[indexes], jobs.ended_at_s[indexes] = status.value, now_s
-        self.accepted_count = int(np.count_nonzero(jobs.status == JobStatus.ACCEPTED.value))
+        self.accepted_count = int(np.count_nonzero(jobs.status == JobPhase.ACCEPTED.value))
         self.lost_count = int(np.count_nonzero(jobs.status)) - self.accepted_count
 
     def _record_contact(self, sensors: Indexes, now_s: float) -> None:

@@ -78,7 +78,7 @@ class RoundSpec(msgspec.Struct, frozen=True):
     settings: RoundSettings
 
 
-class Outlook(msgspec.Struct, frozen=True, array_like=True):
+class PartitionForecast(msgspec.Struct, frozen=True, array_like=True):
     """What one partition's planner tells the others. Every field has a default."""
 
     round_id: int = 0

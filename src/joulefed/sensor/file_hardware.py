@@ -7,8 +7,8 @@ import msgspec
 import structlog
 
 from joulefed.clock import Clock
+from joulefed.csv_files.readings import load_sensor_readings
 from joulefed.errors import InputError, JoulefedError
-from joulefed.inventory.readings import load_sensor_readings
 from joulefed.learning.series import MAX_TIME_S, Readings, decode_readings, encode_readings
 from joulefed.protocol.messages import Decision, SensorProfile
 from joulefed.protocol.sensor_messages import MAX_RECENT_READINGS_BYTES, CheckInReply, JobState

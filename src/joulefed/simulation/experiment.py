@@ -9,10 +9,10 @@ from multiprocessing import get_context
 import msgspec
 
 from joulefed.protocol.outcomes import PolicyName
-from joulefed.simulation.measures import MeasureRecorder, Measures, RoundMeasures, RoundResult
+from joulefed.simulation.reporting.measures import MeasureRecorder, Measures, RoundMeasures, RoundResult
 from joulefed.simulation.training import ModelHistory
 from joulefed.simulation.virtual.runner import Simulation
-from joulefed.simulation.world import World
+from joulefed.simulation.world.model import World
 
 # Concurrent runs hold at most this many sensors in total, which bounds a comparison's memory.
 MAX_CONCURRENT_SENSOR_COUNT = 2_000_000

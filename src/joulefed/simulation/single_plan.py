@@ -7,7 +7,7 @@ from joulefed.planner.guard import check_plan
 from joulefed.planner.planner import Planner
 from joulefed.planner.types import REPORT_DTYPE, Records, Reports, RoundSpec
 from joulefed.protocol.outcomes import DecisionReason, Mode, PolicyName
-from joulefed.simulation.imported_fleet import ImportedFleet
+from joulefed.simulation.world.imported_fleet import ImportedFleet
 
 
 class Assignment(msgspec.Struct, frozen=True, gc=False):

@@ -7,8 +7,8 @@ import numpy as np
 from joulefed.learning.trainer import load_trainer
 from joulefed.modelfile import create_initial_weights
 from joulefed.simulation.dataset import Dataset
-from joulefed.simulation.measures import Outcome, RoundResult
-from joulefed.simulation.world import World
+from joulefed.simulation.reporting.measures import Outcome, RoundResult
+from joulefed.simulation.world.model import World
 
 
 def build_dataset(world: World) -> Dataset:

@@ -8,10 +8,10 @@ from collections.abc import Awaitable, Callable, Sequence
 import numpy as np
 from msgspec.structs import asdict, replace
 
-from joulefed.cluster.local import LOOPBACK_HOST, LocalCluster
-from joulefed.cluster.ports import reserve_ports
+from joulefed.deployment.local import LOOPBACK_HOST, LocalCluster
+from joulefed.deployment.ports import reserve_ports
 from joulefed.gateway.config import GatewayConfig, format_coap_uri
-from joulefed.gateway.farm_store import FarmStore, SensorRecord
+from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
 from joulefed.protocol.sensor_keys import derive_master_secret
 from joulefed.sensor.config import GatewayAddress, SensorConfig
 from joulefed.sensor.device import Sensor
@@ -21,7 +21,7 @@ from tests.faults.devices.hardware import UnreliableHardware
 from tests.faults.devices.recording_gateway import observe_nonces
 from tests.faults.devices.trainer import RecomputableTrainer
 from tests.faults.history import DeviceSensor, History
-from tests.faults.workload.fleet import Fleet
+from tests.faults.workload.fleet import ScriptedFleet
 from tests.support.gateway_farm import OBSERVATIONS, get_secret
 
 _FARM_ID = "device-farm"
@@ -29,7 +29,7 @@ _SENSOR_COUNT = 16
 
 
 class DeviceFarm:
-    def __init__(self, cluster: LocalCluster, history: History, fleet: Fleet) -> None:
+    def __init__(self, cluster: LocalCluster, history: History, fleet: ScriptedFleet) -> None:
         self.gateways: list[GatewayProcess] = []
         self._cluster = cluster
         self._history = history

@@ -2,14 +2,14 @@
 
 import asyncio
 
-from joulefed.cluster.etcd_driver import EtcdGateDriver
-from joulefed.cluster.gate import Signal
-from joulefed.coordinator.batches import BatchValidator
-from joulefed.coordinator.log_writer import LogWriter
-from joulefed.coordinator.views import ViewTracker
+from joulefed.coordinator.log.writer import LogWriter
+from joulefed.coordinator.state.batches import BatchValidator
+from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.protocol.outcomes import RefusalReason
 from joulefed.storage.blobs import BlobKind, BlobRef, compute_digest
 from joulefed.storage.replication import ReplicatedBlobStore
+from joulefed.supervisor.start_gate.etcd_driver import EtcdGateDriver
+from joulefed.supervisor.start_gate.gate import Signal
 from tests.faults.injection.patching import wrap_method
 
 

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 
 import psutil
 
-from joulefed.cluster.local import LocalCluster
+from joulefed.deployment.local import LocalCluster
 from joulefed.errors import InputError
 from tests.faults.injection.control import COUNTER_LOG_NAME, create_environment, map_control
 from tests.faults.injection.disk import Disk

@@ -6,8 +6,9 @@ import time
 from pathlib import Path
 from types import SimpleNamespace
 
-from joulefed.coordinator import formats, owner, staging
-from joulefed.coordinator.log_writer import LogWriter
+from joulefed.coordinator.log import formats, staging
+from joulefed.coordinator.log.writer import LogWriter
+from joulefed.coordinator.worker import owner
 from joulefed.storage.blobs import BlobKind
 from joulefed.storage.replication import ReplicatedBlobStore
 from tests.faults.injection.patching import replace_attribute, wrap_method

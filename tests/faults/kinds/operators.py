@@ -2,8 +2,8 @@
 
 import contextlib
 
-from joulefed.cluster.gate_client import GateClient
 from joulefed.errors import JoulefedError
+from joulefed.supervisor.start_gate.client import GateClient
 from tests.faults.harness import retry_until_available
 from tests.faults.injection.network import CLIENT, Rule, route_as_client
 from tests.faults.kinds.fault import Fault

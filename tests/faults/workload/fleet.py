@@ -7,7 +7,7 @@ from collections.abc import Callable
 import msgspec
 
 from joulefed.clock import Clock
-from joulefed.cluster.local import LocalCluster
+from joulefed.deployment.local import LocalCluster
 from joulefed.protocol.messages import Batch
 from tests.faults.history import Exchange, History
 from tests.faults.workload.batches import BatchFactory
@@ -27,7 +27,7 @@ class FleetShape(msgspec.Struct, frozen=True):
     is_erratic: bool = True  # False: gateways send only valid requests, and use the product's client.
 
 
-class Fleet:
+class ScriptedFleet:
     def __init__(self, cluster: LocalCluster, history: History, shape: FleetShape, seed: int) -> None:
         generator = random.Random(seed)
         batches = BatchFactory(history.layout, seed)

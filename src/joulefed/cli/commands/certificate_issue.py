@@ -6,7 +6,7 @@ import typer
 
 from joulefed.cli.deployment_options import ClusterOption
 from joulefed.cli.output import JsonOption, print_json
-from joulefed.cluster.deployment import Deployment
+from joulefed.deployment.bundles import Deployment
 from joulefed.errors import InputError
 from joulefed.tls import Role
 

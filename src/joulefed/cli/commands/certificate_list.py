@@ -4,8 +4,8 @@ from msgspec.structs import astuple
 
 from joulefed.cli.deployment_options import ClusterOption
 from joulefed.cli.output import JsonOption, print_json, print_table
-from joulefed.cluster.certificates import get_identity
-from joulefed.cluster.deployment import Deployment
+from joulefed.deployment.bundles import Deployment
+from joulefed.deployment.certificates import get_identity
 
 COLUMNS = ("role", "name", "farm_id", "serial", "expires_on", "is_revoked")
 

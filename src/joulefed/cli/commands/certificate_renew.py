@@ -6,8 +6,8 @@ import typer
 
 from joulefed.cli.deployment_options import ClusterOption
 from joulefed.cli.output import JsonOption, print_json
-from joulefed.cluster.certificates import DEFAULT_VALIDITY_DAYS, RENEWAL_DAYS, ROOT_VALIDITY_DAYS
-from joulefed.cluster.deployment import Deployment
+from joulefed.deployment.bundles import Deployment
+from joulefed.deployment.certificates import DEFAULT_VALIDITY_DAYS, RENEWAL_DAYS, ROOT_VALIDITY_DAYS
 
 
 def run_command(

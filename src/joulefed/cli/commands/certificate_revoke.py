@@ -6,7 +6,7 @@ import typer
 
 from joulefed.cli.deployment_options import ClusterOption, OperatorConfigOption, run_revocation
 from joulefed.cli.output import JsonOption
-from joulefed.cluster.deployment import Deployment
+from joulefed.deployment.bundles import Deployment
 
 
 def run_command(

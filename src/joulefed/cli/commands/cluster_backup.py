@@ -7,7 +7,7 @@ import typer
 
 from joulefed.cli.connection import call_cluster
 from joulefed.cli.output import ConfigOption, JsonOption, print_json
-from joulefed.cluster.backup import write_backup
+from joulefed.deployment.backup import write_backup
 
 
 def run_command(

@@ -1,8 +1,8 @@
 """`joulefed cluster bootstrap`."""
 
 from joulefed.cli.output import ConfigOption, JsonOption, print_json
-from joulefed.cluster.bootstrap import bootstrap_replica
 from joulefed.config import ReplicaConfig, load_config
+from joulefed.supervisor.bootstrap import bootstrap_replica
 
 
 def run_command(config_path: ConfigOption, as_json: JsonOption = False) -> None:

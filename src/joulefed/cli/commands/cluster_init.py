@@ -7,14 +7,14 @@ import typer
 
 from joulefed.cli.deployment_options import select_given_options
 from joulefed.cli.output import JsonOption, print_json, print_table
-from joulefed.cluster.deployment import Deployment
-from joulefed.cluster.specification import (
+from joulefed.config import convert_fields
+from joulefed.deployment.bundles import Deployment
+from joulefed.deployment.specification import (
     ClusterSpecification,
     choose_batch_interval,
     choose_partition_count,
     parse_replica_address,
 )
-from joulefed.config import convert_fields
 from joulefed.modelfile import create_initial_weights
 
 

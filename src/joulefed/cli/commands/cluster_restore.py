@@ -6,8 +6,8 @@ from typing import Annotated
 import typer
 
 from joulefed.cli.output import ConfigOption, JsonOption, print_json
-from joulefed.cluster.backup import restore_replica
 from joulefed.config import ReplicaConfig, load_config
+from joulefed.deployment.backup import restore_replica
 
 
 def run_command(

@@ -3,8 +3,8 @@
 import asyncio
 
 from joulefed.cli.output import ConfigOption, JsonOption, print_json
-from joulefed.cluster.gate_client import GateClient, GateStatus
 from joulefed.config import ReplicaConfig, load_config
+from joulefed.supervisor.start_gate.client import GateClient, GateStatus
 
 
 def run_command(config_path: ConfigOption, as_json: JsonOption = False) -> None:

@@ -6,9 +6,9 @@ from typing import Annotated
 import typer
 
 from joulefed.cli.output import ConfigOption
-from joulefed.cluster.supervisor import run_supervisor
 from joulefed.config import ReplicaConfig, load_config
 from joulefed.runtime.logs import configure_logging
+from joulefed.supervisor.replica import run_supervisor
 
 
 def run_command(

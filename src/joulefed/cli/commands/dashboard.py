@@ -16,7 +16,7 @@ from joulefed.config import MAX_PORT, ClientConfig
 from joulefed.dashboard.losses import track_losses
 from joulefed.dashboard.server import serve_dashboard
 from joulefed.errors import InputError
-from joulefed.grower.prediction import Predictor
+from joulefed.gateway.forecast.prediction import Predictor
 from joulefed.learning.blocks import Values
 
 LossFunction = Callable[[Values], float]

@@ -9,15 +9,15 @@ import typer
 from msgspec.structs import asdict
 
 from joulefed.cli.output import JsonOption, print_json, print_table
-from joulefed.cluster.etcd_executable import find_etcd
-from joulefed.cluster.specification import choose_partition_count
 from joulefed.config import MAX_PARTITION_COUNT, MAX_PORT
+from joulefed.deployment.specification import choose_partition_count
 from joulefed.errors import InputError, JoulefedError
 from joulefed.protocol.outcomes import PolicyName
-from joulefed.simulation.fleet import sizing
-from joulefed.simulation.fleet.demo import DemoOptions, DemoResult, run_demo
-from joulefed.simulation.scenario_files import list_built_in_scenarios, load_scenario
-from joulefed.simulation.summary import format_measure_rows
+from joulefed.simulation.processes import sizing
+from joulefed.simulation.processes.demo import DemoOptions, DemoResult, run_demo
+from joulefed.simulation.reporting.summary import format_measure_rows
+from joulefed.simulation.world.scenario_files import list_built_in_scenarios, load_scenario
+from joulefed.supervisor.etcd.executable import find_etcd
 
 SCENARIO_HELP = f"A TOML file, or one of: {', '.join(list_built_in_scenarios())}."
 REPORTED_OPTIONS = ("replica_count", "partition_count", "process_count", "time_scale", "policy")

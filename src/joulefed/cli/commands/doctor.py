@@ -3,7 +3,7 @@
 import typer
 
 from joulefed.cli.output import ConfigOption, JsonOption, print_json, print_table
-from joulefed.cluster.doctor import Severity, diagnose_config
+from joulefed.deployment.doctor import Severity, diagnose_config
 
 
 def run_command(config_path: ConfigOption, as_json: JsonOption = False) -> None:

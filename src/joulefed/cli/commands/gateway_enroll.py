@@ -8,8 +8,8 @@ import typer
 
 from joulefed.cli.deployment_options import ClusterOption, select_given_options
 from joulefed.cli.output import JsonOption, print_json, print_table
-from joulefed.cluster.deployment import Deployment
-from joulefed.cluster.gateway_rows import parse_gateway_rows, read_gateway_spreadsheet
+from joulefed.deployment.bundles import Deployment
+from joulefed.deployment.gateway_rows import parse_gateway_rows, read_gateway_spreadsheet
 from joulefed.errors import InputError
 
 

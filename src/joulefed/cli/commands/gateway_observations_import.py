@@ -9,9 +9,9 @@ import typer
 from joulefed.cli.output import JsonOption, print_json
 from joulefed.cli.sensor_options import GatewayConfigOption
 from joulefed.config import load_config
+from joulefed.csv_files.observations import load_observations
 from joulefed.gateway.config import GatewayConfig
-from joulefed.gateway.farm_store import FarmStore
-from joulefed.inventory.observations import load_observations
+from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.learning.trainer import load_trainer
 
 MAX_LISTED_PLOT_COUNT = 10

@@ -8,11 +8,11 @@ from msgspec.structs import replace
 from joulefed.cli.daemon import run_until_signal
 from joulefed.cli.output import ConfigOption
 from joulefed.config import MAX_PORT, load_config
-from joulefed.gateway.backhaul import open_backhaul
+from joulefed.gateway.backhaul.client import open_backhaul
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.daemon import Gateway
-from joulefed.gateway.forecast_server import ForecastServer
-from joulefed.gateway.recent_readings import RecentReadings
+from joulefed.gateway.forecast.server import ForecastServer
+from joulefed.gateway.store.recent_readings import RecentReadings
 from joulefed.learning.trainer import load_trainer
 from joulefed.runtime.limits import raise_open_file_limit
 from joulefed.runtime.logs import configure_logging

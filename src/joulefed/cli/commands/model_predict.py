@@ -8,7 +8,7 @@ from msgspec.structs import asdict
 
 from joulefed.cli.model_source import load_model_source
 from joulefed.cli.output import JsonOption, print_json, print_table
-from joulefed.grower.prediction import Predictor
+from joulefed.gateway.forecast.prediction import Predictor
 
 
 def run_command(

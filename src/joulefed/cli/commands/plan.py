@@ -8,11 +8,11 @@ import typer
 
 from joulefed.cli.fleet_options import GatewaysOption, QuorumOption, print_notes
 from joulefed.cli.output import JsonOption, print_json, print_table
+from joulefed.csv_files.writer import SpreadsheetWriter
 from joulefed.errors import InputError
-from joulefed.inventory.writer import SpreadsheetWriter
-from joulefed.simulation.imported_fleet import import_fleet
-from joulefed.simulation.scenario_files import load_scenario
 from joulefed.simulation.single_plan import Assignment, SinglePlan, plan_round
+from joulefed.simulation.world.imported_fleet import import_fleet
+from joulefed.simulation.world.scenario_files import load_scenario
 
 SENSORS_HELP = "Columns: sensor_id (or dev_eui), farm_id, energy_j; optionally train_j, distance_m and more."
 

@@ -8,11 +8,11 @@ import typer
 from joulefed.cli.output import JsonOption, print_json
 from joulefed.cli.sensor_options import DEFAULT_SENSOR_DIRECTORY, GatewayConfigOption, SensorDirectoryOption
 from joulefed.config import load_config
+from joulefed.deployment.sensors.enrollment import Enrollment
+from joulefed.deployment.sensors.sensor_rows import load_sensor_rows
 from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig
-from joulefed.gateway.farm_store import FarmStore
-from joulefed.grower.enrollment import Enrollment
-from joulefed.grower.sensor_rows import load_sensor_rows
+from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.sensor.config import GatewayAddress
 
 

@@ -13,9 +13,9 @@ from joulefed.cli.sensor_options import (
     print_remaining_gateways,
 )
 from joulefed.config import load_config
+from joulefed.deployment.sensors.enrollment import Enrollment
 from joulefed.gateway.config import GatewayConfig
-from joulefed.gateway.farm_store import FarmStore
-from joulefed.grower.enrollment import Enrollment
+from joulefed.gateway.store.farm_store import FarmStore
 
 
 def run_command(

@@ -14,14 +14,14 @@ from joulefed.cli.fleet_options import GatewaysOption, QuorumOption, open_output
 from joulefed.cli.output import JsonOption, print_json, print_table
 from joulefed.errors import InputError
 from joulefed.protocol.outcomes import PolicyName
-from joulefed.simulation import report
-from joulefed.simulation.advice import Advice, AdviceRecorder
-from joulefed.simulation.bounds import compute_bounds
 from joulefed.simulation.experiment import RoundObserver, Run, compare_policies, run_policy
-from joulefed.simulation.imported_fleet import import_fleet
-from joulefed.simulation.scenario_files import list_built_in_scenarios, load_scenario, override_scenario
-from joulefed.simulation.trace import TraceWriter
-from joulefed.simulation.world import World
+from joulefed.simulation.reporting import report
+from joulefed.simulation.reporting.advice import Advice, AdviceRecorder
+from joulefed.simulation.reporting.bounds import compute_bounds
+from joulefed.simulation.reporting.trace import TraceWriter
+from joulefed.simulation.world.imported_fleet import import_fleet
+from joulefed.simulation.world.model import World
+from joulefed.simulation.world.scenario_files import list_built_in_scenarios, load_scenario, override_scenario
 
 MAX_PRINTED_ADVICE_ROWS = 30
 SCENARIO_HELP = f"A TOML file, or one of: {', '.join(list_built_in_scenarios())}."

@@ -4,7 +4,7 @@ import numpy as np
 
 from joulefed.planner.fleet import DEFAULT_LATENCY_S
 from joulefed.planner.forecast.progress import Progress
-from joulefed.planner.round_state import JobStatus, RoundState
+from joulefed.planner.round_state import JobPhase, RoundState
 
 LATENCY_GAIN = 0.5
 DECAY = 0.1  # Per round without evidence, so that a gateway that was slow is tried again.
@@ -14,7 +14,7 @@ MIN_QUEUEING_FRACTION = 0.25
 
 def store_backhaul_estimates(state: RoundState, progress: Progress) -> None:
     table, jobs = state.fleet.gateways, state.jobs
-    rows = ((jobs.status == JobStatus.ACCEPTED.value) & ~progress.is_local).nonzero()[0]
+    rows = ((jobs.status == JobPhase.ACCEPTED.value) & ~progress.is_local).nonzero()[0]
     rows = rows[np.lexsort((jobs.ended_at_s[rows], progress.gateways[rows]))]
     gateways, first, counts = np.unique(progress.gateways[rows], return_index=True, return_counts=True)
     last = first + counts - 1

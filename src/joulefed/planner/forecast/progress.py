@@ -5,9 +5,9 @@ from typing import NamedTuple
 import numpy as np
 
 from joulefed.planner.arrays import simulate_fifo
-from joulefed.planner.history import Survival
+from joulefed.planner.history import JobSuccessRates
 from joulefed.planner.queues import Queues
-from joulefed.planner.round_state import JobStatus, RoundState
+from joulefed.planner.round_state import JobPhase, RoundState
 from joulefed.planner.types import Floats, Indexes, Mask
 from joulefed.protocol.outcomes import Mode
 
@@ -51,7 +51,7 @@ def simulate_jobs(state: RoundState, now_s: float) -> Progress:
         downloaded_at_s, uploaded_at_s = _simulate_local_transfers(state, gateways, wake_at_s, rows)
         np.maximum.at(queues.slices_free_at_s, gateways[rows], downloaded_at_s)
         finish_at_s[rows] = uploaded_at_s + latency_s[rows]
-    rows = order[(~is_local & (jobs.status != JobStatus.LOST.value))[order]]
+    rows = order[(~is_local & (jobs.status != JobPhase.LOST.value))[order]]
     finish_at_s[rows] = queues.admit_core_jobs(gateways[rows], sent_at_s[rows], np.inf)[1]
 
     scale_s = FINISH_SCALE_S + FINISH_SCALE_FRACTION * (finish_at_s - wake_at_s)
@@ -60,23 +60,27 @@ def simulate_jobs(state: RoundState, now_s: float) -> Progress:
     return Progress(queues, gateways, is_local, finish_at_s, scale_s, is_upload_due, is_overdue)
 
 
-def estimate_survival(state: RoundState, progress: Progress, prior: Survival, is_counted: Mask) -> Survival:
+def estimate_survival(
+    state: RoundState, progress: Progress, prior: JobSuccessRates, is_counted: Mask
+) -> JobSuccessRates:
     """Update `prior` with the outcomes of the jobs in `is_counted` that are due."""
-    is_kept = state.jobs.status != JobStatus.LOST.value
-    is_accepted = state.jobs.status == JobStatus.ACCEPTED.value
+    is_kept = state.jobs.status != JobPhase.LOST.value
+    is_accepted = state.jobs.status == JobPhase.ACCEPTED.value
     is_due = progress.is_overdue & is_counted
     upload = _update_rate(prior.upload, is_kept, progress.is_upload_due & is_counted)
     gateway = _update_rate(prior.gateway, is_accepted, is_due & is_kept & progress.is_upload_due)
     # A lost local job stays unnoticed for minutes, so a change in upload loss is applied to local jobs too.
     local_prior = min(prior.local * upload / prior.upload, max(prior.local, upload))
-    return Survival(upload, gateway, _update_rate(local_prior, is_accepted, is_due & progress.is_local))
+    return JobSuccessRates(
+        upload, gateway, _update_rate(local_prior, is_accepted, is_due & progress.is_local)
+    )
 
 
 def estimate_pending_fractions(state: RoundState, progress: Progress, rates: Floats, now_s: float) -> Floats:
     """Return the factor by which each job's survival in `rates` has fallen, as its update has not arrived."""
     lateness = np.clip((now_s - progress.finish_at_s) / progress.scale_s, -30, 30)
     fractions: Floats = 1 / (1 + np.maximum(1 - rates, MIN_SILENT_LOSS) * np.exp(lateness))
-    fractions *= state.jobs.status == JobStatus.RUNNING.value
+    fractions *= state.jobs.status == JobPhase.RUNNING.value
     return fractions
 
 
@@ -85,8 +89,8 @@ def store_survival(state: RoundState, progress: Progress) -> None:
     survival = estimate_survival(state, progress, statistics.survival, np.ones(state.jobs.row_count, bool))
     trial_counts = progress.is_upload_due.sum(), progress.is_upload_due.sum(), progress.is_local.sum()
     # Without local jobs, their survival tends to that of offloads.
-    defaults = Survival(local=survival.upload)
-    statistics.survival = Survival._make(
+    defaults = JobSuccessRates(local=survival.upload)
+    statistics.survival = JobSuccessRates._make(
         rate + (default - rate) * PRIOR_DECAY * PRIOR_JOB_COUNT / (PRIOR_JOB_COUNT + int(trial_count))
         for rate, default, trial_count in zip(survival, defaults, trial_counts, strict=True)
     )

@@ -11,12 +11,12 @@ from joulefed.planner.forecast.curve import TimeGrid, encode_curve
 from joulefed.planner.forecast.drains import DrainModel
 from joulefed.planner.forecast.option_table import OptionTable
 from joulefed.planner.forecast.sensors import SensorForecast
-from joulefed.planner.forecast.supply import Supply
+from joulefed.planner.forecast.supply import ExpectedUpdates
 from joulefed.planner.forecast.target import Target, find_target
 from joulefed.planner.greedy import Pool
 from joulefed.planner.options import Options
 from joulefed.planner.round_state import RoundState
-from joulefed.planner.types import Floats, Indexes, Mask, Outlook, Records
+from joulefed.planner.types import Floats, Indexes, Mask, PartitionForecast, Records
 from joulefed.protocol.outcomes import DecisionReason, Mode
 
 MIN_REFRESH_INTERVAL_S = 1.5
@@ -65,8 +65,8 @@ class RoundForecast:
         overdue = choose_overdue_sensors(state, self.sensors.affordable)
         self.candidates.priority_scale[overdue] *= FAIRNESS_PRIORITY_SCALE
         self.candidates.job_reason[overdue] = DecisionReason.FAIRNESS.value
-        self._supply: Supply | None = None
-        self._peers: Sequence[Outlook] = ()
+        self._supply: ExpectedUpdates | None = None
+        self._peers: Sequence[PartitionForecast] = ()
         self._refresh_at_s = state.spec.opened_at_s
         self._refresh_arrival_count = 0
         self._refresh_conditions = (False, 0)
@@ -85,7 +85,9 @@ class RoundForecast:
         if self._supply and len(jobs):
             self._supply.record_jobs(jobs)
 
-    def update_target(self, now_s: float, peers: Sequence[Outlook]) -> tuple[Supply, Target]:
+    def update_target(
+        self, now_s: float, peers: Sequence[PartitionForecast]
+    ) -> tuple[ExpectedUpdates, Target]:
         """Return the supply and the target. Most calls reuse the supply, and take constant time."""
         self._peers, supply = peers, self._supply
         if supply and not self._is_stale(supply, now_s):
@@ -95,13 +97,13 @@ class RoundForecast:
                 return supply, target
         return self._refresh_supply(now_s)
 
-    def build_outlook(self, now_s: float) -> Outlook:
+    def build_outlook(self, now_s: float) -> PartitionForecast:
         state = self._state
         supply, target = self.update_target(now_s, self._peers)
         curve = np.maximum(supply.curve, supply.committed_curve)
         has_curve = curve[-1] > 0 or state.arrivals.arrived_count > 0 or state.statistics.round_number > 1
         is_unknown = state.expects_unknown_sensors(now_s)
-        return Outlook(
+        return PartitionForecast(
             round_id=state.spec.round_id,
             accepted_count=state.accepted_count,
             reachable_count=max(supply.reachable_count, state.spec.quorum if is_unknown else 0),
@@ -123,25 +125,25 @@ class RoundForecast:
         state = self._state
         return state.has_window_ended(now_s), state.fleet.gateway_revision
 
-    def _is_stale(self, supply: Supply, now_s: float) -> bool:
+    def _is_stale(self, supply: ExpectedUpdates, now_s: float) -> bool:
         return (
             not supply.now_s - MIN_REFRESH_INTERVAL_S < now_s < self._refresh_at_s
             or self._state.arrivals.arrived_count > self._refresh_arrival_count
             or self._get_conditions(now_s) != self._refresh_conditions
         )
 
-    def _is_consistent(self, supply: Supply, target: Target, tolerance: float) -> bool:
+    def _is_consistent(self, supply: ExpectedUpdates, target: Target, tolerance: float) -> bool:
         difference_s = abs(target.likely_at_s - supply.ranking.target_at_s)
         return difference_s <= tolerance * (target.likely_at_s - self._state.spec.opened_at_s)
 
-    def _refresh_supply(self, now_s: float) -> tuple[Supply, Target]:
+    def _refresh_supply(self, now_s: float) -> tuple[ExpectedUpdates, Target]:
         state = self._state
         target_at_s = min(
             state.spec.opened_at_s + (state.statistics.close_delay_s or np.inf), state.limit_at_s
         )
         if self._supply:
             target_at_s = self._supply.ranking.target_at_s
-        self._supply = supply = Supply(state, self._grid, self._build_pool(now_s), now_s)
+        self._supply = supply = ExpectedUpdates(state, self._grid, self._build_pool(now_s), now_s)
         for _ in range(MAX_RANKING_COUNT):
             supply.rank_pool(target_at_s)
             target = find_target(state, self._grid, supply, self._peers, now_s)

@@ -10,22 +10,22 @@ from joulefed.planner.forecast.progress import (
     simulate_jobs,
 )
 from joulefed.planner.greedy import Pool, Ranking
-from joulefed.planner.history import Statistics, Survival
-from joulefed.planner.round_state import JobStatus, RoundState
+from joulefed.planner.history import JobSuccessRates, Statistics
+from joulefed.planner.round_state import JobPhase, RoundState
 from joulefed.planner.types import Floats, Mask, Records
 from joulefed.protocol.outcomes import Mode
 
 # Local training times vary, so this fraction is counted and the round does not wait for the slowest.
-LOCAL_PUNCTUALITY = 0.9
+LOCAL_ON_TIME_PROBABILITY = 0.9
 OUTAGE_PRIOR_ODDS = 0.001
 OVERDUE_JOB_EVIDENCE = 2.0  # Log-likelihood ratio of an outage per overdue job of a silent farm.
 # Reachability of the quorum is estimated from this prior, so a past period of loss cannot stop all rounds.
-OPTIMISTIC_SURVIVAL = Survival(0.9, 1.0, 0.9)
+OPTIMISTIC_SURVIVAL = JobSuccessRates(0.9, 1.0, 0.9)
 # Until a job has run, and once in this many rounds, the prior is that no job is lost.
 PROBE_ROUND_COUNT = 16
 
 
-class Supply:
+class ExpectedUpdates:
     """A snapshot at `now_s`. Call `rank_pool` before reading the curves."""
 
     ranking: Ranking
@@ -51,13 +51,15 @@ class Supply:
         offload_rates = np.where(progress.is_upload_due, 1.0, self.survival.upload) * self.survival.gateway
         rates = np.where(progress.is_local, self.survival.local, offload_rates)
         fractions = estimate_pending_fractions(state, progress, rates, evidence_at_s)
-        weights = rates * fractions * job_liveness * np.where(progress.is_local, LOCAL_PUNCTUALITY, 1.0)
+        weights = (
+            rates * fractions * job_liveness * np.where(progress.is_local, LOCAL_ON_TIME_PROBABILITY, 1.0)
+        )
         indexes = grid.find_indexes(np.maximum(progress.finish_at_s, now_s))
         self.committed_curve = state.accepted_count + accumulate_curve(indexes, weights)
         self._committed_variance_curve = accumulate_curve(indexes, weights * (1 - rates * fractions))
         # An uploaded job may only be delayed by the backhaul, so it counts as possible until the end.
         possible = np.where(
-            progress.is_upload_due, state.jobs.status == JobStatus.RUNNING.value, fractions * self._best_rate
+            progress.is_upload_due, state.jobs.status == JobPhase.RUNNING.value, fractions * self._best_rate
         )
         self._optimistic_count = state.accepted_count + float(possible.sum())
 
@@ -71,7 +73,7 @@ class Supply:
         local_rate, offload_rate = self.survival.local, self.survival.upload * self.survival.gateway
         self.curve = (
             self.committed_curve
-            + LOCAL_PUNCTUALITY * local_rate * local_counts
+            + LOCAL_ON_TIME_PROBABILITY * local_rate * local_counts
             + offload_rate * offload_counts
         )
         self.variance_curve = self._committed_variance_curve + local_rate * (1 - local_rate) * local_counts
@@ -83,7 +85,9 @@ class Supply:
     def estimate_yields(self, jobs: Records) -> Floats:
         """Return the expected number of updates from each of the new `jobs`."""
         local_rate, offload_rate = self.survival.local, self.survival.upload * self.survival.gateway
-        return np.where(jobs["mode"] == Mode.LOCAL.value, LOCAL_PUNCTUALITY * local_rate, offload_rate)
+        return np.where(
+            jobs["mode"] == Mode.LOCAL.value, LOCAL_ON_TIME_PROBABILITY * local_rate, offload_rate
+        )
 
     def record_jobs(self, jobs: Records) -> None:
         indexes = self._grid.find_indexes(jobs["finish_at_s"])
@@ -107,9 +111,9 @@ class Supply:
         )
 
 
-def _get_optimistic_prior(statistics: Statistics) -> Survival:
-    is_probe = statistics.survival == Survival() or statistics.round_number % PROBE_ROUND_COUNT == 0
-    return Survival(1.0, 1.0, 1.0) if is_probe else OPTIMISTIC_SURVIVAL
+def _get_optimistic_prior(statistics: Statistics) -> JobSuccessRates:
+    is_probe = statistics.survival == JobSuccessRates() or statistics.round_number % PROBE_ROUND_COUNT == 0
+    return JobSuccessRates(1.0, 1.0, 1.0) if is_probe else OPTIMISTIC_SURVIVAL
 
 
 def _estimate_farm_liveness(state: RoundState, progress: Progress, now_s: float) -> Floats:
@@ -119,7 +123,7 @@ def _estimate_farm_liveness(state: RoundState, progress: Progress, now_s: float)
     """
     fleet, contact_at_s = state.fleet, state.farms.contact_at_s
     job_farms = fleet.gateways.farm[progress.gateways]
-    is_missed = progress.is_overdue & (state.jobs.status == JobStatus.RUNNING.value)
+    is_missed = progress.is_overdue & (state.jobs.status == JobPhase.RUNNING.value)
     is_missed &= progress.finish_at_s > contact_at_s[job_farms]
     evidence = OVERDUE_JOB_EVIDENCE * np.bincount(job_farms, is_missed, fleet.farms.row_count)
     if window_s := state.arrivals.learned_window_s:

@@ -8,13 +8,13 @@ from typing import NamedTuple
 import numpy as np
 
 from joulefed.planner.forecast.curve import GRID_POINT_COUNT, TimeGrid, decode_curve
-from joulefed.planner.forecast.supply import Supply
+from joulefed.planner.forecast.supply import ExpectedUpdates
 from joulefed.planner.round_state import RoundState
-from joulefed.planner.types import Floats, Outlook
+from joulefed.planner.types import Floats, PartitionForecast
 
 MARGIN_SIGMA_COUNT = 3.0
 # Near the deadline no top-up can follow, so the margin grows by up to this fraction of the missing updates.
-LAST_CHANCE_MARGIN = 0.15
+DEADLINE_MARGIN_FRACTION = 0.15
 LIKELY_SLACK = 1.15
 LIKELY_FRACTION = 0.99  # Of the whole supply, if that is less than the quorum.
 STANDBY_FACTOR = 4.0  # Sensors stay on standby until they could supply this multiple of the quorum.
@@ -46,12 +46,16 @@ class _Totals(NamedTuple):
 
 
 def find_target(
-    state: RoundState, grid: TimeGrid, supply: Supply, peers: Sequence[Outlook], now_s: float
+    state: RoundState,
+    grid: TimeGrid,
+    supply: ExpectedUpdates,
+    peers: Sequence[PartitionForecast],
+    now_s: float,
 ) -> Target:
     own_curve, quorum = np.maximum(supply.curve, supply.committed_curve), state.spec.quorum
     totals = _sum_partitions(state, grid, supply, own_curve, peers, now_s)
     needs = quorum + MARGIN_SIGMA_COUNT * np.sqrt(np.maximum(totals.variance_curve, 0))
-    needs += LAST_CHANCE_MARGIN * max(quorum - totals.accepted_count, 0) * grid.fractions**2
+    needs += DEADLINE_MARGIN_FRACTION * max(quorum - totals.accepted_count, 0) * grid.fractions**2
     is_enough = totals.curve >= needs - 1e-9
     index = int(is_enough.argmax())
     if is_enough[index]:
@@ -88,9 +92,9 @@ def find_target(
 def _sum_partitions(
     state: RoundState,
     grid: TimeGrid,
-    supply: Supply,
+    supply: ExpectedUpdates,
     own_curve: Floats,
-    peers: Sequence[Outlook],
+    peers: Sequence[PartitionForecast],
     now_s: float,
 ) -> _Totals:
     current = [peer for peer in peers if peer.round_id == state.spec.round_id]

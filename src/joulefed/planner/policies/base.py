@@ -7,7 +7,7 @@ from typing import NamedTuple
 from joulefed.planner.budget import LedgerUpdate
 from joulefed.planner.options import Options
 from joulefed.planner.round_state import RoundState
-from joulefed.planner.types import Floats, Indexes, Mask, Outlook, Records
+from joulefed.planner.types import Floats, Indexes, Mask, PartitionForecast, Records
 
 
 class Selection(NamedTuple):
@@ -29,7 +29,7 @@ class Policy(ABC):
         """Learn from a batch before it is decided or replayed. `is_first` excludes polls and retries."""
 
     @abstractmethod
-    def select_jobs(self, options: Options, now_s: float, peers: Sequence[Outlook]) -> Selection:
+    def select_jobs(self, options: Options, now_s: float, peers: Sequence[PartitionForecast]) -> Selection:
         """Decide on the batch that was last observed. The result may be discarded."""
 
     @abstractmethod
@@ -37,7 +37,7 @@ class Policy(ABC):
         """Learn the committed answers to the batch that was last observed, and its new jobs."""
 
     @abstractmethod
-    def get_outlook(self, now_s: float) -> Outlook: ...
+    def get_outlook(self, now_s: float) -> PartitionForecast: ...
 
     @abstractmethod
     def end_round(self, now_s: float) -> None:

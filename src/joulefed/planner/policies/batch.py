@@ -3,7 +3,7 @@
 import numpy as np
 
 from joulefed.planner.greedy import FinishTimes, Ranking, build_pool
-from joulefed.planner.history import Survival
+from joulefed.planner.history import JobSuccessRates
 from joulefed.planner.options import Options
 from joulefed.planner.policies.windowed import OVER_SELECTION, WindowedPolicy
 from joulefed.planner.types import Records
@@ -20,7 +20,7 @@ class BatchPolicy(WindowedPolicy):
 
     def _rank_sensors(self, options: Options, job_count: float, now_s: float) -> FinishTimes:
         """Return the ranking for the earliest target time by which `job_count` jobs finish."""
-        pool, queues, survival = build_pool(options, now_s), self.state.queues, Survival().upload
+        pool, queues, survival = build_pool(options, now_s), self.state.queues, JobSuccessRates().upload
         high_s = self.state.limit_at_s - now_s
         low_s = high_s / 1000
         best = Ranking(pool, queues, now_s, now_s + high_s, survival).finish_times

@@ -10,7 +10,7 @@ from joulefed.planner.forecast.backhaul import store_backhaul_estimates
 from joulefed.planner.forecast.next_round import forecast_next_round
 from joulefed.planner.forecast.progress import simulate_jobs, store_survival
 from joulefed.planner.forecast.round_forecast import RoundForecast
-from joulefed.planner.forecast.supply import Supply
+from joulefed.planner.forecast.supply import ExpectedUpdates
 from joulefed.planner.forecast.target import Target
 from joulefed.planner.greedy import FinishTimes, Ranking
 from joulefed.planner.options import Options
@@ -18,7 +18,7 @@ from joulefed.planner.policies.base import Policy, Selection
 from joulefed.planner.repair import repair_jobs
 from joulefed.planner.round_state import RoundState
 from joulefed.planner.standby import schedule_polls
-from joulefed.planner.types import Mask, Outlook, Records
+from joulefed.planner.types import Mask, PartitionForecast, Records
 from joulefed.protocol.outcomes import DecisionReason
 
 # Airtime on an idle channel is otherwise lost, so there a sensor ranks as if its airtime were this fraction.
@@ -28,7 +28,7 @@ BUSY_BACKLOG_S = 2.0  # The bonus falls linearly to none at this backlog.
 # target waits on standby until the target is better known.
 DEFERRAL_FRACTION = 0.2
 DEFERRAL_LEAD_S = 5.0
-SURE_FRACTION = 0.8  # Of the round's likely duration.
+SAFE_DURATION_FRACTION = 0.8  # Of the round's likely duration.
 
 
 class IncrementalPolicy(Policy):
@@ -42,7 +42,7 @@ class IncrementalPolicy(Policy):
         self._forecast.drains.record_reports(update)
         self._forecast.record_check_ins(options, is_first, now_s)
 
-    def select_jobs(self, options: Options, now_s: float, peers: Sequence[Outlook]) -> Selection:
+    def select_jobs(self, options: Options, now_s: float, peers: Sequence[PartitionForecast]) -> Selection:
         state = self.state
         reasons, poll_at_s = options.reasons.copy(), np.full(len(options.sensors), np.inf)
         rows = (options.is_feasible & (state.sensors.job_index[options.sensors] < 0)).nonzero()[0]
@@ -66,7 +66,7 @@ class IncrementalPolicy(Policy):
     def record_decisions(self, decisions: Records, jobs: Records) -> None:
         self._forecast.record_decisions(decisions, jobs)
 
-    def get_outlook(self, now_s: float) -> Outlook:
+    def get_outlook(self, now_s: float) -> PartitionForecast:
         return self._forecast.build_outlook(now_s)
 
     def end_round(self, now_s: float) -> None:
@@ -98,7 +98,7 @@ class IncrementalPolicy(Policy):
         )
 
     def _admit_jobs(
-        self, options: Options, times: FinishTimes, supply: Supply, target: Target, now_s: float
+        self, options: Options, times: FinishTimes, supply: ExpectedUpdates, target: Target, now_s: float
     ) -> Records:
         queues, gateways = self.state.queues, options.gateways
         duration_s = options.offload_airtime_s + queues.service_s[gateways] + queues.delivery_s[gateways]
@@ -110,7 +110,7 @@ class IncrementalPolicy(Policy):
             return NO_JOBS
         # The cheaper mode is preferred if both are sure to be in time, and otherwise the faster.
         offload_at_s, opened_at_s = times.offload_at_s.min(axis=1), self.state.spec.opened_at_s
-        sure_at_s = opened_at_s + SURE_FRACTION * (target.likely_at_s - opened_at_s)
+        sure_at_s = opened_at_s + SAFE_DURATION_FRACTION * (target.likely_at_s - opened_at_s)
         prefers_local = np.where(
             np.maximum(times.local_at_s, offload_at_s) <= sure_at_s,
             options.local_j < np.where(can_offload, options.offload_j, np.inf).min(axis=1),

@@ -14,7 +14,7 @@ from joulefed.planner.policies.base import Policy, Selection
 from joulefed.planner.repair import repair_jobs
 from joulefed.planner.round_state import RoundState
 from joulefed.planner.table import Table
-from joulefed.planner.types import Floats, Mask, Outlook, Records
+from joulefed.planner.types import Floats, Mask, PartitionForecast, Records
 from joulefed.protocol.outcomes import DecisionReason
 
 OVER_SELECTION = 1.3
@@ -77,7 +77,7 @@ class WindowedPolicy(Policy):
         candidates.is_waiting[options.sensors] = is_waiting
         candidates.can_train[options.sensors] = can_train
 
-    def select_jobs(self, options: Options, now_s: float, peers: Sequence[Outlook]) -> Selection:
+    def select_jobs(self, options: Options, now_s: float, peers: Sequence[PartitionForecast]) -> Selection:
         state, spec = self.state, self.state.spec
         elapsed_s = state.get_elapsed_time(now_s)
         is_due = state.arrivals.is_complete(elapsed_s) or elapsed_s >= self._get_max_window()
@@ -101,10 +101,12 @@ class WindowedPolicy(Policy):
             self._candidates.is_waiting[:] = False
             self._waiting_job_count = 0
 
-    def get_outlook(self, now_s: float) -> Outlook:
+    def get_outlook(self, now_s: float) -> PartitionForecast:
         state = self.state
         reachable_count = float(self._count_reachable_jobs())
-        return Outlook(state.spec.round_id, state.accepted_count, reachable_count, has_forecast=True)
+        return PartitionForecast(
+            state.spec.round_id, state.accepted_count, reachable_count, has_forecast=True
+        )
 
     def end_round(self, now_s: float) -> None:
         statistics = self.state.statistics

@@ -3,7 +3,7 @@
 import numpy as np
 
 from joulefed.planner.types import Floats, Indexes
-from joulefed.simulation.world import World
+from joulefed.simulation.world.model import World
 
 CHECK_IN_BYTES = 60  # Of one check-in, and of its decision.
 MEMBER_BYTES = 24  # Of one member of a batch.

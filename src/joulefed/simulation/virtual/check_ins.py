@@ -3,9 +3,9 @@
 import numpy as np
 
 from joulefed.planner.types import REPORT_DTYPE, Floats, Indexes, Reports
-from joulefed.simulation.energy import EnergyLedger
 from joulefed.simulation.virtual.due_queue import DueQueue
-from joulefed.simulation.world import World
+from joulefed.simulation.world.energy import EnergyLedger
+from joulefed.simulation.world.model import World
 
 MIN_RETRY_DELAY_S = 5.0
 MAX_RETRY_DELAY_S = 120.0
@@ -31,7 +31,7 @@ class CheckInQueue:
         self._arrival_s = np.full(len(world.all_sensors), np.inf)
         self._goodput_bps = np.zeros(world.sensors.goodput_bps.shape)
         # No decision affects a first check-in, so all of them are sent at once.
-        ledger.advance(world.all_sensors, self.times.wake_s)
+        ledger.advance_time(world.all_sensors, self.times.wake_s)
         self._rows = np.zeros(len(world.all_sensors), dtype=REPORT_DTYPE)
         self._rows["sensor"] = world.all_sensors
         self._rows["gateway"] = world.nearest_gateways
@@ -77,7 +77,7 @@ class CheckInQueue:
         self._keyed_boot_counts[sensors[is_rekeying]] = boot_counts[is_rekeying]
         message_counts += is_rekeying
         message_j = world.sensors.message_j[sensors] * message_counts
-        spent_j, lost_s = self._ledger.consume(sensors, send_s, message_j=message_j)
+        spent_j, lost_s = self._ledger.consume_energy(sensors, send_s, message_j=message_j)
         self.message_energy_j += float(spent_j.sum())
         is_live = np.isinf(lost_s)
         self.has_browned_out[sensors] = ~is_live

@@ -10,9 +10,9 @@ from joulefed.planner.quorum import choose_quorum
 from joulefed.planner.types import Floats, Indexes, Plan, Reports, RoundSpec
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.protocol.settings import RoundSettings
-from joulefed.simulation.scenario import CoordinatorTable
 from joulefed.simulation.virtual.due_queue import DueQueue
 from joulefed.simulation.virtual.registry import SensorRegistry, translate_sensors
+from joulefed.simulation.world.scenario import CoordinatorTable
 
 
 class VirtualRound:
@@ -51,7 +51,7 @@ class VirtualRound:
             return min(self._updates.next_due_s, self._latest_close_s)
         return math.inf if self.has_ended else self.closed_s + self._latencies.publish_s
 
-    def advance(self, now_s: float) -> None:
+    def advance_time(self, now_s: float) -> None:
         """Commit what has arrived by `now_s`, and close or end the round if that is due."""
         if self.closed_s == math.inf:
             self._commit_results(min(now_s, self._latest_close_s))

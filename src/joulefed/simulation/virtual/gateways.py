@@ -7,7 +7,7 @@ from joulefed.planner.types import Floats, Indexes
 from joulefed.simulation.virtual.backhaul import Backhaul
 from joulefed.simulation.virtual.coordinator import VirtualRound
 from joulefed.simulation.virtual.due_queue import DueQueue
-from joulefed.simulation.world import World
+from joulefed.simulation.world.model import World
 
 
 class FifoServers:

@@ -3,9 +3,9 @@
 import numpy as np
 
 from joulefed.planner.types import Floats, Indexes
-from joulefed.simulation.energy import EnergyLedger
-from joulefed.simulation.statistics import rank_within_groups
-from joulefed.simulation.world import World
+from joulefed.simulation.reporting.statistics import rank_within_groups
+from joulefed.simulation.world.energy import EnergyLedger
+from joulefed.simulation.world.model import World
 
 
 class JobEnergyMeter:
@@ -36,14 +36,14 @@ class JobEnergyMeter:
         power_w: Floats | float,
         message_j: Floats | float,
     ) -> Floats:
-        """Charge as `EnergyLedger.consume` does, and return the times of brown-outs (infinity if none)."""
+        """Charge as `EnergyLedger.consume_energy` does; return the brown-out times (infinity if none)."""
         activities = np.empty((5, len(sensors)))
         for row, values in enumerate((sensors, start_s, duration_s, power_w, message_j)):
             activities[row] = values
         self._activities.append(activities)
         lost_s = np.full(len(sensors), np.inf)
         if len(at_risk := self._is_at_risk[sensors].nonzero()[0]):
-            spent_j, lost_s[at_risk] = self._ledger.consume(sensors[at_risk], *activities[1:, at_risk])
+            spent_j, lost_s[at_risk] = self._ledger.consume_energy(sensors[at_risk], *activities[1:, at_risk])
             self.spent_j[sensors[at_risk]] += spent_j
         return lost_s
 
@@ -53,6 +53,6 @@ class JobEnergyMeter:
         ranks = np.where(self._is_at_risk[sensors], -1, rank_within_groups(sensors))
         for rank in range(ranks.max(initial=-1) + 1):
             columns = np.flatnonzero(ranks == rank)
-            self.spent_j[sensors[columns]] += self._ledger.consume(
+            self.spent_j[sensors[columns]] += self._ledger.consume_energy(
                 sensors[columns], *activities[1:, columns]
             )[0]

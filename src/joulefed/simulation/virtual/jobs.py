@@ -4,11 +4,11 @@ import numpy as np
 
 from joulefed.planner.types import Floats, Indexes, Mask, Records
 from joulefed.protocol.outcomes import Mode
-from joulefed.simulation.measures import Outcome
+from joulefed.simulation.reporting.measures import Outcome
 from joulefed.simulation.virtual.due_queue import DueQueue
 from joulefed.simulation.virtual.gateways import VirtualGateways
 from joulefed.simulation.virtual.job_energy import JobEnergyMeter
-from joulefed.simulation.world import DOWNLOAD, TRAINING, UPLOAD, World
+from joulefed.simulation.world.model import DOWNLOAD, TRAINING, UPLOAD, World
 
 # A gateway reports an upload as lost this long, plus half its airtime, after it is due.
 LOSS_DETECTION_S = 2.0
@@ -66,7 +66,7 @@ class JobRunner:
         start_s = np.where(is_local, np.maximum(start_s, self._gateways.model_ready_s[gateways]), start_s)
         self._airtime_requests.push_events(sensors, start_s)
 
-    def advance(self, now_s: float) -> None:
+    def advance_time(self, now_s: float) -> None:
         while self.get_next_time() <= now_s:
             if self._airtime_requests.next_due_s <= now_s:
                 self._request_airtime(*self._airtime_requests.pop_due(now_s))

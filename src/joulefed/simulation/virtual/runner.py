@@ -7,8 +7,7 @@ import numpy as np
 from joulefed.planner.planner import Planner
 from joulefed.planner.types import Records, Reports
 from joulefed.protocol.outcomes import Mode, PolicyName
-from joulefed.simulation.energy import EnergyLedger
-from joulefed.simulation.measures import JOB_DTYPE, Outcome, RoundResult, compute_round_delay
+from joulefed.simulation.reporting.measures import JOB_DTYPE, Outcome, RoundResult, compute_round_delay
 from joulefed.simulation.virtual.backhaul import Backhaul
 from joulefed.simulation.virtual.check_ins import CheckInQueue
 from joulefed.simulation.virtual.coordinator import VirtualRound
@@ -16,7 +15,8 @@ from joulefed.simulation.virtual.gateways import VirtualGateways
 from joulefed.simulation.virtual.job_energy import JobEnergyMeter
 from joulefed.simulation.virtual.jobs import JobRunner
 from joulefed.simulation.virtual.registry import SensorRegistry
-from joulefed.simulation.world import World
+from joulefed.simulation.world.energy import EnergyLedger
+from joulefed.simulation.world.model import World
 
 # Once a round has ended and the fleet has woken, no decision depends on timing, so batches can be longer.
 IDLE_BATCH_INTERVAL_S = 10.0
@@ -89,8 +89,8 @@ class RoundRunner:
             if self._world.events.capacity_override.has_changed(previous_s, now_s):
                 self._simulation.declare_capacities(now_s)
             # Nothing that happens within an interval reaches the coordinator before the interval's end.
-            self._round.advance(now_s)
-            self._job_runner.advance(now_s)
+            self._round.advance_time(now_s)
+            self._job_runner.advance_time(now_s)
             self._gateways.send_batches(now_s)
             if reports := self._check_ins.collect_reports(now_s, self._round.closed_s):
                 self._answer_check_ins(reports, now_s)

@@ -1,1 +1,0 @@
-"""Certificates, the etcd member, the start gate and the supervisor of a replica."""

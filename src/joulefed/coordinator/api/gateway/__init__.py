@@ -1,0 +1,1 @@
+"""The backhaul protocol, over streams and HTTP."""

@@ -1,0 +1,68 @@
+"""The gateways' HTTP endpoint, which carries the messages that are too large for a stream."""
+
+import asyncio
+from contextlib import AsyncExitStack
+from weakref import WeakValueDictionary
+
+from aiohttp import web
+
+from joulefed.coordinator.api.gateway.replies import ModelSelection, ServiceReply
+from joulefed.coordinator.api.gateway.service import GatewayService, build_size_rejection
+from joulefed.protocol.codec import encode_message
+from joulefed.protocol.endpoints import MAX_STREAM_REQUEST_BYTES
+from joulefed.protocol.messages import Rejected, Reply
+from joulefed.protocol.outcomes import ErrorCode
+from joulefed.tls import Identity
+
+MAX_LARGE_REQUEST_COUNT = 48
+MAX_LARGE_REQUESTS_PER_GATEWAY = 2
+BODY_IDLE_TIMEOUT_S = 15.0
+CONTENT_TYPE = "application/msgpack"
+
+
+def build_gateway_response(reply: Reply, status: int = 200) -> web.Response:
+    return web.Response(body=encode_message(reply), status=status, content_type=CONTENT_TYPE)
+
+
+class GatewayApi:
+    def __init__(self, service: GatewayService) -> None:
+        self._service = service
+        # Further large bodies stay in their senders' TCP buffers, so a dense round needs bounded memory.
+        self._large_requests = asyncio.Semaphore(MAX_LARGE_REQUEST_COUNT)
+        self._gateway_slots: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()
+
+    async def handle_post(self, request: web.Request, sender: Identity) -> web.StreamResponse:
+        size_bytes, limit = request.content_length, self._service.max_request_bytes
+        if size_bytes is None:
+            return build_gateway_response(Rejected(ErrorCode.MALFORMED, "Content-Length is required"), 411)
+        if size_bytes > limit:
+            return build_gateway_response(build_size_rejection(size_bytes, limit), 413)
+        async with AsyncExitStack() as stack:
+            if size_bytes > MAX_STREAM_REQUEST_BYTES:
+                slots = asyncio.Semaphore(MAX_LARGE_REQUESTS_PER_GATEWAY)
+                await stack.enter_async_context(self._gateway_slots.setdefault(sender.serial, slots))
+                await stack.enter_async_context(self._large_requests)
+            future: asyncio.Future[ServiceReply] = asyncio.Future()
+            self._service.submit_message(sender, await _read_body(request), future.set_result)
+            reply = await asyncio.shield(future)
+        if isinstance(reply, ModelSelection):
+            return await _send_model(request, reply)
+        return build_gateway_response(reply)
+
+
+async def _read_body(request: web.Request) -> bytes:
+    """A slow upload may take any time, but one that stops releases its slot with `TimeoutError`."""
+    chunks = []
+    while not request.content.at_eof():
+        async with asyncio.timeout(BODY_IDLE_TIMEOUT_S):
+            chunks.append(await request.content.readany())
+    return b"".join(chunks)
+
+
+async def _send_model(request: web.Request, reply: ModelSelection) -> web.StreamResponse:
+    response = web.StreamResponse(headers={"Content-Type": CONTENT_TYPE})
+    response.content_length = reply.size_bytes
+    await response.prepare(request)
+    for chunk in reply.encode_chunks():
+        await response.write(chunk)
+    return response

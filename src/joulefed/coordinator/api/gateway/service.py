@@ -1,0 +1,176 @@
+"""Answers to gateway requests, whatever transport carries them."""
+
+import asyncio
+import time
+from collections import Counter
+from collections.abc import Awaitable
+from functools import partial
+
+import msgspec
+import structlog
+
+from joulefed.coordinator.api.gateway.replies import ModelSelection, ReplyCallback, ServiceReply
+from joulefed.coordinator.api.metrics import count_failure
+from joulefed.coordinator.log.blob_cache import BlobCache
+from joulefed.coordinator.log.formats import Model, RoundReceipts
+from joulefed.coordinator.log.records import View, decode_stored
+from joulefed.coordinator.state.batches import find_member_indexes, refuse_batch
+from joulefed.coordinator.state.partition import Partition
+from joulefed.coordinator.state.rounds import build_round_status
+from joulefed.coordinator.worker.partition_worker import Worker
+from joulefed.coordinator.worker.queueing import build_overload_reply
+from joulefed.errors import InputError, UnavailableError
+from joulefed.learning.blocks import parse_blocks
+from joulefed.protocol.codec import decode_request
+from joulefed.protocol.messages import (
+    Batch,
+    CheckIns,
+    Expired,
+    FetchModel,
+    Receipt,
+    Refused,
+    Rejected,
+    Request,
+    Retry,
+    RoundChanged,
+    WatchRound,
+)
+from joulefed.protocol.outcomes import ErrorCode, RefusalReason, RetryCause
+from joulefed.runtime.tasks import BackgroundTasks
+from joulefed.runtime.timeouts import wait_for_event
+from joulefed.tls import Identity
+
+MAX_REQUESTS_PER_GATEWAY = 64  # Unanswered at one time.
+RETRY_AFTER_S = 0.2
+UNAVAILABLE_REPLY = Retry(RetryCause.UNAVAILABLE, RETRY_AFTER_S)
+_FAILURE_TYPES = (Retry, Rejected, Refused)
+
+
+class GatewayService:
+    def __init__(self, worker: Worker) -> None:
+        self._worker = worker
+        self._tracker = worker.tracker
+        self._tasks = BackgroundTasks()
+        self._models = BlobCache(worker.blobs.read_blob, lambda data: decode_stored(data, Model), capacity=2)
+        self._receipts = BlobCache(worker.blobs.read_blob, _decode_receipts, capacity=4)
+        self._request_counts: Counter[str] = Counter()
+
+    @property
+    def max_request_bytes(self) -> int:
+        """The size of a dense batch, plus 8 MiB for its members or for the largest list of check-ins."""
+        layout = self._tracker.view.control.model.layout
+        return layout.block_count * (4 * layout.block_size + 12) + 8 * 2**20
+
+    def submit_message(self, sender: Identity, data: bytes | memoryview, send_reply: ReplyCallback) -> None:
+        """Start on the encoded request `data`. `send_reply` is called once, possibly before this returns."""
+        request_count = self._request_counts[sender.serial] = self._request_counts[sender.serial] + 1
+        finish_request = partial(self._finish_request, sender, send_reply)
+        if sender.serial in self._tracker.view.control.revoked_serials:
+            finish_request(Rejected(ErrorCode.FORBIDDEN, f"certificate {sender.serial} is revoked"))
+        elif request_count > MAX_REQUESTS_PER_GATEWAY:
+            finish_request(build_overload_reply())
+        else:
+            try:
+                request = decode_request(data)
+            except (msgspec.DecodeError, ValueError, OverflowError, RecursionError) as error:
+                finish_request(Rejected(ErrorCode.MALFORMED, str(error)[:300]))
+            else:
+                self._route_request(sender, request, finish_request)
+
+    def _finish_request(self, sender: Identity, send_reply: ReplyCallback, reply: ServiceReply) -> None:
+        self._request_counts[sender.serial] -= 1
+        if isinstance(reply, _FAILURE_TYPES):
+            _record_failure(sender, reply)
+        send_reply(reply)
+
+    def _route_request(self, sender: Identity, request: Request, send_reply: ReplyCallback) -> None:
+        owner, view = self._worker.owner, self._tracker.view
+        if isinstance(request, FetchModel):
+            self._start_read(self._fetch_model(request), send_reply)
+        elif owner is None:
+            send_reply(Retry(RetryCause.NOT_OWNER, RETRY_AFTER_S, self._get_owner_hint()))
+        elif isinstance(request, WatchRound):
+            self._start_read(self._watch_round(request), send_reply)
+        elif isinstance(request, Batch) and (
+            owner.partition.is_round_archived(request.round_id)
+            or request.round_id < view.control.restored_round_id
+        ):
+            self._start_read(self._refuse_archived_batch(owner.partition, sender, request), send_reply)
+        elif isinstance(request, CheckIns) and request.min_version > view.round.version:
+            self._start_read(self._route_after_read(sender, request), send_reply)
+        else:
+            owner.submit_request(sender, request, send_reply)
+
+    def _get_owner_hint(self) -> str | None:
+        """Return no name from an outdated view, which could keep a gateway away from the real owner."""
+        config, owner = self._worker.config, self._tracker.view.heads[self._worker.index].owner
+        is_current = time.monotonic() - self._tracker.current_at_s < config.failover_timeout_s
+        return owner if is_current and owner != config.name else None
+
+    def _start_read(self, operation: Awaitable[ServiceReply], send_reply: ReplyCallback) -> None:
+        async def run_operation() -> None:
+            reply: ServiceReply = UNAVAILABLE_REPLY
+            try:
+                reply = await operation
+            except InputError as error:
+                reply = Rejected(ErrorCode.MALFORMED, str(error))
+            finally:
+                send_reply(reply)
+
+        self._tasks.start_task(run_operation())
+
+    async def _route_after_read(self, sender: Identity, request: CheckIns) -> ServiceReply:
+        require_version(await self._tracker.read_view(), request.min_version)
+        reply: asyncio.Future[ServiceReply] = asyncio.Future()
+        self._route_request(sender, request, reply.set_result)
+        return await asyncio.shield(reply)
+
+    async def _fetch_model(self, request: FetchModel) -> ServiceReply:
+        layout = self._tracker.view.control.model.layout
+        blocks = None if request.blocks is None else parse_blocks(request.blocks, layout)
+        view = require_version(await self._tracker.read_view(), request.min_version)
+        model = await self._models.get_value(view.round.model)
+        return ModelSelection(model.version, model.get_weights(), blocks)
+
+    async def _watch_round(self, request: WatchRound) -> ServiceReply:
+        arrived_at_s = time.monotonic()
+        if self._tracker.view.status_revision == request.revision:
+            await wait_for_event(self._tracker.status_changed, request.timeout_s)
+        view = require_version(await self._tracker.read_view(arrived_at_s), request.min_version)
+        return RoundChanged(build_round_status(view, self._tracker.clock.get_time()))
+
+    async def _refuse_archived_batch(
+        self, partition: Partition, sender: Identity, batch: Batch
+    ) -> ServiceReply:
+        """An archived round's receipts are final, so even a former owner can answer without a swap."""
+        restored_round_id = self._tracker.view.control.restored_round_id
+        if batch.round_id < max(partition.position.retained_round_id, restored_round_id):
+            return Expired()
+        retained = partition.retained_rounds.get(batch.round_id)
+        receipts = await self._receipts.get_value(retained.receipts) if retained and retained.receipts else {}
+        sensors = find_member_indexes(partition.registry, sender.farm_id, batch)
+        return refuse_batch(batch, sensors, receipts, RefusalReason.LATE)
+
+
+def build_size_rejection(size_bytes: int, max_bytes: int) -> Rejected:
+    return Rejected(ErrorCode.TOO_LARGE, f"the request has {size_bytes} bytes; the limit is {max_bytes}")
+
+
+def require_version(view: View, min_version: int) -> View:
+    if view.round.version < min_version:
+        raise UnavailableError(
+            f"version={view.round.version} is below the client's min_version={min_version}"
+        )
+    return view
+
+
+def _record_failure(sender: Identity, reply: Retry | Rejected | Refused) -> None:
+    count_failure(reply)
+    refusals = reply.refusals if isinstance(reply, Refused) else ()
+    if refusals and any(refusal.reason is RefusalReason.INVALID_UPDATE for refusal in refusals):
+        structlog.get_logger().warning("invalid_update", farm_id=sender.farm_id, gateway_id=sender.name)
+
+
+def _decode_receipts(data: bytes) -> dict[int, Receipt]:
+    batches = decode_stored(data, RoundReceipts).batches
+    return {sensor: receipt for receipt, sensors in batches for sensor in sensors}

@@ -1,0 +1,101 @@
+"""The worker's end of a gateway's stream."""
+
+import asyncio
+import fcntl
+import socket
+import sys
+import termios
+from collections import deque
+from collections.abc import Callable, Iterator
+from functools import partial
+
+from joulefed.coordinator.api.gateway.model_pacing import ModelTransfer
+from joulefed.coordinator.api.gateway.replies import (
+    CHUNK_BYTES,
+    ModelSelection,
+    ReplyCallback,
+    ServiceReply,
+    split_chunks,
+)
+from joulefed.coordinator.api.gateway.service import MAX_REQUESTS_PER_GATEWAY, build_size_rejection
+from joulefed.protocol.codec import encode_message
+from joulefed.protocol.endpoints import MAX_STREAM_REQUEST_BYTES
+from joulefed.runtime.frames import FRAME_HEADER, FrameProtocol
+
+# A gateway that sends requests and reads no replies loses its stream.
+MAX_UNSENT_REPLY_COUNT = 4 * MAX_REQUESTS_PER_GATEWAY
+
+
+class GatewayStream(FrameProtocol):
+    def __init__(
+        self,
+        submit_message: Callable[[memoryview, ReplyCallback], None],
+        add_transfer: Callable[[ModelTransfer], None],
+    ) -> None:
+        super().__init__(MAX_STREAM_REQUEST_BYTES)
+        self._submit_message = submit_message
+        self._add_transfer = add_transfer
+        self._unsent_count = 0  # Includes the replies that wait in the pacer.
+        self._unsent_replies: deque[Iterator[bytes | memoryview]] = deque()
+        self._is_writable = True
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        assert self.transport is not None
+        self.transport.set_write_buffer_limits(CHUNK_BYTES)
+        self._socket: socket.socket = transport.get_extra_info("socket")
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+
+    def pause_writing(self) -> None:
+        self._is_writable = False
+
+    def resume_writing(self) -> None:
+        self._is_writable = True
+        # The transport calls this method during its own write.
+        asyncio.get_running_loop().call_soon(self._write_unsent_replies)
+
+    def handle_message(self, request_id: int, message: memoryview) -> None:
+        self._submit_message(message, partial(self._send_reply, request_id))
+
+    def handle_oversized_message(self, request_id: int, size_bytes: int) -> None:
+        self._send_reply(request_id, build_size_rejection(size_bytes, MAX_STREAM_REQUEST_BYTES))
+
+    def _send_reply(self, request_id: int, reply: ServiceReply) -> None:
+        if isinstance(reply, ModelSelection):
+            chunks = reply.encode_chunks(FRAME_HEADER.pack(request_id, reply.size_bytes))
+            self._unsent_count += 1
+            self._add_transfer(
+                ModelTransfer(reply.size_bytes, partial(self._send_chunks, chunks), self._is_drained)
+            )
+        else:
+            message = encode_message(reply)
+            frame = FRAME_HEADER.pack(request_id, len(message)) + message
+            if self._is_writable and len(frame) <= CHUNK_BYTES and not self._unsent_replies:
+                self.write_data(frame)
+                return
+            self._unsent_count += 1
+            self._send_chunks(split_chunks(frame))
+        if self._unsent_count > MAX_UNSENT_REPLY_COUNT:
+            self.abort_connection()
+
+    def _is_drained(self) -> bool:
+        """Return whether the gateway has acknowledged all but one chunk of the started replies."""
+        if self.transport is None or sys.platform != "linux":
+            return True
+        try:
+            count = fcntl.ioctl(self._socket.fileno(), termios.TIOCOUTQ, bytes(4))
+        except (OSError, ValueError):  # The socket closes before `connection_lost` is called.
+            return True
+        return not self._unsent_replies and int.from_bytes(count, sys.byteorder) <= CHUNK_BYTES
+
+    def _send_chunks(self, chunks: Iterator[bytes | memoryview]) -> None:
+        self._unsent_replies.append(chunks)
+        self._write_unsent_replies()
+
+    def _write_unsent_replies(self) -> None:
+        while self._unsent_replies and self._is_writable and self.transport is not None:
+            if (chunk := next(self._unsent_replies[0], None)) is None:
+                self._unsent_replies.popleft()
+                self._unsent_count -= 1
+            else:
+                self.write_data(chunk)

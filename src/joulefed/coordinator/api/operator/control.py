@@ -1,0 +1,105 @@
+"""The operator API's changes. Each public docstring's first line is its OpenAPI summary."""
+
+import asyncio
+from collections.abc import Callable, Mapping
+
+import msgspec
+from msgspec.structs import replace
+
+from joulefed.coordinator.log.history import find_model, find_record
+from joulefed.coordinator.log.publishing import Publisher
+from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, Control, Stored, View
+from joulefed.coordinator.state.rounds import build_cluster_status, compute_wake_delay
+from joulefed.coordinator.worker.partition_worker import Worker
+from joulefed.errors import InputError, UnavailableError
+from joulefed.protocol import operator
+from joulefed.protocol.operator import ClusterStatus
+from joulefed.protocol.settings import RoundSettings, check_cluster_policy
+
+
+class Controls:
+    def __init__(self, worker: Worker) -> None:
+        self._worker = worker
+        self._tracker = worker.tracker
+
+    async def pause_rounds(self, _: operator.Parameters) -> ClusterStatus:
+        """Open no further round. A round in progress runs to its end."""
+        return await self._update_control(lambda control: replace(control, is_paused=True))
+
+    async def resume_rounds(self, resumption: operator.Resumption) -> ClusterStatus:
+        """Open rounds again, from the sensors' next wake time or after `open_after_s`."""
+
+        def build_values(view: View) -> Mapping[str, Stored]:
+            now_s = self._tracker.clock.get_time()
+            values: dict[str, Stored] = {CONTROL_KEY: replace(view.control, is_paused=False)}
+            delay_s = resumption.open_after_s
+            if delay_s is None and view.control.is_paused:
+                delay_s = compute_wake_delay(view, now_s)
+            if delay_s is not None:
+                values[ROUND_KEY] = replace(view.round, next_open_at_s=now_s + delay_s)
+            return values
+
+        return await self._update_values(build_values)
+
+    async def update_settings(self, change: operator.SettingsChange) -> ClusterStatus:
+        """Change round settings, from the next round on."""
+
+        def apply_change(control: Control) -> Control:
+            try:
+                fields = msgspec.to_builtins(control.settings) | change.changes
+                settings = msgspec.convert(fields, RoundSettings, strict=False)
+                check_cluster_policy(settings)
+            except (msgspec.ValidationError, ValueError) as error:
+                raise InputError(str(error)) from error
+            return replace(control, settings=settings)
+
+        return await self._update_control(apply_change)
+
+    async def roll_back_model(self, choice: operator.Rollback) -> ClusterStatus:
+        """Republish the weights of `version` as the next version; 503 while a round is in progress."""
+        view = self._tracker.view
+        await find_model(self._worker.blobs.read_blob, view, choice.version)
+        publisher = Publisher(self._tracker, self._worker.blobs)
+        if view.round.version != choice.newest_version:
+            await self._require_completed_rollback(view, choice)
+        elif not view.round.has_ended or not await publisher.republish_version(view, choice.version):
+            raise UnavailableError(f"round {self._tracker.view.round.round_id} is in progress")
+        return build_cluster_status(self._tracker.view, self._tracker.clock.get_time())
+
+    async def prune_models(self, choice: operator.VersionChoice) -> ClusterStatus:
+        """Delete the weights of every version before `version`. Round records are kept."""
+        ref = await find_model(self._worker.blobs.read_blob, self._tracker.view, choice.version)
+        return await self._update_control(
+            lambda control: replace(control, pruned_round_id=max(control.pruned_round_id, ref.round_id))
+        )
+
+    async def revoke_certificates(self, revocation: operator.Revocation) -> ClusterStatus:
+        """Refuse the certificates with these hexadecimal serial numbers, and end their connections."""
+        serials = {f"{int(serial, 16):x}" for serial in revocation.serials}
+        status = await self._update_control(
+            lambda control: replace(control, revoked_serials=control.revoked_serials | serials)
+        )
+        # Two poll intervals, after which every connected worker has seen the change.
+        await asyncio.sleep(self._worker.config.failover_timeout_s / 2)
+        return status
+
+    async def _require_completed_rollback(self, view: View, choice: operator.Rollback) -> None:
+        version = choice.newest_version + 1
+        read_blob = self._worker.blobs.read_blob
+        round_id = (await find_model(read_blob, view, version)).round_id
+        record = await find_record(read_blob, view.round.record, lambda summary: summary.round_id > round_id)
+        if record is None or record.summary.source_version != choice.version:
+            raise InputError(
+                f"newest_version={choice.newest_version} is outdated: version {view.round.version} has been "
+                "published; repeat the rollback"
+            )
+
+    async def _update_control(self, change: Callable[[Control], Control]) -> ClusterStatus:
+        return await self._update_values(lambda view: {CONTROL_KEY: change(view.control)})
+
+    async def _update_values(self, build_values: Callable[[View], Mapping[str, Stored]]) -> ClusterStatus:
+        while True:
+            view = self._tracker.view
+            values = build_values(view)
+            if swapped := await self._tracker.swap_values(view.select_revisions(*values), values):
+                return build_cluster_status(swapped, self._tracker.clock.get_time())

@@ -1,0 +1,72 @@
+"""HTTP handling of the operator API, driven by the endpoint table."""
+
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+import msgspec
+from aiohttp import web
+from prometheus_client import CONTENT_TYPE_LATEST
+
+from joulefed.coordinator.api.gateway.service import require_version
+from joulefed.coordinator.api.operator.control import Controls
+from joulefed.coordinator.api.operator.queries import Queries
+from joulefed.coordinator.worker.partition_worker import Worker
+from joulefed.errors import InputError
+from joulefed.protocol import endpoints
+from joulefed.protocol.endpoints import MIN_VERSION_HEADER, Endpoint
+from joulefed.protocol.fields import Counter
+
+Operation = Callable[[Any, Any], Awaitable[Any]]
+
+PUBLIC_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
+    endpoints.HEALTH: Queries.get_health,
+    endpoints.METRICS: Queries.get_metrics,
+    endpoints.STATUS: Queries.get_status,
+    endpoints.ROUNDS: Queries.list_rounds,
+    endpoints.MODEL: Queries.get_model,
+    endpoints.FLEET: Queries.get_fleet,
+    endpoints.SENSORS: Queries.explain_sensors,
+    endpoints.METADATA: Queries.get_metadata,
+    endpoints.BLOB: Queries.get_blob,
+    endpoints.PAUSE: Controls.pause_rounds,
+    endpoints.RESUME: Controls.resume_rounds,
+    endpoints.SETTINGS: Controls.update_settings,
+    endpoints.ROLLBACK: Controls.roll_back_model,
+    endpoints.PRUNE: Controls.prune_models,
+    endpoints.REVOKE: Controls.revoke_certificates,
+}
+PEER_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
+    endpoints.PARTITION_FLEET: Queries.get_partition_fleet,
+    endpoints.PARTITION_SENSORS: Queries.explain_partition_sensors,
+    endpoints.PARTITION_SUMS: Queries.get_partition_sums,
+}
+OPERATIONS = PUBLIC_OPERATIONS | PEER_OPERATIONS
+# These describe one worker or return immutable data. All others start with a linearizable read.
+_LOCAL_ENDPOINTS = {endpoints.HEALTH, endpoints.METRICS, endpoints.BLOB, *PEER_OPERATIONS}
+
+
+class OperatorApi:
+    def __init__(self, worker: Worker) -> None:
+        self._tracker = worker.tracker
+        self._services = {"GET": Queries(worker), "POST": Controls(worker)}
+
+    async def handle_request(self, endpoint: Endpoint[Any, Any], request: web.Request) -> web.Response:
+        try:
+            min_version = msgspec.convert(request.headers.get(MIN_VERSION_HEADER, 0), Counter, strict=False)
+            if endpoint.method == "GET":
+                parameters = msgspec.convert(dict(request.query), endpoint.parameters_type, strict=False)
+            else:
+                parameters = msgspec.json.decode(await request.read() or b"{}", type=endpoint.parameters_type)
+        except (msgspec.DecodeError, ValueError, RecursionError) as error:
+            raise InputError(str(error)[:300]) from error
+        if endpoint not in _LOCAL_ENDPOINTS:
+            # A new process sends no min_version, and etcd's reads, unlike its swaps, can be stale after a
+            # pause (journal/library-assumptions.md).
+            await self._tracker.swap_values({}, {})
+            require_version(self._tracker.view, min_version)
+        result = await OPERATIONS[endpoint](self._services[endpoint.method], parameters)
+        if endpoint is endpoints.METRICS:
+            return web.Response(body=result, headers={"Content-Type": CONTENT_TYPE_LATEST})
+        if isinstance(result, bytes):
+            return web.Response(body=result, content_type="application/octet-stream")
+        return web.json_response(body=msgspec.json.encode(result))

@@ -1,0 +1,128 @@
+"""The operator API's read-only operations. Each docstring's first line is its OpenAPI summary."""
+
+import asyncio
+import time
+
+from cryptography import x509
+
+from joulefed.coordinator.api import metrics
+from joulefed.coordinator.log import history
+from joulefed.coordinator.log.records import encode_stored
+from joulefed.coordinator.state import inspection
+from joulefed.coordinator.state.rounds import build_cluster_status
+from joulefed.coordinator.worker.partition_worker import Worker
+from joulefed.errors import InputError
+from joulefed.protocol import endpoints, operator
+from joulefed.protocol.codec import compute_partition
+from joulefed.storage.blobs import BlobKind, BlobNotFoundError, BlobRef
+
+OWNER_TIMEOUT_S = 3.0
+
+
+class Queries:
+    """The server refreshes the view before it calls any operation but `get_health` and `get_metrics`."""
+
+    def __init__(self, worker: Worker) -> None:
+        self._worker = worker
+        self._tracker = worker.tracker
+        self._read_blob = worker.blobs.read_blob
+        certificate = x509.load_pem_x509_certificate(worker.config.tls.certificate.read_bytes())
+        self._certificate_expiry_unix_s = certificate.not_valid_after_utc.timestamp()
+
+    async def get_health(self, _: operator.Parameters) -> operator.Health:
+        """Report whether this worker has caught up and reaches the metadata store; 503 if not."""
+        worker = self._worker
+        await self._tracker.read_view(time.monotonic() - worker.config.failover_timeout_s)
+        return operator.Health(True, worker.config.name, worker.index, worker.owner is not None, time.time())
+
+    async def get_metrics(self, _: operator.Parameters) -> bytes:
+        """Return this worker's metrics in the Prometheus text format."""
+        worker, view, now_s = self._worker, self._tracker.view, self._tracker.clock.get_time()
+        owner = worker.owner
+        farms = inspection.summarize_farms(owner.partition, view.round.settings, now_s) if owner else None
+        view_age_s = time.monotonic() - self._tracker.current_at_s
+        directory = worker.config.data_directory
+        samples = metrics.sample_worker(directory, self._certificate_expiry_unix_s, view_age_s, farms)
+        if worker.index == 0:
+            record = await history.read_record(self._read_blob, view.round.record)
+            samples += metrics.sample_cluster(build_cluster_status(view, now_s), record.summary)
+        return metrics.render_metrics(samples)
+
+    async def get_status(self, _: operator.Parameters) -> operator.ClusterStatus:
+        """Return the newest round, version and settings."""
+        return build_cluster_status(self._tracker.view, self._tracker.clock.get_time())
+
+    async def list_rounds(self, query: operator.RoundsQuery) -> operator.RoundHistory:
+        """List ended rounds, newest first."""
+        before = query.before_round_id
+        newest = await history.find_record(
+            self._read_blob,
+            self._tracker.view.round.record,
+            lambda summary: before is not None and summary.round_id >= before,
+        )
+        summaries = []
+        if newest is not None:
+            async for record in history.iterate_records(self._read_blob, newest):
+                summaries.append(record.summary)
+                if len(summaries) == query.limit:
+                    break
+        return operator.RoundHistory(summaries)
+
+    async def get_model(self, query: operator.ModelQuery) -> bytes:
+        """Return a version as a MessagePack map with `version`, `layout` and float32 `values`."""
+        view = self._tracker.view
+        version = view.round.version if query.version is None else query.version
+        return await self._read_blob(await history.find_model(self._read_blob, view, version))
+
+    async def get_fleet(self, parameters: operator.Parameters) -> operator.Fleet:
+        """Return each farm's activity and gateway load, and a histogram of the sensors' budgets."""
+        parts = await asyncio.gather(
+            *(
+                self._worker.call_owner(partition, endpoints.PARTITION_FLEET, parameters, OWNER_TIMEOUT_S)
+                for partition in range(self._worker.config.partition_count)
+            )
+        )
+        farms = sorted((farm for part in parts for farm in part.farms), key=lambda farm: farm.farm_id)
+        return operator.Fleet(
+            farms, list(map(sum, zip(*(part.energy_counts for part in parts), strict=True)))
+        )
+
+    async def explain_sensors(self, query: operator.SensorQuery) -> operator.SensorList:
+        """Return the budget, the costs and the last decision of a sensor, or of a farm's sensors."""
+        count = self._worker.config.partition_count
+        parts = await asyncio.gather(
+            *(
+                self._worker.call_owner(partition, endpoints.PARTITION_SENSORS, query, OWNER_TIMEOUT_S)
+                for partition in (
+                    range(count) if query.farm_id is None else [compute_partition(query.farm_id, count)]
+                )
+            )
+        )
+        return operator.SensorList([sensor for part in parts for sensor in part.sensors][: query.limit])
+
+    async def get_metadata(self, _: operator.Parameters) -> bytes:
+        """Return every metadata value as MessagePack, for audits and backups."""
+        return encode_stored(self._tracker.view)
+
+    async def get_blob(self, query: operator.BlobQuery) -> bytes:
+        """Return a stored blob, for audits and backups."""
+        if query.kind not in set(BlobKind) or query.partition >= self._worker.config.partition_count:
+            raise InputError(f"no blob has kind={query.kind!r} and partition={query.partition}")
+        try:
+            return await self._read_blob(
+                BlobRef(query.partition, BlobKind(query.kind), query.round_id, query.digest)
+            )
+        except BlobNotFoundError as error:
+            raise InputError(str(error)) from error
+
+    async def get_partition_fleet(self, _: operator.Parameters) -> operator.Fleet:
+        settings, now_s = self._tracker.view.round.settings, self._tracker.clock.get_time()
+        return inspection.summarize_fleet(self._worker.get_owned_partition(), settings, now_s)
+
+    async def explain_partition_sensors(self, query: operator.SensorQuery) -> operator.SensorList:
+        settings, now_s = self._tracker.view.round.settings, self._tracker.clock.get_time()
+        return inspection.explain_sensors(self._worker.get_owned_partition(), query, settings, now_s)
+
+    async def get_partition_sums(self, query: operator.BlobQuery) -> bytes:
+        accumulator = self._worker.get_sums(query.digest)
+        return b"".join((accumulator.weights.data, accumulator.sums.data))

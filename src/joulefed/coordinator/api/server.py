@@ -1,0 +1,140 @@
+"""A worker's TLS server. It serves its peers from the start, and clients once it has caught up."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any, cast
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from joulefed.config import ReplicaConfig
+from joulefed.coordinator.api.access import AccessControl, AccessDeniedError
+from joulefed.coordinator.api.gateway.http import GatewayApi, build_gateway_response
+from joulefed.coordinator.api.gateway.model_pacing import ModelPacer
+from joulefed.coordinator.api.gateway.replies import ReplyCallback
+from joulefed.coordinator.api.gateway.service import UNAVAILABLE_REPLY, GatewayService
+from joulefed.coordinator.api.gateway.stream import GatewayStream
+from joulefed.coordinator.api.operator.http import OPERATIONS, OperatorApi
+from joulefed.coordinator.api.operator.openapi import build_openapi_description
+from joulefed.coordinator.worker.partition_worker import Worker
+from joulefed.errors import InputError, JoulefedError, UnavailableError
+from joulefed.protocol.endpoints import GATEWAY_PATH, STREAM_PROTOCOL_NAME, Endpoint
+from joulefed.protocol.messages import Rejected
+from joulefed.protocol.operator import ErrorBody
+from joulefed.protocol.outcomes import ErrorCode
+from joulefed.tls import Identity, create_server_context
+
+LISTEN_BACKLOG = 4096
+MAX_JSON_BYTES = 2**20
+
+
+class _ProtocolSelector(asyncio.Protocol):
+    """After the TLS handshake, passes the connection to the protocol that `create_protocol` returns."""
+
+    def __init__(self, create_protocol: Callable[[asyncio.Transport], asyncio.Protocol]) -> None:
+        self._create_protocol = create_protocol
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        protocol = self._create_protocol(cast(asyncio.Transport, transport))
+        transport.set_protocol(protocol)
+        protocol.connection_made(transport)
+
+
+class Server:
+    def __init__(self) -> None:
+        self._access = AccessControl()
+        self._pacer = ModelPacer()
+        self._service: GatewayService | None = None
+        self._apis: tuple[GatewayApi, OperatorApi] | None = None
+
+    async def start_listening(
+        self, config: ReplicaConfig, partition: int, peer_routes: Sequence[web.RouteDef]
+    ) -> None:
+        app = web.Application(middlewares=[self._guard_request], client_max_size=MAX_JSON_BYTES)
+        app.router.add_post(GATEWAY_PATH, self._handle_gateway_post)
+        app.router.add_get("/openapi.json", _handle_openapi)
+        for endpoint in OPERATIONS:
+            app.router.add_route(endpoint.method, endpoint.path, partial(self._handle_operation, endpoint))
+        app.add_routes(peer_routes)
+        # Without decompression, Content-Length bounds the size of a body.
+        runner = web.AppRunner(app, access_log=None, auto_decompress=False)
+        await runner.setup()
+
+        def create_protocol(transport: asyncio.Transport) -> asyncio.Protocol:
+            if transport.get_extra_info("ssl_object").selected_alpn_protocol() == STREAM_PROTOCOL_NAME:
+                return self._create_stream(transport)
+            assert runner.server is not None
+            return runner.server()
+
+        host, port = config.bind_host, config.address.get_worker_port(partition)
+        context = create_server_context(config.tls, [STREAM_PROTOCOL_NAME, "http/1.1"])
+        try:
+            await asyncio.get_running_loop().create_server(
+                partial(_ProtocolSelector, create_protocol), host, port, ssl=context, backlog=LISTEN_BACKLOG
+            )
+        except OSError as error:
+            raise JoulefedError(f"cannot listen on {host}:{port}: {error.strerror}") from error
+
+    async def serve_clients(self, worker: Worker) -> None:
+        """Answer gateways and operators, and follow revocations and ownership, until cancelled."""
+        self._service = GatewayService(worker)
+        self._apis = (GatewayApi(self._service), OperatorApi(worker))
+        while True:
+            view = worker.tracker.view
+            self._access.set_revoked_serials(view.control.revoked_serials)
+            self._pacer.owned_partition_count = sum(head.owner == worker.config.name for head in view.heads)
+            await worker.tracker.view_changed.wait()
+
+    def _get_apis(self) -> tuple[GatewayApi, OperatorApi]:
+        if self._apis is None:
+            raise UnavailableError("the replica is catching up")
+        return self._apis
+
+    async def _handle_gateway_post(self, request: web.Request) -> web.StreamResponse:
+        return await self._get_apis()[0].handle_post(request, self._access.get_identity(request.transport))
+
+    def _create_stream(self, transport: asyncio.Transport) -> GatewayStream:
+        try:
+            sender = self._access.authorize_stream(transport)
+        except AccessDeniedError as error:
+            rejection = Rejected(ErrorCode.FORBIDDEN, str(error))
+            return GatewayStream(lambda _, send_reply: send_reply(rejection), lambda _: None)
+        return GatewayStream(
+            partial(self._submit_message, sender), partial(self._pacer.add_transfer, sender.serial)
+        )
+
+    def _submit_message(self, sender: Identity, message: memoryview, send_reply: ReplyCallback) -> None:
+        if self._service is None:
+            send_reply(UNAVAILABLE_REPLY)
+        else:
+            self._service.submit_message(sender, message, send_reply)
+
+    async def _handle_operation(self, endpoint: Endpoint[Any, Any], request: web.Request) -> web.Response:
+        return await self._get_apis()[1].handle_request(endpoint, request)
+
+    @web.middleware
+    async def _guard_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        is_gateway_path = request.path.startswith(GATEWAY_PATH)
+        try:
+            self._access.authorize_request(request)
+            return await handler(request)
+        except AccessDeniedError as error:
+            if is_gateway_path:
+                return build_gateway_response(Rejected(ErrorCode.FORBIDDEN, str(error)), 403)
+            return _build_error_response(error, 403)
+        except InputError as error:
+            return _build_error_response(error, 400)
+        except (UnavailableError, ConnectionError, TimeoutError) as error:
+            if is_gateway_path:
+                return build_gateway_response(UNAVAILABLE_REPLY, 503)
+            return _build_error_response(error, 503)
+
+
+def _build_error_response(error: Exception, status: int) -> web.Response:
+    return web.json_response(body=msgspec.json.encode(ErrorBody(str(error))), status=status)
+
+
+async def _handle_openapi(_: web.Request) -> web.Response:
+    return web.json_response(body=msgspec.json.encode(build_openapi_description()))

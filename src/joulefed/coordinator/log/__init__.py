@@ -1,0 +1,1 @@
+"""A partition's log: its stored formats, its writer and its replay."""

@@ -1,0 +1,34 @@
+"""A small cache of decoded blobs."""
+
+import asyncio
+from collections.abc import Callable
+from typing import Generic, TypeVar
+
+from joulefed.coordinator.log.formats import BlobReader
+from joulefed.runtime.tasks import BackgroundTasks
+from joulefed.storage.blobs import BlobRef
+
+ValueT = TypeVar("ValueT")
+
+
+class BlobCache(Generic[ValueT]):
+    """Keeps the `capacity` most recently used values. Concurrent requests for a blob share one read."""
+
+    def __init__(self, read_blob: BlobReader, decode: Callable[[bytes], ValueT], capacity: int) -> None:
+        self._read_blob = read_blob
+        self._decode = decode
+        self._capacity = capacity
+        self._tasks = BackgroundTasks()
+        self._loads: dict[BlobRef, asyncio.Task[ValueT]] = {}
+
+    async def get_value(self, ref: BlobRef) -> ValueT:
+        load = self._loads.pop(ref, None)
+        if load is None or (load.done() and load.exception() is not None):
+            load = self._tasks.start_task(self._load_value(ref))
+        self._loads[ref] = load
+        if len(self._loads) > self._capacity:
+            del self._loads[next(iter(self._loads))]
+        return await asyncio.shield(load)
+
+    async def _load_value(self, ref: BlobRef) -> ValueT:
+        return self._decode(await self._read_blob(ref))

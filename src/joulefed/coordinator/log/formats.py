@@ -1,0 +1,145 @@
+"""Contents of the blobs: log segments, checkpoints, receipts, models and round records."""
+
+from collections.abc import Awaitable, Callable
+
+import numpy as np
+import zstandard
+from numpy.typing import NDArray
+
+from joulefed.coordinator.log.records import LogPosition, Stored
+from joulefed.planner.types import DECISION_DTYPE, REPORT_DTYPE, Plan, Records, Reports, RoundSpec
+from joulefed.protocol.messages import Batch, GatewayProfile, Receipt, Row, SensorProfile
+from joulefed.protocol.operator import RoundSummary
+from joulefed.protocol.settings import ModelLayout, RoundSettings
+from joulefed.storage.blobs import BlobRef
+
+BlobReader = Callable[[BlobRef], Awaitable[bytes]]
+
+MIN_COMPRESSED_REPORT_COUNT = 32
+_COMPRESSOR = zstandard.ZstdCompressor(level=1)
+_DECOMPRESSOR = zstandard.ZstdDecompressor()
+
+
+class GatewayEntry(Row, frozen=True):
+    farm_id: str
+    gateway_id: str
+    connection_number: int
+    sequence: int  # Of the connection's newest declaration; -1 before its first.
+    profile: GatewayProfile | None
+
+
+class SensorEntry(Row, frozen=True):
+    farm_id: str
+    sensor_id: str
+    report_order: int  # Of the check-in that carried the profile.
+    profile: SensorProfile
+
+
+class AcceptedBatch(Row, frozen=True):
+    receipt: Receipt
+    gateway: int
+    sensors: list[int]
+    batch: Batch  # Stored without its sums if the blob with the receipt's digest holds the whole batch.
+
+
+class RoundEnd(Row, frozen=True):
+    is_published: bool
+    closed_at_s: float
+
+
+class PlanEntry(Row, frozen=True):
+    """The bytes of a batch of reports and of its plan. `planner.types` defines the dtypes."""
+
+    reports: bytes
+    goodput_bps: bytes
+    assignments: bytes
+    decisions: bytes
+    is_compressed: bool = False  # Each of the other fields is then one Zstandard frame.
+
+    @classmethod
+    def pack_arrays(cls, reports: Reports, plan: Plan) -> "PlanEntry":
+        arrays = (reports.rows, reports.goodput_bps, plan.assignments, plan.decisions)
+        is_compressed = len(reports.rows) >= MIN_COMPRESSED_REPORT_COUNT
+        rows, goodput_bps, assignments, decisions = (
+            _COMPRESSOR.compress(array.tobytes()) if is_compressed else array.tobytes() for array in arrays
+        )
+        return cls(rows, goodput_bps, assignments, decisions, is_compressed)
+
+    def unpack_arrays(self) -> tuple[Reports, Plan]:
+        rows = np.frombuffer(self._decompress_field(self.reports), REPORT_DTYPE)
+        goodput_bps = np.frombuffer(self._decompress_field(self.goodput_bps), "<f8").reshape(len(rows), -1)
+        decisions = np.frombuffer(self._decompress_field(self.decisions), DECISION_DTYPE)
+        return Reports(rows, goodput_bps), Plan(self.unpack_assignments(), decisions)
+
+    def unpack_assignments(self) -> Records:
+        return np.frombuffer(self._decompress_field(self.assignments), DECISION_DTYPE)
+
+    def _decompress_field(self, data: bytes) -> bytes:
+        return _DECOMPRESSOR.decompress(data) if self.is_compressed else data
+
+
+class LogEntry(Stored, frozen=True, kw_only=True):
+    """The fields that link segments and checkpoints into a partition's log."""
+
+    round_id: int
+    previous: BlobRef | None
+
+
+class Segment(LogEntry, frozen=True, kw_only=True):
+    """One group commit. Its parts take effect in the order of the fields."""
+
+    now_s: float
+    opened: RoundSpec | None = None
+    plan: PlanEntry | None = None
+    first_check_in_count: int = 0  # Sensors of `plan` that had not yet checked in during the round.
+    batches: tuple[AcceptedBatch, ...] = ()
+    lost_sensors: tuple[int, ...] = ()
+    gateways: tuple[GatewayEntry, ...] = ()
+    sensors: tuple[SensorEntry, ...] = ()
+    ended: RoundEnd | None = None
+
+    @property
+    def is_empty(self) -> bool:
+        return self == Segment(round_id=self.round_id, previous=self.previous, now_s=self.now_s)
+
+
+class RetainedRound(Row, frozen=True):
+    opened_at_s: float
+    receipts: BlobRef | None
+
+
+class Checkpoint(LogEntry, frozen=True, kw_only=True):
+    """A partition's whole state between two rounds."""
+
+    position: LogPosition
+    retained_rounds: dict[int, RetainedRound]
+    registry: bytes
+    planner: bytes
+
+
+class RoundReceipts(Stored, frozen=True, kw_only=True):
+    round_id: int
+    batches: list[tuple[Receipt, list[int]]]  # With the indexes of each batch's sensors.
+
+
+class Model(Stored, frozen=True, kw_only=True):
+    round_id: int
+    version: int
+    layout: ModelLayout
+    values: bytes
+
+    def get_weights(self) -> NDArray[np.float32]:
+        """Return a read-only float32 array of shape (block_count, block_size)."""
+        return np.frombuffer(self.values, "<f4").reshape(self.layout.block_count, self.layout.block_size)
+
+
+class RoundRecord(Stored, frozen=True, kw_only=True):
+    """An ended round. The records form a chain, with a second link for skipping."""
+
+    summary: RoundSummary
+    settings: RoundSettings
+    model: BlobRef
+    update_segments: tuple[BlobRef, ...] = ()
+    index: int = 0  # Position in the chain.
+    previous: BlobRef | None = None
+    skip: BlobRef | None = None

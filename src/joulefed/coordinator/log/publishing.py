@@ -1,0 +1,76 @@
+"""Ending a round: store its model and record on a majority, then swap `round`."""
+
+import time
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from joulefed.coordinator.log.formats import Model
+from joulefed.coordinator.log.history import build_record, find_model, read_model
+from joulefed.coordinator.log.records import ROUND_KEY, RoundEntry, View, encode_stored
+from joulefed.coordinator.worker.views import ViewTracker
+from joulefed.protocol.operator import RoundKind, RoundSummary
+from joulefed.protocol.outcomes import RoundPhase
+from joulefed.storage.blobs import BlobKind, BlobRef
+from joulefed.storage.metadata import EPOCH_KEY
+from joulefed.storage.replication import ReplicatedBlobStore
+
+
+class Publisher:
+    """Any number of publishers may race: each swap requires the `round` and `epoch` that it started from."""
+
+    def __init__(self, tracker: ViewTracker, blobs: ReplicatedBlobStore) -> None:
+        self._tracker = tracker
+        self._blobs = blobs
+
+    async def store_model(self, view: View, round_id: int, weights: NDArray[np.float32]) -> BlobRef:
+        """Store `weights` as the version that follows the one in `view`."""
+        model = Model(
+            round_id=round_id,
+            version=view.round.version + 1,
+            layout=view.control.model.layout,
+            values=weights.tobytes(),
+        )
+        return await self._blobs.write_to_majority(BlobKind.MODEL, round_id, encode_stored(model))
+
+    async def commit_outcome(
+        self,
+        view: View,
+        entry: RoundEntry,
+        summary: RoundSummary,
+        model: BlobRef,
+        update_segments: Sequence[BlobRef] = (),
+    ) -> bool:
+        """End the round `entry` as `summary` says. Return False if `view` is no longer current."""
+        record = await build_record(self._blobs.read_blob, entry, summary, model, update_segments)
+        ref = await self._blobs.write_to_majority(BlobKind.RECORD, entry.round_id, encode_stored(record))
+        ended = replace(entry, phase=summary.phase, version=summary.version, model=model, record=ref)
+        expected = view.select_revisions(ROUND_KEY, EPOCH_KEY)
+        return await self._tracker.swap_values(expected, {ROUND_KEY: ended}) is not None
+
+    async def republish_version(self, view: View, version: int) -> bool:
+        """Publish the weights of `version` as the next version, in a round of its own without updates."""
+        assert view.round.has_ended
+        source = await read_model(
+            self._blobs.read_blob, await find_model(self._blobs.read_blob, view, version)
+        )
+        now_s = self._tracker.clock.get_time()
+        entry = replace(
+            view.round,
+            round_id=view.round.round_id + 1,
+            opened_at_s=now_s,
+            opened_unix_s=time.time(),
+            closed_at_s=now_s,
+        )
+        summary = RoundSummary(
+            round_id=entry.round_id,
+            kind=RoundKind.ROLLBACK,
+            phase=RoundPhase.PUBLISHED,
+            version=entry.version + 1,
+            opened_unix_s=entry.opened_unix_s,
+            source_version=version,
+        )
+        model = await self.store_model(view, entry.round_id, source.get_weights())
+        return await self.commit_outcome(view, entry, summary, model)

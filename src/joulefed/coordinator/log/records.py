@@ -1,0 +1,155 @@
+"""Values of the metadata store, and the view that one snapshot of them gives.
+
+Times that end in `at_s` are on the cluster clock (see `cluster_clock`).
+"""
+
+from collections.abc import Mapping
+from typing import TypeVar
+
+import msgspec
+
+from joulefed.errors import JoulefedError
+from joulefed.planner.types import PartitionForecast
+from joulefed.protocol.outcomes import RoundPhase
+from joulefed.protocol.settings import ModelSettings, RoundSettings
+from joulefed.storage.blobs import BlobRef
+from joulefed.storage.metadata import Snapshot
+
+FORMAT_VERSION = 1
+ROUND_KEY = "round"
+CONTROL_KEY = "control"
+
+
+def get_head_key(partition: int) -> str:
+    return f"partition/{partition}"
+
+
+class Stored(msgspec.Struct, frozen=True, kw_only=True):
+    """Base of every stored value: a MessagePack map with a format version."""
+
+    format_version: int = FORMAT_VERSION
+
+    def __post_init__(self) -> None:
+        if self.format_version != FORMAT_VERSION:
+            raise JoulefedError(
+                f"stored format_version={self.format_version} is not supported; this release reads "
+                f"{FORMAT_VERSION}"
+            )
+
+
+StoredT = TypeVar("StoredT", bound=Stored)
+encode_stored = msgspec.msgpack.Encoder().encode
+
+
+def decode_stored(data: bytes, stored_type: type[StoredT]) -> StoredT:
+    return msgspec.msgpack.decode(data, type=stored_type)
+
+
+class RoundEntry(Stored, frozen=True, kw_only=True):
+    """The value of `round`."""
+
+    round_id: int
+    phase: RoundPhase
+    quorum: int
+    settings: RoundSettings
+    opened_at_s: float
+    opened_unix_s: float
+    closed_at_s: float
+    next_open_at_s: float
+    version: int
+    model: BlobRef
+    record: BlobRef  # The record of the newest ended round.
+    # The writer's two clocks at the time of writing.
+    written_at_s: float = 0.0
+    written_unix_s: float = 0.0
+
+    @property
+    def has_ended(self) -> bool:
+        return self.phase.has_ended
+
+    @property
+    def close_by_s(self) -> float:
+        return self.opened_at_s + self.settings.close_after_s
+
+
+class Control(Stored, frozen=True, kw_only=True):
+    """The value of `control`: what the operator has set."""
+
+    partition_count: int
+    model: ModelSettings
+    settings: RoundSettings
+    is_paused: bool
+    revoked_serials: frozenset[str] = frozenset()
+    pruned_round_id: int = 0  # Models of earlier rounds are deleted.
+    restored_round_id: int = 0  # A restore may have dropped receipts of earlier rounds.
+
+
+class Counts(msgspec.Struct, frozen=True, array_like=True):
+    """Totals of one round."""
+
+    check_in_count: int = 0  # Distinct sensors.
+    assigned_count: int = 0
+    offload_count: int = 0
+    update_count: int = 0
+
+    def __add__(self, other: "Counts") -> "Counts":
+        pairs = zip(msgspec.structs.astuple(self), msgspec.structs.astuple(other), strict=True)
+        return Counts(*(left + right for left, right in pairs))
+
+
+class LogPosition(msgspec.Struct, frozen=True, array_like=True):
+    """The end of a partition's log."""
+
+    sequence: int = 0
+    newest: BlobRef | None = None  # A segment or a checkpoint.
+    round_id: int = 0  # The last round that the partition opened.
+    counts: Counts = Counts()
+    update_segment: BlobRef | None = None  # The round's last segment with updates.
+    retained_round_id: int = 0  # Log blobs of earlier rounds are deleted.
+
+
+class Head(Stored, frozen=True, kw_only=True):
+    """The value of `partition/<p>`."""
+
+    owner: str | None = None
+    position: LogPosition = LogPosition()
+    outlook: PartitionForecast = msgspec.field(default_factory=PartitionForecast)
+    sensor_count: int = 0
+    gateway_count: int = 0
+
+
+class View(Stored, frozen=True, kw_only=True):
+    """Every metadata value at one instant."""
+
+    revisions: dict[str, int]
+    round: RoundEntry
+    control: Control
+    heads: list[Head]
+
+    @property
+    def status_revision(self) -> int:
+        return max(self.revisions[ROUND_KEY], self.revisions[CONTROL_KEY])
+
+    def select_revisions(self, *keys: str) -> Mapping[str, int]:
+        return {key: self.revisions.get(key, 0) for key in keys}
+
+    def sum_counts(self) -> Counts:
+        """Return the newest round's totals over all partitions."""
+        positions = (head.position for head in self.heads)
+        return sum((item.counts for item in positions if item.round_id == self.round.round_id), Counts())
+
+    def get_update_segments(self) -> list[BlobRef]:
+        """Return the last segment with updates of the newest round, for each partition that has one."""
+        refs = (head.position.update_segment for head in self.heads)
+        return [ref for ref in refs if ref is not None and ref.round_id == self.round.round_id]
+
+
+def parse_view(snapshot: Snapshot) -> View:
+    control = decode_stored(snapshot[CONTROL_KEY].value, Control)
+    entries = (snapshot.get(get_head_key(partition)) for partition in range(control.partition_count))
+    return View(
+        revisions={key: entry.revision for key, entry in snapshot.items()},
+        round=decode_stored(snapshot[ROUND_KEY].value, RoundEntry),
+        control=control,
+        heads=[Head() if entry is None else decode_stored(entry.value, Head) for entry in entries],
+    )

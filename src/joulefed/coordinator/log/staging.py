@@ -1,0 +1,80 @@
+"""Replication of large batches ahead of their commit, so that they do not wait for one another."""
+
+import asyncio
+from contextlib import suppress
+
+import numpy as np
+from msgspec.structs import replace
+
+from joulefed.coordinator.log.formats import Segment
+from joulefed.coordinator.log.records import View
+from joulefed.coordinator.state.batches import find_member_indexes
+from joulefed.coordinator.state.partition import Partition
+from joulefed.coordinator.state.registry import UNKNOWN_SENSOR
+from joulefed.errors import UnavailableError
+from joulefed.learning.blocks import VALUE_DTYPE
+from joulefed.protocol.codec import encode_message
+from joulefed.protocol.messages import Batch
+from joulefed.storage import backlog
+from joulefed.storage.blobs import BlobKind
+from joulefed.storage.metadata import EPOCH_KEY
+from joulefed.storage.replication import ReplicatedBlobStore
+from joulefed.tls import Identity
+
+MAX_INLINE_SUMS_BYTES = 2**19
+MAX_CONCURRENT_WRITE_COUNT = 8
+
+
+class BatchStager:
+    """Stores a batch as a blob of its own. Only a committed segment that refers to the blob accepts it."""
+
+    def __init__(self, partition: Partition, blobs: ReplicatedBlobStore) -> None:
+        self._partition = partition
+        self._blobs = blobs
+        self._model_bytes = VALUE_DTYPE.itemsize * partition.layout.block_count * partition.layout.block_size
+        # A backlog that staged batches fill would refuse the segment that commits them.
+        write_count = max(backlog.MAX_BYTES // (2 * self._model_bytes), 1)
+        self._write_slots = asyncio.Semaphore(min(write_count, MAX_CONCURRENT_WRITE_COUNT))
+        self._round_id = 0
+        self._claimed_sensors: set[int] = set()
+        self._epoch_revisions: dict[bytes, int] = {}  # By batch digest: the revision before the write.
+
+    def claim_batch(self, sender: Identity, batch: Batch) -> bool:
+        """Return whether to stage `batch`. One blob per job bounds the blobs of refused batches."""
+        partition = self._partition
+        is_large = MAX_INLINE_SUMS_BYTES < len(batch.sums) <= self._model_bytes
+        if not is_large or batch.round_id != partition.position.round_id:
+            return False
+        if batch.round_id != self._round_id:
+            self._round_id, self._claimed_sensors, self._epoch_revisions = batch.round_id, set(), {}
+        sensor = find_member_indexes(partition.registry, sender.farm_id, batch)[0]
+        if sensor == UNKNOWN_SENSOR or sensor in self._claimed_sensors:
+            return False
+        if partition.planner.get_job_gateways(np.array([sensor]))[0] < 0:
+            return False
+        self._claimed_sensors.add(sensor)
+        return True
+
+    async def stage_batch(self, batch: Batch, view: View) -> None:
+        """Write `batch` to a majority. If that fails, its segment will contain it."""
+        with suppress(UnavailableError):
+            async with self._write_slots:
+                ref = await self._blobs.write_to_majority(
+                    BlobKind.BATCH, batch.round_id, encode_message(batch)
+                )
+            self._epoch_revisions[bytes.fromhex(ref.digest)] = view.revisions.get(EPOCH_KEY, 0)
+
+    def remove_staged_sums(self, segment: Segment, view: View) -> Segment:
+        """Return the stored form of `segment`, whose swap compares the `epoch` of `view`.
+
+        A batch that was staged in an earlier epoch keeps its sums, since a replica may have lost its copy.
+        """
+        if not self._epoch_revisions:
+            return segment
+        batches = (
+            replace(accepted, batch=replace(accepted.batch, sums=b""))
+            if self._epoch_revisions.get(accepted.receipt.batch_digest) == view.revisions.get(EPOCH_KEY, 0)
+            else accepted
+            for accepted in segment.batches
+        )
+        return replace(segment, batches=tuple(batches))

@@ -1,0 +1,111 @@
+"""Acceptance and refusal of update batches."""
+
+from collections.abc import Mapping, Sequence
+from itertools import islice
+
+import numpy as np
+
+from joulefed.coordinator.log.formats import AcceptedBatch
+from joulefed.coordinator.log.records import RoundEntry
+from joulefed.coordinator.state.partition import Partition
+from joulefed.coordinator.state.registry import UNKNOWN_SENSOR, Registry
+from joulefed.learning.validation import find_batch_errors
+from joulefed.protocol.codec import compute_batch_digest
+from joulefed.protocol.messages import Accepted, Batch, Receipt, Refusal, Refused, Reply, Retry
+from joulefed.protocol.outcomes import RefusalReason, RetryCause, RoundPhase
+from joulefed.tls import Identity
+
+
+def find_member_indexes(registry: Registry, farm_id: str, batch: Batch) -> list[int]:
+    farm = registry.farms.get(farm_id)
+    sensors = {} if farm is None else farm.sensors
+    return [sensors.get(member.sensor_id, UNKNOWN_SENSOR) for member in batch.members]
+
+
+def refuse_batch(
+    batch: Batch, sensors: Sequence[int], receipts: Mapping[int, Receipt], reason: RefusalReason
+) -> Refused:
+    """Refuse every member: as a duplicate if it has a receipt, and otherwise for `reason`."""
+    return Refused(
+        [
+            Refusal(member.sensor_id, RefusalReason.DUPLICATE, receipts[sensor])
+            if sensor in receipts
+            else Refusal(member.sensor_id, reason)
+            for member, sensor in zip(batch.members, sensors, strict=True)
+        ]
+    )
+
+
+class BatchValidator:
+    """Decides on the batches of one segment, in order, without changing the partition."""
+
+    def __init__(self, partition: Partition, entry: RoundEntry, now_s: float) -> None:
+        self._partition = partition
+        self._entry = entry
+        self._now_s = now_s
+        self._new_receipts: dict[int, Receipt] = {}
+        self.accepted: list[AcceptedBatch] = []
+
+    def decide_batches(self, batches: Sequence[tuple[Identity, Batch]]) -> list[Reply]:
+        registry = self._partition.registry
+        members = [find_member_indexes(registry, sender.farm_id, batch) for sender, batch in batches]
+        indexes = np.array([sensor for sensors in members for sensor in sensors], np.int64)
+        is_known = indexes != UNKNOWN_SENSOR
+        job_gateways = np.full(len(indexes), -1)
+        job_gateways[is_known] = self._partition.planner.get_job_gateways(indexes[is_known])
+        remaining = iter(job_gateways.tolist())
+        settings = self._entry.settings
+        errors = find_batch_errors(
+            [batch for _, batch in batches], self._partition.layout, settings.clip_norm, settings.max_weight
+        )
+        return [
+            self._decide_batch(
+                sender, batch, sensors, list(islice(remaining, len(sensors))), index not in errors
+            )
+            for index, ((sender, batch), sensors) in enumerate(zip(batches, members, strict=True))
+        ]
+
+    def _decide_batch(
+        self, sender: Identity, batch: Batch, sensors: list[int], job_gateways: list[int], is_valid: bool
+    ) -> Reply:
+        partition, entry = self._partition, self._entry
+        if partition.is_round_archived(batch.round_id):
+            # The round was archived while the batch was queued; the retry reads the stored receipts.
+            return Retry(RetryCause.UNAVAILABLE, 0.01)
+        if batch.round_id > entry.round_id:
+            return refuse_batch(batch, sensors, {}, RefusalReason.NOT_ASSIGNED)
+        if batch.round_id != partition.position.round_id:
+            return refuse_batch(batch, sensors, {}, RefusalReason.LATE)
+        if entry.phase is not RoundPhase.OPEN:
+            return refuse_batch(batch, sensors, partition.receipts, RefusalReason.LATE)
+        refusals = self._find_refusals(sender, batch, sensors, job_gateways, is_valid)
+        if refusals:
+            return Refused(refusals)
+        if self._now_s > entry.opened_at_s + entry.settings.deadline_s:
+            # Only the close makes `late` final: an owner with a slower clock could still accept a copy.
+            return Retry(RetryCause.UNAVAILABLE, 0.2)
+        receipt = Receipt(entry.round_id, partition.position.sequence + 1, compute_batch_digest(batch))
+        self._new_receipts.update(dict.fromkeys(sensors, receipt))
+        self.accepted.append(AcceptedBatch(receipt, job_gateways[0], sensors, batch))
+        return Accepted(receipt)
+
+    def _find_refusals(
+        self, sender: Identity, batch: Batch, sensors: list[int], job_gateways: list[int], is_valid: bool
+    ) -> list[Refusal]:
+        gateway = self._partition.registry.find_gateway(sender.farm_id, sender.name)
+        # This reason applies to all members, since a sum does not show which one is at fault.
+        content_reason = None if is_valid else RefusalReason.INVALID_UPDATE
+        if batch.base_version != self._entry.version:
+            content_reason = RefusalReason.STALE_MODEL
+        refusals = []
+        seen: set[int] = set()
+        for member, sensor, job_gateway in zip(batch.members, sensors, job_gateways, strict=True):
+            receipt = self._partition.receipts.get(sensor) or self._new_receipts.get(sensor)
+            if receipt is not None:
+                refusals.append(Refusal(member.sensor_id, RefusalReason.DUPLICATE, receipt))
+            elif gateway is None or job_gateway != gateway.index:
+                refusals.append(Refusal(member.sensor_id, RefusalReason.NOT_ASSIGNED))
+            elif content_reason is not None or sensor in seen:
+                refusals.append(Refusal(member.sensor_id, content_reason or RefusalReason.INVALID_UPDATE))
+            seen.add(sensor)
+        return refusals

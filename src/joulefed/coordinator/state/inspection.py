@@ -1,0 +1,82 @@
+"""Summaries of a partition's farms and sensors for the operator. No I/O."""
+
+import math
+from collections.abc import Iterator
+from itertools import islice
+
+import numpy as np
+
+from joulefed.coordinator.state.partition import Partition
+from joulefed.coordinator.state.registry import RegisteredFarm
+from joulefed.protocol.operator import (
+    ENERGY_BIN_EDGES_J,
+    FarmStatus,
+    Fleet,
+    GatewayLoad,
+    SensorExplanation,
+    SensorList,
+    SensorQuery,
+)
+from joulefed.protocol.outcomes import DecisionReason, Mode
+from joulefed.protocol.settings import RoundSettings
+
+SILENT_PERIOD_COUNT = 2
+
+
+def summarize_farms(partition: Partition, settings: RoundSettings, now_s: float) -> list[FarmStatus]:
+    registry = partition.registry
+    job_counts = partition.planner.get_gateway_job_counts().tolist()
+    farms = []
+    for farm_id, farm in registry.farms.items():
+        indexes = [gateway.index for gateway in farm.gateways.values()]
+        times_s = [time_s for index in indexes if (time_s := registry.last_check_in_at_s[index]) is not None]
+        silent_s = max(now_s - max(times_s), 0.0) if times_s else None
+        loads = [
+            GatewayLoad(
+                name, item.entry.profile.capacity if item.entry.profile else 0, job_counts[item.index]
+            )
+            for name, item in farm.gateways.items()
+        ]
+        update_count = sum(registry.update_counts.get(index, 0) for index in indexes)
+        is_silent = silent_s is None or silent_s > SILENT_PERIOD_COUNT * settings.period_s
+        farms.append(FarmStatus(farm_id, len(farm.sensors), update_count, silent_s, is_silent, loads))
+    return farms
+
+
+def summarize_fleet(partition: Partition, settings: RoundSettings, now_s: float) -> Fleet:
+    budgets_j = partition.planner.get_budgets(now_s)
+    counts, _ = np.histogram(budgets_j[~np.isnan(budgets_j)].clip(min=0.0), [*ENERGY_BIN_EDGES_J, math.inf])
+    return Fleet(summarize_farms(partition, settings, now_s), counts.tolist())
+
+
+def explain_sensors(
+    partition: Partition, query: SensorQuery, settings: RoundSettings, now_s: float
+) -> SensorList:
+    explanations = []
+    for farm_id, farm, sensor_id in islice(_match_sensors(partition, query), query.limit):
+        explanation = partition.planner.explain_sensor(farm.sensors[sensor_id], now_s)
+        explanations.append(
+            SensorExplanation(
+                sensor_id=sensor_id,
+                farm_id=farm_id,
+                round_id=explanation.round_id,
+                reported_j=explanation.reported_j,
+                report_age_s=explanation.report_age_s,
+                budget_j=explanation.budget_j,
+                reserve_j=settings.reserve_j,
+                local_j=explanation.local_j,
+                offload_j=explanation.offload_j,
+                mode=Mode(explanation.mode).name.lower(),
+                reason=DecisionReason(explanation.reason).name.lower(),
+                gateway_id=farm.get_gateway_ids().get(explanation.gateway),
+                has_saved_update=farm.sensors[sensor_id] in partition.registry.updated_sensors,
+            )
+        )
+    return SensorList(explanations)
+
+
+def _match_sensors(partition: Partition, query: SensorQuery) -> Iterator[tuple[str, RegisteredFarm, str]]:
+    for farm_id, farm in partition.registry.farms.items():
+        if query.farm_id in (None, farm_id):
+            sensor_ids = farm.sensors if query.sensor_id is None else farm.sensors.keys() & {query.sensor_id}
+            yield from ((farm_id, farm, sensor_id) for sensor_id in sorted(sensor_ids))

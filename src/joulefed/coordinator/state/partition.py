@@ -1,0 +1,137 @@
+"""A partition's committed state. The owner, replay and the audit all change it through `apply_segment`."""
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from joulefed.coordinator.log.formats import Checkpoint, RetainedRound, RoundReceipts, Segment
+from joulefed.coordinator.log.records import Counts, LogPosition
+from joulefed.coordinator.state.registry import Registry
+from joulefed.learning.aggregation import Accumulator, view_block_sums
+from joulefed.planner.planner import Planner
+from joulefed.planner.types import Mask, RoundSpec
+from joulefed.protocol.messages import Receipt
+from joulefed.protocol.outcomes import Mode
+from joulefed.protocol.settings import ModelLayout
+from joulefed.storage.blobs import BlobRef
+
+
+def advance_position(position: LogPosition, segment: Segment, ref: BlobRef) -> LogPosition:
+    """Return the end of the log once `segment`, stored as `ref`, follows `position`."""
+    if segment.opened is not None:
+        position = replace(position, round_id=segment.round_id, counts=Counts(), update_segment=None)
+    counts = Counts(update_count=sum(len(accepted.sensors) for accepted in segment.batches))
+    if segment.plan is not None:
+        assignments = segment.plan.unpack_assignments()
+        offload_count = int(np.count_nonzero(assignments["mode"] == Mode.OFFLOAD.value))
+        counts += Counts(segment.first_check_in_count, len(assignments), offload_count)
+    return replace(
+        position,
+        sequence=position.sequence + 1,
+        newest=ref,
+        counts=position.counts + counts,
+        update_segment=ref if segment.batches else position.update_segment,
+    )
+
+
+def accumulate_batches(accumulator: Accumulator, segment: Segment, layout: ModelLayout) -> None:
+    for accepted in segment.batches:
+        accumulator.add_sums(view_block_sums(accepted.batch, layout))
+
+
+class Partition:
+    def __init__(self, index: int, layout: ModelLayout) -> None:
+        self.index = index
+        self.layout = layout
+        self.position = LogPosition()
+        self.registry = Registry()
+        self.planner = Planner(seed=index)
+        self.retained_rounds: dict[int, RetainedRound] = {}
+        self.segment_count = 0  # Since the last checkpoint.
+        self.is_round_active = False
+        # The state of one round, from its opening until the checkpoint that follows its end.
+        self.spec: RoundSpec | None = None
+        self.has_checked_in: Mask = np.zeros(0, bool)  # By sensor.
+        self.receipts: dict[int, Receipt] = {}
+        self.batch_members: list[tuple[Receipt, list[int]]] = []
+        self.accumulator = Accumulator(layout)
+
+    @classmethod
+    def load_checkpoint(cls, checkpoint: Checkpoint, ref: BlobRef, layout: ModelLayout) -> "Partition":
+        partition = cls(ref.partition, layout)
+        partition.registry = msgspec.msgpack.decode(checkpoint.registry, type=Registry)
+        partition.planner = Planner.import_state(checkpoint.planner)
+        partition.has_checked_in = np.zeros(partition.registry.sensor_count, bool)
+        partition.apply_checkpoint(checkpoint, ref)
+        return partition
+
+    def apply_segment(self, segment: Segment, ref: BlobRef) -> None:
+        self.position = advance_position(self.position, segment, ref)
+        self.segment_count += 1
+        now_s = segment.now_s
+        if segment.opened is not None:
+            self.spec, self.is_round_active = segment.opened, True
+            self.accumulator = Accumulator(self.layout)
+            self.registry.update_counts.clear()
+            self.registry.updated_sensors.clear()
+            self.has_checked_in[:] = False
+            self.planner.open_round(segment.opened)
+        if segment.plan is not None:
+            reports, plan = segment.plan.unpack_arrays()
+            self.planner.apply_plan(reports, plan, now_s)
+            self.has_checked_in[reports.rows["sensor"]] = True
+            for gateway in set(reports.rows["gateway"].tolist()):
+                self.registry.last_check_in_at_s[gateway] = now_s
+        if segment.batches:
+            self._apply_batches(segment)
+        if segment.lost_sensors:
+            self.planner.record_lost_jobs(np.array(segment.lost_sensors, np.int64), now_s)
+        if segment.gateways:
+            self.planner.declare_gateways(self.registry.register_gateways(segment.gateways))
+        if segment.sensors:
+            self.planner.declare_sensors(self.registry.register_sensors(segment.sensors))
+            added_count = self.registry.sensor_count - len(self.has_checked_in)
+            self.has_checked_in = np.append(self.has_checked_in, np.zeros(added_count, bool))
+        if segment.ended is not None:
+            self.is_round_active = False
+            self.planner.end_round(segment.ended.is_published, segment.ended.closed_at_s)
+
+    def _apply_batches(self, segment: Segment) -> None:
+        sensors: list[int] = []
+        update_counts = self.registry.update_counts
+        for accepted in segment.batches:
+            sensors += accepted.sensors
+            self.receipts.update(dict.fromkeys(accepted.sensors, accepted.receipt))
+            self.batch_members.append((accepted.receipt, accepted.sensors))
+            update_counts[accepted.gateway] = update_counts.get(accepted.gateway, 0) + len(accepted.sensors)
+        accumulate_batches(self.accumulator, segment, self.layout)
+        self.registry.updated_sensors.update(sensors)
+        self.planner.record_updates(np.array(sensors, np.int64), segment.now_s)
+
+    def build_receipts(self) -> RoundReceipts:
+        return RoundReceipts(round_id=self.position.round_id, batches=self.batch_members)
+
+    def build_checkpoint(self, receipts: BlobRef | None, retained_round_id: int) -> Checkpoint:
+        """Return the state between two rounds. `receipts` is the stored result of `build_receipts`."""
+        rounds = {key: value for key, value in self.retained_rounds.items() if key >= retained_round_id}
+        if self.spec is not None:
+            rounds[self.spec.round_id] = RetainedRound(self.spec.opened_at_s, receipts)
+        return Checkpoint(
+            round_id=self.position.round_id,
+            previous=self.position.newest,
+            position=replace(self.position, retained_round_id=retained_round_id),
+            retained_rounds=rounds,
+            registry=msgspec.msgpack.encode(self.registry),
+            planner=self.planner.export_state(),
+        )
+
+    def apply_checkpoint(self, checkpoint: Checkpoint, ref: BlobRef) -> None:
+        """Advance past a committed checkpoint of this state."""
+        self.position = replace(checkpoint.position, newest=ref)
+        self.retained_rounds = checkpoint.retained_rounds
+        self.segment_count = 0
+        self.spec, self.receipts, self.batch_members = None, {}, []
+
+    def is_round_archived(self, round_id: int) -> bool:
+        """Return whether the receipts of `round_id` are final and no longer in memory."""
+        return round_id < self.position.round_id or (round_id == self.position.round_id and self.spec is None)

@@ -1,0 +1,81 @@
+"""The mapping from a partition's farm, gateway and sensor ids to the planner's dense indexes."""
+
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+from msgspec.structs import astuple
+
+from joulefed.coordinator.log.formats import GatewayEntry, SensorEntry
+from joulefed.planner.types import GATEWAY_DTYPE, SENSOR_DTYPE, Records
+from joulefed.protocol.messages import GatewayProfile
+
+UNKNOWN_SENSOR = -1
+UNDECLARED_PROFILE = GatewayProfile(capacity=0, core_count=1, job_cpu_s=0.0)
+
+
+class RegisteredGateway(msgspec.Struct):
+    index: int
+    slot: int
+    entry: GatewayEntry
+
+
+class RegisteredFarm(msgspec.Struct):
+    index: int
+    gateways: dict[str, RegisteredGateway] = msgspec.field(default_factory=dict)
+    sensors: dict[str, int] = msgspec.field(default_factory=dict)
+
+    def get_gateway_ids(self) -> dict[int, str]:
+        return {gateway.index: gateway_id for gateway_id, gateway in self.gateways.items()}
+
+
+class Registry(msgspec.Struct):
+    """Gateway and sensor ids are unique within a farm, so no farm can name another's devices."""
+
+    farms: dict[str, RegisteredFarm] = msgspec.field(default_factory=dict)
+    last_check_in_at_s: list[float | None] = msgspec.field(default_factory=list)  # By gateway.
+    profile_orders: list[int] = msgspec.field(default_factory=list)  # By sensor.
+    update_counts: dict[int, int] = msgspec.field(default_factory=dict)  # By gateway, in the last round.
+    updated_sensors: set[int] = msgspec.field(default_factory=set)  # In the last round.
+
+    @property
+    def gateway_count(self) -> int:
+        return len(self.last_check_in_at_s)
+
+    @property
+    def sensor_count(self) -> int:
+        return len(self.profile_orders)
+
+    def find_gateway(self, farm_id: str, gateway_id: str) -> RegisteredGateway | None:
+        farm = self.farms.get(farm_id)
+        return None if farm is None else farm.gateways.get(gateway_id)
+
+    def register_gateways(self, entries: Sequence[GatewayEntry]) -> Records:
+        """Insert or update `entries`, and return their GATEWAY_DTYPE rows."""
+        rows = []
+        for entry in entries:
+            farm = self.farms.setdefault(entry.farm_id, RegisteredFarm(len(self.farms)))
+            if entry.gateway_id not in farm.gateways:
+                farm.gateways[entry.gateway_id] = RegisteredGateway(
+                    self.gateway_count, len(farm.gateways), entry
+                )
+                self.last_check_in_at_s.append(None)
+            gateway = farm.gateways[entry.gateway_id]
+            gateway.entry = entry
+            rows.append(
+                (gateway.index, farm.index, gateway.slot, *astuple(entry.profile or UNDECLARED_PROFILE))
+            )
+        return np.array(rows, GATEWAY_DTYPE)
+
+    def register_sensors(self, entries: Sequence[SensorEntry]) -> Records:
+        """Insert or update `entries`, and return their SENSOR_DTYPE rows."""
+        rows = []
+        for entry in entries:
+            farm = self.farms[entry.farm_id]
+            sensor = farm.sensors.setdefault(entry.sensor_id, len(self.profile_orders))
+            if sensor == len(self.profile_orders):
+                self.profile_orders.append(entry.report_order)
+            else:
+                self.profile_orders[sensor] = entry.report_order
+            rows.append((sensor, farm.index, *astuple(entry.profile)))
+        return np.array(rows, SENSOR_DTYPE)

@@ -1,0 +1,119 @@
+"""The round state machine: open, then closed, then published or abandoned. No I/O."""
+
+import msgspec
+from msgspec.structs import replace
+
+from joulefed.coordinator.log.records import Counts, RoundEntry, View
+from joulefed.planner.quorum import choose_quorum
+from joulefed.protocol.messages import RoundStatus
+from joulefed.protocol.operator import AbandonReason, ClusterStatus, RoundKind, RoundSummary
+from joulefed.protocol.outcomes import RoundPhase
+
+# An opening that is later than this fraction of the period shifts the schedule of the following rounds.
+MAX_LATENESS_FRACTION = 0.1
+OVERDUE_POLL_S = 2.0
+
+
+def is_opening_due(view: View, now_s: float) -> bool:
+    return view.round.has_ended and not view.control.is_paused and now_s >= view.round.next_open_at_s
+
+
+def is_closing_due(view: View, now_s: float) -> bool:
+    entry = view.round
+    return entry.phase is RoundPhase.OPEN and (has_quorum(view) or now_s >= entry.close_by_s)
+
+
+def has_quorum(view: View) -> bool:
+    return view.sum_counts().update_count >= view.round.quorum
+
+
+def open_round(view: View, now_s: float, unix_s: float) -> RoundEntry:
+    settings = view.control.settings
+    scheduled_at_s = view.round.next_open_at_s
+    is_on_schedule = now_s - scheduled_at_s <= MAX_LATENESS_FRACTION * settings.period_s
+    return replace(
+        view.round,
+        round_id=view.round.round_id + 1,
+        phase=RoundPhase.OPEN,
+        quorum=choose_quorum(settings, [head.outlook for head in view.heads]),
+        settings=settings,
+        opened_at_s=now_s,
+        opened_unix_s=unix_s,
+        next_open_at_s=(scheduled_at_s if is_on_schedule else now_s) + settings.period_s,
+    )
+
+
+def close_round(view: View, now_s: float) -> RoundEntry:
+    return replace(view.round, phase=RoundPhase.CLOSED, closed_at_s=now_s)
+
+
+def summarize_round(view: View, now_s: float) -> RoundSummary:
+    """Return the outcome of the closed round in `view`, whose set of updates is frozen."""
+    entry, counts = view.round, view.sum_counts()
+    is_published = has_quorum(view)
+    delay_s = now_s - entry.opened_at_s
+    return RoundSummary(
+        round_id=entry.round_id,
+        kind=RoundKind.TRAINING,
+        phase=RoundPhase.PUBLISHED if is_published else RoundPhase.ABANDONED,
+        version=entry.version + is_published,
+        opened_unix_s=entry.opened_unix_s,
+        quorum=entry.quorum,
+        is_quorum_lowered=entry.quorum < entry.settings.quorum,
+        close_delay_s=entry.closed_at_s - entry.opened_at_s,
+        publish_delay_s=delay_s if is_published else None,
+        is_deadline_missed=not is_published or delay_s > entry.settings.deadline_s,
+        abandon_reason=None if is_published else _find_abandon_reason(counts, entry.quorum),
+        **msgspec.structs.asdict(counts),
+    )
+
+
+def _find_abandon_reason(counts: Counts, quorum: int) -> AbandonReason:
+    if counts.check_in_count == 0:
+        return AbandonReason.NO_CHECK_INS
+    return AbandonReason.TOO_FEW_ELIGIBLE if counts.assigned_count < quorum else AbandonReason.TOO_MANY_LOST
+
+
+def compute_wake_delay(view: View, now_s: float) -> float:
+    """Return the time until the sensors should next wake. A pause keeps them on the round schedule."""
+    delay_s = view.round.next_open_at_s - now_s
+    if delay_s > 0:
+        return delay_s
+    return delay_s % view.control.settings.period_s if view.control.is_paused else OVERDUE_POLL_S
+
+
+def build_round_status(view: View, now_s: float) -> RoundStatus:
+    entry = view.round
+    return RoundStatus(
+        round_id=entry.round_id,
+        phase=entry.phase,
+        version=entry.version,
+        revision=view.status_revision,
+        deadline_after_s=max(entry.opened_at_s + entry.settings.deadline_s - now_s, 0.0),
+        next_round_after_s=compute_wake_delay(view, now_s),
+        batch_interval_s=entry.settings.batch_interval_s,
+        clip_norm=entry.settings.clip_norm,
+        max_weight=entry.settings.max_weight,
+        is_paused=view.control.is_paused,
+    )
+
+
+def build_cluster_status(view: View, now_s: float) -> ClusterStatus:
+    entry = view.round
+    return ClusterStatus(
+        leader=view.heads[0].owner,
+        round_id=entry.round_id,
+        model_version=entry.version,
+        phase=entry.phase,
+        quorum=entry.quorum,
+        elapsed_s=now_s - entry.opened_at_s,
+        deadline_s=entry.settings.deadline_s,
+        next_round_after_s=compute_wake_delay(view, now_s),
+        is_paused=view.control.is_paused,
+        sensor_count=sum(head.sensor_count for head in view.heads),
+        gateway_count=sum(head.gateway_count for head in view.heads),
+        owners=[head.owner for head in view.heads],
+        settings=view.control.settings,
+        model=view.control.model,
+        **msgspec.structs.asdict(view.sum_counts()),
+    )

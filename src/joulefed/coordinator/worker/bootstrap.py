@@ -1,0 +1,85 @@
+"""Creation of round 0, which publishes the initial model in a new cluster."""
+
+import asyncio
+import time
+from contextlib import suppress
+
+from joulefed.config import ReplicaConfig
+from joulefed.coordinator.log.formats import Model, RoundRecord
+from joulefed.coordinator.log.records import (
+    CONTROL_KEY,
+    ROUND_KEY,
+    Control,
+    RoundEntry,
+    View,
+    decode_stored,
+    encode_stored,
+    parse_view,
+)
+from joulefed.coordinator.log.restoration import BACKUP_VIEW_FILE_NAME, store_restored_round
+from joulefed.errors import InputError, UnavailableError
+from joulefed.modelfile import create_initial_weights
+from joulefed.protocol.operator import RoundKind, RoundSummary
+from joulefed.protocol.outcomes import RoundPhase
+from joulefed.storage.blobs import BlobKind
+from joulefed.storage.metadata import EPOCH_KEY, MetadataStore, Snapshot, get_revision
+from joulefed.storage.replication import ReplicatedBlobStore
+
+RETRY_INTERVAL_S = 0.1
+
+
+async def load_first_snapshot(
+    config: ReplicaConfig, partition: int, store: MetadataStore, blobs: ReplicatedBlobStore
+) -> Snapshot:
+    """Return a snapshot that has a round. The workers of partition 0 race to create the first."""
+    while True:
+        with suppress(UnavailableError):
+            snapshot = await store.read_snapshot()
+            if ROUND_KEY in snapshot:
+                break
+            if partition == 0:
+                values = await _store_initial_round(config, blobs)
+                await store.compare_and_swap(
+                    {ROUND_KEY: 0, EPOCH_KEY: get_revision(snapshot, EPOCH_KEY)}, values
+                )
+        await asyncio.sleep(RETRY_INTERVAL_S)
+    stored_count = parse_view(snapshot).control.partition_count
+    if stored_count != config.partition_count:
+        raise InputError(
+            f"partition_count={config.partition_count} differs from the cluster's {stored_count}"
+        )
+    return snapshot
+
+
+async def _store_initial_round(config: ReplicaConfig, blobs: ReplicatedBlobStore) -> dict[str, bytes]:
+    if (backup_path := config.data_directory / BACKUP_VIEW_FILE_NAME).exists():
+        backup_view = decode_stored(backup_path.read_bytes(), View)
+        return await store_restored_round(backup_view, blobs, config.time_scale)
+    weights = create_initial_weights(config.model)
+    model = Model(round_id=0, version=0, layout=config.model.layout, values=weights.tobytes())
+    model_ref = await blobs.write_to_majority(BlobKind.MODEL, 0, encode_stored(model))
+    summary = RoundSummary(
+        round_id=0, kind=RoundKind.INITIAL, phase=RoundPhase.PUBLISHED, version=0, opened_unix_s=time.time()
+    )
+    record = RoundRecord(summary=summary, settings=config.round, model=model_ref)
+    entry = RoundEntry(
+        round_id=0,
+        phase=RoundPhase.PUBLISHED,
+        quorum=config.round.quorum,
+        settings=config.round,
+        opened_at_s=0.0,
+        opened_unix_s=summary.opened_unix_s,
+        closed_at_s=0.0,
+        next_open_at_s=0.0,
+        version=0,
+        model=model_ref,
+        record=await blobs.write_to_majority(BlobKind.RECORD, 0, encode_stored(record)),
+        written_unix_s=time.time(),
+    )
+    control = Control(
+        partition_count=config.partition_count,
+        model=config.model,
+        settings=config.round,
+        is_paused=config.start_paused,
+    )
+    return {ROUND_KEY: encode_stored(entry), CONTROL_KEY: encode_stored(control)}

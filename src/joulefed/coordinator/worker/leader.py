@@ -1,0 +1,76 @@
+"""The leader's loop, which opens, closes and ends rounds. It keeps no state, so a successor can resume."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+
+import msgspec
+import structlog
+
+from joulefed.coordinator.log.history import read_model
+from joulefed.coordinator.log.publishing import Publisher
+from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, View
+from joulefed.coordinator.log.replay import sum_round_updates
+from joulefed.coordinator.state import rounds
+from joulefed.coordinator.worker.views import ViewTracker
+from joulefed.errors import UnavailableError
+from joulefed.learning.aggregation import Accumulator
+from joulefed.protocol.outcomes import RoundPhase
+from joulefed.runtime.timeouts import wait_for_event
+from joulefed.storage.blobs import BlobRef
+from joulefed.storage.replication import ReplicatedBlobStore
+
+SumsFetcher = Callable[[View, BlobRef], Awaitable[Accumulator]]
+
+logger = structlog.get_logger()
+
+
+class Leader:
+    def __init__(self, tracker: ViewTracker, blobs: ReplicatedBlobStore, fetch_sums: SumsFetcher) -> None:
+        self._tracker = tracker
+        self._read_blob = blobs.read_blob
+        self._publisher = Publisher(tracker, blobs)
+        self._fetch_sums = fetch_sums
+
+    async def run_rounds(self) -> None:
+        """Run until cancelled or `UnavailableError`."""
+        tracker = self._tracker
+        while True:
+            view, now_s = tracker.view, tracker.clock.get_time()
+            if rounds.is_opening_due(view, now_s):
+                # Comparing `control` makes a pause final as soon as its swap succeeds.
+                expected = view.select_revisions(ROUND_KEY, CONTROL_KEY)
+                await tracker.swap_values(expected, {ROUND_KEY: rounds.open_round(view, now_s, time.time())})
+            elif rounds.is_closing_due(view, now_s):
+                expected = view.select_revisions(ROUND_KEY)
+                await tracker.swap_values(expected, {ROUND_KEY: rounds.close_round(view, now_s)})
+            elif view.round.phase is RoundPhase.CLOSED:
+                await self._end_round(view)
+            elif view.round.has_ended and view.control.is_paused:
+                await tracker.view_changed.wait()
+            else:
+                due_s = view.round.next_open_at_s if view.round.has_ended else view.round.close_by_s
+                await wait_for_event(tracker.view_changed, (due_s - now_s) / tracker.clock.time_scale)
+
+    async def _end_round(self, view: View) -> None:
+        model = await self._store_version(view) if rounds.has_quorum(view) else view.round.model
+        summary = rounds.summarize_round(view, self._tracker.clock.get_time())
+        if await self._publisher.commit_outcome(view, view.round, summary, model, view.get_update_segments()):
+            logger.info("round_ended", **msgspec.structs.asdict(summary))
+
+    async def _store_version(self, view: View) -> BlobRef:
+        parts = await asyncio.gather(*(self._collect_sums(view, ref) for ref in view.get_update_segments()))
+        total = Accumulator(view.control.model.layout)
+        for part in parts:
+            total.merge(part)
+        base = await read_model(self._read_blob, view.round.model)
+        weights = total.compute_version(base.get_weights())
+        return await self._publisher.store_model(view, view.round.round_id, weights)
+
+    async def _collect_sums(self, view: View, update_segment: BlobRef) -> Accumulator:
+        """Take a partition's sums from its owner, or else recompute them from the frozen log."""
+        try:
+            return await self._fetch_sums(view, update_segment)
+        except UnavailableError as error:
+            logger.warning("sums_recomputed", source_partition=update_segment.partition, cause=str(error))
+            return await sum_round_updates(self._read_blob, update_segment, view.control.model.layout)

@@ -1,0 +1,117 @@
+"""The bounded queue of requests that wait for a group commit."""
+
+import random
+import time
+from collections import deque
+from collections.abc import Callable
+
+import msgspec
+
+from joulefed.coordinator.state.packing import pack_check_ins
+from joulefed.coordinator.state.registry import Registry
+from joulefed.coordinator.state.segments import LoggedRequest
+from joulefed.protocol.messages import Batch, CheckIns, Reply, Retry
+from joulefed.protocol.outcomes import RetryCause
+from joulefed.tls import Identity
+
+SHARED_ITEM_COUNT = 40_000  # Past it, a gateway adds check-ins only up to an equal share of this count.
+MAX_ITEMS_FOR_CHECK_INS = 70_000  # The remainder is for updates, which complete the round.
+MAX_QUEUED_ITEMS = 80_000
+MAX_WAIT_FOR_CHECK_INS_S = 4.0  # On a slow machine, the item limits alone allow waits past the timeouts.
+MAX_QUEUED_BYTES = 128 * 2**20
+MAX_SEGMENT_ITEMS = 10_000
+MAX_SEGMENT_BYTES = 16 * 2**20
+OVERLOAD_RETRY_FACTORS = (0.5, 2.0)  # Of the queue's wait, or of one second if that is longer.
+
+
+def build_overload_reply(queue_wait_s: float = 0.0) -> Retry:
+    scale_s = min(max(queue_wait_s, 1.0), MAX_WAIT_FOR_CHECK_INS_S)
+    return Retry(RetryCause.OVERLOADED, scale_s * random.uniform(*OVERLOAD_RETRY_FACTORS))
+
+
+class QueuedRequest(msgspec.Struct):
+    sender: Identity
+    request: LoggedRequest
+    send_reply: Callable[[Reply], None]
+    queued_at_s: float
+    item_count: int = 1
+    update_count: int = 0
+    size_bytes: int = 0
+
+
+class RequestQueue:
+    def __init__(self, registry: Registry) -> None:
+        self._registry = registry
+        self._requests: deque[QueuedRequest] = deque()
+        self._size_bytes = 0
+        self._gateway_item_counts: dict[str, int] = {}  # By certificate serial; no count is zero.
+        self.item_count = 0
+        self.update_count = 0
+
+    @property
+    def fills_segment(self) -> bool:
+        return self.item_count >= MAX_SEGMENT_ITEMS or self._size_bytes >= MAX_SEGMENT_BYTES / 2
+
+    def add_request(
+        self, sender: Identity, request: LoggedRequest, send_reply: Callable[[Reply], None]
+    ) -> None:
+        """Queue `request`, or reply with a `Retry` if the queue is full."""
+        if (
+            self.item_count >= self._choose_item_limit(sender, request)
+            or self._size_bytes >= MAX_QUEUED_BYTES
+        ):
+            send_reply(build_overload_reply(self._measure_wait()))
+            return
+        queued = QueuedRequest(sender, request, send_reply, time.monotonic())
+        if isinstance(request, CheckIns):
+            queued.item_count += len(request.check_ins) + len(request.lost_jobs)
+            # The decoded objects are in the CPU's cache now, and would not be at the commit.
+            packed = pack_check_ins(self._registry, sender, request)
+            if packed is not None and not packed.has_unknown_sensor:
+                queued.request = packed
+        elif isinstance(request, Batch):
+            queued.item_count = queued.update_count = len(request.members)
+            queued.size_bytes = len(request.blocks) + len(request.weights) + len(request.sums)
+        self._requests.append(queued)
+        self._adjust_totals(queued, 1)
+
+    def take_requests(self) -> list[QueuedRequest]:
+        """Remove the oldest requests, as many as one segment holds."""
+        final_item_count = self.item_count - MAX_SEGMENT_ITEMS
+        final_size_bytes = self._size_bytes - MAX_SEGMENT_BYTES
+        taken = []
+        while self._requests and self.item_count > final_item_count and self._size_bytes > final_size_bytes:
+            taken.append(self._requests.popleft())
+            self._adjust_totals(taken[-1], -1)
+        return taken
+
+    def restore_requests(self, unanswered: list[QueuedRequest]) -> None:
+        """Put `unanswered`, which came from `take_requests`, back at the front."""
+        for queued in reversed(unanswered):
+            self._requests.appendleft(queued)
+            self._adjust_totals(queued, 1)
+
+    def reply_to_all_requests(self, reply: Reply) -> None:
+        while self._requests:
+            for queued in self.take_requests():
+                queued.send_reply(reply)
+
+    def _measure_wait(self) -> float:
+        return time.monotonic() - self._requests[0].queued_at_s if self._requests else 0.0
+
+    def _choose_item_limit(self, sender: Identity, request: LoggedRequest) -> int:
+        if not isinstance(request, CheckIns):
+            return MAX_QUEUED_ITEMS
+        if self._measure_wait() > MAX_WAIT_FOR_CHECK_INS_S:
+            return 0
+        counts = self._gateway_item_counts
+        is_within_share = counts.get(sender.serial, 0) * len(counts) < SHARED_ITEM_COUNT
+        return MAX_ITEMS_FOR_CHECK_INS if is_within_share else SHARED_ITEM_COUNT
+
+    def _adjust_totals(self, queued: QueuedRequest, sign: int) -> None:
+        self.item_count += sign * queued.item_count
+        self.update_count += sign * queued.update_count
+        self._size_bytes += sign * queued.size_bytes
+        serial = queued.sender.serial
+        if item_count := self._gateway_item_counts.pop(serial, 0) + sign * queued.item_count:
+            self._gateway_item_counts[serial] = item_count

@@ -1,0 +1,63 @@
+"""The columns of a sensor inventory that describe a battery or capacitor."""
+
+import math
+from collections.abc import Iterable, Sequence
+
+import msgspec
+
+from joulefed.csv_files.spreadsheet import Spreadsheet
+from joulefed.csv_files.times import parse_times
+from joulefed.protocol.sensor_energy import EnergyStorage, EnergyUnit
+
+_POSITIVE_COLUMNS = ("battery_capacity_j", "capacitance_f", "service_life_days")
+STORAGE_COLUMNS = (*_POSITIVE_COLUMNS, "cutoff_mv", "installed_on")
+GAUGE_COLUMNS = {
+    "energy_j": EnergyUnit.JOULES,
+    "battery_percent": EnergyUnit.BATTERY_PERCENT,
+    "voltage_mv": EnergyUnit.CAPACITOR_MILLIVOLTS,
+}
+
+
+def parse_filled_numbers(sheet: Spreadsheet, columns: Iterable[str]) -> list[dict[str, float]]:
+    """Return, per row, the non-negative values of those of `columns` whose cell is not empty."""
+    rows: list[dict[str, float]] = [{} for _ in range(sheet.row_count)]
+    for column in columns:
+        if column in sheet:
+            for row, value in zip(rows, sheet.parse_numbers(column, default=math.nan).tolist(), strict=True):
+                if not math.isnan(value):
+                    row[column] = value
+    return rows
+
+
+def parse_energy_storages(sheet: Spreadsheet) -> list[EnergyStorage]:
+    """Return each row's storage from STORAGE_COLUMNS."""
+    installed_s = parse_times(sheet, "installed_on", default_s=0).tolist()
+    storages = []
+    for row, fields in enumerate(parse_filled_numbers(sheet, (*_POSITIVE_COLUMNS, "cutoff_mv"))):
+        for column, value in fields.items():
+            if value == 0 and column in _POSITIVE_COLUMNS:
+                raise sheet.build_cell_error(column, row, "is not positive: leave an unused cell empty")
+        if "service_life_days" in fields:
+            if "battery_capacity_j" not in fields or not installed_s[row]:
+                raise sheet.build_cell_error(
+                    "service_life_days", row, "requires battery_capacity_j and installed_on"
+                )
+            fields["installed_unix_s"] = installed_s[row]
+        storages.append(msgspec.convert(fields, EnergyStorage))
+    return storages
+
+
+def parse_available_energy(
+    sheet: Spreadsheet, storages: Sequence[EnergyStorage], now_s: float
+) -> list[float]:
+    """Return the joules that each row's one cell in GAUGE_COLUMNS makes available; NaN without one."""
+    energies_j = [math.nan] * sheet.row_count
+    for row, levels in enumerate(parse_filled_numbers(sheet, GAUGE_COLUMNS)):
+        for column, level in levels.items():
+            if len(levels) > 1:
+                raise sheet.build_cell_error(column, row, f"conflicts: fill only one of {', '.join(levels)}")
+            try:
+                energies_j[row] = storages[row].compute_available_energy(level, GAUGE_COLUMNS[column], now_s)
+            except ValueError as error:
+                raise sheet.build_cell_error(column, row, f"cannot be converted: {error}") from error
+    return energies_j

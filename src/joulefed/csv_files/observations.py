@@ -1,0 +1,48 @@
+"""CSV files of scouting results: `plot_id`, a time, `value`, and optionally `farm_id`."""
+
+from pathlib import Path
+from typing import NamedTuple
+
+from joulefed.csv_files.spreadsheet import Spreadsheet, read_spreadsheet
+from joulefed.csv_files.times import TIME_COLUMNS, find_time_column, parse_times
+from joulefed.errors import InputError
+
+INSPECTION_HOUR = 12  # For a date without a time of day.
+MAX_FUTURE_S = 86400
+
+
+class Observation(NamedTuple):
+    plot_id: str
+    time_s: int
+    value: float
+
+
+def select_farm_rows(sheet: Spreadsheet, farm_id: str) -> list[int]:
+    """Return the rows of `farm_id`, which are all rows if the file has no `farm_id` column."""
+    if "farm_id" not in sheet:
+        return list(range(sheet.row_count))
+    rows = [row for row, cell in enumerate(sheet.parse_ids("farm_id")) if cell == farm_id]
+    if not rows:
+        raise InputError(f"{sheet.path}: no row has the gateway's farm_id={farm_id!r}")
+    return rows
+
+
+def load_observations(
+    path: Path, farm_id: str | None, value_range: tuple[float, float], now_s: float
+) -> list[Observation]:
+    """Return the distinct observations of `farm_id`, or of the whole file if that is None."""
+    sheet = read_spreadsheet(path, ("plot_id", "value"), ("farm_id", *TIME_COLUMNS))
+    plot_ids = sheet.parse_ids("plot_id")
+    time_column = find_time_column(sheet)
+    times_s = parse_times(sheet, time_column, INSPECTION_HOUR)
+    sheet.check_cells(time_column, times_s <= now_s + MAX_FUTURE_S, "is in the future")
+    values = sheet.parse_numbers("value", *value_range)
+    distinct: dict[tuple[str, int], float] = {}
+    for row in range(sheet.row_count) if farm_id is None else select_farm_rows(sheet, farm_id):
+        first_value = distinct.setdefault((plot_ids[row], int(times_s[row])), float(values[row]))
+        if first_value != values[row]:
+            problem = (
+                f"differs from {first_value:g} for the same plot and time: keep one row, or add times of day"
+            )
+            raise sheet.build_cell_error("value", row, problem)
+    return [Observation(*key, value) for key, value in distinct.items()]

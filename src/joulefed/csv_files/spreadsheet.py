@@ -1,0 +1,223 @@
+"""The reader of CSV input. An error names the file, the row as a spreadsheet numbers it, and the column."""
+
+import csv
+import re
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from itertools import islice
+from pathlib import Path
+from typing import TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from joulefed.csv_files.header import Header, find_header, read_rows
+from joulefed.csv_files.numbers import AMBIGUOUS_NUMBER, find_decimal_marks, parse_number
+from joulefed.errors import InputError
+from joulefed.protocol.fields import MAX_QUANTITY
+
+MAX_FILE_BYTES = 128 * 2**20
+MAX_ROW_COUNT = 2_000_000
+MAX_ID_LENGTH = 64
+MISSING_MARKERS = frozenset(("nan", "na", "n/a", "#n/a", "null"))
+# What a spreadsheet leaves of a long numeric id, such as 7.03457E+15.
+ROUNDED_ID = re.compile(r"^\d(?:[.,]\d+)?E\+\d\d$", re.MULTILINE)
+ValueT = TypeVar("ValueT")
+
+
+class Spreadsheet:
+    """The known columns of a file, as stripped text. `row` arguments are indexes into these columns."""
+
+    def __init__(
+        self, path: Path, header: Header, columns: dict[str, list[str]], row_numbers: list[int]
+    ) -> None:
+        self.path = path
+        self.row_count = len(row_numbers)
+        self.column_names = list(columns)
+        self._header = header
+        self._columns = columns
+        self._row_numbers = row_numbers
+
+    def __contains__(self, column: str) -> bool:
+        return column in self._columns
+
+    def get_texts(self, column: str) -> list[str]:
+        """Return the cells of `column`, which are all empty if the file lacks it."""
+        return self._columns.get(column) or [""] * self.row_count
+
+    def describe_ignored_columns(self) -> list[str]:
+        """Return a note that names the unknown columns, if there are any."""
+        names = list(map(repr, self._header.list_unknown_cells()))
+        return [f"{self.path}: ignored the column(s) {', '.join(names)[:200]}"] if names else []
+
+    def parse_cells(self, column: str, parse_cell: Callable[[str], ValueT]) -> list[ValueT]:
+        """Parse each distinct cell once. The text of a ValueError continues a sentence about the cell."""
+        return self._parse_texts(column, self.get_texts(column), parse_cell)
+
+    def _parse_texts(
+        self, column: str, cells: list[str], parse_cell: Callable[[str], ValueT]
+    ) -> list[ValueT]:
+        values = {}
+        for cell in dict.fromkeys(cells):
+            try:
+                values[cell] = parse_cell(cell)
+            except ValueError as error:
+                raise self.build_cell_error(column, cells.index(cell), str(error)) from error
+        return [values[cell] for cell in cells]
+
+    def parse_ids(self, column: str, *, is_unique: bool = False) -> list[str]:
+        """Return the cells of `column` as they are written: `007` and `1E5` stay text."""
+        ids = self.get_texts(column)
+        lengths = np.fromiter(map(len, ids), np.int64, len(ids))
+        self.check_cells(
+            column, (lengths > 0) & (lengths <= MAX_ID_LENGTH), f"exceeds {MAX_ID_LENGTH} characters"
+        )
+        self.check_cells(
+            column, np.array([text.isprintable() for text in ids]), "has a non-printing character"
+        )
+        if match := ROUNDED_ID.search("\n".join(ids)):
+            problem = "is an id that a spreadsheet rounded as a number: format the column as text"
+            raise self.build_cell_error(column, ids.index(match[0]), problem)
+        if is_unique and len(set(ids)) < len(ids):
+            first_rows: dict[str, int] = {}
+            row = next(row for row, text in enumerate(ids) if first_rows.setdefault(text, row) != row)
+            raise self.build_cell_error(
+                column, row, f"is a duplicate of row {self._row_numbers[first_rows[ids[row]]]}"
+            )
+        return ids
+
+    def parse_numbers(
+        self,
+        column: str,
+        minimum: float = 0.0,
+        maximum: float = MAX_QUANTITY,
+        *,
+        default: float | None = None,
+        is_integer: bool = False,
+        has_missing_markers: bool = False,
+    ) -> NDArray[np.float64]:
+        """Return the values of `column`. An empty cell takes `default`, which may be NaN, or is an error.
+
+        With `has_missing_markers`, a logger's `NaN` or `n/a` counts as an empty cell.
+        """
+        if default is not None and column not in self:
+            return np.full(self.row_count, default)
+        cells = self.get_texts(column)
+        if column.endswith("_percent"):
+            cells = [cell.removesuffix("%").rstrip() for cell in cells]
+        if has_missing_markers:
+            cells = ["" if cell.lower() in MISSING_MARKERS else cell for cell in cells]
+        values = np.array(self._convert_numbers(column, cells))
+        is_defaulted = np.array([not cell for cell in cells]) & (default is not None)
+        self.check_cells(column, np.isfinite(values) | is_defaulted, "is not a finite number")
+        self.check_cells(column, (values >= minimum) | is_defaulted, f"is below the minimum {minimum:g}")
+        self.check_cells(column, (values <= maximum) | is_defaulted, f"is above the maximum {maximum:g}")
+        if is_integer:
+            self.check_cells(column, (values == np.floor(values)) | is_defaulted, "is not an integer")
+        if default is not None:
+            values[is_defaulted] = default
+        return values
+
+    def check_cells(self, column: str, is_valid: NDArray[np.bool_], problem: str) -> None:
+        """Raise the error `problem` for the first row where `is_valid` is false."""
+        if not is_valid.all():
+            raise self.build_cell_error(column, int(is_valid.argmin()), problem)
+
+    def build_cell_error(self, column: str, row: int, problem: str) -> InputError:
+        """Return an error that quotes the cell and continues with `problem`, or says that it is empty."""
+        cell = self.get_texts(column)[row]
+        detail = f"{cell[:80]!r} {problem}" if cell else "the cell is empty"
+        return InputError(f"{self.path}: row {self._row_numbers[row]}, column {column}: {detail}")
+
+    def _convert_numbers(self, column: str, cells: list[str]) -> list[float]:
+        text = "\n".join(cells)
+        is_ambiguous = AMBIGUOUS_NUMBER.search(text) is not None
+        decimal_mark = self._choose_decimal_mark(cells) if is_ambiguous else None
+        if not is_ambiguous or {mark for mark in ".," if mark in text} == {decimal_mark}:
+            # The usual column has no digit groups, and needs no regular expression per cell.
+            with suppress(ValueError):
+                return [float(cell.replace(",", ".") or "nan") for cell in cells]
+        return self._parse_texts(column, cells, lambda cell: parse_number(cell or "nan", decimal_mark))
+
+    def _choose_decimal_mark(self, cells: list[str]) -> str | None:
+        """Return the mark that the column's cells prove, else the file's, else the delimiter's convention."""
+        marks = find_decimal_marks(cells) or find_decimal_marks(
+            cell for name, others in self._columns.items() if not name.endswith("_id") for cell in others
+        )
+        if marks:
+            return marks[0] if len(marks) == 1 else None
+        usual_mark, other_mark = (",", ".") if self._header.delimiter == ";" else (".", ",")
+        return None if any(other_mark in cell for cell in cells) else usual_mark
+
+
+def read_spreadsheet(
+    path: Path, required: Sequence[str], optional: Sequence[str] = (), *, keep_unknown: bool = False
+) -> Spreadsheet:
+    """Read the named columns of a UTF-8 CSV file that has at least one data row.
+
+    Title rows above the header, empty rows and repeats of the header are skipped. With `keep_unknown`, the
+    other columns are read too, under their names in snake case.
+    """
+    text = _read_text(path)
+    try:
+        header = find_header(text, required, optional)
+        if keep_unknown:
+            names = (
+                "_".join(re.findall(r"[^\W_]+", cell.casefold())) for cell in header.list_unknown_cells()
+            )
+            header = find_header(text, required, [*optional, *filter(None, names)])
+        return Spreadsheet(path, header, *_read_columns(text, header))
+    except ValueError as error:
+        raise InputError(f"{path}: {error}") from error
+
+
+def _read_text(path: Path) -> str:
+    try:
+        with path.open("rb") as file:
+            data = file.read(MAX_FILE_BYTES + 1)
+        if len(data) > MAX_FILE_BYTES:
+            raise InputError(f"{path}: the file exceeds the limit of {MAX_FILE_BYTES // 2**20} MiB")
+        return data.decode("utf-8-sig")
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from error
+    except UnicodeDecodeError as error:
+        line_number = 1 + error.object.count(b"\n", 0, error.start)
+        raise InputError(
+            f"{path}: line {line_number} is not UTF-8 text: save the file as 'CSV UTF-8'"
+        ) from error
+
+
+def _read_columns(text: str, header: Header) -> tuple[dict[str, list[str]], list[int]]:
+    """Return the stripped cells of each known column, and the number of each data row."""
+    positions = list(header.positions.values())
+    width = max(position for position, cell in enumerate(header.cells) if cell.strip()) + 1
+    cells: list[str] = []
+    row_numbers: list[int] = []
+    row_number = header.row_number
+    rows = enumerate(read_rows(text, header.delimiter, is_strict=True), start=1)
+    try:
+        for row_number, row in islice(rows, header.row_number, None):
+            if row_number > header.row_number + MAX_ROW_COUNT:
+                raise ValueError(f"the file exceeds the limit of {MAX_ROW_COUNT:,} rows")
+            if not "".join(row).strip() or row == header.cells:
+                continue
+            if len(row) > len(header.cells) and "".join(row[width:]).strip():
+                raise ValueError(
+                    f"row {row_number} has {len(row)} cells and the header has {len(header.cells)}: "
+                    f"quote each cell that contains {header.delimiter!r}"
+                )
+            if len(row) < width:
+                row += [""] * (width - len(row))
+            cells += map(row.__getitem__, positions)
+            row_numbers.append(row_number)
+    except csv.Error as error:
+        raise ValueError(
+            f"row {row_number + 1} has an unbalanced quote or an oversized cell: {error}"
+        ) from error
+    if not row_numbers:
+        raise ValueError("the file has no rows below its header")
+    columns = {
+        name: list(map(str.strip, cells[index :: len(positions)]))
+        for index, name in enumerate(header.positions)
+    }
+    return columns, row_numbers

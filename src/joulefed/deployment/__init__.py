@@ -1,0 +1,1 @@
+"""Certificates, configuration bundles, backups and preflight checks."""

@@ -1,0 +1,99 @@
+"""Backups: the settings, the round records and the model versions, laid out like a data directory."""
+
+import asyncio
+import time
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from joulefed.audit.auditor import RemoteLog
+from joulefed.client.operator import OperatorClient
+from joulefed.config import ReplicaConfig
+from joulefed.coordinator.log.formats import BlobReader, RoundRecord
+from joulefed.coordinator.log.records import View, decode_stored, encode_stored
+from joulefed.coordinator.log.restoration import BACKUP_VIEW_FILE_NAME
+from joulefed.errors import InputError
+from joulefed.runtime.fsync import replace_file
+from joulefed.storage.blobs import BlobNotFoundError, BlobRef, LocalBlobStore, compute_digest
+from joulefed.supervisor.bootstrap import initialize_data_directory
+from joulefed.supervisor.directory_lock import lock_data_directory
+
+# The hexadecimal digest of the encoded `View`, a newline, and that encoding.
+MANIFEST_FILE_NAME = "manifest"
+MAX_CLOCK_SKEW_S = 60.0
+
+
+async def write_backup(client: OperatorClient, directory: Path) -> View:
+    """Create or update the backup in `directory`. It stays valid if this is interrupted."""
+    log = RemoteLog(client)
+    manifest_path = directory / MANIFEST_FILE_NAME
+    with lock_data_directory(directory, timeout_s=0):
+        previous = read_manifest(directory) if manifest_path.exists() else None
+        view = await log.read_view()
+        record_refs = await _copy_history(log.read_blob, view, directory)
+        if previous is not None and previous.round.record not in record_refs:
+            raise InputError(f"{directory} holds rounds that this cluster lacks: choose another directory")
+        data = encode_stored(view)
+        _write_file(manifest_path, compute_digest(data).encode() + b"\n" + data)
+    return view
+
+
+def restore_replica(config: ReplicaConfig, backup_directory: Path) -> View:
+    """Fill the empty `config.data_directory` from a backup. The workers republish its newest version."""
+    view = read_manifest(backup_directory)
+    if view.control.model.layout != config.model.layout:
+        raise InputError(f"the backup has {view.control.model.layout}, the replica {config.model.layout}")
+    if (skew_s := view.round.written_unix_s - time.time()) > MAX_CLOCK_SKEW_S:
+        raise InputError(f"this machine's clock is {skew_s:.0f} s before the time of the backup: set it")
+    view = replace(view, control=replace(view.control, partition_count=config.partition_count))
+    source = LocalBlobStore(backup_directory, 0)
+
+    async def read_blob(ref: BlobRef) -> bytes:
+        try:
+            return source.read_blob(ref)
+        except BlobNotFoundError as error:
+            raise InputError(f"the backup is damaged: {error}") from error
+
+    with initialize_data_directory(config, origin=view.round.record.digest):
+        asyncio.run(_copy_history(read_blob, view, config.data_directory))
+        _write_file(config.data_directory / BACKUP_VIEW_FILE_NAME, encode_stored(view))
+    return view
+
+
+def read_manifest(directory: Path) -> View:
+    path = directory / MANIFEST_FILE_NAME
+    try:
+        digest, _, data = path.read_bytes().partition(b"\n")
+    except OSError as error:
+        raise InputError(f"{directory} is not a backup: {path}: {error.strerror}") from error
+    if digest != compute_digest(data).encode():
+        raise InputError(f"the backup is damaged: {path} does not match its digest")
+    return decode_stored(data, View)
+
+
+async def _copy_history(read_blob: BlobReader, view: View, directory: Path) -> set[BlobRef]:
+    """Copy each record and unpruned model of which `directory` has no intact copy. Return the records."""
+    store = LocalBlobStore(directory, 0)
+
+    async def copy_blob(ref: BlobRef) -> bytes:
+        try:
+            return store.read_blob(ref)
+        except BlobNotFoundError:
+            data = await read_blob(ref)
+        store.write_blob(ref, data)
+        return data
+
+    record_refs = set()
+    copied_model = None
+    record_ref: BlobRef | None = view.round.record
+    while record_ref is not None:
+        record_refs.add(record_ref)
+        record = decode_stored(await copy_blob(record_ref), RoundRecord)
+        if record.model != copied_model and record.model.round_id >= view.control.pruned_round_id:
+            await copy_blob(record.model)
+        record_ref, copied_model = record.previous, record.model
+    return record_refs
+
+
+def _write_file(path: Path, data: bytes) -> None:
+    replace_file(path, data, path.with_suffix(".partial"))

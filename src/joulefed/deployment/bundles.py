@@ -1,0 +1,171 @@
+"""The operator's cluster directory: the authority, and one kit for each replica, gateway and client.
+
+A kit is a directory with a configuration, a certificate and its key. It works wherever it is copied.
+"""
+
+import shutil
+from collections.abc import Mapping, Sequence
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import Any, Self
+
+import msgspec
+from msgspec.structs import replace
+
+from joulefed.config import (
+    ClientConfig,
+    ReplicaAddress,
+    ReplicaConfig,
+    convert_fields,
+    load_config,
+    save_config,
+)
+from joulefed.deployment.certificates import Authority, check_subject_name, get_identity, get_tls_files
+from joulefed.deployment.service_files import write_prometheus_files, write_systemd_unit
+from joulefed.deployment.specification import ClusterSpecification
+from joulefed.errors import InputError
+from joulefed.gateway.config import GatewayConfig
+from joulefed.runtime.filenames import encode_file_name
+from joulefed.supervisor.certificate_files import load_certificates
+from joulefed.tls import Role
+
+SPECIFICATION_FILE_NAME = "cluster.toml"
+OPERATOR_NAME = "operator"
+MONITORING_NAME = "prometheus"
+
+
+class GatewayBundle(msgspec.Struct, frozen=True):
+    farm_id: str
+    gateway_id: str
+    config: Path
+    has_new_certificate: bool
+
+
+class Deployment:
+    def __init__(self, directory: Path) -> None:
+        path = directory / SPECIFICATION_FILE_NAME
+        if not path.is_file():
+            raise InputError(f"{path} does not exist: --cluster must be the directory of `cluster init`")
+        self.directory = directory
+        self.specification = load_config(path, ClusterSpecification)
+        self.authority = Authority(directory / "authority")
+
+    @classmethod
+    def create(cls, directory: Path, specification: ClusterSpecification) -> Self:
+        """Write the authority and the kits of the replicas, an operator and Prometheus."""
+        try:
+            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            if any(directory.iterdir()):
+                raise InputError(f"{directory} is not empty")
+            Authority.create(directory / "authority")
+        except OSError as error:
+            raise InputError(f"{directory}: {error.strerror}") from error
+        save_config(directory / SPECIFICATION_FILE_NAME, specification)
+        deployment = cls(directory)
+        for address in specification.replicas:
+            deployment._write_replica_kit(address)
+        deployment.write_client_kit(Role.OPERATOR, OPERATOR_NAME)
+        monitoring_path = deployment.write_client_kit(Role.READ_ONLY, MONITORING_NAME)
+        write_prometheus_files(monitoring_path.parent, load_config(monitoring_path, ClientConfig))
+        return deployment
+
+    def get_replica_config_path(self, name: str) -> Path:
+        return self.directory / "replicas" / name / "replica.toml"
+
+    def get_client_config_path(self, name: str = OPERATOR_NAME) -> Path:
+        return self.directory / "clients" / encode_file_name(name) / "client.toml"
+
+    def write_client_kit(self, role: Role, name: str) -> Path:
+        """Write the kit of a person or a program, and return the path of its configuration."""
+        check_subject_name("name", name)
+        path = self.get_client_config_path(name)
+        if self._has_unrevoked_certificate(path.parent):
+            raise InputError(f"name={name!r} already has the kit {path.parent}")
+        self.authority.issue_certificate(path.parent, role, name)
+        save_config(path, ClientConfig(**self._get_client_fields(path.parent)))
+        return path
+
+    def enroll_gateways(self, rows: Sequence[Mapping[str, Any]]) -> list[GatewayBundle]:
+        """Write a kit for each row of GatewayConfig fields, or none if a row is invalid.
+
+        An existing kit keeps the fields that its row omits, and its certificate unless that is revoked.
+        """
+        kits = []
+        for path, config in [self._build_gateway_config(row) for row in rows]:
+            needs_certificate = not self._has_unrevoked_certificate(path.parent)
+            if needs_certificate:
+                name, farm_id = config.gateway_id, config.farm_id
+                self.authority.issue_certificate(path.parent, Role.GATEWAY, name, farm_id=farm_id)
+            save_config(path, config)
+            write_systemd_unit(path.parent, Role.GATEWAY)
+            kits.append(GatewayBundle(config.farm_id, config.gateway_id, path, needs_certificate))
+        return kits
+
+    def renew_certificates(self, within_days: int, validity_days: int) -> list[Path]:
+        """Replace the key and certificate of each unrevoked kit that expires within `within_days`."""
+        hosts = {replica.name: replica.host for replica in self.specification.replicas}
+        threshold = datetime.now(UTC) + timedelta(days=within_days)
+        patterns = ("replicas/*", "clients/*", "gateways/*/*")
+        kit_directories = sorted(path for pattern in patterns for path in self.directory.glob(pattern))
+        renewed = []
+        for directory in filter(self._has_unrevoked_certificate, kit_directories):
+            certificate = load_certificates(get_tls_files(directory).certificate)[0]
+            if certificate.not_valid_after_utc <= threshold:
+                identity = get_identity(certificate)
+                self.authority.issue_certificate(
+                    directory,
+                    identity.role,
+                    identity.name,
+                    farm_id=identity.farm_id,
+                    host=hosts.get(identity.name, ""),
+                    validity_days=validity_days,
+                )
+                renewed.append(directory)
+        return renewed
+
+    def _write_replica_kit(self, address: ReplicaAddress) -> None:
+        path = self.get_replica_config_path(address.name)
+        self.authority.issue_certificate(path.parent, Role.REPLICA, address.name, host=address.host)
+        model = self.specification.model
+        if model.initial_weights is not None:
+            file_name = f"initial-weights{Path(model.initial_weights).suffix}"
+            shutil.copyfile(model.initial_weights, path.parent / file_name)
+            model = replace(model, initial_weights=file_name)
+        config = ReplicaConfig(
+            **self._get_client_fields(path.parent),
+            name=address.name,
+            data_directory=path.parent / "data",
+            round=self.specification.round,
+            model=model,
+        )
+        save_config(path, config)
+        write_systemd_unit(path.parent, Role.REPLICA)
+
+    def _build_gateway_config(self, row: Mapping[str, Any]) -> tuple[Path, GatewayConfig]:
+        directory = self.directory / "gateways"
+        for key in ("farm_id", "gateway_id"):
+            check_subject_name(key, row[key])
+            directory /= encode_file_name(row[key])
+        path = directory / "gateway.toml"
+        if path.exists():
+            fields = msgspec.structs.asdict(load_config(path, GatewayConfig))
+        else:
+            model = replace(self.specification.model, initial_weights=None)
+            fields = self._get_client_fields(directory) | {
+                "data_directory": directory / "data",
+                "model": model,
+            }
+        return path, convert_fields({**fields, **row}, GatewayConfig)
+
+    def _get_client_fields(self, kit_directory: Path) -> dict[str, Any]:
+        return {
+            "partition_count": self.specification.partition_count,
+            "replicas": self.specification.replicas,
+            "tls": get_tls_files(kit_directory),
+        }
+
+    def _has_unrevoked_certificate(self, kit_directory: Path) -> bool:
+        path = get_tls_files(kit_directory).certificate
+        return path.exists() and not self.authority.is_revoked(
+            get_identity(load_certificates(path)[0]).serial
+        )

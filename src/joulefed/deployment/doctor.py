@@ -1,0 +1,200 @@
+"""Preflight checks of a replica's, a gateway's or a client's configuration and machine."""
+
+import asyncio
+import os
+import shutil
+import tempfile
+import time
+from collections.abc import Iterator
+from datetime import UTC, datetime
+from enum import StrEnum
+from pathlib import Path
+
+import aiohttp
+import msgspec
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+
+from joulefed.client.calls import call_endpoint, create_session
+from joulefed.config import ClientConfig, ConfigKind, ReplicaAddress, ReplicaConfig, load_config
+from joulefed.deployment.certificates import RENEWAL_DAYS, get_identity, parse_host
+from joulefed.deployment.ports import check_port_is_free
+from joulefed.errors import InputError, JoulefedError, UnavailableError
+from joulefed.gateway.config import GatewayConfig
+from joulefed.learning.trainer import load_trainer
+from joulefed.protocol.endpoints import HEALTH
+from joulefed.protocol.operator import Parameters
+from joulefed.supervisor.bootstrap import list_data_files
+from joulefed.supervisor.certificate_files import load_certificates
+from joulefed.supervisor.directory_lock import is_data_directory_locked
+from joulefed.supervisor.etcd.executable import find_etcd, format_version
+from joulefed.supervisor.start_gate.client import GateClient
+from joulefed.tls import Role, create_client_context
+
+MAX_CLOCK_SKEW_S = 2.0
+MAX_FSYNC_S = 0.1
+MIN_FREE_BYTES = 2**30
+REQUEST_TIMEOUT_S = 3.0
+COPY_KIT_FIX = "copy the three .pem files of this kit again"
+
+
+class Severity(StrEnum):
+    OK = "ok"
+    WARNING = "warning"
+    FAILED = "failed"
+
+
+class Finding(msgspec.Struct, frozen=True):
+    check: str
+    status: Severity
+    detail: str
+    fix: str | None = None
+
+
+def diagnose_config(path: Path) -> list[Finding]:
+    kind = load_config(path, ConfigKind)
+    config = load_config(
+        path, GatewayConfig if kind.gateway_id else ReplicaConfig if kind.name else ClientConfig
+    )
+    findings = [_check_certificate(config)]
+    if findings[0].status is not Severity.FAILED:
+        findings += [_check_key_permissions(config.tls.key), *asyncio.run(_check_replicas(config))]
+    if isinstance(config, ReplicaConfig | GatewayConfig):
+        findings += [_check_disk(config.data_directory), _check_trainer(config)]
+    if isinstance(config, ReplicaConfig):
+        findings += [_check_ports(config), *_check_metadata_store(config)]
+    return findings
+
+
+def _check_certificate(config: ClientConfig) -> Finding:
+    try:
+        create_client_context(config.tls)
+        certificate = load_certificates(config.tls.certificate)[0]
+        roots = {root.subject: root for root in load_certificates(config.tls.authority)}
+        certificate.verify_directly_issued_by(roots[certificate.issuer])
+    except InputError as error:
+        return Finding("certificate", Severity.FAILED, str(error), COPY_KIT_FIX)
+    except (KeyError, InvalidSignature):
+        return Finding("certificate", Severity.FAILED, f"not issued by {config.tls.authority}", COPY_KIT_FIX)
+    identity, expiry = get_identity(certificate), certificate.not_valid_after_utc
+    detail = f"{identity.role} {identity.name!r}, valid until {expiry:%Y-%m-%d}"
+    if not _matches_config(certificate, config):
+        return Finding("certificate", Severity.FAILED, f"{detail}, is for another name or host", COPY_KIT_FIX)
+    now = datetime.now(UTC)
+    if now < certificate.not_valid_before_utc:
+        return Finding("certificate", Severity.FAILED, f"not yet valid on {now:%Y-%m-%d}", "set the clock")
+    if (expiry - now).days < RENEWAL_DAYS:
+        severity = Severity.FAILED if now > expiry else Severity.WARNING
+        return Finding(
+            "certificate", severity, detail, f"run `joulefed certificate renew` and {COPY_KIT_FIX}"
+        )
+    return Finding("certificate", Severity.OK, detail)
+
+
+def _matches_config(certificate: x509.Certificate, config: ClientConfig) -> bool:
+    identity = get_identity(certificate)
+    if isinstance(config, GatewayConfig):
+        return (identity.farm_id, identity.name) == (config.farm_id, config.gateway_id)
+    if isinstance(config, ReplicaConfig):
+        return (identity.role, identity.name) == (Role.REPLICA, config.name) and (
+            parse_host(config.address.host)
+            in certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+        )
+    return True
+
+
+def _check_key_permissions(key: Path) -> Finding:
+    mode = key.stat().st_mode & 0o777
+    if mode & 0o077:
+        return Finding(
+            "key", Severity.FAILED, f"mode {mode:o} lets other users access it", f"chmod 600 {key}"
+        )
+    return Finding("key", Severity.OK, "private to its owner")
+
+
+async def _check_replicas(config: ClientConfig) -> list[Finding]:
+    async with create_session(create_client_context(config.tls)) as session, GateClient(config.tls) as gates:
+        results = await asyncio.gather(*(_check_replica(session, gates, item) for item in config.replicas))
+    findings = [finding for result in results for finding in result]
+    # A replica is checked before the cluster's first start, but a client needs a cluster that serves.
+    if not isinstance(config, ReplicaConfig) and all(item[0].status is Severity.WARNING for item in results):
+        findings.append(Finding("cluster", Severity.FAILED, "no replica serves", "fix the replicas above"))
+    return findings
+
+
+async def _check_replica(
+    session: aiohttp.ClientSession, gates: GateClient, replica: ReplicaAddress
+) -> list[Finding]:
+    check, url, sent_unix_s = f"replica {replica.name}", replica.get_worker_url(0), time.time()
+    try:
+        health = await call_endpoint(session, url, HEALTH, Parameters(), REQUEST_TIMEOUT_S)
+        finding, unix_time_s = Finding(check, Severity.OK, f"serves at {url}"), health.unix_time_s
+    except UnavailableError as error:
+        try:
+            gate = await gates.fetch_status(replica)
+        except UnavailableError:
+            fix = f"start it, and open its ports from {replica.port} up in the firewall"
+            return [Finding(check, Severity.WARNING, str(error), fix)]
+        detail = f"{gate.state}: {gate.detail or error}"
+        finding, unix_time_s = Finding(check, Severity.WARNING, detail, "read its log"), gate.unix_time_s
+    except JoulefedError as error:
+        return [Finding(check, Severity.FAILED, str(error), "issue a new certificate for this kit")]
+    # The replica read its clock between the request and the reply, so latency never counts as skew.
+    skew_s = max(sent_unix_s - unix_time_s, unix_time_s - time.time(), 0.0)
+    check, detail = f"clock {replica.name}", f"differs from this machine's by {skew_s:.1f} s"
+    if skew_s > MAX_CLOCK_SKEW_S:
+        return [finding, Finding(check, Severity.WARNING, detail, "enable NTP on both machines")]
+    return [finding, Finding(check, Severity.OK, detail)]
+
+
+def _check_disk(data_directory: Path) -> Finding:
+    try:
+        directory = next(path for path in (data_directory, *data_directory.parents) if path.exists())
+        with tempfile.TemporaryFile(dir=directory, buffering=0) as file:
+            started_at_s = time.monotonic()
+            file.write(bytes(4096))
+            os.fsync(file.fileno())
+            fsync_s = time.monotonic() - started_at_s
+    except OSError as error:
+        fix = "make data_directory writable by this user"
+        return Finding("disk", Severity.FAILED, f"{data_directory}: {error.strerror}", fix)
+    free_bytes = shutil.disk_usage(directory).free
+    detail = f"{free_bytes / 2**30:.1f} GiB free, fsync takes {fsync_s * 1000:.0f} ms"
+    if free_bytes < MIN_FREE_BYTES:
+        return Finding("disk", Severity.FAILED, detail, "free space, or run `joulefed model prune`")
+    if fsync_s > MAX_FSYNC_S:
+        return Finding("disk", Severity.WARNING, detail, "move data_directory to an SSD")
+    return Finding("disk", Severity.OK, detail)
+
+
+def _check_trainer(config: ReplicaConfig | GatewayConfig) -> Finding:
+    try:
+        load_trainer(config.model)
+    except InputError as error:
+        return Finding("trainer", Severity.FAILED, str(error), "install its package beside joulefed")
+    return Finding("trainer", Severity.OK, config.model.trainer)
+
+
+def _check_ports(config: ReplicaConfig) -> Finding:
+    ports = range(config.address.port, config.address.get_worker_port(config.partition_count))
+    if is_data_directory_locked(config.data_directory):
+        return Finding("ports", Severity.OK, "not checked while the replica runs")
+    for port in ports:
+        try:
+            check_port_is_free(config.bind_host, port)
+        except OSError as error:
+            fix = "stop the program on that port, or set listen_host to an address of this machine"
+            return Finding("ports", Severity.FAILED, f"{config.bind_host}:{port}: {error.strerror}", fix)
+    return Finding("ports", Severity.OK, f"{ports[0]} to {ports[-1]} are free on {config.bind_host}")
+
+
+def _check_metadata_store(config: ReplicaConfig) -> Iterator[Finding]:
+    if config.peers:
+        try:
+            etcd = find_etcd(config.etcd_executable)
+            yield Finding("etcd", Severity.OK, f"version {format_version(etcd.version)} at {etcd.path}")
+        except InputError as error:
+            yield Finding("etcd", Severity.FAILED, str(error), "install the package etcd-server")
+    if not list_data_files(config.data_directory):
+        fix = "run `joulefed cluster bootstrap` if the cluster is new; a replacement replica needs nothing"
+        yield Finding("data", Severity.WARNING, f"{config.data_directory} is empty", fix)

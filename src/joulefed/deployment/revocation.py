@@ -1,0 +1,48 @@
+"""Revoking certificates, in the authority's record and on the cluster."""
+
+from collections.abc import Sequence
+
+from joulefed.client.operator import OperatorClient
+from joulefed.config import ClientConfig
+from joulefed.deployment.certificates import Authority, get_identity
+from joulefed.errors import InputError
+from joulefed.supervisor.certificate_files import load_certificates
+from joulefed.tls import Role
+
+SERIALS_PER_REQUEST = 1000
+
+
+def find_gateway_serials(authority: Authority, farm_id: str, gateway_id: str) -> list[str]:
+    """Return the serial number of every certificate that the gateway has had."""
+    serials = [
+        identity.serial
+        for identity in map(get_identity, authority.list_certificates())
+        if (identity.role, identity.farm_id, identity.name) == (Role.GATEWAY, farm_id, gateway_id)
+    ]
+    if not serials:
+        raise InputError(f"gateway {gateway_id!r} of farm {farm_id!r} was never enrolled")
+    return serials
+
+
+async def revoke_serials(authority: Authority, config: ClientConfig, serials: Sequence[str]) -> list[str]:
+    """Revoke `serials`, and send every earlier revocation again, since a restore can lose one. Return all."""
+    roles = {identity.serial: identity.role for identity in map(get_identity, authority.list_certificates())}
+    own_serial = get_identity(load_certificates(config.tls.certificate)[0]).serial
+    serials = [serial.lower().replace(":", "").lstrip("0") for serial in serials]
+    for serial in serials:
+        if serial not in roles:
+            raise InputError(f"serial={serial!r} is not in `joulefed certificate list`")
+        if serial == own_serial:
+            raise InputError(f"serial={serial} is this command's own certificate: pass another in --config")
+        if roles[serial] is Role.REPLICA:
+            raise InputError(
+                f"serial={serial} is a replica's, which etcd would still accept: "
+                "restore a backup into a new cluster instead"
+            )
+    for serial in serials:
+        authority.record_revocation(serial)
+    revoked = list(filter(authority.is_revoked, roles))
+    async with OperatorClient(config) as client:
+        for start in range(0, len(revoked), SERIALS_PER_REQUEST):
+            await client.revoke_certificates(revoked[start : start + SERIALS_PER_REQUEST])
+    return revoked

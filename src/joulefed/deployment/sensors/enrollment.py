@@ -1,0 +1,191 @@
+"""Issuing and withdrawing sensors' keys and slices on one gateway.
+
+A sensor's file is written before the gateway's record, so an interrupted operation can be repeated.
+"""
+
+import secrets
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from joulefed.csv_files.energy import GAUGE_COLUMNS
+from joulefed.csv_files.spreadsheet import MAX_ID_LENGTH
+from joulefed.deployment.sensors.sensor_files import SensorFiles
+from joulefed.deployment.sensors.sensor_rows import SensorRow
+from joulefed.errors import InputError
+from joulefed.gateway.config import GatewayConfig, format_coap_uri
+from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
+from joulefed.learning.blocks import BLOCK_DTYPE, VALUE_DTYPE, count_slice_blocks, parse_blocks
+from joulefed.learning.trainer import Trainer, load_trainer
+from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM
+from joulefed.protocol.sensor_energy import EnergyStorage
+from joulefed.protocol.sensor_keys import SECRET_BYTES, Algorithm, derive_master_secret
+from joulefed.sensor.config import FileSensorConfig, GatewayAddress
+
+
+class Enrollment:
+    """One operation on the sensors of `gateway`, whose database is `store`."""
+
+    def __init__(self, gateway: GatewayConfig, store: FarmStore, sensor_directory: Path) -> None:
+        self.files = SensorFiles(sensor_directory, gateway.farm_id)
+        self._gateway = gateway
+        self._store = store
+        self._records = {record.sensor_id: record for record in store.list_sensors()}
+
+    def import_sensors(
+        self,
+        rows: Sequence[SensorRow],
+        uri: str | None,
+        key_generation: int | None,
+        readings_file: Path | None,
+    ) -> int:
+        """Enroll or update `rows`, and return how many are new to the gateway. Secrets are never replaced."""
+        generations = [record.key_generation for record in self._records.values()]
+        if key_generation is None:
+            key_generation = max(generations, default=0)
+        elif key_generation < max(generations, default=0):
+            raise InputError(f"key_generation={key_generation} is below the gateway's {max(generations)}")
+        trainer = load_trainer(self._gateway.model)
+        configs = [
+            self._assign_slice(self._build_config(row, uri, readings_file), row, trainer) for row in rows
+        ]
+        for config in configs:
+            self.files.store_config(config)
+        self._store.add_sensors(
+            self._build_record(config, key_generation, row.storage)
+            for config, row in zip(configs, rows, strict=True)
+        )
+        return sum(row.sensor_id not in self._records for row in rows)
+
+    def replace_sensor(self, old_id: str, new_id: str, now_s: float) -> list[str]:
+        """Give `new_id` a new secret and the plot and slice of `old_id`, then call `retire_sensors`."""
+        record = self._get_record(old_id)
+        if not (0 < len(new_id) <= MAX_ID_LENGTH and new_id.isprintable()):
+            raise InputError(f"new_id={new_id!r} does not have 1 to {MAX_ID_LENGTH} printable characters")
+        enrolled = self._records.get(new_id, record)
+        if new_id == old_id or (enrolled.plot_id, enrolled.blocks) != (record.plot_id, record.blocks):
+            raise InputError(f"sensor {new_id!r} is already enrolled on plot {enrolled.plot_id!r}")
+        config = self._find_config(new_id)  # It exists if another gateway of the farm came first.
+        if config is None:
+            old_config = self.files.find_config(old_id, include_retired=True)
+            if old_config is None:
+                raise InputError(f"{self.files.get_path(old_id)} does not exist: check --sensor-directory")
+            config = replace(old_config, **self._create_identity(new_id))
+            if config.readings_file == self._get_default_readings_file(old_id):
+                config = replace(config, readings_file=self._get_default_readings_file(new_id))
+        config = replace(config, plot_id=record.plot_id, blocks=record.blocks)
+        storage = record.energy
+        if storage.installed_unix_s is not None:
+            storage = replace(storage, installed_unix_s=now_s)
+        self.files.store_config(config)
+        self._store.add_sensors([self._build_record(config, record.key_generation, storage)])
+        return self.retire_sensors([old_id])
+
+    def retire_sensors(self, sensor_ids: Sequence[str]) -> list[str]:
+        """Remove the keys of `sensor_ids`, and return the other gateways on which they were enrolled."""
+        gateway_ids: set[str] = set()
+        for sensor_id in sensor_ids:
+            self._get_record(sensor_id)
+            if config := self.files.find_config(sensor_id, include_retired=True):
+                gateway_ids.update(address.gateway_id for address in config.gateways)
+        for sensor_id in sensor_ids:
+            self.files.retire_config(sensor_id)
+        self._store.remove_sensors(sensor_ids)
+        return sorted(gateway_ids - {self._gateway.gateway_id})
+
+    def _get_record(self, sensor_id: str) -> SensorRecord:
+        if sensor_id not in self._records:
+            raise InputError(f"sensor {sensor_id!r} is not enrolled on gateway {self._gateway.gateway_id!r}")
+        return self._records[sensor_id]
+
+    def _find_config(self, sensor_id: str) -> FileSensorConfig | None:
+        """Return the sensor's file. Raises InputError if using it would lock out an enrolled sensor."""
+        config, record = self.files.find_config(sensor_id), self._records.get(sensor_id)
+        if record is not None and (
+            config is None or record.master_secret != self._derive_secret(config, record.key_generation)
+        ):
+            raise InputError(
+                f"sensor {sensor_id!r} is enrolled, but {self.files.get_path(sensor_id)} "
+                "does not hold its secret: check --sensor-directory, or retire the sensor to issue another"
+            )
+        return config
+
+    def _get_default_readings_file(self, sensor_id: str) -> Path:
+        return self.files.get_path(sensor_id, ".csv").absolute()
+
+    def _create_identity(self, sensor_id: str) -> dict[str, Any]:
+        state_file = self.files.get_path(sensor_id, ".state").absolute()
+        return {"sensor_id": sensor_id, "secret": secrets.token_bytes(SECRET_BYTES), "state_file": state_file}
+
+    def _build_config(self, row: SensorRow, uri: str | None, readings_file: Path | None) -> FileSensorConfig:
+        gateway = self._gateway
+        config = self._find_config(row.sensor_id)
+        addresses = {address.gateway_id: address for address in config.gateways} if config else {}
+        address = addresses.get(gateway.gateway_id) or GatewayAddress(
+            gateway.gateway_id, uri or _format_uri(gateway)
+        )
+        addresses[gateway.gateway_id] = replace(address, uri=uri or address.uri, **row.link)
+        if len(addresses) > MAX_GATEWAYS_PER_FARM:
+            raise InputError(f"sensor {row.sensor_id!r} already has {MAX_GATEWAYS_PER_FARM} gateways")
+        config = config or FileSensorConfig(
+            **self._create_identity(row.sensor_id),
+            gateways=(),
+            algorithm=Algorithm.GCM if address.uri.startswith("coap+tcp") else Algorithm.CCM,
+            readings_file=self._get_default_readings_file(row.sensor_id),
+        )
+        previous_gauges = (
+            {} if row.settings.keys().isdisjoint(GAUGE_COLUMNS) else dict.fromkeys(GAUGE_COLUMNS)
+        )
+        return replace(
+            config,
+            gateways=tuple(addresses.values()),
+            readings_file=(readings_file or config.readings_file).absolute(),
+            time_scale=gateway.time_scale,
+            **(previous_gauges | row.settings),
+        )
+
+    def _assign_slice(self, config: FileSensorConfig, row: SensorRow, trainer: Trainer) -> FileSensorConfig:
+        """Return `config` with a slice, which is new only if its plot or the model has changed."""
+        model = replace(self._gateway.model, initial_weights=None)
+        plot_id = row.attributes.get("plot_id") or config.plot_id or row.sensor_id
+        blocks = config.blocks
+        if blocks is None or (config.plot_id, config.model) != (plot_id, model):
+            attributes = row.attributes | {"farm_id": self._gateway.farm_id, "plot_id": plot_id}
+            chosen = trainer.choose_blocks(attributes, count_slice_blocks(model.layout, config.slice_bytes))
+            blocks = np.asarray(chosen).astype(BLOCK_DTYPE).tobytes()
+        try:
+            block_count = len(parse_blocks(blocks, model.layout))
+        except InputError as error:
+            raise InputError(f"the slice of sensor {row.sensor_id!r} is invalid: {error}") from error
+        # The sensor must declare the slice's real size, or the planner would underestimate a local job.
+        slice_bytes = block_count * model.block_size * VALUE_DTYPE.itemsize
+        return replace(config, model=model, plot_id=plot_id, blocks=blocks, slice_bytes=slice_bytes)
+
+    def _derive_secret(self, config: FileSensorConfig, key_generation: int) -> bytes:
+        return derive_master_secret(config.secret, self._gateway.gateway_id, key_generation)
+
+    def _build_record(
+        self, config: FileSensorConfig, key_generation: int, storage: EnergyStorage
+    ) -> SensorRecord:
+        assert config.plot_id is not None and config.blocks is not None
+        return SensorRecord(
+            sensor_id=config.sensor_id,
+            plot_id=config.plot_id,
+            blocks=config.blocks,
+            master_secret=self._derive_secret(config, key_generation),
+            key_generation=key_generation,
+            algorithm=config.algorithm,
+            energy=storage,
+        )
+
+
+def _format_uri(gateway: GatewayConfig) -> str:
+    host, port = gateway.listen_host, gateway.listen_port
+    if host in ("", "0.0.0.0", "::") or port == 0:
+        raise InputError(
+            f"a sensor cannot connect to listen_host={host!r}, listen_port={port}: pass --gateway-uri"
+        )
+    return format_coap_uri("udp" if "udp" in gateway.transports else "tcp", host, port)

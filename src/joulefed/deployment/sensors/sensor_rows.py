@@ -1,0 +1,63 @@
+"""One farm's rows of a sensor inventory, as `sensor import` reads them."""
+
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from joulefed.csv_files.energy import (
+    GAUGE_COLUMNS,
+    STORAGE_COLUMNS,
+    parse_available_energy,
+    parse_energy_storages,
+    parse_filled_numbers,
+)
+from joulefed.csv_files.observations import select_farm_rows
+from joulefed.csv_files.spreadsheet import read_spreadsheet
+from joulefed.protocol.sensor_energy import EnergyStorage
+
+_BYTE_COLUMNS = ("raw_bytes", "slice_bytes")
+_PROFILE_COLUMNS = (
+    "train_j",
+    "train_s",
+    "tx_power_w",
+    "rx_power_w",
+    "idle_power_w",
+    "message_j",
+    "storage_j",
+)
+_SETTING_COLUMNS = (*GAUGE_COLUMNS, *_PROFILE_COLUMNS, *_BYTE_COLUMNS, "wake_window_s")
+
+
+class SensorRow(NamedTuple):
+    sensor_id: str
+    attributes: dict[str, str]  # Every cell that is not empty.
+    settings: dict[str, Any]  # Fields of FileSensorConfig.
+    link: dict[str, float]  # Fields of GatewayAddress.
+    storage: EnergyStorage
+
+
+def load_sensor_rows(path: Path, farm_id: str) -> list[SensorRow]:
+    optional = ("farm_id", "plot_id", "goodput_bps", *_SETTING_COLUMNS, *STORAGE_COLUMNS)
+    sheet = read_spreadsheet(path, ("sensor_id",), optional, keep_unknown=True)
+    sensor_ids = sheet.parse_ids("sensor_id", is_unique=True)
+    if "plot_id" in sheet:
+        sheet.parse_ids("plot_id")
+    storages = parse_energy_storages(sheet)
+    parse_available_energy(sheet, storages, now_s=0.0)  # Refuses a gauge that the gateway could not convert.
+    settings = parse_filled_numbers(sheet, _SETTING_COLUMNS)
+    for column in _BYTE_COLUMNS:
+        sheet.parse_numbers(column, 1, 2**31 - 1, default=1, is_integer=True)
+        for fields in settings:
+            if column in fields:
+                fields[column] = int(fields[column])
+    links = parse_filled_numbers(sheet, ("goodput_bps",))
+    columns = {name: sheet.get_texts(name) for name in sheet.column_names}
+    return [
+        SensorRow(
+            sensor_ids[row],
+            {name: cells[row] for name, cells in columns.items() if cells[row]},
+            settings[row],
+            links[row],
+            storages[row],
+        )
+        for row in select_farm_rows(sheet, farm_id)
+    ]

@@ -1,0 +1,45 @@
+"""The systemd units and the Prometheus configuration in a kit."""
+
+import json
+from importlib.resources import files
+from pathlib import Path
+from string import Template
+
+from joulefed.config import ClientConfig
+from joulefed.tls import Role
+
+TEMPLATES = files("joulefed.deployment") / "templates"
+COMMANDS = {Role.REPLICA: "coordinator", Role.GATEWAY: "gateway"}
+
+
+def write_systemd_unit(kit_directory: Path, role: Role) -> None:
+    template = Template((TEMPLATES / "daemon.service").read_text())
+    unit = template.substitute(command=COMMANDS[role], role=role.value)
+    (kit_directory / f"joulefed-{COMMANDS[role]}.service").write_text(unit)
+
+
+def write_prometheus_files(kit_directory: Path, config: ClientConfig) -> None:
+    """Write the alert rules, and a configuration that scrapes every worker with the kit's certificate."""
+    targets = [
+        {
+            "targets": [replica.get_worker_url(partition).removeprefix("https://")],
+            "labels": {"replica": replica.name, "partition": str(partition)},
+        }
+        for replica in config.replicas
+        for partition in range(config.partition_count)
+    ]
+    tls = config.tls
+    job = {
+        "job_name": "joulefed",
+        "scheme": "https",
+        "scrape_interval": "15s",
+        "tls_config": {
+            "ca_file": tls.authority.name,
+            "cert_file": tls.certificate.name,
+            "key_file": tls.key.name,
+        },
+        "static_configs": targets,
+    }
+    document = {"rule_files": ["alerts.yml"], "scrape_configs": [job]}
+    (kit_directory / "prometheus.yml").write_text(json.dumps(document, indent=2) + "\n")  # JSON is YAML.
+    (kit_directory / "alerts.yml").write_text((TEMPLATES / "alerts.yml").read_text())

@@ -1,0 +1,63 @@
+"""Declaration of a gateway's resources to the coordinator."""
+
+import asyncio
+import itertools
+from typing import cast
+
+from joulefed.client.gateway import RequestRejectedError
+from joulefed.gateway.backhaul.round_tracker import RoundTracker
+from joulefed.gateway.hooks import Backhaul
+from joulefed.protocol.messages import Connect, Connected, Declare, Declared, GatewayProfile
+from joulefed.protocol.outcomes import ErrorCode
+from joulefed.protocol.settings import ModelLayout
+
+
+class Declarer:
+    """Declares the newest profile, on a connection number that the coordinator issues at every start."""
+
+    def __init__(
+        self, backhaul: Backhaul, rounds: RoundTracker, layout: ModelLayout, profile: GatewayProfile
+    ) -> None:
+        self.is_declared = asyncio.Event()
+        self._backhaul = backhaul
+        self._rounds = rounds
+        self._layout = layout
+        self._profile = profile
+        self._is_due = asyncio.Event()
+        self._declared_capacity = profile.capacity
+        self._peak = (0, 0)  # (round_id, the highest capacity that was replaced during that round)
+
+    def set_profile(self, profile: GatewayProfile) -> None:
+        self._profile = profile
+        self._is_due.set()
+
+    def repeat_declaration(self) -> None:
+        """Declare again, because the coordinator may have been restored from a backup."""
+        self._is_due.set()
+
+    def get_job_limit(self, round_id: int) -> int:
+        """Return the most offloads that round `round_id` can have assigned: a lower capacity revokes none."""
+        peak_round_id, peak_capacity = self._peak
+        replaced_capacity = peak_capacity if peak_round_id == round_id else 0
+        return max(self._profile.capacity, self._declared_capacity, replaced_capacity)
+
+    async def send_declarations(self) -> None:
+        """Declare the profile now and after every change, forever."""
+        while True:
+            connected = cast(Connected, await self._backhaul.send_request(Connect(self._layout)))
+            try:
+                await self._declare_on_connection(connected.connection_number)
+            except RequestRejectedError as error:
+                if error.code is not ErrorCode.STALE_CONNECTION:
+                    raise
+
+    async def _declare_on_connection(self, connection_number: int) -> None:
+        for sequence in itertools.count(1):
+            self._is_due.clear()
+            request = Declare(connection_number, sequence, self._profile)
+            status = cast(Declared, await self._backhaul.send_request(request)).status
+            self._peak = (status.round_id, self.get_job_limit(status.round_id))
+            self._declared_capacity = request.profile.capacity
+            self._rounds.record_status(status)
+            self.is_declared.set()
+            await self._is_due.wait()

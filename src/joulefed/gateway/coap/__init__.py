@@ -1,0 +1,1 @@
+"""The CoAP server that faces the sensors."""

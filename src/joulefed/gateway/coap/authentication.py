@@ -1,0 +1,130 @@
+"""The aiocoap sites that identify the sensor of each request."""
+
+import secrets
+from collections import deque
+from collections.abc import Iterable
+
+from aiocoap import Code, Message, error, oscore
+from aiocoap.pipe import Pipe
+
+from joulefed.gateway.coap.resources import SensorResources
+from joulefed.gateway.store.farm_store import SensorRecord
+from joulefed.protocol.sensor_keys import compute_key_id
+from joulefed.protocol.sensor_messages import KeyGenerationHint, encode_payload
+from joulefed.protocol.sensor_security import NONCE_BYTES, SecurityContext, parse_nonces, parse_option
+
+MAX_PENDING_NONCES = 4
+
+
+class _Session:
+    """The gateway's side of RFC 8613, appendix B.2, for one sensor."""
+
+    def __init__(self, sensor: SensorRecord) -> None:
+        self.sensor = sensor
+        self.context: SecurityContext | None = None
+        # Each nonce establishes at most one context, so a replay can never reset a replay window.
+        self.pending_nonces: deque[bytes] = deque(maxlen=MAX_PENDING_NONCES)
+
+    def derive_context(self, nonces: bytes, implicit_suffix: bytes = b"") -> SecurityContext:
+        return SecurityContext(
+            self.sensor.master_secret,
+            self.sensor.algorithm,
+            recipient_id=compute_key_id(self.sensor.sensor_id),
+            nonces=nonces,
+            implicit_suffix=implicit_suffix,
+        )
+
+    def select_context(self, kid_context: bytes | None) -> SecurityContext:
+        """Return the established context, or else a temporary one for `kid_context`."""
+        if self.context is not None and kid_context is None:
+            return self.context
+        kid_context = kid_context or b""
+        nonces = parse_nonces(kid_context)
+        context = (
+            self.context if self.context and self.context.nonces == nonces else self.derive_context(nonces)
+        )
+        context.id_context = kid_context  # `unprotect` compares it with the option, wrapped or not.
+        return context
+
+    def establish_context(self, verified: SecurityContext) -> bool:
+        """Adopt `verified` if it contains a pending nonce. Return whether it is the established context."""
+        if verified.nonces[:NONCE_BYTES] in self.pending_nonces:
+            self.pending_nonces.clear()
+            self.context = verified
+        return verified is self.context
+
+    def build_challenge(self, request_nonces: bytes, request_id: oscore.RequestIdentifiers) -> Message:
+        """Return response #1 of appendix B.2: a protected 4.01 with a new nonce as its 'kid context'."""
+        nonce = secrets.token_bytes(NONCE_BYTES)
+        self.pending_nonces.append(nonce)
+        context = self.derive_context(nonce, implicit_suffix=request_nonces)
+        request_id.can_reuse_nonce = False
+        response, _ = context.protect(Message(code=Code.UNAUTHORIZED), request_id)
+        # aiocoap writes a 'kid context' only into requests. RFC 8613, section 6.1, gives the option's layout.
+        flags, *partial_iv = response.opt.oscore
+        header = bytes([flags | oscore.COMPRESSION_BIT_H, *partial_iv, len(context.id_context)])
+        response.opt.oscore = header + context.id_context
+        return response
+
+
+class ProtectedSite:
+    """Serves only the requests that OSCORE authenticates as fresh messages of an enrolled sensor."""
+
+    def __init__(self, resources: SensorResources) -> None:
+        self._resources = resources
+        self._sessions: dict[bytes, _Session] = {}
+
+    def set_sensors(self, sensors: Iterable[SensorRecord]) -> None:
+        """Admit exactly `sensors`. One whose record is unchanged keeps its context."""
+        previous = {session.sensor: session for session in self._sessions.values()}
+        self._sessions = {
+            compute_key_id(sensor.sensor_id): previous.get(sensor) or _Session(sensor) for sensor in sensors
+        }
+
+    async def render_to_pipe(self, pipe: Pipe) -> None:
+        pipe.add_response(await self._render_request(pipe.request), is_last=True)
+
+    async def _render_request(self, outer: Message) -> Message:
+        if outer.opt.oscore is None or outer.code != Code.POST:
+            raise error.Unauthorized("OSCORE is required")
+        # The codes and texts are those of RFC 8613, section 8.2.
+        try:
+            option = parse_option(outer)
+            session = self._sessions.get(option.key_id)
+            if session is None:
+                raise error.Unauthorized("Security context not found")
+            context = session.select_context(option.kid_context)
+        except oscore.DecodeError as failure:
+            raise error.BadOption(f"Failed to decode COSE: {failure}") from failure
+        try:
+            request, request_id = context.unprotect(outer)
+        except oscore.ReplayError as failure:
+            raise error.Unauthorized("Replay detected") from failure
+        except (ValueError, error.UnparsableMessage):
+            # The sensor of a replaced gateway learns from this payload which key generation to try.
+            hint = KeyGenerationHint(session.sensor.key_generation)
+            return Message(code=Code.BAD_REQUEST, payload=encode_payload(hint))
+        if not session.establish_context(context):
+            return session.build_challenge(context.nonces, request_id)
+        request.remote = outer.remote
+        response, _ = context.protect(
+            await self._resources.render_request(session.sensor, request), request_id
+        )
+        return response
+
+
+class UnprotectedSite:
+    """Serves requests without OSCORE, for the sensor that the query `sensor=<sensor_id>` names."""
+
+    def __init__(self, resources: SensorResources) -> None:
+        self._resources = resources
+        self._sensors_by_query: dict[tuple[str], SensorRecord] = {}
+
+    def set_sensors(self, sensors: Iterable[SensorRecord]) -> None:
+        self._sensors_by_query = {(f"sensor={sensor.sensor_id}",): sensor for sensor in sensors}
+
+    async def render_to_pipe(self, pipe: Pipe) -> None:
+        sensor = self._sensors_by_query.get(pipe.request.opt.uri_query)
+        if sensor is None:
+            raise error.Unauthorized("expected the query sensor=<sensor_id> of an enrolled sensor")
+        pipe.add_response(await self._resources.render_request(sensor, pipe.request), is_last=True)

@@ -1,0 +1,60 @@
+"""The forecast as one HTML page without scripts."""
+
+from html import escape
+
+from joulefed.gateway.forecast.risk import STALE_AGE_S, Forecast, PlotForecast
+
+_STYLE = """
+:root { color-scheme: light dark; font: 17px/1.5 system-ui, sans-serif }
+body { max-width: 44rem; margin: 1.5rem auto; padding: 0 1rem }
+h1 { font-size: 1.5rem }
+table { width: 100%; border-collapse: collapse; font-variant-numeric: tabular-nums }
+th, td { padding: .5rem .5rem .5rem 0; text-align: left; border-bottom: 1px solid #8885 }
+h1, td:first-child { overflow-wrap: anywhere }
+meter { width: min(9rem, 16vw) }
+.stale { color: #c2570c; font-weight: 600 }
+"""
+
+
+def render_forecast_page(farm_id: str, forecast: Forecast, is_probability: bool) -> str:
+    """Return the page. With `is_probability` a prediction is shown as a percentage, else as a number."""
+    title = f"Forecast for {escape(farm_id)}"
+    version = forecast.model_version
+    summary = "The gateway has not fetched a model yet." if version is None else f"Model version {version}."
+    if version == 0:
+        summary += " No round has trained it yet."
+    rows = "\n".join(_render_row(plot, is_probability) for plot in forecast.plots)
+    return f"""<!doctype html>
+<html lang="en">
+<meta charset="utf-8">
+<meta name="viewport" content="width=device-width, initial-scale=1">
+<meta http-equiv="refresh" content="60">
+<title>{title}</title>
+<style>{_STYLE}</style>
+<h1>{title}</h1>
+<p>{summary} <a href="forecast.json">JSON</a></p>
+<table>
+<tr><th>Plot<th>{"Risk" if is_probability else "Prediction"}<th>Age<th>Sensors</tr>
+{rows or '<tr><td colspan="4">No sensor is enrolled.</tr>'}
+</table>
+</html>
+"""
+
+
+def _render_row(plot: PlotForecast, is_probability: bool) -> str:
+    start = f"<tr><td>{escape(plot.plot_id)}"
+    if plot.risk is None or plot.age_s is None:
+        return f'{start}<td colspan="3">Waiting for readings or the model</tr>'
+    value = f"{plot.risk:.3g}"
+    if is_probability:
+        value = f'<meter value="{plot.risk:.3f}" low=".2" high=".5" optimum="0"></meter> {plot.risk:.0%}'
+    age = _format_age(plot.age_s)
+    if plot.age_s > STALE_AGE_S:
+        age = f'<span class="stale">{age} (stale)</span>'
+    return f"{start}<td>{value}<td>{age}<td>{plot.sensor_count}</tr>"
+
+
+def _format_age(age_s: int) -> str:
+    if age_s < 2 * 3600:
+        return f"{age_s // 60} min"
+    return f"{age_s // 3600} h" if age_s < 2 * 86400 else f"{age_s // 86400} days"

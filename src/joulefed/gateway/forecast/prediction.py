@@ -1,0 +1,90 @@
+"""Applying a model to CSV files of readings and observations."""
+
+import time
+from collections import defaultdict
+from collections.abc import Iterable
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from joulefed.csv_files.observations import load_observations
+from joulefed.csv_files.readings import load_readings
+from joulefed.errors import InputError, JoulefedError
+from joulefed.gateway.forecast.risk import Forecast, compute_forecast
+from joulefed.gateway.store.farm_store import SensorRecord
+from joulefed.gateway.store.model_cache import CachedModel
+from joulefed.learning.blocks import BLOCK_DTYPE, ModelSlice
+from joulefed.learning.series import Observations
+from joulefed.learning.trainer import load_trainer
+from joulefed.modelfile import create_initial_weights
+from joulefed.protocol.settings import ModelSettings
+
+
+class Score(msgspec.Struct, frozen=True):
+    """Mean losses over `example_count` pairs of a sensor and an observation of its plot."""
+
+    example_count: int
+    loss: float
+    untrained_loss: float  # Of `Trainer.initialize_weights`.
+    plots_without_readings: list[str]  # Their observations are not scored; the id may be misspelled.
+
+
+class Predictor:
+    """A model and a file of readings. An unenrolled sensor is its own plot, with the smallest slice."""
+
+    def __init__(
+        self,
+        settings: ModelSettings,
+        model: CachedModel,
+        enrolled: Iterable[SensorRecord],
+        readings_path: Path,
+    ) -> None:
+        self._settings = settings
+        self._model = model
+        self._trainer = load_trainer(settings)
+        self._readings = load_readings(readings_path, self._trainer.channel_names, readings_path.stem)
+        records = {record.sensor_id: record for record in enrolled}
+        self.unenrolled_ids = sorted(self._readings.keys() - records.keys())
+        for sensor_id in self.unenrolled_ids:
+            attributes = {"sensor_id": sensor_id, "plot_id": sensor_id, "farm_id": ""}
+            blocks = np.asarray(self._trainer.choose_blocks(attributes, 1), BLOCK_DTYPE).tobytes()
+            records[sensor_id] = SensorRecord(
+                sensor_id=sensor_id, plot_id=sensor_id, blocks=blocks, master_secret=b""
+            )
+        self._sensors = [records[sensor_id] for sensor_id in sorted(self._readings)]
+
+    def compute_forecast(self) -> Forecast:
+        return compute_forecast(self._trainer, self._model, self._sensors, self._readings, int(time.time()))
+
+    def compute_score(self, observations_path: Path, farm_id: str | None) -> Score:
+        rows = load_observations(observations_path, farm_id, self._trainer.observation_range, time.time())
+        by_plot: dict[str, dict[int, float]] = defaultdict(dict)
+        for plot_id, time_s, value in sorted(rows):
+            by_plot[plot_id][time_s] = value
+        untrained = create_initial_weights(msgspec.structs.replace(self._settings, initial_weights=None))
+        totals = np.zeros((2, 2))
+        for sensor in self._sensors:
+            if labels := by_plot.get(sensor.plot_id):
+                observations = Observations(
+                    np.array(list(labels)), np.array(list(labels.values()), np.float32)
+                )
+                model_slice = self._model.find_slice(np.frombuffer(sensor.blocks, BLOCK_DTYPE))
+                if model_slice is None:
+                    raise JoulefedError(
+                        f"the gateway has not yet fetched the slice of sensor {sensor.sensor_id!r}"
+                    )
+                totals += [
+                    self._trainer.evaluate_slice(candidate, self._readings[sensor.sensor_id], observations)
+                    for candidate in (
+                        model_slice,
+                        ModelSlice(model_slice.blocks, untrained[model_slice.blocks]),
+                    )
+                ]
+        (loss_sum, example_count), (untrained_loss_sum, _) = totals.tolist()
+        if example_count == 0:
+            raise InputError(f"{observations_path}: the readings cover the plot and time of no observation")
+        unmatched_ids = sorted(by_plot.keys() - {sensor.plot_id for sensor in self._sensors})
+        return Score(
+            int(example_count), loss_sum / example_count, untrained_loss_sum / example_count, unmatched_ids
+        )

@@ -1,0 +1,1 @@
+"""The sensors' jobs on one gateway."""

@@ -1,0 +1,246 @@
+"""The answer to each request of an authenticated sensor."""
+
+import asyncio
+import time
+from dataclasses import dataclass, field
+
+from joulefed.clock import Clock
+from joulefed.errors import InputError, UnavailableError
+from joulefed.gateway.backhaul.check_ins import BACKHAUL_TIMEOUT_S, CheckInBatcher
+from joulefed.gateway.backhaul.declarations import Declarer
+from joulefed.gateway.backhaul.delivery import UpdateDelivery
+from joulefed.gateway.backhaul.round_tracker import RoundTracker
+from joulefed.gateway.config import GatewayConfig
+from joulefed.gateway.hooks import GatewayHooks
+from joulefed.gateway.jobs.airtime import AirtimeSchedule
+from joulefed.gateway.jobs.job_pool import JobPool, OffloadedJob
+from joulefed.gateway.store.farm_store import Farm, SensorRecord
+from joulefed.gateway.store.model_cache import ModelCache
+from joulefed.learning.aggregation import Update, clip_update
+from joulefed.learning.blocks import Blocks, parse_blocks, parse_values
+from joulefed.learning.series import decode_observations, decode_readings
+from joulefed.learning.trainer import Trainer
+from joulefed.protocol.messages import CheckIn, Decision, RoundStatus, Row
+from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
+from joulefed.protocol.sensor_messages import (
+    MAX_SMALL_REQUEST_BYTES,
+    AirtimeReply,
+    AirtimeRequest,
+    CheckInReply,
+    CheckInRequest,
+    JobRefusedError,
+    JobState,
+    JobStatus,
+    ReadingsUpload,
+    SensorRequest,
+    SliceReply,
+    SliceRequest,
+    StatusRequest,
+    Transfer,
+    UpdateUpload,
+)
+
+LAYOUT_MISMATCH_POLL_INTERVAL_S = 900.0
+# An upload is reported as lost this long after the end of its reservation, plus half its airtime.
+UPLOAD_GRACE_S = 2.0
+MIN_UPLOAD_GRACE_REAL_S = 0.25
+
+JobRequest = AirtimeRequest | SliceRequest | ReadingsUpload | UpdateUpload
+
+
+@dataclass
+class SensorService:
+    """Raises InputError for a malformed request, JobRefusedError for a refusal, or UnavailableError.
+
+    A job may have been assigned through another gateway of the farm, so this gateway does not check the
+    assignment. The coordinator refuses the update of a sensor that has none.
+    """
+
+    config: GatewayConfig
+    trainer: Trainer
+    clock: Clock
+    hooks: GatewayHooks
+    rounds: RoundTracker
+    declarer: Declarer
+    models: ModelCache
+    check_ins: CheckInBatcher
+    jobs: JobPool
+    delivery: UpdateDelivery
+    farm: Farm = field(default_factory=Farm)
+    airtime: AirtimeSchedule = field(default_factory=AirtimeSchedule)
+    polled_round_ids: dict[str, int] = field(default_factory=dict)  # By sensor that was told to poll.
+
+    def get_size_limit(self, sensor: SensorRecord, request_type: type[SensorRequest]) -> int:
+        """Return the most payload bytes that `sensor` may send in a request of `request_type`."""
+        if request_type is ReadingsUpload:
+            return MAX_SMALL_REQUEST_BYTES + self.config.max_readings_bytes
+        if request_type is UpdateUpload:
+            return MAX_SMALL_REQUEST_BYTES + len(sensor.blocks) * (1 + self.config.model.block_size)
+        return MAX_SMALL_REQUEST_BYTES
+
+    async def handle_request(self, sensor: SensorRecord, request: SensorRequest) -> Row:
+        if isinstance(request, CheckInRequest):
+            return await self._handle_check_in(sensor, request)
+        if isinstance(request, StatusRequest):
+            job = self.delivery.get_job_status(sensor.sensor_id)
+            return job if job.round_id == request.round_id else JobStatus(request.round_id, JobState.UNKNOWN)
+        try:
+            async with asyncio.timeout(BACKHAUL_TIMEOUT_S):
+                return await self._handle_job_request(sensor, request)
+        except TimeoutError:
+            raise UnavailableError(f"the gateway lacks round {request.round_id} or its model") from None
+
+    async def _handle_check_in(self, sensor: SensorRecord, request: CheckInRequest) -> CheckInReply:
+        layout = self.config.model.layout
+        if request.layout != (layout.block_count, layout.block_size):
+            return self._build_sit_out(
+                sensor, DecisionReason.LAYOUT_MISMATCH, LAYOUT_MISMATCH_POLL_INTERVAL_S
+            )
+        check_in = self._build_check_in(sensor, request)
+        if request.recent_readings:
+            decode_readings(request.recent_readings, len(self.trainer.channel_names))
+            self.hooks.record_readings(sensor.sensor_id, request.recent_readings)
+        # Most standby polls come after the round has closed, and need not cross the backhaul.
+        is_poll = self.polled_round_ids.pop(sensor.sensor_id, None) == self.rounds.status.round_id
+        is_closed = self.rounds.status.phase is not RoundPhase.OPEN
+        next_round_after_s = self.rounds.get_time_to_next_round()
+        if is_poll and is_closed and next_round_after_s > 0 and request.profile is None:
+            return self._build_sit_out(sensor, DecisionReason.ROUND_NOT_OPEN, next_round_after_s)
+        decision, status = await self.check_ins.request_decision(check_in)
+        if decision.mode is Mode.SIT_OUT and decision.wait_s is not None:
+            self.polled_round_ids[sensor.sensor_id] = status.round_id
+        last_job = self.delivery.get_job_status(sensor.sensor_id)
+        delays_s = (status.deadline_after_s, status.next_round_after_s)
+        return CheckInReply(status.round_id, decision, *delays_s, int(time.time()), last_job)
+
+    def _build_sit_out(self, sensor: SensorRecord, reason: DecisionReason, sleep_s: float) -> CheckInReply:
+        round_id = max(self.rounds.status.round_id, 0)
+        last_job = self.delivery.get_job_status(sensor.sensor_id)
+        return CheckInReply(
+            round_id, Decision(Mode.SIT_OUT, reason), 0.0, sleep_s, int(time.time()), last_job
+        )
+
+    def _build_check_in(self, sensor: SensorRecord, request: CheckInRequest) -> CheckIn:
+        try:
+            energy_j = sensor.energy.compute_available_energy(
+                request.energy_level, request.energy_unit, time.time() - request.age_s
+            )
+        except ValueError as error:
+            raise InputError(str(error)) from error
+        return CheckIn(
+            sensor_id=sensor.sensor_id,
+            boot_count=request.boot_count,
+            sequence=request.sequence,
+            energy_j=energy_j,
+            age_s=request.age_s,
+            last_job_round_id=request.last_job_round_id,
+            goodput_bps=request.goodput_bps,
+            has_labels=self._has_labels(sensor, request.oldest_reading_unix_s),
+            profile=request.profile,
+        )
+
+    def _has_labels(self, sensor: SensorRecord, oldest_reading_unix_s: int) -> bool:
+        """Return False also for a new sensor whose readings start after its plot's newest observation."""
+        observations = self.farm.observations.get(sensor.plot_id)
+        if not observations or not oldest_reading_unix_s:
+            return bool(observations)
+        newest_unix_s = int(decode_observations(observations).times_s[-1])
+        return newest_unix_s >= oldest_reading_unix_s + self.trainer.history_s
+
+    async def _handle_job_request(self, sensor: SensorRecord, request: JobRequest) -> Row:
+        round_id = request.round_id
+        await self.rounds.changes.wait_until(lambda: self.rounds.status.round_id >= round_id)
+        # An upload is checked and recorded without an await, so concurrent copies cannot both pass.
+        if (job := self.delivery.get_job_status(sensor.sensor_id)).round_id == round_id > 0:
+            detail = f"the state of the first upload is {job.state.name.lower()}"
+            raise JobRefusedError(round_id, JobState.DUPLICATE, detail)
+        if not self.rounds.is_open(round_id):
+            raise _create_late_error(round_id)
+        status = self.rounds.status
+        match request:
+            case AirtimeRequest():
+                return self._reserve_airtime(sensor, request)
+            case SliceRequest():
+                return await self._serve_slice(sensor, request, status)
+            case ReadingsUpload():
+                self._queue_job(sensor, request, status)
+            case UpdateUpload():
+                self._queue_update(sensor, request, status)
+        received = JobStatus(round_id, JobState.RECEIVED)
+        self.delivery.set_job_status(sensor.sensor_id, received)
+        return received
+
+    def _reserve_airtime(self, sensor: SensorRecord, request: AirtimeRequest) -> AirtimeReply:
+        is_offload = request.transfer is Transfer.READINGS
+        now_s = self.clock.get_time()
+        try:
+            if request.transfer is not Transfer.UPDATE:
+                self._get_observations(sensor, request.round_id)
+            if is_offload:
+                self._check_capacity(request.round_id)
+            deadline_s = now_s + self.rounds.get_time_to_deadline()
+            wait_s = self.airtime.reserve_airtime(sensor.sensor_id, request, now_s, deadline_s) - now_s
+        except JobRefusedError:
+            if is_offload:
+                self._report_missing_upload(request.round_id, sensor.sensor_id)
+            raise
+        if is_offload:
+            grace_s = max(UPLOAD_GRACE_S, MIN_UPLOAD_GRACE_REAL_S * self.clock.time_scale)
+            timeout_s = (wait_s + 1.5 * request.airtime_s + grace_s) / self.clock.time_scale
+            loop = asyncio.get_running_loop()
+            loop.call_later(timeout_s, self._report_missing_upload, request.round_id, sensor.sensor_id)
+        return AirtimeReply(wait_s)
+
+    def _report_missing_upload(self, round_id: int, sensor_id: str) -> None:
+        if self.delivery.get_job_status(sensor_id).round_id < round_id:
+            self.check_ins.report_lost_job(round_id, sensor_id)
+
+    async def _serve_slice(
+        self, sensor: SensorRecord, request: SliceRequest, status: RoundStatus
+    ) -> SliceReply:
+        if status.version < request.min_version:
+            detail = f"version {status.version} is below min_version={request.min_version}"
+            raise JobRefusedError(request.round_id, JobState.STALE_MODEL, detail)
+        observations = self._get_observations(sensor, request.round_id)
+        model_slice = await self.models.wait_for_slice(request.round_id, self._get_blocks(sensor))
+        if model_slice is None:
+            raise _create_late_error(request.round_id)
+        return SliceReply(status.version, sensor.blocks, model_slice.values.tobytes(), observations)
+
+    def _queue_job(self, sensor: SensorRecord, request: ReadingsUpload, status: RoundStatus) -> None:
+        observations = self._get_observations(sensor, request.round_id)
+        self._check_capacity(request.round_id)
+        decode_readings(request.readings, len(self.trainer.channel_names))
+        blocks = self._get_blocks(sensor)
+        self.jobs.submit_job(OffloadedJob(status, sensor.sensor_id, blocks, request.readings, observations))
+
+    def _queue_update(self, sensor: SensorRecord, request: UpdateUpload, status: RoundStatus) -> None:
+        if request.base_version != status.version:
+            detail = f"base_version={request.base_version}, expected {status.version}"
+            raise JobRefusedError(request.round_id, JobState.STALE_MODEL, detail)
+        try:
+            if request.blocks != sensor.blocks:
+                raise InputError("blocks differs from the sensor's slice")
+            blocks = self._get_blocks(sensor)
+            delta = parse_values(request.delta, len(blocks), self.config.model.layout)
+            update = clip_update(Update(blocks, delta, request.weight), status.clip_norm, status.max_weight)
+        except InputError as error:
+            raise JobRefusedError(request.round_id, JobState.INVALID_UPDATE, str(error)) from error
+        self.delivery.add_update(request.round_id, status.version, sensor.sensor_id, update)
+
+    def _get_blocks(self, sensor: SensorRecord) -> Blocks:
+        return parse_blocks(sensor.blocks, self.config.model.layout)
+
+    def _get_observations(self, sensor: SensorRecord, round_id: int) -> bytes:
+        if observations := self.farm.observations.get(sensor.plot_id):
+            return observations
+        raise JobRefusedError(round_id, JobState.NO_LABELS, f"plot_id={sensor.plot_id!r} has no observations")
+
+    def _check_capacity(self, round_id: int) -> None:
+        job_limit = self.declarer.get_job_limit(round_id)
+        if self.jobs.count_unfinished_jobs(round_id) >= job_limit:
+            raise JobRefusedError(round_id, JobState.NO_CAPACITY, f"the job queue is at capacity={job_limit}")
+
+
+def _create_late_error(round_id: int) -> JobRefusedError:
+    return JobRefusedError(round_id, JobState.LATE, f"round {round_id} is not open")

@@ -1,0 +1,64 @@
+"""The scenario's backhaul, between a real gateway and its real client."""
+
+from collections import defaultdict
+
+from joulefed.gateway.hooks import Backhaul
+from joulefed.protocol.codec import encode_message
+from joulefed.protocol.messages import Accepted, Batch, Declare, Refused, Reply, Request
+from joulefed.simulation.processes.reports import Reporter, Stage
+from joulefed.simulation.processes.scenario_clock import ScenarioClock
+from joulefed.simulation.world.model import World
+
+
+class SimulatedBackhaul:
+    """Delays each message by its transfer time and half the round trip, and reports what it carried.
+
+    As in virtual time, each type of message is a separate FIFO stream. Start-up traffic is not delayed.
+    """
+
+    def __init__(
+        self, client: Backhaul, world: World, gateway: int, clock: ScenarioClock, reporter: Reporter
+    ) -> None:
+        self._client = client
+        self._gateway = gateway
+        self._clock = clock
+        self._reporter = reporter
+        self._scale = world.events.backhaul_scale
+        self._farm = world.gateways.farm.item(gateway)
+        self._byte_s = 8 / world.gateways.backhaul_bps.item(gateway)
+        self._latency_s = world.gateways.backhaul_rtt_s.item(gateway) / 2
+        self._free_at_s: defaultdict[type, float] = defaultdict(float)
+        self._capacity_bound = 0
+
+    async def send_request(self, request: Request) -> Reply:
+        await self._transfer_message(request)
+        sent_s = self._clock.get_time()
+        if isinstance(request, Declare):
+            self._record_capacity(max(self._capacity_bound, request.profile.capacity))
+        reply = await self._client.send_request(request)
+        self._record_reply(request, reply, sent_s)
+        await self._transfer_message(reply)
+        return reply
+
+    async def _transfer_message(self, message: Request | Reply) -> None:
+        if (now_s := self._clock.get_time()) < 0:
+            return
+        start_s = max(now_s, self._free_at_s[type(message)])
+        end_s = self._scale.find_finish_time(self._farm, start_s, len(encode_message(message)) * self._byte_s)
+        self._free_at_s[type(message)] = end_s
+        await self._clock.sleep_until(end_s + self._latency_s)
+
+    def _record_reply(self, request: Request, reply: Reply, sent_s: float) -> None:
+        report = self._reporter.report
+        match request, reply:
+            case Declare(profile=profile), _:
+                self._record_capacity(profile.capacity)
+            case Batch(round_id=round_id, members=members), Accepted():
+                report.saved_updates += [(round_id, member.sensor_id) for member in members]
+                report.processing_delays_s.append((Stage.COMMIT, self._clock.get_time() - sent_s))
+            case Batch(round_id=round_id), Refused(refusals):
+                report.saved_updates += [(round_id, item.sensor_id) for item in refusals if item.receipt]
+
+    def _record_capacity(self, capacity: int) -> None:
+        self._capacity_bound = capacity
+        self._reporter.report.capacities.append((self._gateway, self._clock.get_time(), capacity))

@@ -1,0 +1,146 @@
+"""Joins the devices' reports and the coordinator's round summaries into the simulator's measures."""
+
+import math
+import statistics
+from bisect import bisect_right
+from collections import defaultdict, deque
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from joulefed.planner.types import Records
+from joulefed.protocol.operator import RoundSummary
+from joulefed.simulation.processes.reports import JobRecord, Report, Stage
+from joulefed.simulation.processes.scenario_clock import ScenarioClock
+from joulefed.simulation.reporting.measures import (
+    JOB_DTYPE,
+    MeasureRecorder,
+    Measures,
+    Outcome,
+    RoundResult,
+    compute_round_delay,
+)
+from joulefed.simulation.world.model import World
+
+# A round's reports can trail its end: by a period in general, and by a gateway outage at worst.
+UNSETTLED_ROUND_COUNT = 8
+
+
+@dataclass
+class _RoundReports:
+    jobs: dict[str, JobRecord] = field(default_factory=dict)
+    saved_sensor_ids: set[str] = field(default_factory=set)
+    message_energy_j: float = 0.0
+
+
+class Collector:
+    def __init__(self, world: World, clock: ScenarioClock) -> None:
+        self.declared_gateway_count = 0
+        self.violations: list[str] = []  # What the gateways were told, against what the coordinator recorded.
+        self._world = world
+        self._clock = clock
+        self._recorder = MeasureRecorder(world)
+        self._sensors = {sensor_id: index for index, sensor_id in enumerate(world.sensors.ids)}
+        self._gateways = {gateway_id: index for index, gateway_id in enumerate(world.gateways.ids)}
+        self._reports: defaultdict[int, _RoundReports] = defaultdict(_RoundReports)
+        self._unsettled: deque[RoundSummary] = deque()
+        self._newest_versions = [0] * len(self._gateways)
+        self._held_unix_s: defaultdict[int, dict[int, float]] = defaultdict(dict)  # By version and gateway.
+        self._capacities: list[list[tuple[float, int]]] = [[] for _ in self._gateways]
+        self._processing_delays_s: defaultdict[Stage, list[float]] = defaultdict(list)
+
+    def record_report(self, report: Report) -> None:
+        self.declared_gateway_count += report.declared_gateway_count
+        for job in report.jobs:
+            self._reports[job.round_id].jobs[job.sensor_id] = job
+        for round_id, energy_j in report.message_energy_j.items():
+            self._reports[round_id].message_energy_j += energy_j
+        for round_id, sensor_id in report.saved_updates:
+            self._reports[round_id].saved_sensor_ids.add(sensor_id)
+        for gateway, version, unix_s in report.held_versions:
+            for covered_version in range(self._newest_versions[gateway] + 1, version + 1):
+                self._held_unix_s[covered_version][gateway] = unix_s
+            self._newest_versions[gateway] = version
+        for gateway, time_s, capacity in report.capacities:
+            self._capacities[gateway].append((time_s, capacity))
+        for stage, delay_s in report.processing_delays_s:
+            self._processing_delays_s[stage].append(delay_s)
+
+    def record_summary(self, summary: RoundSummary) -> None:
+        self._unsettled.append(summary)
+        if len(self._unsettled) > UNSETTLED_ROUND_COUNT:
+            self._settle_round()
+
+    def take_processing_delay(self) -> float:
+        """Return the scaled seconds that this machine has added to a median update since the last call."""
+        samples, self._processing_delays_s = self._processing_delays_s, defaultdict(list)
+        return sum(statistics.median(delays_s) for delays_s in samples.values())
+
+    def is_complete(self, summary: RoundSummary) -> bool:
+        """Return whether every update of the round is acknowledged, and its version is held."""
+        is_acknowledged = len(self._reports[summary.round_id].saved_sensor_ids) >= summary.update_count
+        return is_acknowledged and math.inf not in self._list_fetch_delays(summary)
+
+    def compute_measures(self) -> Measures:
+        while self._unsettled:
+            self._settle_round()
+        return self._recorder.compute_measures()
+
+    def _settle_round(self) -> None:
+        summary = self._unsettled.popleft()
+        reports = self._reports.pop(summary.round_id, _RoundReports())
+        if len(reports.saved_sensor_ids) > summary.update_count:
+            self.violations.append(
+                f"round {summary.round_id}: saved: {len(reports.saved_sensor_ids)} updates were "
+                f"acknowledged, but update_count={summary.update_count}"
+            )
+        publish_delay_s, round_delay_s, saved_outcome = summary.publish_delay_s, None, Outcome.ABANDONED
+        if publish_delay_s is not None:
+            fetch_delays_s = self._list_fetch_delays(summary)
+            round_delay_s = compute_round_delay(fetch_delays_s, publish_delay_s, self._world.period_s)
+            saved_outcome = Outcome.APPLIED
+            self._held_unix_s.pop(summary.version)
+        jobs = sorted(reports.jobs.values(), key=lambda job: job.started_s)
+        for job in jobs:
+            if job.sensor_id in reports.saved_sensor_ids:
+                job.outcome = saved_outcome
+        self._recorder.add_round(
+            RoundResult(
+                round_index=len(self._recorder.rounds),
+                quorum=summary.quorum,
+                publish_delay_s=publish_delay_s,
+                round_delay_s=round_delay_s,
+                message_energy_j=reports.message_energy_j,
+                jobs=self._build_job_table(jobs),
+            )
+        )
+
+    def _list_fetch_delays(self, summary: RoundSummary) -> list[float]:
+        """Return when each gateway that was up at the publication held the version; infinity if not yet."""
+        if summary.publish_delay_s is None:
+            return []
+        world, clock = self._world, self._clock
+        published_s = clock.convert_unix_time(summary.opened_unix_s) + summary.publish_delay_s
+        is_up = world.events.gateway_power.get_values(world.gateways.farm, published_s)
+        held_unix_s = self._held_unix_s[summary.version]
+        return [
+            (held_unix_s.get(gateway, math.inf) - summary.opened_unix_s) * clock.time_scale
+            for gateway in np.flatnonzero(is_up).tolist()
+        ]
+
+    def _build_job_table(self, jobs: list[JobRecord]) -> Records:
+        table = np.zeros(len(jobs), JOB_DTYPE)
+        table["sensor"] = [self._sensors[job.sensor_id] for job in jobs]
+        table["gateway"] = [self._gateways[str(job.decision.gateway_id)] for job in jobs]
+        table["capacity"] = list(map(self._find_capacity, table["gateway"], jobs))
+        for name in ("mode", "budget_j", "estimated_j"):
+            table[name] = [getattr(job.decision, name) for job in jobs]
+        for name in ("outcome", "reported_j", "measured_s", "reported_s", "ended_s", "actual_j"):
+            table[name] = [getattr(job, name) for job in jobs]
+        return table
+
+    def _find_capacity(self, gateway: int, job: JobRecord) -> int:
+        """Return the highest capacity that can have applied between the job's report and its decision."""
+        steps = self._capacities[gateway]
+        start, stop = (bisect_right(steps, (time_s, math.inf)) for time_s in (job.reported_s, job.started_s))
+        return max(capacity for _, capacity in steps[start - 1 : stop])

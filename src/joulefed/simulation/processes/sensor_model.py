@@ -1,0 +1,196 @@
+"""The scenario's hardware under the reference sensor: its energy store, gauge and radio."""
+
+import math
+
+import numpy as np
+
+from joulefed.errors import UnavailableError
+from joulefed.protocol.messages import Decision, SensorProfile
+from joulefed.protocol.outcomes import Mode
+from joulefed.protocol.sensor_messages import CheckInReply, JobState
+from joulefed.sensor.config import SensorConfig
+from joulefed.sensor.hardware import EnergyMeasurement, JobLostError, PersistentState, PowerLossError
+from joulefed.simulation.processes.reports import JobRecord, Stage
+from joulefed.simulation.processes.sensor_group import SensorGroup
+from joulefed.simulation.reporting.measures import Outcome
+from joulefed.simulation.world.model import DOWNLOAD, TRAINING, UPLOAD
+
+
+class SimulatedHardware:
+    """The SensorHardware of the sensor in row `row` of `group`."""
+
+    def __init__(self, group: SensorGroup, row: int, config: SensorConfig) -> None:
+        self._group = group
+        self._world = group.world
+        self._ledger = group.ledger
+        self._clock = group.clock
+        self._row = row
+        self._rows = np.array([row])
+        self._sensor_id = config.sensor_id
+        self._fleet_index = self._world.sensors.fleet_index.item(row)
+        self._farm = self._world.sensors.farm.item(row)
+        gateway_ids = (gateway.gateway_id for gateway in config.gateways)
+        self._goodput_bps: dict[str, float] = dict(
+            zip(gateway_ids, self._world.sensors.goodput_bps[row].tolist(), strict=True)
+        )
+        self._profile = group.build_profile(row)
+        self._state = PersistentState()
+        self._brownout_count = 0  # The ledger's count at the last boot.
+        self._is_awake = False  # A wake-up found the sensor with power, and it has not checked in since.
+        self._round_id = 0  # The round that the sensor last woke for.
+        self._ideal_time_s = 0.0  # What the time would be if the current stage took no processing.
+        # The report of the last wake-up, which polls repeat.
+        self._reported_j = self._measured_s = self._reported_s = 0.0
+        self._last_job_round_id = 0
+        self.job: JobRecord | None = None  # The running job.
+        self._durations_s: list[float] = []  # Of its phases, with noise and before `link_scale` events.
+        self._active_limit_s = math.inf  # Its remaining active time until it drops out.
+
+    async def wait_for_power(self) -> None:
+        await self._clock.is_started.wait()
+        round_index = self._round_id
+        while not self._is_awake:
+            await self._wake_up(round_index + 1, self._get_wake_time(round_index))
+            round_index += 1
+        self._brownout_count = self._ledger.boot_count.item(self._row)
+
+    def load_state(self) -> PersistentState:
+        return self._state
+
+    def save_state(self, state: PersistentState) -> None:
+        self._state = state
+
+    async def sleep(self, duration_s: float) -> None:
+        self._ideal_time_s += duration_s
+        await self._clock.sleep(duration_s)
+
+    async def sleep_until_round(self, round_id: int, opening_after_s: float) -> None:
+        offset_s = self._get_wake_time(round_id - 1) - (round_id - 1) * self._world.period_s
+        if round_id == self._round_id and opening_after_s < self._world.period_s / 2:
+            offset_s = 0.0  # The sensor woke before a late opening, so it has slept for its offset.
+        await self._wake_up(round_id, self._clock.get_time() + opening_after_s + offset_s)
+        if self._has_browned_out():
+            raise PowerLossError
+
+    def get_profile(self) -> SensorProfile:
+        return self._profile
+
+    def measure_energy(self) -> EnergyMeasurement:
+        self._is_awake = False
+        age_s = self._clock.get_time() - self._measured_s
+        return EnergyMeasurement(self._reported_j, age_s, self._last_job_round_id)
+
+    def measure_goodput(self) -> dict[str, float]:
+        scale = self._get_link_scale()
+        return {gateway_id: goodput_bps * scale for gateway_id, goodput_bps in self._goodput_bps.items()}
+
+    def read_readings(self) -> bytes:
+        raw_bytes = self._profile.raw_bytes
+        return self._group.dataset.encode_readings(self._fleet_index, self._clock.get_time(), raw_bytes)
+
+    def get_oldest_reading_time(self) -> int:
+        return 0  # Unknown. The dataset has readings for every observation.
+
+    def read_recent_readings(self) -> bytes:
+        return self._group.dataset.encode_recent_readings(self._fleet_index, self._clock.get_time())
+
+    async def send_message(self) -> None:
+        await self._spend_energy(message_j=self._profile.message_j)
+        if self._get_link_scale() == 0:
+            raise UnavailableError("a link_scale event of value=0 is active")
+
+    async def transmit_bytes(self, gateway_id: str, byte_count: int) -> None:
+        await self._run_phase(UPLOAD, self._get_link_scale())
+
+    async def receive_bytes(self, gateway_id: str, byte_count: int) -> None:
+        await self._run_phase(DOWNLOAD, self._get_link_scale())
+
+    async def power_training(self) -> None:
+        await self._run_phase(TRAINING, 1.0)
+
+    def record_reply(self, reply: CheckInReply) -> None:
+        rtt_s = self._world.gateways.backhaul_rtt_s.item(self._world.nearest_gateways[self._row])
+        self._ideal_time_s += rtt_s + self._world.scenario.round.batch_interval_s / 2
+        self._end_stage(Stage.CHECK_IN)
+
+    def start_job(self, round_id: int, decision: Decision) -> None:
+        now_s, row = self._clock.get_time(), self._row
+        report = (self._reported_j, self._measured_s, self._reported_s)
+        self.job = JobRecord(round_id, self._sensor_id, decision, *report, started_s=now_s, ended_s=now_s)
+        noise = self._group.draw_job_noise(round_id - 1)
+        goodput_bps = np.array([self._goodput_bps[str(decision.gateway_id)]])
+        nominal_s = self._world.compute_phase_durations(self._rows, decision.mode is Mode.LOCAL, goodput_bps)
+        self._durations_s = (nominal_s[0] * noise.cost_factor[row]).tolist()
+        is_lost = noise.dropout_draw[row] < self._world.events.dropout_probability.get_value(
+            self._farm, now_s
+        )
+        self._active_limit_s = noise.dropout_point.item(row) * sum(self._durations_s) if is_lost else math.inf
+
+    def end_job(self, round_id: int, state: JobState) -> None:
+        assert self.job is not None
+        job, self.job = self.job, None
+        job.ended_s = self._clock.get_time()
+        self._ledger.advance_time(self._rows, job.ended_s)
+        self._ledger.last_job_round_id[self._row] = round_id
+        self._group.reporter.report.jobs.append(job)
+        self._end_stage(Stage.JOB)
+
+    def _end_stage(self, stage: Stage) -> None:
+        now_s = self._clock.get_time()
+        self._group.reporter.report.processing_delays_s.append((stage, now_s - self._ideal_time_s))
+        self._ideal_time_s = now_s
+
+    async def _wake_up(self, round_id: int, wake_s: float) -> None:
+        """Sleep until `wake_s`, then take the newest measurement as the report for `round_id`."""
+        wake_s = max(wake_s, self._clock.get_time())
+        await self._clock.sleep_until(wake_s)
+        now_s = self._clock.get_time()
+        self._ideal_time_s = wake_s
+        self._ledger.advance_time(self._rows, now_s)
+        self._round_id = round_id
+        self._is_awake = self._ledger.is_live.item(self._row)
+        # The gauge keeps the scenario's schedule, also after a pause or an outage has shifted the rounds.
+        period = int(now_s // self._world.period_s)
+        if self._get_measurement_time(period) > now_s:
+            period -= 1
+        self._measured_s, self._reported_s = self._get_measurement_time(period), now_s
+        reported_j, last_job_round_id = self._ledger.get_report(self._rows, period)
+        self._reported_j, self._last_job_round_id = reported_j.item(), last_job_round_id.item()
+
+    async def _run_phase(self, phase: int, rate_scale: float) -> None:
+        assert self.job is not None
+        if rate_scale > 0:
+            active_s = min(self._durations_s[phase] / rate_scale, self._active_limit_s)
+            self._active_limit_s -= active_s
+            await self._spend_energy(active_s, self._world.phase_power_w.item(self._row, phase))
+        if rate_scale == 0 or self._active_limit_s == 0:
+            self.job.outcome = Outcome.DROPOUT
+            raise JobLostError("the job dropped out")
+
+    async def _spend_energy(self, duration_s: float = 0, power_w: float = 0, message_j: float = 0) -> None:
+        """Charge the activity at its start and sleep until its end. Raise PowerLossError at a brown-out."""
+        now_s = self._clock.get_time()
+        spent_j, lost_s = self._ledger.consume_energy(self._rows, now_s, duration_s, power_w, message_j)
+        has_browned_out = self._has_browned_out()
+        if self.job is None:
+            self._group.reporter.report.message_energy_j[self._round_id] += spent_j.item()
+        else:
+            self.job.actual_j += spent_j.item()
+            if has_browned_out:
+                self.job.outcome = Outcome.BROWNOUT
+        await self.sleep(min(duration_s, lost_s.item() - now_s))
+        if has_browned_out:
+            raise PowerLossError
+
+    def _has_browned_out(self) -> bool:
+        ledger, row = self._ledger, self._row
+        return not ledger.is_live[row] or ledger.boot_count.item(row) != self._brownout_count
+
+    def _get_wake_time(self, round_index: int) -> float:
+        return self._group.draw_report_times(round_index).wake_s.item(self._row)
+
+    def _get_measurement_time(self, round_index: int) -> float:
+        return self._group.draw_report_times(round_index).measured_s.item(self._row)
+
+    def _get_link_scale(self) -> float:
+        return self._world.events.link_scale.get_value(self._farm, self._clock.get_time())

@@ -1,0 +1,1 @@
+"""Measures, bounds and reports of a simulated run."""

@@ -1,0 +1,123 @@
+"""Bounds on the results of any policy in a given world."""
+
+import math
+from collections import deque
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+
+from joulefed.planner.types import Floats, Indexes
+from joulefed.simulation.reporting.statistics import compute_percentile, rank_within_groups
+from joulefed.simulation.world.energy import EnergyLedger
+from joulefed.simulation.world.model import World
+
+STEP_ROUND_COUNT = 4
+MAX_INTERVAL_STEPS = 24
+
+
+class Bounds(msgspec.Struct, frozen=True):
+    publish_delay_bound_p50_s: float | None
+    publish_delay_bound_p99_s: float | None
+    published_count_bound: int
+
+
+@dataclass(slots=True)
+class _Interval:
+    earlier_bound: int  # On the rounds published before the interval.
+    energy_j: Floats
+    update_count: float = 0.0
+
+
+def compute_publish_delay_bound(world: World, round_index: int, quorum: int) -> float | None:
+    """Return a lower bound on the round's publish delay; None if fewer than `quorum` jobs can survive.
+
+    The bound keeps wake times, local training times, gateway cores and capacity. Energy, airtime and the
+    backhaul are free, no gateway fails, and the drop-outs are known in advance. By any time, a farm has at
+    most its most possible offloads plus its possible local jobs, and at most one update per sensor.
+    """
+    opened_s, columns = round_index * world.period_s, world.sensors
+    noise = world.draw_job_noise(round_index)
+    probabilities = world.events.dropout_probability.list_values(opened_s, opened_s + world.period_s)
+    probability = probabilities.min(axis=0)[columns.farm]
+    if len(sensors := np.flatnonzero(noise.dropout_draw >= probability)) < quorum:
+        return None
+    wake_s = world.draw_report_times(round_index).wake_s - opened_s
+    sensors = sensors[np.lexsort((wake_s[sensors], columns.farm[sensors]))]
+    farms, wake_s = columns.farm[sensors], wake_s[sensors]
+    local_s = wake_s + (columns.train_j / columns.train_power_w * noise.cost_factor)[sensors]
+    cpu_s = np.minimum.reduceat(world.gateways.job_cpu_s, world.farms.first_gateway)[farms]
+    offload_s = _compute_offload_times(world, opened_s, farms, wake_s, cpu_s)
+    # Both arrays hold, per farm, a lower bound on the time of its first, second, ... update.
+    unqueued_s = np.minimum(local_s, wake_s + cpu_s)
+    unqueued_s = unqueued_s[np.lexsort((unqueued_s, farms))]
+    pooled_s, pooled_farms = np.concatenate((local_s, offload_s)), np.tile(farms, 2)
+    pooled_s = pooled_s[np.lexsort((pooled_s, pooled_farms))][
+        np.searchsorted(farms, farms) + np.arange(len(farms))
+    ]
+    return float(np.partition(np.maximum(unqueued_s, pooled_s), quorum - 1)[quorum - 1])
+
+
+def _compute_offload_times(
+    world: World, opened_s: float, farms: Indexes, wake_s: Floats, cpu_s: Floats
+) -> Floats:
+    """Return the finish times if each farm's pooled cores serve its sensors in order of wake time."""
+    gateways = np.arange(len(world.gateways.ids))
+    times_s = [opened_s, *world.events.capacity_override.list_changes(opened_s, opened_s + world.period_s)]
+    capacity = np.max([world.get_capacity(gateways, time_s) for time_s in times_s], axis=0)
+    core_counts = np.add.reduceat(world.gateways.core_count, world.farms.first_gateway)[farms]
+    ranks = rank_within_groups(farms)
+    admitted = np.flatnonzero(ranks < np.add.reduceat(capacity, world.farms.first_gateway)[farms])
+    depths = ranks[admitted] // core_counts[admitted]
+    finish_s = np.full(len(farms), np.inf)
+    for depth in range(depths.max(initial=-1) + 1):
+        rows = admitted[depths == depth]
+        core_free_s = finish_s[rows - core_counts[rows]] if depth else 0.0
+        finish_s[rows] = np.maximum(wake_s[rows], core_free_s) + cpu_s[rows]
+    return finish_s
+
+
+def compute_published_count_bound(world: World) -> int:
+    """Return an upper bound on the rounds that the fleet's energy can publish at the lowest quorum.
+
+    In an interval, the most updates come from sensors that start as full as if they had never worked, and
+    spend every joule above the reserve at once on their cheapest option, one job a round at most. Jobs may
+    be fractional, messages are free, and drop-outs take their expected share at half a job's energy. The
+    bound is the least sum over the divisions of the run into intervals.
+    """
+    scenario, columns = world.scenario, world.sensors
+    quorum = scenario.build_round_settings().lowest_quorum
+    dropout = float(world.events.dropout_probability.list_values().min())
+    best_link_scale = world.events.link_scale.list_values().max(initial=1.0)
+    job_j = np.maximum(world.cheapest_job_j / best_link_scale * (1 - dropout / 2), 1e-12)
+    floor_j = np.maximum(scenario.round.reserve_j - columns.gauge_bias_j, 0)
+    idle_ledger = EnergyLedger(world)  # A sensor that never works holds the most energy.
+    intervals: deque[_Interval] = deque(maxlen=MAX_INTERVAL_STEPS)
+    bound = 0
+    for first_round in range(0, scenario.round_count, STEP_ROUND_COUNT):
+        end_round = min(first_round + STEP_ROUND_COUNT, scenario.round_count)
+        idle_ledger.open_round(first_round)
+        intervals.append(_Interval(bound, idle_ledger.energy_j.copy()))
+        harvest_j = world.compute_harvest(first_round * world.period_s, end_round * world.period_s)
+        idle_j = columns.idle_j * (end_round - first_round)
+        bound += end_round - first_round
+        for interval in intervals:
+            energy_j = interval.energy_j + harvest_j
+            spent_j = np.clip(energy_j - floor_j, 0, job_j * (end_round - first_round))
+            interval.energy_j = np.clip(energy_j - spent_j - idle_j, 0, columns.storage_j)
+            interval.update_count += float((spent_j / job_j).sum()) * (1 - dropout)
+            bound = min(bound, interval.earlier_bound + math.floor(interval.update_count / quorum + 1e-9))
+    return bound
+
+
+def compute_bounds(world: World) -> Bounds:
+    """Return the bounds over the scenario's rounds. Those on delay are for the full quorum."""
+    quorum = world.scenario.build_round_settings().quorum
+    delays_s = [
+        compute_publish_delay_bound(world, index, quorum) for index in range(world.scenario.round_count)
+    ]
+    return Bounds(
+        compute_percentile(delays_s, 50),
+        compute_percentile(delays_s, 99),
+        compute_published_count_bound(world),
+    )

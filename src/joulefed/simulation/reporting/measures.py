@@ -1,0 +1,211 @@
+"""The measures of a run, computed from what the devices were sent and what they did."""
+
+import math
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import dataclass
+from enum import IntEnum
+
+import msgspec
+import numpy as np
+
+from joulefed.planner.types import Floats, Indexes, Records
+from joulefed.protocol.outcomes import Mode
+from joulefed.simulation.reporting.statistics import compute_percentile, rank_within_groups
+from joulefed.simulation.world.model import World
+from joulefed.simulation.world.scenario import get_bounds
+
+ROUNDS_PER_DAY = 96
+BUDGET_TOLERANCE_J = 1e-6
+
+
+class Outcome(IntEnum):
+    APPLIED = 0
+    ABANDONED = 1  # The update was accepted, and its round was abandoned.
+    LATE = 2  # The update was complete, and reached the coordinator after the round closed.
+    DROPOUT = 3  # Lost at random, in a gateway outage or with the link.
+    BROWNOUT = 4
+    CANCELLED = 5  # Stopped unfinished, because the round closed.
+
+
+JOB_DTYPE = np.dtype(
+    [
+        ("sensor", "<i8"),
+        ("gateway", "<i8"),
+        ("mode", "<i4"),  # Mode
+        ("outcome", "<i4"),  # Outcome
+        ("capacity", "<i8"),  # The gateway's last declared capacity when the job was assigned.
+        ("reported_j", "<f8"),
+        ("measured_s", "<f8"),  # When `reported_j` was measured.
+        ("reported_s", "<f8"),  # When the sensor sent it.
+        ("ended_s", "<f8"),  # When the sensor's part of the job ended.
+        ("budget_j", "<f8"),
+        ("estimated_j", "<f8"),
+        ("actual_j", "<f8"),
+    ]
+)
+
+
+@dataclass(frozen=True, slots=True)
+class RoundResult:
+    round_index: int
+    quorum: int
+    publish_delay_s: float | None  # None if the round was abandoned.
+    round_delay_s: float | None
+    message_energy_j: float  # Sensor energy that no job's `actual_j` includes: check-ins and polls.
+    jobs: Records  # JOB_DTYPE, in order of assignment.
+
+
+class RoundMeasures(msgspec.Struct, frozen=True):
+    round_index: int
+    quorum: int
+    publish_delay_s: float | None
+    round_delay_s: float | None
+    energy_j: float
+    assigned_count: int
+    offload_count: int
+    applied_count: int
+    job_brownout_count: int
+    budget_violation_count: int
+    capacity_violation_count: int  # Jobs beyond their gateway's capacity.
+    max_gateway_job_count: int
+
+
+class Measures(msgspec.Struct, frozen=True):
+    """A value is None where it is undefined, such as a delay when no round was published."""
+
+    round_count: int
+    published_count: int
+    abandoned_count: int
+    round_delay_p50_s: float | None
+    round_delay_p99_s: float | None
+    publish_delay_p50_s: float | None
+    publish_delay_p99_s: float | None
+    energy_per_update_j: float | None
+    lowered_quorum_count: int
+    assigned_count: int
+    offload_count: int
+    applied_count: int
+    job_brownout_count: int
+    daily_coverage: float | None
+    daily_farm_coverage: float | None  # The same as `daily_coverage`, for farms with an eligible sensor.
+    budget_violation_count: int
+    capacity_violation_count: int
+    max_gateway_job_count: int
+    load_oscillation: float
+
+
+def compute_round_delay(fetch_delays_s: Sequence[float], publish_delay_s: float, period_s: float) -> float:
+    """Return when 99% of the gateways that are up hold the version, given each one's delay."""
+    if not fetch_delays_s:
+        return publish_delay_s
+    return min(sorted(fetch_delays_s)[math.ceil(99 * len(fetch_delays_s) / 100) - 1], period_s)
+
+
+class MeasureRecorder:
+    """Accumulates the results of consecutive rounds of a `world` that has all of its sensors."""
+
+    def __init__(self, world: World) -> None:
+        self._world = world
+        self.rounds: list[RoundMeasures] = []
+        max_age_s = get_bounds(world.scenario.sensor.report_age_s)[1]
+        self._recent_jobs: deque[Records] = deque(maxlen=1 + math.ceil(max_age_s / world.period_s))
+        self._has_applied = np.zeros(len(world.all_sensors), dtype=np.bool_)
+        self._coverages: list[tuple[float, float]] = []
+        self._job_counts: Indexes | None = None
+        self._oscillations: list[float] = []
+
+    def add_round(self, result: RoundResult) -> None:
+        jobs = result.jobs
+        applied = jobs["sensor"][jobs["outcome"] == Outcome.APPLIED]
+        offloads = jobs[jobs["mode"] == Mode.OFFLOAD]
+        job_counts = np.bincount(offloads["gateway"], minlength=len(self._world.gateways.ids))
+        if self._job_counts is not None:
+            changes = np.abs(job_counts - self._job_counts) / np.maximum(self._world.gateways.capacity, 1)
+            self._oscillations.append(float(changes.mean()))
+        self._job_counts = job_counts
+        self.rounds.append(
+            RoundMeasures(
+                round_index=result.round_index,
+                quorum=result.quorum,
+                publish_delay_s=result.publish_delay_s,
+                round_delay_s=result.round_delay_s,
+                energy_j=float(result.message_energy_j + jobs["actual_j"].sum()),
+                assigned_count=len(jobs),
+                offload_count=len(offloads),
+                applied_count=len(applied),
+                job_brownout_count=int(np.sum(jobs["outcome"] == Outcome.BROWNOUT)),
+                budget_violation_count=self._count_budget_violations(jobs),
+                capacity_violation_count=int(
+                    np.sum(rank_within_groups(offloads["gateway"]) >= offloads["capacity"])
+                ),
+                max_gateway_job_count=int(job_counts.max()),
+            )
+        )
+        self._recent_jobs.append(jobs)
+        self._has_applied[applied] = True
+        if len(self.rounds) % ROUNDS_PER_DAY == 0:
+            self._coverages += self._compute_coverage(ROUNDS_PER_DAY)
+            self._has_applied[:] = False
+
+    def compute_measures(self) -> Measures:
+        """Return the measures so far. Coverage is over complete days, or over a run shorter than one."""
+        rounds = self.rounds
+        round_delays_s = [entry.round_delay_s for entry in rounds]
+        publish_delays_s = [entry.publish_delay_s for entry in rounds]
+        applied_count = sum(entry.applied_count for entry in rounds)
+        coverages = self._coverages if len(rounds) >= ROUNDS_PER_DAY else self._compute_coverage(len(rounds))
+        coverage, farm_coverage = np.mean(coverages, axis=0).tolist() if coverages else (None, None)
+        quorum = self._world.scenario.build_round_settings().quorum
+        return Measures(
+            round_count=len(rounds),
+            published_count=len(rounds) - publish_delays_s.count(None),
+            abandoned_count=publish_delays_s.count(None),
+            round_delay_p50_s=compute_percentile(round_delays_s, 50),
+            round_delay_p99_s=compute_percentile(round_delays_s, 99),
+            publish_delay_p50_s=compute_percentile(publish_delays_s, 50),
+            publish_delay_p99_s=compute_percentile(publish_delays_s, 99),
+            energy_per_update_j=sum(entry.energy_j for entry in rounds) / applied_count
+            if applied_count
+            else None,
+            lowered_quorum_count=sum(entry.quorum < quorum for entry in rounds),
+            assigned_count=sum(entry.assigned_count for entry in rounds),
+            offload_count=sum(entry.offload_count for entry in rounds),
+            applied_count=applied_count,
+            job_brownout_count=sum(entry.job_brownout_count for entry in rounds),
+            daily_coverage=coverage,
+            daily_farm_coverage=farm_coverage,
+            budget_violation_count=sum(entry.budget_violation_count for entry in rounds),
+            capacity_violation_count=sum(entry.capacity_violation_count for entry in rounds),
+            max_gateway_job_count=max((entry.max_gateway_job_count for entry in rounds), default=0),
+            load_oscillation=float(np.mean(self._oscillations or [0.0])),
+        )
+
+    def _count_budget_violations(self, jobs: Records) -> int:
+        """Count the jobs that exceed the stated budget, or the one that follows from the sensor's history."""
+        world, sensors = self._world, jobs["sensor"]
+        measured_s = np.full(len(world.all_sensors), np.inf)
+        measured_s[sensors] = jobs["measured_s"]
+        unreported_j = np.zeros(len(world.all_sensors))
+        for earlier in self._recent_jobs:
+            is_unreported = earlier["ended_s"] > measured_s[earlier["sensor"]]
+            unreported_j[earlier["sensor"]] += earlier["estimated_j"] * is_unreported
+        idle_j = world.sensors.idle_j[sensors] * (jobs["reported_s"] - jobs["measured_s"]) / world.period_s
+        budget_j: Floats = np.minimum(
+            jobs["budget_j"], np.maximum(jobs["reported_j"] - idle_j - unreported_j[sensors], 0)
+        )
+        return int(
+            np.sum(jobs["estimated_j"] > budget_j - world.scenario.round.reserve_j + BUDGET_TOLERANCE_J)
+        )
+
+    def _compute_coverage(self, round_count: int) -> list[tuple[float, float]]:
+        """Return the sensor and farm coverage of the last rounds; nothing if no sensor was eligible."""
+        world = self._world
+        end_s = len(self.rounds) * world.period_s
+        harvest_j = world.compute_harvest(end_s - round_count * world.period_s, end_s)
+        is_eligible = harvest_j >= round_count * world.sensors.idle_j + world.cheapest_job_j
+        if not is_eligible.any():
+            return []
+        farms = world.sensors.farm
+        has_farm_applied = np.isin(np.unique(farms[is_eligible]), farms[self._has_applied])
+        return [(float(self._has_applied[is_eligible].mean()), float(has_farm_applied.mean()))]

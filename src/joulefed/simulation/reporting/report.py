@@ -1,0 +1,104 @@
+"""A figure and a self-contained HTML page for one or more simulated runs."""
+
+from collections.abc import Sequence
+from html import escape
+
+from joulefed.protocol.outcomes import PolicyName
+from joulefed.simulation.experiment import Run
+from joulefed.simulation.reporting import charts
+from joulefed.simulation.reporting.bounds import Bounds
+from joulefed.simulation.reporting.summary import MEASURE_FORMATS, format_measure, format_measure_rows
+from joulefed.simulation.world.model import World
+
+# The Okabe-Ito palette, which stays distinguishable with colour-vision deficiency.
+POLICY_COLORS = dict(zip(PolicyName, ("#0072b2", "#e69f00", "#cc79a7", "#009e73", "#d55e00"), strict=True))
+BAR_MEASURES = (
+    ("round_delay_p99_s", "energy_per_update_j", "daily_coverage"),
+    ("published_count", "job_brownout_count", "max_gateway_job_count"),
+)
+WIDTH, MARGIN, LINE_CHART_HEIGHT = 900, 16, 270
+STYLE = (
+    "body{font:15px system-ui,sans-serif;color:#1f2933;max-width:960px;margin:2rem auto;padding:0 1rem}"
+    "table{border-collapse:collapse;width:100%;font-variant-numeric:tabular-nums}"
+    "td,th{text-align:right;padding:.3rem .6rem;border-bottom:1px solid #e1e5ea}"
+    "td:first-child,th:first-child{text-align:left}"
+)
+
+
+def describe_world(world: World) -> str:
+    scenario = world.scenario
+    return (
+        f"{len(world.sensors.ids):,} sensors, {len(world.gateways.ids):,} gateways, "
+        f"quorum {scenario.build_round_settings().quorum:,}, {scenario.round_count:,} simulated rounds, "
+        f"seed {scenario.seed}"
+    )
+
+
+def describe_bounds(bounds: Bounds) -> str:
+    text = f"The fleet's energy allows at most {bounds.published_count_bound:,} of these rounds to publish."
+    if (delay_s := bounds.publish_delay_bound_p99_s) is None:
+        return f"{text} Fewer jobs than the full quorum survive the drop-outs."
+    return f"{text} At the full quorum, the p99 publish delay is at least {delay_s:.1f} s."
+
+
+def format_table(runs: Sequence[Run]) -> tuple[list[str], list[list[str]]]:
+    """Return the header and the rows of a table with one column per run."""
+    rows = format_measure_rows(*(run.measures for run in runs))
+    if runs[0].losses:
+        rows.append(["initial held-out loss", *(f"{run.losses[0]:.4f}" for run in runs)])
+        rows.append(["final held-out loss", *(f"{run.losses[-1]:.4f}" for run in runs)])
+    return ["measure", *(run.policy.value for run in runs)], rows
+
+
+def render_figure(runs: Sequence[Run]) -> str:
+    """Return an SVG document with each round's delay, the loss if trained, and the main measures."""
+
+    def draw_lines(title: str, x_label: str, first_x: int, series: Sequence[Sequence[float | None]]) -> str:
+        lines = [
+            charts.Line(run.policy, POLICY_COLORS[run.policy], values)
+            for run, values in zip(runs, series, strict=True)
+        ]
+        return charts.draw_line_chart(title, x_label, first_x, lines, WIDTH, LINE_CHART_HEIGHT)
+
+    delays_s = [[entry.round_delay_s for entry in run.rounds] for run in runs]
+    line_charts = [draw_lines("round delay (s); a gap is an abandoned round", "round", 1, delays_s)]
+    if runs[0].losses:
+        line_charts.append(draw_lines("held-out loss", "version", 0, [run.losses for run in runs]))
+    panels, y = [], MARGIN
+    for chart in line_charts:
+        panels.append((MARGIN, y, chart))
+        y += LINE_CHART_HEIGHT + MARGIN
+    for keys in BAR_MEASURES:
+        width = WIDTH // len(keys)
+        for column, key in enumerate(keys):
+            bars = [
+                charts.Bar(
+                    run.policy,
+                    POLICY_COLORS[run.policy],
+                    getattr(run.measures, key),
+                    format_measure(run.measures, key),
+                )
+                for run in runs
+            ]
+            panels.append(
+                (MARGIN + column * width, y, charts.draw_bar_chart(MEASURE_FORMATS[key][0], bars, width))
+            )
+        y += charts.TITLE_HEIGHT + charts.BAR_ROW_HEIGHT * len(runs) + MARGIN
+    return charts.draw_figure("Simulated delay, energy and coverage by policy", panels, WIDTH + 2 * MARGIN, y)
+
+
+def render_page(name: str, world: World, runs: Sequence[Run], bounds: Bounds) -> str:
+    """Return an HTML document, with no external resources, about the `runs` of the scenario `name`."""
+    header, rows = format_table(runs)
+    table = _render_row("th", header) + "".join(_render_row("td", row) for row in rows)
+    return (
+        '<!doctype html>\n<html lang="en"><head><meta charset="utf-8">'
+        '<meta name="viewport" content="width=device-width, initial-scale=1">'
+        f"<title>joulefed: {escape(name)}</title><style>{STYLE}</style></head><body>\n"
+        f"<h1>{escape(name)}</h1><p>{escape(describe_world(world))}.</p>\n{render_figure(runs)}"
+        f"<table>{table}</table><p>{escape(describe_bounds(bounds))}</p></body></html>\n"
+    )
+
+
+def _render_row(tag: str, cells: Sequence[str]) -> str:
+    return "<tr>" + "".join(f"<{tag}>{escape(cell)}</{tag}>" for cell in cells) + "</tr>\n"

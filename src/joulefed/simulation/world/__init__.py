@@ -1,0 +1,1 @@
+"""Scenarios, and the physical world that they describe."""

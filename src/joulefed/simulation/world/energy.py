@@ -1,0 +1,175 @@
+"""The true stored energy of each sensor: harvest, idle use, drains, loads, brown-outs and stale gauges."""
+
+import math
+
+import numpy as np
+
+from joulefed.planner.types import Floats, Indexes, Mask
+from joulefed.simulation.world.model import World
+from joulefed.simulation.world.scenario import get_bounds
+
+NO_MEASUREMENT = -1
+
+
+class Breakpoints:
+    """The instants in one period at which a sensor is drained or measured, or its harvest changes.
+
+    Rows are sorted by sensor and time. Each sensor's rows end with a sentinel at infinity.
+    """
+
+    def __init__(self, world: World, round_index: int, lookahead_count: int) -> None:
+        start_s, end_s = round_index * world.period_s, (round_index + 1) * world.period_s
+        groups = [(*drains, NO_MEASUREMENT) for drains in world.draw_drains(round_index)]
+        for report_round in range(round_index, round_index + lookahead_count):
+            measured_s = world.draw_report_times(report_round).measured_s
+            measured = np.flatnonzero((start_s <= measured_s) & (measured_s < end_s))
+            groups.append((measured, measured_s[measured], 0.0, report_round))
+        for time_s in [*world.list_harvest_changes(start_s, end_s), math.inf]:
+            groups.append((world.all_sensors, time_s, 0.0, NO_MEASUREMENT))
+        sensors, times_s, drain_j, report_rounds = (
+            np.concatenate(column)
+            for column in zip(*(np.broadcast_arrays(*group) for group in groups), strict=True)
+        )
+        order = np.lexsort((times_s, sensors))
+        sensors = sensors[order]
+        self.time_s: Floats = times_s[order]
+        self.drain_j: Floats = drain_j[order]
+        self.report_round: Indexes = report_rounds[order]
+        self.harvest_w = world.get_harvest_power(sensors, np.minimum(self.time_s, end_s))
+        self.first_row: Indexes = np.flatnonzero(np.diff(sensors, prepend=-1))
+
+
+class EnergyLedger:
+    """Each sensor's store, integrated exactly between breakpoints.
+
+    Every sensor has its own time, which only moves forward; an earlier time in a call means "now". A time
+    past the current period first brings all sensors to the period's end. `sensors` never has duplicates.
+    """
+
+    def __init__(self, world: World) -> None:
+        self._world = world
+        sensor_count = len(world.all_sensors)
+        self.energy_j: Floats = world.sensors.initial_charge * world.sensors.storage_j
+        self.is_live: Mask = self.energy_j > 0
+        self.boot_count: Indexes = np.zeros(sensor_count, dtype=np.int64)
+        # The caller sets this after advancing a sensor to the end of its job, whatever the outcome.
+        self.last_job_round_id: Indexes = np.zeros(sensor_count, dtype=np.int64)
+        self._time_s = np.zeros(sensor_count)
+        # The measurement for round `r` is taken up to `lookahead_count - 1` periods earlier.
+        self._lookahead_count = 1 + math.ceil(
+            get_bounds(world.scenario.sensor.report_age_s)[1] / world.period_s
+        )
+        self._measured_j = np.tile(self.energy_j, (self._lookahead_count + 1, 1))
+        self._measured_job_round_id = np.zeros(self._measured_j.shape, dtype=np.int32)
+        self._load_period(0)
+
+    def open_round(self, round_index: int) -> None:
+        """Bring every sensor to the opening of the round, unless the ledger is already past it."""
+        while self._round_index < round_index:
+            self.advance_time(self._world.all_sensors, (self._round_index + 1) * self._world.period_s)
+            self._load_period(self._round_index + 1)
+
+    def get_report(self, sensors: Indexes, round_index: int) -> tuple[Floats, Indexes]:
+        """Return the gauge reading and `last_job_round_id` of sensors that have reached their wake time."""
+        row = round_index % len(self._measured_j)
+        reported_j = np.maximum(self._measured_j[row, sensors] + self._world.sensors.gauge_bias_j[sensors], 0)
+        return reported_j, self._measured_job_round_id[row, sensors].astype(np.int64)
+
+    def advance_time(self, sensors: Indexes, until_s: Floats | float, load_w: Floats | float = 0.0) -> Floats:
+        """Run `sensors` until `until_s` with `load_w` on top of idle use. The load ends at a brown-out.
+
+        Return each sensor's first instant without power in the interval, or infinity.
+        """
+        until_s = np.maximum(self._time_s[sensors], until_s)
+        lost_s = np.where(self.is_live[sensors], np.inf, self._time_s[sensors])
+        loads_w = load_w * np.ones(len(sensors))
+        while until_s.max(initial=0) > (period_end_s := (self._round_index + 1) * self._world.period_s):
+            self._advance_in_period(sensors, np.minimum(until_s, period_end_s), loads_w, lost_s)
+            self.open_round(self._round_index + 1)
+            until_s = np.maximum(until_s, period_end_s)
+        self._advance_in_period(sensors, until_s, loads_w, lost_s)
+        return lost_s
+
+    def consume_energy(
+        self,
+        sensors: Indexes,
+        start_s: Floats | float,
+        duration_s: Floats | float = 0.0,
+        power_w: Floats | float = 0.0,
+        message_j: Floats | float = 0.0,
+    ) -> tuple[Floats, Floats]:
+        """Sleep until `start_s`, spend `message_j` at once, then draw `power_w` for `duration_s`.
+
+        Return the joules spent, and the time of a brown-out (infinity if none), after which none are.
+        """
+        lost_s = self.advance_time(sensors, start_s)
+        start_s = self._time_s[sensors]
+        spent_j: Floats = np.minimum(self.energy_j[sensors], message_j) * np.isinf(lost_s)
+        self._remove_energy(sensors, spent_j)
+        np.minimum(lost_s, start_s, out=lost_s, where=~self.is_live[sensors])
+        if np.count_nonzero(duration_s):
+            lost_s = np.minimum(
+                lost_s, self.advance_time(sensors, start_s + duration_s, power_w * np.isinf(lost_s))
+            )
+            spent_j += power_w * np.minimum(np.maximum(lost_s - start_s, 0), duration_s)
+        return spent_j, lost_s
+
+    def _load_period(self, round_index: int) -> None:
+        self._round_index = round_index
+        self._breakpoints = Breakpoints(self._world, round_index, self._lookahead_count)
+        self._next_row = self._breakpoints.first_row.copy()
+        self._harvest_w = self._world.get_harvest_power(
+            self._world.all_sensors, round_index * self._world.period_s
+        )
+
+    def _advance_in_period(self, sensors: Indexes, until_s: Floats, loads_w: Floats, lost_s: Floats) -> None:
+        """Advance through the breakpoints up to `until_s`, and lower `lost_s` at each brown-out."""
+        points = self._breakpoints
+        due = np.arange(len(sensors))
+        while len(due := due[points.time_s[self._next_row[sensors[due]]] <= until_s[due]]):
+            selected = sensors[due]
+            rows = self._next_row[selected]
+            times_s = points.time_s[rows]
+            empty_s = self._integrate(selected, times_s, loads_w[due] * np.isinf(lost_s[due]))
+            self._apply_breakpoints(selected, rows)
+            drained_s = np.where(self.is_live[selected], np.inf, times_s)
+            lost_s[due] = np.minimum(lost_s[due], np.minimum(empty_s, drained_s))
+        np.minimum(lost_s, self._integrate(sensors, until_s, loads_w * np.isinf(lost_s)), out=lost_s)
+
+    def _apply_breakpoints(self, sensors: Indexes, rows: Indexes) -> None:
+        points = self._breakpoints
+        self._remove_energy(sensors, points.drain_j[rows])
+        self._harvest_w[sensors] = points.harvest_w[rows]
+        self._next_row[sensors] = rows + 1
+        report_rounds = points.report_round[rows]
+        is_measured = report_rounds != NO_MEASUREMENT
+        measured = sensors[is_measured]
+        cells = report_rounds[is_measured] % len(self._measured_j), measured
+        self._measured_j[cells] = self.energy_j[measured]
+        self._measured_job_round_id[cells] = self.last_job_round_id[measured]
+
+    def _integrate(self, sensors: Indexes, until_s: Floats, loads_w: Floats) -> Floats:
+        """Apply constant powers until `until_s`. Return when each store became empty, or infinity."""
+        columns = self._world.sensors
+        start_s, start_j = self._time_s[sensors], self.energy_j[sensors]
+        net_w = self._harvest_w[sensors] - columns.idle_j[sensors] / self._world.period_s
+        end_j = start_j + (net_w - loads_w) * (until_s - start_s)
+        empty_s = np.full(len(sensors), np.inf)
+        if len(emptied := np.flatnonzero(end_j < 0)):
+            empty_s[emptied] = start_s[emptied] + start_j[emptied] / (loads_w - net_w)[emptied]
+            end_j[emptied] = np.maximum(net_w[emptied] * (until_s - empty_s)[emptied], 0)
+            self._power_off(sensors[emptied])
+        end_j = np.minimum(end_j, columns.storage_j[sensors])
+        self.energy_j[sensors] = end_j
+        self.is_live[sensors] |= (end_j >= self._world.scenario.round.reserve_j) & (end_j > 0)
+        self._time_s[sensors] = until_s
+        return empty_s
+
+    def _remove_energy(self, sensors: Indexes, energy_j: Floats) -> None:
+        remaining_j = np.maximum(self.energy_j[sensors] - energy_j, 0)
+        self.energy_j[sensors] = remaining_j
+        self._power_off(sensors[remaining_j == 0])
+
+    def _power_off(self, sensors: Indexes) -> None:
+        self.boot_count[sensors] += self.is_live[sensors]
+        self.is_live[sensors] = False

@@ -1,0 +1,194 @@
+"""The world model: everything about a simulated fleet that does not depend on the policy.
+
+It has no mutable state. The virtual-time runner and the fleet of real processes share it. Times are seconds
+from the opening of round 0, and the round with index `r` has the id `r + 1`.
+"""
+
+import math
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import pairwise
+
+import numpy as np
+from numpy.typing import NDArray
+
+from joulefed.planner.types import GATEWAY_DTYPE, SENSOR_DTYPE, Floats, Indexes, Mask, Records
+from joulefed.simulation.weather import load_weather
+from joulefed.simulation.world.devices import Devices, draw_devices
+from joulefed.simulation.world.events import EventSchedule
+from joulefed.simulation.world.sampling import Sampler
+from joulefed.simulation.world.scenario import Scenario
+
+HOUR_S = 3600.0
+DOWNLOAD, TRAINING, UPLOAD = range(3)  # The phases of a sensor's part of a job. An offload has only the last.
+
+
+@dataclass(frozen=True, slots=True)
+class ReportTimes:
+    wake_s: Floats
+    measured_s: Floats
+
+
+@dataclass(frozen=True, slots=True)
+class JobNoise:
+    """What happens to each sensor's job in one round, if it gets one."""
+
+    cost_factor: Floats  # Multiplies the duration, and so the energy, of the sensor's transfers and training.
+    dropout_draw: Floats  # The job is lost if this is below the dropout probability when it is assigned.
+    dropout_point: Floats  # The fraction of the sensor's active time after which a lost job stops.
+
+
+class World:
+    """The fleet of `scenario`, or the given `devices`, with its weather, events and noise."""
+
+    def __init__(self, scenario: Scenario, devices: Devices | None = None) -> None:
+        devices = devices or draw_devices(scenario)
+        self.scenario = scenario
+        self.farms = devices.farms
+        self.gateways = devices.gateways
+        self.sensors = devices.sensors
+        self.events = EventSchedule(scenario, len(self.farms.ids))
+        self.period_s = scenario.round.period_s
+        self.all_sensors: Indexes = np.arange(len(self.sensors.ids))
+        self._sampler = Sampler(scenario.seed, self.sensors.fleet_index)
+
+    def draw_report_times(self, round_index: int) -> ReportTimes:
+        """Return when each sensor checks in for a round, and when it measured the energy that it reports."""
+        offset_s = self._sampler.draw_range(f"wake/{round_index}", (0, self.scenario.fleet.wake_window_s))
+        wake_s = round_index * self.period_s + offset_s
+        age_s = self._sampler.draw_range(f"age/{round_index}", self.scenario.sensor.report_age_s)
+        return ReportTimes(wake_s, wake_s - age_s)
+
+    def draw_job_noise(self, round_index: int) -> JobNoise:
+        return JobNoise(
+            self._sampler.draw_log_normal(f"cost/{round_index}", self.scenario.sensor.cost_sigma),
+            self._sampler.draw_uniform(f"dropout/{round_index}"),
+            self._sampler.draw_uniform(f"dropout_point/{round_index}"),
+        )
+
+    def draw_drains(self, round_index: int) -> list[tuple[Indexes, Floats | float, Floats | float]]:
+        """Return the (sensors, times, joules) of unplanned drains and drain events in a round's period."""
+        table = self.scenario.sensor
+        start_s, end_s = round_index * self.period_s, (round_index + 1) * self.period_s
+        sensors = np.flatnonzero(self._sampler.draw_uniform(f"drain/{round_index}") < table.drain_probability)
+        sampler = Sampler(self.scenario.seed, self.sensors.fleet_index[sensors])
+        times_s = sampler.draw_range(f"drain_time/{round_index}", (start_s, end_s))
+        return [
+            (sensors, times_s, sampler.draw_range(f"drain_j/{round_index}", table.drain_j)),
+            *(
+                (np.flatnonzero(event.is_affected[self.sensors.farm]), event.start_s, event.value)
+                for event in self.events.drains
+                if start_s <= event.start_s < end_s
+            ),
+        ]
+
+    def draw_blocks(self, sensors: Indexes) -> NDArray[np.uint32]:
+        """Return the slices of `sensors`: uint32 (n, slice_block_count), strictly increasing from block 0."""
+        pool_size = self.scenario.model.layout.block_count - 1
+        offsets = np.arange(self.scenario.slice_block_count - 1)
+        fleet_indexes = self.sensors.fleet_index[sensors, None]
+        sampler = Sampler(self.scenario.seed, fleet_indexes * len(offsets) + offsets)
+        # Sorted draws plus their ranks are distinct, and a random rotation makes every block equally likely.
+        distinct = np.sort(sampler.draw_integers("blocks", (0, pool_size - len(offsets)))) + offsets
+        rotation = Sampler(self.scenario.seed, fleet_indexes).draw_integers("rotation", (0, pool_size - 1))
+        blocks = np.zeros((len(sensors), len(offsets) + 1), dtype=np.uint32)
+        blocks[:, 1:] = 1 + np.sort((distinct + rotation) % max(pool_size, 1))
+        return blocks
+
+    def get_goodput(self, sensors: Indexes, times_s: Floats | float) -> Floats:
+        """Return the goodput (n, slot_count) of `sensors` to each gateway of their farm, net of retries."""
+        scale = self.events.link_scale.get_values(self.sensors.farm[sensors], times_s)
+        return self.sensors.goodput_bps[sensors] * scale[:, None]
+
+    @cached_property
+    def nearest_gateways(self) -> Indexes:
+        """The gateway to which each sensor has the best link."""
+        gateways: Indexes = self.farms.first_gateway[self.sensors.farm] + self.sensors.goodput_bps.argmax(
+            axis=1
+        )
+        return gateways
+
+    def compute_phase_durations(self, sensors: Indexes, is_local: Mask | bool, goodput_bps: Floats) -> Floats:
+        """Return the nominal seconds (n, 3) of the download, training and upload of each sensor's job."""
+        columns = self.sensors
+        slice_s = 8 * columns.slice_bytes[sensors] / goodput_bps
+        durations_s = np.empty((len(sensors), 3))
+        durations_s[:, DOWNLOAD] = is_local * slice_s
+        durations_s[:, TRAINING] = is_local * columns.train_j[sensors] / columns.train_power_w[sensors]
+        durations_s[:, UPLOAD] = np.where(is_local, slice_s, 8 * columns.raw_bytes[sensors] / goodput_bps)
+        return durations_s
+
+    @cached_property
+    def phase_power_w(self) -> Floats:
+        """The watts (n, 3) that each sensor draws during its download, training and upload."""
+        link = self.scenario.link
+        return np.stack(np.broadcast_arrays(link.rx_power_w, self.sensors.train_power_w, link.tx_power_w), 1)
+
+    def compute_job_energy(self, is_local: bool) -> Floats:
+        """Return the nominal joules of each sensor's local or offloaded job over its best link."""
+        goodput_bps = self.sensors.goodput_bps.max(axis=1)
+        linked = np.flatnonzero(goodput_bps)
+        energy_j = np.full(len(goodput_bps), np.inf)
+        durations_s = self.compute_phase_durations(linked, is_local, goodput_bps[linked])
+        energy_j[linked] = (durations_s * self.phase_power_w[linked]).sum(axis=1)
+        return energy_j
+
+    @cached_property
+    def cheapest_job_j(self) -> Floats:
+        """The nominal joules of each sensor's cheaper option."""
+        energy_j: Floats = np.minimum(self.compute_job_energy(True), self.compute_job_energy(False))
+        return energy_j
+
+    def get_harvest_power(self, sensors: Indexes, times_s: Floats | float) -> Floats:
+        """Return the watts that `sensors` harvest at `times_s`."""
+        scale = self.events.harvest_scale.get_values(self.sensors.farm[sensors], times_s)
+        if self.scenario.sensor.harvest_profile == "solar":
+            hours = (self.scenario.sensor.start_day - 1) * 24 + np.asarray(times_s // HOUR_S, dtype=np.int64)
+            scale = scale * self._relative_irradiance.take(hours, mode="wrap")
+        return self.sensors.harvest_j[sensors] * scale / self.period_s
+
+    @cached_property
+    def _relative_irradiance(self) -> Floats:
+        irradiance = load_weather().ghi_w_m2
+        return irradiance / float(irradiance.mean())
+
+    def list_harvest_changes(self, start_s: float, end_s: float) -> list[float]:
+        """Return the times strictly between `start_s` and `end_s` at which a harvest power may change."""
+        times_s = set(self.events.harvest_scale.list_changes(start_s, end_s))
+        if self.scenario.sensor.harvest_profile == "solar":
+            hours = range(math.floor(start_s / HOUR_S) + 1, math.ceil(end_s / HOUR_S))
+            times_s.update(hour * HOUR_S for hour in hours)
+        return sorted(times_s)
+
+    def compute_harvest(self, start_s: float, end_s: float) -> Floats:
+        """Return the joules that each sensor harvests in the interval, whether or not it can store them."""
+        harvest_j = np.zeros(len(self.all_sensors))
+        for left_s, right_s in pairwise([start_s, *self.list_harvest_changes(start_s, end_s), end_s]):
+            harvest_j += self.get_harvest_power(self.all_sensors, left_s) * (right_s - left_s)
+        return harvest_j
+
+    def get_capacity(self, gateways: Indexes, times_s: Floats | float) -> Indexes:
+        """Return the capacity that `gateways` declare at `times_s`."""
+        override = self.events.capacity_override.get_values(self.gateways.farm[gateways], times_s)
+        return np.where(override < 0, self.gateways.capacity[gateways], override).astype(np.int64)
+
+    def build_gateway_profiles(self, time_s: float) -> Records:
+        """Return what every gateway declares at `time_s`, as GATEWAY_DTYPE."""
+        profiles = np.zeros(len(self.gateways.ids), dtype=GATEWAY_DTYPE)
+        profiles["gateway"] = np.arange(len(profiles))
+        profiles["capacity"] = self.get_capacity(profiles["gateway"], time_s)
+        for name in ("farm", "slot", "core_count", "job_cpu_s"):
+            profiles[name] = getattr(self.gateways, name)
+        return profiles
+
+    def build_sensor_profiles(self) -> Records:
+        """Return what every sensor declares, as SENSOR_DTYPE."""
+        profiles = np.zeros(len(self.all_sensors), dtype=SENSOR_DTYPE)
+        profiles["sensor"] = self.all_sensors
+        for name in ("farm", "train_j", "message_j", "storage_j", "raw_bytes", "slice_bytes"):
+            profiles[name] = getattr(self.sensors, name)
+        profiles["train_s"] = self.sensors.train_j / self.sensors.train_power_w
+        profiles["idle_power_w"] = self.sensors.idle_j / self.period_s
+        profiles["tx_power_w"] = self.scenario.link.tx_power_w
+        profiles["rx_power_w"] = self.scenario.link.rx_power_w
+        return profiles

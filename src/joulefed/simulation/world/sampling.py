@@ -1,0 +1,48 @@
+"""Counter-based random numbers.
+
+A value depends only on (seed, stream name, index), never on the order of the calls. So every policy
+meets the same noise, and a process that hosts a few devices draws only their values.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from blake3 import blake3
+
+from joulefed.planner.types import Floats, Indexes
+from joulefed.simulation.world.scenario import Range, get_bounds
+
+
+@dataclass(frozen=True, slots=True)
+class Sampler:
+    """Draws one value per element of `indexes` from each named stream."""
+
+    seed: int
+    indexes: Indexes
+
+    def draw_uniform(self, stream: str) -> Floats:
+        """Return values in [0, 1): the outputs at `indexes` of a SplitMix64 generator."""
+        origin = int.from_bytes(blake3(f"{self.seed}/{stream}".encode()).digest(8), "little")
+        state = self.indexes.astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15) + np.uint64(origin)
+        state = (state ^ (state >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
+        state = (state ^ (state >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
+        state ^= state >> np.uint64(31)
+        values: Floats = (state >> np.uint64(11)) * 2.0**-53
+        return values
+
+    def draw_range(self, stream: str, value: Range) -> Floats:
+        low, high = get_bounds(value)
+        if low == high:
+            return np.full(self.indexes.shape, float(low))
+        return low + (high - low) * self.draw_uniform(stream)
+
+    def draw_integers(self, stream: str, value: Range) -> Indexes:
+        """Return integers in the range `value`, both bounds included."""
+        low, high = get_bounds(value)
+        return int(low) + ((high - low + 1) * self.draw_uniform(stream)).astype(np.int64)
+
+    def draw_log_normal(self, stream: str, sigma: float) -> Floats:
+        """Return log-normal values with median 1, by the Box-Muller transform."""
+        radius = np.sqrt(-2 * np.log1p(-self.draw_uniform(f"{stream}/radius")))
+        values: Floats = np.exp(sigma * radius * np.cos(2 * np.pi * self.draw_uniform(f"{stream}/angle")))
+        return values

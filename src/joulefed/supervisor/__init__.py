@@ -1,0 +1,1 @@
+"""A replica's main process, which runs its etcd member and its workers."""

@@ -1,0 +1,122 @@
+"""The command line of an etcd member, and the meaning of its exit."""
+
+import math
+import os
+import socket
+from collections.abc import Mapping
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from joulefed.config import ReplicaConfig
+from joulefed.supervisor.etcd.executable import EtcdExecutable
+
+# A new leader is elected 0.7 to 1.4 s after the old one fails, within the workers' failover timeout.
+HEARTBEAT_INTERVAL_MS = 100
+ELECTION_TIMEOUT_MS = 700
+# More threads than its load needs make etcd spend CPU on waking them (journal/scaling.md).
+PARTITIONS_PER_THREAD = 16
+
+# Failures that say nothing about the stored data.
+ENVIRONMENT_ERRORS = (
+    "bind:",
+    "no space left",
+    "quota exceeded",
+    "file too large",
+    "read-only file system",
+    "too many open files",
+    "out of memory",
+    "cannot allocate memory",
+    "resource temporarily unavailable",
+    "failed to create new os thread",
+    "permission denied",
+    "file already locked",
+    "flag provided but not defined",
+)
+
+
+def get_etcd_directory(config: ReplicaConfig) -> Path:
+    return config.data_directory.absolute() / "etcd"
+
+
+def build_member_command(config: ReplicaConfig, etcd: EtcdExecutable, trusted_root: Path) -> list[str]:
+    """Return the command of a member that connects to its peers. It can never create a cluster."""
+    # etcd binds only to IP addresses.
+    bind_address = socket.getaddrinfo(config.bind_host, None, type=socket.SOCK_STREAM)[0][4][0]
+    listen_address = replace(config.address, host=bind_address)
+    flags: dict[str, object] = {
+        "listen-peer-urls": listen_address.etcd_peer_url,
+        "listen-client-urls": listen_address.etcd_client_url,
+        "heartbeat-interval": HEARTBEAT_INTERVAL_MS,
+        "election-timeout": ELECTION_TIMEOUT_MS,
+        "auto-compaction-mode": "periodic",
+        "auto-compaction-retention": "10s",
+        "backend-batch-interval": "1s",  # The write-ahead log, not the database file, makes a swap durable.
+        "snapshot-count": 5000,
+        "max-snapshots": 2,
+        "max-wals": 2,
+        "log-level": "error",
+    }
+    for prefix in ("", "peer-"):
+        flags[f"{prefix}cert-file"] = config.tls.certificate
+        flags[f"{prefix}key-file"] = config.tls.key
+        flags[f"{prefix}trusted-ca-file"] = trusted_root
+        flags[f"{prefix}client-cert-auth"] = "true"
+    # Behind NAT or on a host with several addresses, a peer's source address is not in its certificate.
+    prefix = "experimental-" if etcd.version < (3, 6) else ""
+    flags[f"{prefix}peer-skip-client-san-verification"] = "true"
+    return _build_command(config, etcd, flags)
+
+
+def build_isolated_command(config: ReplicaConfig, etcd: EtcdExecutable, new_token: str | None) -> list[str]:
+    """Return the command of a member with no certificate and no TCP listener, which no peer can reach.
+
+    With `new_token`, the member writes the first entries of a new cluster.
+    """
+    flags: dict[str, object] = {
+        "listen-peer-urls": "unix://peer:0",  # Socket files in the working directory.
+        "listen-client-urls": "unix://client:0",
+        "heartbeat-interval": 10,
+        "election-timeout": 50,
+        "log-level": "info",
+    }
+    if new_token is not None:
+        flags |= {"initial-cluster-state": "new", "initial-cluster-token": new_token}
+    return _build_command(config, etcd, flags)
+
+
+def build_environment(config: ReplicaConfig) -> dict[str, str]:
+    """Return this process's environment, with a thread limit and without etcd's own variables."""
+    inherited = {
+        name: value
+        for name, value in os.environ.items()
+        if not name.startswith("ETCD_") or name == "ETCD_UNSUPPORTED_ARCH"
+    }
+    return {**inherited, "GOMAXPROCS": str(math.ceil(config.partition_count / PARTITIONS_PER_THREAD))}
+
+
+def is_data_rejected(exit_code: int, log: str) -> bool:
+    """Return whether etcd ended because of its data. A removed member exits with code 0."""
+    return exit_code >= 0 and not any(error in log.lower() for error in ENVIRONMENT_ERRORS)
+
+
+def find_exit_cause(log: str) -> str:
+    """Return the line of `log` that best explains why etcd ended."""
+    lines = log.splitlines() or [""]
+    return next((line for line in lines if "panic" in line or "fatal" in line), lines[-1])[:400]
+
+
+def _build_command(config: ReplicaConfig, etcd: EtcdExecutable, flags: Mapping[str, object]) -> list[str]:
+    all_flags = {
+        "name": config.name,
+        "data-dir": get_etcd_directory(config),
+        "initial-cluster": ",".join(f"{replica.name}={replica.etcd_peer_url}" for replica in config.replicas),
+        "initial-cluster-state": "existing",
+        "initial-advertise-peer-urls": config.address.etcd_peer_url,
+        "advertise-client-urls": config.address.etcd_client_url,
+        "pre-vote": "true",  # An isolated member does not increase its term.
+        "logger": "zap",
+        "log-outputs": "stderr",
+        **flags,
+    }
+    return [str(etcd.path), *(f"--{name}={value}" for name, value in all_flags.items())]

@@ -1,0 +1,60 @@
+"""The process of this replica's etcd member."""
+
+import asyncio
+
+import structlog
+
+from joulefed.config import ReplicaConfig
+from joulefed.supervisor.certificate_files import read_replica_root
+from joulefed.supervisor.etcd.command import (
+    build_environment,
+    build_member_command,
+    find_exit_cause,
+    is_data_rejected,
+)
+from joulefed.supervisor.etcd.data import EtcdData
+from joulefed.supervisor.processes import set_parent_death_signal, stop_process
+from joulefed.supervisor.start_gate.gate import Signal
+
+LOG_TAIL_BYTES = 65536
+logger = structlog.get_logger()
+
+
+class EtcdMember:
+    def __init__(self, config: ReplicaConfig, lock_descriptor: int) -> None:
+        self.data = EtcdData(config)
+        self._config = config
+        self._lock_descriptor = lock_descriptor
+        self._process: asyncio.subprocess.Process | None = None
+        self._log_tail = b""
+
+    async def start(self) -> None:
+        """Start the member, unless it was started and not stopped since."""
+        if self._process is not None:
+            return
+        trusted_root = self.data.directory / "replica-root.pem"
+        trusted_root.write_bytes(read_replica_root(self._config.tls))
+        self._log_tail = b""
+        self._process = await asyncio.create_subprocess_exec(
+            *build_member_command(self._config, self.data.executable, trusted_root),
+            env=build_environment(self._config),
+            stdin=asyncio.subprocess.DEVNULL,
+            stderr=asyncio.subprocess.PIPE,
+            pass_fds=[self._lock_descriptor],
+            preexec_fn=set_parent_death_signal,
+        )
+
+    async def stop(self) -> None:
+        if self._process is not None:
+            await stop_process(self._process)
+            self._process = None
+
+    async def wait_for_exit(self) -> Signal:
+        """Read the running member's log until it exits, and return what the exit means for the gate."""
+        assert self._process is not None and self._process.stderr is not None
+        while chunk := await self._process.stderr.read(LOG_TAIL_BYTES):
+            self._log_tail = (self._log_tail + chunk)[-LOG_TAIL_BYTES:]
+        exit_code = await self._process.wait()
+        log = self._log_tail.decode(errors="replace")
+        logger.error("etcd_exited", exit_code=exit_code, cause=find_exit_cause(log))
+        return Signal.DATA_REJECTED if is_data_rejected(exit_code, log) else Signal.RESTART_NEEDED

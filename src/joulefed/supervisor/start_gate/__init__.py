@@ -1,0 +1,1 @@
+"""The check that a restarted replica passes before it votes."""

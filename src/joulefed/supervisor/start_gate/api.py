@@ -1,0 +1,77 @@
+"""The supervisor's HTTP API."""
+
+import time
+
+import msgspec
+from aiohttp import web
+
+from joulefed.protocol.endpoints import GATE_STATUS_PATH
+from joulefed.supervisor.start_gate.client import (
+    GRANT_PATH,
+    POSITION_PATH,
+    VOUCH_PATH,
+    GateStatus,
+    Grant,
+    PositionReport,
+)
+from joulefed.supervisor.start_gate.driver import GateDriver
+from joulefed.supervisor.start_gate.gate import Signal
+from joulefed.tls import Identity, Role, parse_identity
+
+MAX_REQUEST_BYTES = 1024
+
+
+class GateApi:
+    def __init__(self, driver: GateDriver) -> None:
+        self._driver = driver
+
+    def build_application(self) -> web.Application:
+        application = web.Application(client_max_size=MAX_REQUEST_BYTES)
+        application.router.add_get(GATE_STATUS_PATH, self._handle_status)
+        application.router.add_post(POSITION_PATH, self._handle_position)
+        application.router.add_post(GRANT_PATH, self._handle_grant)
+        application.router.add_post(VOUCH_PATH, self._handle_vouch)
+        return application
+
+    async def _handle_status(self, request: web.Request) -> web.Response:
+        self._authorize_request(request, Role.REPLICA, Role.OPERATOR, Role.READ_ONLY)
+        return _build_response(GateStatus(self._driver.state.phase, self._driver.detail, time.time()))
+
+    async def _handle_position(self, request: web.Request) -> web.Response:
+        self._authorize_request(request, Role.REPLICA)
+        self._submit_signal(Signal.POSITION_REQUESTED, self._driver.state.generation)
+        return _build_response(PositionReport(self._driver.state.position, self._driver.state.generation))
+
+    async def _handle_grant(self, request: web.Request) -> web.Response:
+        self._authorize_request(request, Role.REPLICA)
+        try:
+            grant = msgspec.json.decode(await request.read(), type=Grant)
+        except (msgspec.DecodeError, RecursionError) as error:
+            raise web.HTTPBadRequest(text=str(error)) from error
+        self._submit_signal(Signal.START_GRANTED, grant.generation)
+        return await self._handle_status(request)
+
+    async def _handle_vouch(self, request: web.Request) -> web.Response:
+        # Without a quorum the revocation list is unreadable, so an operator's certificate is not enough.
+        name = self._driver.config.name
+        if self._authorize_request(request, Role.REPLICA).name != name:
+            raise web.HTTPForbidden(text=f"only the certificate of {name} can vouch for its disk")
+        self._submit_signal(Signal.VOUCHED, self._driver.state.generation)
+        return await self._handle_status(request)
+
+    def _authorize_request(self, request: web.Request, *roles: Role) -> Identity:
+        identity = parse_identity(request.get_extra_info("peercert"))
+        if identity.serial in self._driver.revoked_serials:
+            raise web.HTTPForbidden(text=f"the certificate with serial={identity.serial} is revoked")
+        if identity.role not in roles:
+            raise web.HTTPForbidden(text=f"role={identity.role} cannot call {request.path}")
+        return identity
+
+    def _submit_signal(self, signal: Signal, generation: int) -> None:
+        if not self._driver.submit_event(signal, generation):
+            phase, detail = self._driver.state.phase, self._driver.detail
+            raise web.HTTPConflict(text=f"the request does not apply in state={phase}: {detail}")
+
+
+def _build_response(body: msgspec.Struct) -> web.Response:
+    return web.json_response(body=msgspec.json.encode(body))

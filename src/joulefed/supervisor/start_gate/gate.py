@@ -1,0 +1,124 @@
+"""The start gate: when a replica may start its etcd member. This module performs no I/O.
+
+etcd trusts its disk, so a member that restarts from an old copy can elect a leader that lacks a committed
+write. A stopped member therefore starts only under one of these rules.
+
+1. The other two members committed this replica's epoch increment, so both hold every committed write.
+2. All three replicas reported their log position with etcd stopped. Two start, one with the newest log.
+3. The operator vouches for the disk.
+"""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from enum import Enum, StrEnum, auto
+from itertools import combinations
+
+import msgspec
+from msgspec.structs import replace
+
+MAX_REJECTION_COUNT = 2  # Consecutive rejections after which the member's data counts as lost.
+
+
+class Phase(StrEnum):
+    INSPECTING = "inspecting"  # Stopping etcd and the workers, then reading the log position.
+    WAITING = "waiting"  # etcd is stopped until a rule holds.
+    STARTING = "starting"  # etcd runs on its own data and catches up.
+    JOINING = "joining"  # The member is removed, erased, added as a learner and promoted.
+    SERVING = "serving"  # The workers run.
+
+
+class RaftPosition(msgspec.Struct, frozen=True):
+    """The last entry of a member's Raft log."""
+
+    cluster_id: str
+    term: int
+    index: int
+
+
+class Inspected(msgspec.Struct, frozen=True):
+    """etcd and the workers are stopped. `position` is None if the data is absent, partial or corrupt."""
+
+    position: RaftPosition | None
+
+
+class Signal(Enum):
+    EPOCH_COMMITTED = auto()  # Rule 1.
+    POSITION_REQUESTED = auto()
+    START_GRANTED = auto()  # Rule 2.
+    VOUCHED = auto()  # Rule 3.
+    CAUGHT_UP = auto()
+    DATA_REJECTED = auto()
+    RESTART_NEEDED = auto()
+    WORKER_EXITED = auto()
+
+
+Event = Inspected | Signal
+
+
+class GateState(msgspec.Struct, frozen=True):
+    """`generation` changes with every transition, which voids each permission that is still in flight.
+
+    Its initial value must differ from every value of the replica's earlier processes.
+    """
+
+    generation: int
+    phase: Phase = Phase.INSPECTING
+    position: RaftPosition | None = None  # Only in WAITING.
+    rejection_count: int = 0
+    is_epoch_incremented: bool = False  # Only in STARTING.
+    is_vouched: bool = False
+
+
+def apply_event(state: GateState, event: Event, generation: int) -> GateState:
+    """Return the state after `event`, whose cause began in `generation`; `state` itself if it is ignored."""
+    if generation != state.generation:
+        return state
+    base = GateState(generation + 1, rejection_count=state.rejection_count)
+    has_data = state.position is not None
+    match state.phase, event:
+        case Phase.INSPECTING, Inspected(position):
+            is_lost = state.rejection_count >= MAX_REJECTION_COUNT
+            return replace(base, phase=Phase.WAITING, position=None if is_lost else position)
+        case Phase.WAITING, Signal.EPOCH_COMMITTED if has_data:
+            return replace(base, phase=Phase.STARTING, is_epoch_incremented=True)
+        case Phase.WAITING, Signal.EPOCH_COMMITTED:
+            return replace(base, phase=Phase.JOINING)
+        case Phase.WAITING, Signal.POSITION_REQUESTED:
+            return replace(state, generation=base.generation)
+        case Phase.WAITING, Signal.START_GRANTED if has_data:
+            return replace(base, phase=Phase.STARTING)
+        case _, Signal.VOUCHED if has_data or state.phase in (Phase.STARTING, Phase.SERVING):
+            return replace(base, phase=Phase.STARTING, is_vouched=True)
+        case Phase.WAITING, Signal.RESTART_NEEDED:
+            return replace(base, rejection_count=0)  # The cause of the rejections may have been transient.
+        case Phase.STARTING | Phase.JOINING, Signal.CAUGHT_UP:
+            return replace(base, phase=Phase.SERVING, rejection_count=0, is_vouched=state.is_vouched)
+        case Phase.STARTING | Phase.JOINING | Phase.SERVING, Signal.DATA_REJECTED:
+            return replace(base, rejection_count=state.rejection_count + 1)
+        case _, Signal.RESTART_NEEDED:
+            return base
+        case Phase.SERVING, Signal.WORKER_EXITED:
+            # etcd never stopped, so it needs no new permission. The blobs need a new epoch.
+            return replace(base, phase=Phase.STARTING)
+    return state
+
+
+def list_starting_pairs(positions: Mapping[str, RaftPosition | None]) -> list[tuple[str, str]]:
+    """Return the pairs that may start under rule 2, given all three positions; the newest two are first.
+
+    The other pairs are for when a member cannot start, such as on a port that is in use.
+    """
+    # A disk from before a restore belongs to another etcd cluster, however long its log is.
+    member_counts = Counter(position.cluster_id for position in positions.values() if position is not None)
+    log_ends = {
+        name: (position.term, position.index)
+        for name, position in positions.items()
+        if position is not None and member_counts[position.cluster_id] >= 2
+    }
+    names = sorted(log_ends, key=log_ends.__getitem__, reverse=True)
+    return [pair for pair in combinations(names, 2) if log_ends[pair[0]] == log_ends[names[0]]]
+
+
+def is_last_running_voter(peer_phases: Sequence[Phase | None]) -> bool:
+    """Return whether a running member must stop so that rule 2 can hold. None is an unreachable peer."""
+    return all(phase in (Phase.WAITING, Phase.JOINING) for phase in peer_phases)

@@ -1,0 +1,78 @@
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from joulefed.coordinator.state.segments import build_segment
+from joulefed.coordinator.worker.queueing import RequestQueue
+from joulefed.protocol.messages import CheckIn, CheckIns
+from joulefed.protocol.outcomes import DecisionReason
+from tests.support.memory_log import GATEWAY, start_round
+from tests.support.messages import build_check_ins
+
+SENDERS = [GATEWAY, replace(GATEWAY, name="second"), replace(GATEWAY, farm_id="other")]
+CHECK_IN = st.builds(
+    CheckIn,
+    sensor_id=st.sampled_from(["a", "b", "c", "unknown"]),
+    boot_count=st.sampled_from([0, 1, 2**31 - 1]),
+    sequence=st.sampled_from([2, 3, 2**31 - 1]),
+    energy_j=st.floats(0, 15),
+    age_s=st.floats(0, 100),
+    last_job_round_id=st.integers(0, 1),
+    goodput_bps=st.dictionaries(st.sampled_from(["g", "second", "unknown"]), st.floats(1e3, 1e6)),
+    has_labels=st.booleans(),
+    profile=st.none(),
+)
+
+
+def queue_requests(log, requests):
+    queue = RequestQueue(log.partition.registry)
+    for sender, request in requests:
+        queue.add_request(sender, request, None)
+    return [(queued.sender, queued.request) for queued in queue.take_requests()]
+
+
+@settings(derandomize=True, deadline=None, max_examples=60)
+@given(st.lists(st.tuples(st.sampled_from(SENDERS), st.lists(CHECK_IN, max_size=4)), max_size=5))
+def test_each_check_in_is_answered_from_its_sensors_newest_report(groups):
+    log = start_round()
+    for sender in SENDERS[1:]:
+        log.connect_gateway(sender)
+    log.send_request(build_check_ins("abc"), SENDERS[2])
+    requests = queue_requests(log, [(sender, CheckIns(0, items)) for sender, items in groups])
+
+    segment, outcomes = build_segment(log.partition, log.view, requests, log.now_s)
+
+    candidates = {}
+    for (sender, items), outcome in zip(groups, outcomes, strict=True):
+        farm = log.partition.registry.farms[sender.farm_id]
+        for item, decision in zip(items, outcome.decisions, strict=True):
+            assert (decision.reason is DecisionReason.UNREGISTERED) == (item.sensor_id == "unknown")
+            if item.sensor_id in farm.sensors:
+                candidates.setdefault(farm.sensors[item.sensor_id], []).append((item, decision, farm, sender))
+    assert (segment.plan is None) == (not candidates)
+    if segment.plan is None:
+        return
+    reports, plan = segment.plan.unpack_arrays()
+    assert sorted(reports.rows["sensor"]) == sorted(candidates)
+    for row, goodput_bps, planned in zip(reports.rows, reports.goodput_bps, plan.decisions, strict=True):
+        entries = candidates[row["sensor"]]
+        item, _, farm, sender = max(entries, key=lambda entry: (entry[0].boot_count, entry[0].sequence))
+        assert row["gateway"] == farm.gateways[sender.name].index
+        assert all(row[name] == getattr(item, name) for name in row.dtype.names[2:])
+        expected_bps = [item.goodput_bps.get(name, 0.0) for name in farm.gateways]
+        assert goodput_bps.tolist() == [*expected_bps, 0.0][: len(goodput_bps)]
+        assert {entry[1].budget_j for entry in entries} == {planned["budget_j"]}
+
+
+def test_queued_check_in_uses_a_profile_that_is_committed_before_it():
+    log = start_round()
+    requests = queue_requests(log, [(GATEWAY, build_check_ins("az", profile=None))])
+    log.send_request(build_check_ins("z"))
+    _, (outcome,) = build_segment(log.partition, log.view, requests, log.now_s)
+    assert outcome.decisions[1].reason is not DecisionReason.UNREGISTERED
+
+
+def test_sensor_counts_once_per_round():
+    log = start_round()
+    log.send_request(build_check_ins("abzz"))
+    assert log.partition.position.counts.check_in_count == 4

@@ -1,0 +1,76 @@
+import pytest
+from msgspec.structs import replace
+
+from joulefed.coordinator.log.history import SKIP_INTERVAL, find_record
+from joulefed.coordinator.state import rounds
+from joulefed.coordinator.state.retention import choose_retained_round
+from tests.support.memory_log import MemoryLog, start_round
+from tests.support.messages import build_constant_batch
+
+
+async def test_round_short_of_quorum_stays_open_until_its_close_time_and_is_abandoned():
+    log = start_round()
+    log.send_request(build_constant_batch(1, 0, "ab"))
+    assert [rounds.is_closing_due(log.view, now_s) for now_s in (569.0, 570.0)] == [False, True]
+    summary = await log.end_round()
+    assert (summary.phase, summary.version, summary.abandon_reason) == ("abandoned", 0, "too_many_lost")
+
+
+async def test_quorum_saved_in_time_is_published_after_an_outage_as_a_missed_deadline():
+    log = start_round()
+    log.send_request(build_constant_batch(1, 0, "abc"))
+    log.now_s = 5000.0
+    summary = await log.end_round()
+    assert (summary.phase, summary.version, summary.is_deadline_missed) == ("published", 1, True)
+
+
+@pytest.mark.parametrize(("now_s", "expected_s"), [(905.0, 1800.0), (1500.0, 2400.0)])
+async def test_only_a_long_outage_shifts_the_schedule(now_s, expected_s):
+    log = start_round()
+    await log.end_round()
+    assert rounds.open_round(log.view, now_s, 0.0).next_open_at_s == expected_s
+
+
+async def test_sensors_poll_during_an_overdue_opening_and_sleep_during_a_pause():
+    log = start_round()
+    await log.end_round()
+    assert rounds.compute_wake_delay(log.view, 910.0) == rounds.OVERDUE_POLL_S
+    log.control = replace(log.control, is_paused=True)
+    assert rounds.compute_wake_delay(log.view, 910.0) == 890.0
+    assert not rounds.is_opening_due(log.view, 910.0)
+
+
+async def run_empty_rounds(round_count):
+    log = MemoryLog()
+    for _ in range(round_count):
+        log.open_round()
+        await log.end_round()
+    return log
+
+
+async def test_record_search_finds_every_round_across_skip_links():
+    log = await run_empty_rounds(2 * SKIP_INTERVAL + 3)
+    for round_id in range(log.entry.round_id + 1):
+        record = await find_record(
+            log.read_blob, log.entry.record, lambda item, newest_id=round_id: item.round_id > newest_id
+        )
+        assert record.summary.round_id == round_id
+
+
+@pytest.mark.parametrize(
+    ("retention_s", "quota_bytes", "expected"), [(4500, 1000, 0), (2700, 1000, 3), (4500, 30, 4), (0, 0, 5)]
+)
+async def test_retention_follows_age_and_quota_but_keeps_the_newest_rounds(
+    retention_s, quota_bytes, expected
+):
+    log = await run_empty_rounds(5)
+    log.open_round()
+    round_sizes = dict.fromkeys(range(1, 7), 10)
+    assert choose_retained_round(log.partition, round_sizes, retention_s, quota_bytes) == expected
+
+
+async def test_clock_jump_deletes_no_round():
+    log = await run_empty_rounds(5)
+    log.entry = replace(log.entry, next_open_at_s=30 * 86400.0)
+    log.open_round()
+    assert choose_retained_round(log.partition, {}, 7 * 86400.0, 1000) == 0

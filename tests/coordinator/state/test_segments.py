@@ -1,0 +1,95 @@
+from msgspec.structs import replace
+
+from joulefed.coordinator.log.formats import MIN_COMPRESSED_REPORT_COUNT, Segment
+from joulefed.coordinator.log.records import decode_stored
+from joulefed.coordinator.log.replay import replay_log, sum_round_updates
+from joulefed.coordinator.state.partition import Partition
+from joulefed.coordinator.state.segments import build_segment
+from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM, Accepted, Connect, Declare
+from joulefed.protocol.outcomes import DecisionReason, ErrorCode
+from joulefed.protocol.settings import ModelLayout
+from tests.support.memory_log import GATEWAY, MemoryLog, start_round
+from tests.support.messages import (
+    GATEWAY_PROFILE,
+    MODEL,
+    SENSOR_PROFILE,
+    build_check_ins,
+    build_constant_batch,
+)
+
+
+def test_repeated_check_in_repeats_the_job():
+    log = start_round()
+    assert log.assign_jobs("aa")[0].gateway_id == "g"
+    assert log.partition.position.counts.assigned_count == 3
+
+
+def test_discarded_segment_leaves_no_trace():
+    log, batch = start_round(), build_constant_batch(1, 0, "a")
+    build_segment(log.partition, log.view, [(GATEWAY, batch), (GATEWAY, build_check_ins("z"))], log.now_s)
+    assert isinstance(log.send_request(batch), Accepted)
+    assert (
+        log.send_request(build_check_ins("z", profile=None)).decisions[0].reason
+        is DecisionReason.UNREGISTERED
+    )
+
+
+def test_delayed_declaration_replaces_nothing_newer():
+    log = MemoryLog()
+    old_number, number = log.connect_gateway(), log.connect_gateway()
+    log.send_request(Declare(number, 5, replace(GATEWAY_PROFILE, capacity=1)))
+    log.send_request(Declare(number, 4, GATEWAY_PROFILE))
+    assert log.send_request(Declare(old_number, 9, GATEWAY_PROFILE)).code is ErrorCode.STALE_CONNECTION
+    assert log.partition.registry.find_gateway("farm", "g").entry.profile.capacity == 1
+
+
+def test_delayed_profile_replaces_nothing_newer():
+    log = start_round()
+    log.send_request(build_check_ins("a", sequence=9, profile=replace(SENSOR_PROFILE, train_j=7.0)))
+    log.send_request(build_check_ins("a", sequence=8))
+    assert log.partition.planner.explain_sensor(0, log.now_s).local_j >= 7.0
+
+
+def test_invalid_connections_are_rejected():
+    log = MemoryLog()
+    assert log.send_request(build_check_ins("a")).code is ErrorCode.STALE_CONNECTION
+    assert log.send_request(Connect(ModelLayout(1, 1))).code is ErrorCode.LAYOUT_MISMATCH
+    for index in range(MAX_GATEWAYS_PER_FARM):
+        log.connect_gateway(replace(GATEWAY, name=str(index)))
+    assert log.send_request(Connect(MODEL.layout)).code is ErrorCode.LIMIT_EXCEEDED
+
+
+async def test_replay_rebuilds_the_state_of_the_owner():
+    log = start_round()
+    follower = await replay_log(log.read_blob, Partition(0, MODEL.layout), log.partition.position.newest)
+    log.send_request(build_constant_batch(1, 0, "abc"))
+    await log.end_round()
+    log.open_round()
+    log.assign_jobs("abc")
+    log.send_request(build_constant_batch(2, 1, "ab", 0.125))
+    owner = log.partition
+
+    follower = await replay_log(log.read_blob, follower, owner.position.newest)
+
+    assert (follower.position, follower.registry, follower.receipts) == (
+        owner.position,
+        owner.registry,
+        owner.receipts,
+    )
+    assert follower.planner.get_budgets(log.now_s).tolist() == owner.planner.get_budgets(log.now_s).tolist()
+    recomputed = await sum_round_updates(log.read_blob, owner.position.update_segment, MODEL.layout)
+    assert follower.accumulator.sums[0, 0] == recomputed.sums[0, 0] == 0.25
+
+
+async def test_compressed_plan_is_replayed():
+    log = start_round([f"s{index}" for index in range(MIN_COMPRESSED_REPORT_COUNT)])
+    reply = log.send_request(build_check_ins(log.partition.registry.farms["farm"].sensors, profile=None))
+    newest = log.partition.position.newest
+    entry = decode_stored(log.blobs[newest], Segment).plan
+    assert entry.is_compressed and len(entry.unpack_assignments()) == 0
+    assert entry.unpack_arrays()[1].decisions["budget_j"].tolist() == [
+        item.budget_j for item in reply.decisions
+    ]
+    follower = await replay_log(log.read_blob, Partition(0, MODEL.layout), newest)
+    assert follower.position == log.partition.position
+    assert follower.planner.get_budgets(0.0).tolist() == log.partition.planner.get_budgets(0.0).tolist()

@@ -1,0 +1,54 @@
+import time
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from joulefed.coordinator.log.records import Head
+from joulefed.coordinator.state.takeover import REBALANCE_DELAY_S, TakeoverPolicy
+from joulefed.coordinator.worker.cluster_clock import ClusterClock
+from joulefed.protocol.codec import rank_replicas
+from tests.support.memory_log import MemoryLog
+
+NAMES = ["a", "b", "c"]
+
+
+def build_view(owner, revision):
+    return replace(MemoryLog().view, heads=[Head(owner=owner)], revisions={"partition/0": revision})
+
+
+def test_partitions_of_a_failed_replica_split_evenly():
+    rankings = [rank_replicas(NAMES, partition) for partition in range(12)]
+    assert Counter(next(name for name in ranking if name != "a") for ranking in rankings) == {"b": 6, "c": 6}
+
+
+def test_standbys_take_over_an_unchanged_head_in_rank_order():
+    policies = [TakeoverPolicy(name, NAMES, 0, 2.0) for name in "bc"]
+    assert [policy.schedule_takeover(build_view("a", 1), 10.0) for policy in policies] == [12.0, 13.0]
+    assert policies[0].schedule_takeover(build_view("a", 1), 11.0) == 12.0
+    assert policies[0].schedule_takeover(build_view("a", 2), 11.5) == 13.5
+
+
+def test_owner_gets_a_grace_period_after_a_store_outage():
+    policy = TakeoverPolicy("b", NAMES, 0, 2.0)
+    policy.schedule_takeover(build_view("a", 1), 10.0)
+    policy.record_failure()
+    assert policy.schedule_takeover(build_view("a", 1), 30.0) > 30.0
+
+
+def test_returning_replica_reclaims_its_partition_from_a_live_owner():
+    policy = TakeoverPolicy("a", NAMES, 0, 2.0)
+    due_s = [policy.schedule_takeover(build_view("b", time_s), time_s) for time_s in range(10)]
+    assert next(time_s for time_s in range(10) if due_s[time_s] <= time_s) == REBALANCE_DELAY_S
+
+
+@pytest.mark.parametrize(
+    ("age_s", "max_age_s", "expected_s"), [(3600, 0.5, 100), (-3600, 0.5, 100), (3600, float("inf"), 3700)]
+)
+def test_cluster_clock_ignores_a_skewed_wall_clock(monkeypatch, age_s, max_age_s, expected_s):
+    entry = replace(MemoryLog().entry, written_at_s=100.0, written_unix_s=1e6)
+    monkeypatch.setattr(time, "time", lambda: 1e6 + age_s)
+    monkeypatch.setattr(time, "monotonic", lambda: 7.0)
+    clock = ClusterClock(1.0)
+    clock.synchronize_with(entry, max_age_s)
+    assert clock.get_time() == expected_s

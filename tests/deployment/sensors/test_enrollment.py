@@ -1,0 +1,166 @@
+from pathlib import Path
+
+import pytest
+
+from joulefed.deployment.sensors.sensor_files import SensorFiles
+from joulefed.errors import InputError
+from joulefed.gateway.store.farm_store import FarmStore
+from joulefed.protocol.sensor_keys import derive_master_secret
+
+FILES = SensorFiles(Path("sensors"), "farm")
+INVENTORY = "dev_eui;Farm ID;plot_id\n007;farm;north\n1E5;farm;south\nx;other;north\n"
+
+
+@pytest.fixture
+def import_sensors(run_command):
+    def run_import(*options, text=INVENTORY, gateway="a"):
+        Path("sensors.csv").write_text(text)
+        return run_command("sensor", "import", "sensors.csv", *options, gateway=gateway)
+
+    return run_import
+
+
+def read_records(gateway="a"):
+    with FarmStore(Path(gateway)) as store:
+        return {record.sensor_id: record for record in store.list_sensors()}
+
+
+def test_import_issues_private_secrets_that_the_gateway_does_not_hold(import_sensors):
+    assert import_sensors()["new_count"] == 2
+    records = read_records()
+    assert {sensor_id: record.plot_id for sensor_id, record in records.items()} == {
+        "007": "north",
+        "1E5": "south",
+    }
+    secret = FILES.find_config("007").secret
+    assert (
+        records["007"].master_secret == derive_master_secret(secret, "a", 0) != records["1E5"].master_secret
+    )
+    assert FILES.get_path("007").stat().st_mode & 0o777 == 0o600
+    assert not any(secret in path.read_bytes() for path in Path("a").iterdir())
+
+
+def test_repeated_import_keeps_keys_and_changes_a_slice_only_with_its_plot(import_sensors):
+    import_sensors()
+    before = read_records()
+    assert import_sensors(text=INVENTORY.replace("south", "east"))["new_count"] == 0
+    after = read_records()
+    assert after["007"] == before["007"]
+    assert after["1E5"].master_secret == before["1E5"].master_secret
+    assert after["1E5"].blocks != before["1E5"].blocks
+
+
+def test_import_with_the_wrong_directory_locks_no_sensor_out(import_sensors):
+    import_sensors()
+    import_sensors("--sensor-directory", "unrelated", gateway="b")
+    before = read_records()
+    for directory in ("empty", "unrelated"):
+        with pytest.raises(InputError, match="does not hold its secret"):
+            import_sensors("--sensor-directory", directory)
+    assert read_records() == before
+
+
+def test_replacement_inherits_the_slice_on_every_gateway(import_sensors, run_command):
+    for gateway in "ab":
+        import_sensors(text="sensor_id\nold\n", gateway=gateway)
+    old, old_secret = read_records()["old"], FILES.find_config("old").secret
+    assert run_command("sensor", "replace", "old", "new")["other_gateways"] == ["b"]
+    run_command("sensor", "replace", "old", "new", gateway="b")
+    import_sensors("--key-generation", "1", text="sensor_id\nnew\n", gateway="spare")
+
+    config = FILES.find_config("new")
+    assert config.secret != old_secret
+    assert [address.uri for address in config.gateways] == ["coap://127.0.0.1:5683", "coap://127.0.0.1:5684"]
+    for name, gateway_id, generation in (("a", "a", 0), ("b", "b", 0), ("spare", "a", 1)):
+        (record,) = read_records(name).values()
+        assert (record.sensor_id, record.plot_id, record.blocks) == ("new", old.plot_id, old.blocks)
+        assert record.master_secret == derive_master_secret(config.secret, gateway_id, generation)
+
+
+def test_key_generation_never_decreases(import_sensors):
+    import_sensors("--key-generation", "2")
+    import_sensors()
+    assert read_records()["007"].key_generation == 2
+    with pytest.raises(InputError, match="key_generation=1 is below"):
+        import_sensors("--key-generation", "1")
+
+
+def test_retired_secret_is_never_enrolled_again(import_sensors, run_command):
+    import_sensors()
+    retired = read_records()["007"]
+    run_command("sensor", "retire", "007")
+    assert list(read_records()) == ["1E5"]
+    import_sensors()
+    assert read_records()["007"].master_secret != retired.master_secret
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        (("retire", "007", "absent"), "'absent' is not enrolled"),
+        (("replace", "absent", "new"), "'absent' is not enrolled"),
+        (("replace", "007", "007"), "already enrolled"),
+        (("replace", "007", "1E5"), "already enrolled on plot 'south'"),
+        (("replace", "007", ""), "printable characters"),
+        (("import", "sensors.csv", "--gateway-uri", "gateway"), "--gateway-uri"),
+    ],
+)
+def test_refused_command_changes_nothing(import_sensors, run_command, arguments, message):
+    import_sensors()
+    before = read_records(), sorted(FILES.directory.iterdir())
+    with pytest.raises(InputError, match=message):
+        run_command("sensor", *arguments)
+    assert (read_records(), sorted(FILES.directory.iterdir())) == before
+
+
+def test_ids_stay_text_in_file_names(import_sensors):
+    sensor_ids = ["../escape", "..", "a/b", "a%2Fb", "葡" * 64]
+    import_sensors(text="\n".join(["sensor_id", *sensor_ids]))
+    assert len(list(FILES.directory.glob("*.toml"))) == len(sensor_ids)
+    assert [FILES.find_config(sensor_id).sensor_id for sensor_id in sensor_ids] == sensor_ids
+
+
+ENERGY_HEADER = "sensor_id,energy_j,battery_percent,battery_capacity_j,voltage_mv,capacitance_f,cutoff_mv,"
+ENERGY_HEADER += "service_life_days,installed_on\n"
+
+
+def test_every_gauge_unit_reaches_the_gateway_and_a_new_cell_restarts_its_life(import_sensors, run_command):
+    import_sensors(
+        text=ENERGY_HEADER + "j,7\npercent,,50,40\nvolts,,,,3000,2,1000\ncell,,100,1000,,,,100,2025-01-01"
+    )
+    records = read_records()
+    installed_s = records["cell"].energy.installed_unix_s
+    energies_j = {
+        sensor_id: record.energy.compute_available_energy(
+            *FILES.find_config(sensor_id).get_energy_level(), installed_s
+        )
+        for sensor_id, record in records.items()
+    }
+    assert energies_j == pytest.approx({"j": 7, "percent": 20, "volts": 8, "cell": 10})
+    run_command("sensor", "replace", "cell", "new")
+    assert read_records()["new"].energy.installed_unix_s > installed_s
+
+
+@pytest.mark.parametrize(
+    ("row", "message"),
+    [
+        ("s,,50", "battery_percent: .* requires the sensor's battery_capacity_j"),
+        ("s,,101,40", "battery_percent: .* exceeds 100"),
+        ("s,7,50,40", "energy_j: .* fill only one"),
+        ("s,,,0", "battery_capacity_j: '0' is not positive"),
+        ("s,,50,40,,,,100", "service_life_days: .* installed_on"),
+    ],
+)
+def test_unusable_gauge_is_named_by_row_and_column(import_sensors, row, message):
+    with pytest.raises(InputError, match=f"row 2, column {message}"):
+        import_sensors(text=ENERGY_HEADER + row)
+
+
+def test_observations_import_corrects_rows_and_names_unmatched_plots(import_sensors, run_command):
+    import_sensors()
+    for value in (0, 1):
+        Path("scouting.csv").write_text(f"plot_id,date,value\nnorth,2025-06-30,{value}\nSouth,2025-06-30,1\n")
+        result = run_command("gateway", "observations", "import", "scouting.csv")
+    assert (result["plots_without_sensors"], result["plots_without_observations"]) == (["South"], ["south"])
+    with FarmStore(Path("a")) as store:
+        assert store.read_observations("north").values.tolist() == [1]

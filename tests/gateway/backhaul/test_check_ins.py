@@ -1,0 +1,143 @@
+import asyncio
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from joulefed.client.gateway import RequestRejectedError
+from joulefed.errors import InputError, UnavailableError
+from joulefed.gateway.backhaul import check_ins
+from joulefed.gateway.hooks import GatewayHooks
+from joulefed.gateway.store.farm_store import FarmStore
+from joulefed.learning.series import encode_readings
+from joulefed.protocol.codec import encode_message
+from joulefed.protocol.messages import CheckIns, Decision, Declare, Message
+from joulefed.protocol.outcomes import DecisionReason, ErrorCode, Mode, RoundPhase
+from joulefed.protocol.sensor_energy import DAY_S, EnergyStorage, EnergyUnit
+from joulefed.protocol.sensor_messages import CheckInReply
+from joulefed.sensor.requests import send_request
+from tests.support.gateway_farm import CHECK_IN, START_S, create_readings
+from tests.support.waiting import wait_until
+
+
+class ReadingsRecorder(GatewayHooks):
+    def __init__(self):
+        self.readings = {}
+
+    def record_readings(self, sensor_id, readings):
+        self.readings[sensor_id] = readings
+
+
+RECENT_READINGS = encode_readings(create_readings(4))
+
+
+async def send_check_in(farm, sensor_id="a", **changes):
+    return await send_request(farm.open_channel(sensor_id), replace(CHECK_IN, **changes), CheckInReply)
+
+
+async def test_waiting_check_ins_share_one_request_and_get_their_own_decisions(farm):
+    sensor_ids = [f"sensor-{index}" for index in range(50)]
+    farm.enroll_sensors(*sensor_ids)
+    for index, sensor_id in enumerate(sensor_ids):
+        farm.coordinator.decisions[sensor_id] = Decision(Mode.SIT_OUT, DecisionReason.STANDBY, wait_s=index)
+    farm.coordinator.set_outage(CheckIns)
+    await farm.start_gateway(hooks=(recorder := ReadingsRecorder()))
+    replies = asyncio.gather(
+        *(send_check_in(farm, name, recent_readings=RECENT_READINGS) for name in sensor_ids)
+    )
+    await wait_until(lambda: len(recorder.readings) == 50)
+    farm.coordinator.set_outage()
+
+    assert [reply.decision.wait_s for reply in await replies] == list(range(50))
+    assert len(farm.coordinator.list_requests(CheckIns)) <= check_ins.MAX_REQUESTS_IN_FLIGHT + 1
+    assert all(item.age_s > CHECK_IN.age_s for item in farm.coordinator.list_check_ins())
+
+
+async def test_outage_is_answered_without_the_backhaul_and_readings_stay_on_the_gateway(farm, monkeypatch):
+    farm.coordinator.set_outage(Message)
+    await farm.start_gateway(hooks=(recorder := ReadingsRecorder()))
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="did not answer"):
+        patch.setattr(check_ins, "BACKHAUL_TIMEOUT_S", 0.01)
+        await send_check_in(farm)
+    with pytest.raises(UnavailableError, match="coordinator is unreachable"):
+        await send_check_in(farm, "b", recent_readings=RECENT_READINGS)
+    assert recorder.readings == {"b": RECENT_READINGS}
+
+    farm.coordinator.set_outage()
+    await farm.gateways["gateway"].is_declared.wait()
+    assert (await send_check_in(farm, "c", recent_readings=RECENT_READINGS)).round_id == 1
+    assert [item.sensor_id for item in farm.coordinator.list_check_ins()] == ["c"]
+    assert RECENT_READINGS[-8:] not in encode_message(farm.coordinator.requests)
+
+
+async def test_other_layout_sits_out_without_reaching_the_coordinator(farm):
+    await farm.start_gateway()
+    reply = await send_check_in(farm, layout=(32, 128))
+    assert reply.decision == Decision(Mode.SIT_OUT, DecisionReason.LAYOUT_MISMATCH)
+    assert farm.coordinator.list_check_ins() == []
+
+
+async def test_running_gateway_reloads_observations_and_retired_sensors(farm):
+    farm.enroll_sensors("d", plot_id="unscouted")
+    gateway = await farm.start_gateway()
+    await send_check_in(farm, "d")
+    retired_channel = farm.open_channel("a")
+    await send_request(retired_channel, CHECK_IN, CheckInReply)
+    with FarmStore(farm.directory / "gateway") as store:
+        assert store.remove_sensors(["a", "unknown"]) == 1
+        store.add_observations([("unscouted", 1000, 1.0)])
+    await wait_until(lambda: gateway.farm.observations["unscouted"])
+
+    await send_check_in(farm, "d")
+    assert [item.has_labels for item in farm.coordinator.list_check_ins()] == [False, True, True]
+    with pytest.raises(UnavailableError, match="Security context not found"):
+        await send_request(retired_channel, CHECK_IN, CheckInReply)
+
+
+async def test_sensor_whose_readings_follow_every_observation_has_no_labels(farm):
+    await farm.start_gateway()
+    await send_check_in(farm, oldest_reading_unix_s=START_S)
+    await send_check_in(farm, oldest_reading_unix_s=START_S + 8 * 86400)
+    assert [item.has_labels for item in farm.coordinator.list_check_ins()] == [True, False]
+
+
+async def test_poll_after_the_round_closed_is_answered_locally_once(farm):
+    farm.coordinator.decisions["a"] = Decision(Mode.SIT_OUT, DecisionReason.STANDBY, wait_s=60.0)
+    gateway = await farm.start_gateway()
+    await send_check_in(farm)
+    farm.coordinator.update_status(phase=RoundPhase.PUBLISHED, version=1)
+    await wait_until(lambda: gateway.model and gateway.model.version == 1)
+
+    reply = await send_check_in(farm, profile=None)
+    assert (reply.round_id, reply.decision.reason) == (1, DecisionReason.ROUND_NOT_OPEN)
+    assert len(farm.coordinator.list_check_ins()) == 1
+    await send_check_in(farm, profile=None)
+    assert len(farm.coordinator.list_check_ins()) == 2
+
+
+async def test_unregistered_sensor_makes_the_gateway_declare_again(farm):
+    farm.coordinator.decisions["a"] = Decision(Mode.SIT_OUT, DecisionReason.UNREGISTERED)
+    await farm.start_gateway()
+    await send_check_in(farm, profile=None)
+    await wait_until(lambda: len(farm.coordinator.list_requests(Declare)) == 2)
+
+
+async def test_coordinator_that_forgot_the_gateway_makes_it_declare_again(farm):
+    farm.coordinator.scripted_replies[CheckIns] = RequestRejectedError(ErrorCode.STALE_CONNECTION, "unknown")
+    await farm.start_gateway()
+    with pytest.raises(UnavailableError, match="stale_connection"):
+        await send_check_in(farm)
+    await wait_until(lambda: len(farm.coordinator.list_requests(Declare)) == 2)
+
+
+async def test_gauge_is_converted_with_the_enrolled_storage(farm):
+    installed_unix_s = time.time() - 99 * DAY_S
+    cell = EnergyStorage(
+        battery_capacity_j=1000.0, service_life_days=1000.0, installed_unix_s=installed_unix_s
+    )
+    farm.enroll_sensors("a", energy=cell)
+    await farm.start_gateway()
+    await send_check_in(farm, energy_level=95.0, energy_unit=EnergyUnit.BATTERY_PERCENT)
+    with pytest.raises(InputError, match="voltage_mv=2500 requires the sensor's capacitance_f"):
+        await send_check_in(farm, energy_level=2500.0, energy_unit=EnergyUnit.CAPACITOR_MILLIVOLTS)
+    assert [item.energy_j for item in farm.coordinator.list_check_ins()] == [pytest.approx(50.0, abs=0.1)]

@@ -1,0 +1,112 @@
+import math
+import time
+
+import aiohttp
+import numpy as np
+import pytest
+import structlog.testing
+from msgspec.structs import replace
+
+from joulefed.gateway.forecast.page import render_forecast_page
+from joulefed.gateway.forecast.risk import STALE_AGE_S, Forecast, PlotForecast, compute_forecast
+from joulefed.gateway.forecast.server import ForecastServer
+from joulefed.gateway.store.farm_store import SensorRecord
+from joulefed.gateway.store.model_cache import CachedModel
+from joulefed.gateway.store.recent_readings import FILE_NAME, MAX_ROW_COUNT, RecentReadings
+from joulefed.learning.series import Readings, encode_readings
+from tests.support.gateway_farm import TRAINER, GatewayFarm
+
+NOW_S = 1_750_000_000
+
+
+def create_readings(times_s):
+    return Readings(np.array(times_s), np.full((len(times_s), 2), 20, np.float32))
+
+
+def compute_plots(*sensors):
+    """Each sensor is (plot_id, block, age_s). The logit of block 1 is 1, and that of block 2 is 2."""
+    values = np.zeros((3, 256), np.float32)
+    values[:, 0] = 0, 1, 2
+    records, readings = [], {}
+    for index, (plot_id, block, age_s) in enumerate(sensors):
+        blocks = np.array([0, block], "<u4").tobytes()
+        records.append(SensorRecord(sensor_id=str(index), plot_id=plot_id, blocks=blocks, master_secret=b""))
+        if age_s is not None:
+            readings[str(index)] = create_readings([NOW_S - age_s - 80_000, NOW_S - age_s])
+    return compute_forecast(TRAINER, CachedModel(4, np.arange(3), values), records, readings, NOW_S).plots
+
+
+def compute_risk(logit):
+    return 1 / (1 + math.exp(-logit))
+
+
+def test_plots_are_ranked_by_the_mean_of_their_sensors():
+    assert compute_plots(
+        ("silent", 1, None), ("a", 1, 60), ("a", 2, 600), ("b", 2, 0), ("uncached", 3, 0)
+    ) == [
+        PlotForecast("b", pytest.approx(compute_risk(2)), 0, 1),
+        PlotForecast("a", pytest.approx((compute_risk(1) + compute_risk(2)) / 2), 600, 2),
+        PlotForecast("silent"),
+        PlotForecast("uncached"),
+    ]
+
+
+def test_stale_sensor_counts_only_if_the_plot_has_no_newer_one():
+    age_s = 2 * STALE_AGE_S
+    assert compute_plots(("a", 1, 0), ("a", 2, age_s), ("b", 2, age_s)) == [
+        PlotForecast("b", pytest.approx(compute_risk(2)), age_s, 1),
+        PlotForecast("a", pytest.approx(compute_risk(1)), 0, 1),
+    ]
+
+
+def test_page_shows_names_as_text_and_marks_stale_and_untrained_results():
+    forecast = Forecast(NOW_S, 0, [PlotForecast("<script>", 0.256, 5 * 86400, 1), PlotForecast("<script>2")])
+    page = render_forecast_page("<script>3", forecast, is_probability=True)
+    assert "<script>" not in page
+    assert all(text in page for text in ("&lt;script&gt;", "26%", "5 days (stale)", "No round has trained"))
+    assert "<td>0.256<" in render_forecast_page("farm", forecast, is_probability=False)
+
+
+def test_recent_readings_are_merged_bounded_and_immune_to_future_times(tmp_path):
+    store = RecentReadings(tmp_path, TRAINER)
+    for times_s in (
+        [NOW_S - 90_000, NOW_S - 10],
+        [NOW_S - 10, NOW_S],
+        [int(time.time()) + 10**6],
+        [NOW_S - 20],
+    ):
+        store.record_readings("s", encode_readings(create_readings(times_s)))
+    assert store.by_sensor["s"].times_s.tolist() == [NOW_S - 20, NOW_S - 10, NOW_S]
+    store.record_readings("s", encode_readings(create_readings(range(NOW_S, NOW_S + 5000))))
+    assert store.by_sensor["s"].times_s.tolist() == list(range(NOW_S, NOW_S + 5000))[-MAX_ROW_COUNT:]
+
+
+async def test_recent_readings_of_enrolled_sensors_survive_a_restart(tmp_path):
+    store = RecentReadings(tmp_path, TRAINER)
+    for sensor_id in ("enrolled", "retired"):
+        store.record_readings(sensor_id, encode_readings(create_readings([NOW_S])))
+    await store.save_changes({"enrolled"})
+    np.testing.assert_equal(
+        RecentReadings(tmp_path, TRAINER).by_sensor, {"enrolled": create_readings([NOW_S])}
+    )
+    (tmp_path / FILE_NAME).write_bytes(b"damaged")
+    assert RecentReadings(tmp_path, TRAINER).by_sensor == {}
+
+
+async def test_server_answers_local_host_names_only(tmp_path):
+    expected_statuses = {"127.0.0.1": 200, "localhost:80": 200, "pi.local": 200, "a.example": 403}
+    async with GatewayFarm(tmp_path) as farm, aiohttp.ClientSession() as session:
+        farm.enroll_sensors("s")
+        gateway = await farm.start_gateway()
+        server = ForecastServer(
+            replace(gateway._config, forecast_port=0), gateway, RecentReadings(tmp_path, TRAINER)
+        )
+        with structlog.testing.capture_logs() as events:
+            async with server.serve_forecast():
+                port = next(event["port"] for event in events if event["event"] == "serving_forecast")
+                for host, status in expected_statuses.items():
+                    async with session.get(
+                        f"http://127.0.0.1:{port}/forecast.json", headers={"Host": host}
+                    ) as response:
+                        assert response.status == status
+                        assert ("plot_id" in await response.text()) == (status == 200)

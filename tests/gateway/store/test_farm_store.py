@@ -1,0 +1,33 @@
+import pytest
+
+from joulefed.errors import InputError
+from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
+from joulefed.learning.series import MAX_OBSERVATION_COUNT
+
+
+def test_newest_observations_are_returned_in_order_with_corrections(tmp_path):
+    plot_id = "north'; DROP TABLE observations; --"
+    with FarmStore(tmp_path) as store:
+        store.add_observations((plot_id, time_s, 0.0) for time_s in reversed(range(100)))
+        store.add_observations([(plot_id, 99, 1.0), ("south", 500, 1.0)])
+        observations = store.read_observations(plot_id)
+    assert observations.times_s.tolist() == list(range(100 - MAX_OBSERVATION_COUNT, 100))
+    assert observations.values[-2:].tolist() == [0.0, 1.0]
+
+
+@pytest.mark.parametrize(("time_s", "value"), [(-1, 0.0), (2**32, 0.0), (5, float("nan")), (5, 1e39)])
+def test_invalid_observation_stores_no_row(tmp_path, time_s, value):
+    with FarmStore(tmp_path) as store:
+        with pytest.raises(InputError, match=f"plot_id='north': time_s={time_s}"):
+            store.add_observations([("north", 1, 1.0), ("north", time_s, value)])
+        assert len(store.read_observations("north").times_s) == 0
+
+
+def test_overlong_sensor_id_is_refused(tmp_path):
+    with FarmStore(tmp_path) as store, pytest.raises(InputError, match="length <= 64"):
+        store.add_sensors([SensorRecord(sensor_id="x" * 65, plot_id="", blocks=b"", master_secret=b"")])
+
+
+def test_files_with_keys_are_private(tmp_path):
+    with FarmStore(tmp_path):
+        assert {path.stat().st_mode & 0o077 for path in tmp_path.iterdir()} == {0}

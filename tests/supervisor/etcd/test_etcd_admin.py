@@ -1,0 +1,26 @@
+"""Maintenance of a real etcd member."""
+
+import asyncio
+import contextlib
+
+from joulefed.supervisor.etcd.admin import MIN_DEFRAGMENT_BYTES, EtcdAdmin, retry_until_available
+from joulefed.tls import create_client_context
+
+
+async def test_compaction_and_defragmentation_return_the_space_of_old_revisions(cluster, operator):
+    config = cluster.replica_configs["replica-1"]
+    database = config.data_directory / "etcd/member/snap/db"
+    admin = EtcdAdmin(config, create_client_context(config.tls))
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(admin.close)
+
+        async def write_value(value):
+            await retry_until_available(lambda: admin.own_store.compare_and_swap({}, {"padding": value}))
+
+        while database.stat().st_size < 3 * MIN_DEFRAGMENT_BYTES:
+            await write_value(bytes(2**18))
+        await write_value(b"")
+        async with asyncio.timeout(120):
+            while database.stat().st_size >= 2 * MIN_DEFRAGMENT_BYTES:
+                await retry_until_available(admin.defragment_if_sparse)
+                await asyncio.sleep(0.5)

@@ -1,0 +1,109 @@
+"""The start gate's state machine."""
+
+from itertools import combinations
+
+import pytest
+from msgspec.structs import replace
+
+from joulefed.supervisor.start_gate.gate import (
+    GateState,
+    Inspected,
+    Phase,
+    RaftPosition,
+    Signal,
+    apply_event,
+    list_starting_pairs,
+)
+from tests.supervisor.start_gate.gate_model import GateModel, LostWriteError
+
+POSITION = RaftPosition("cluster", term=2, index=10)
+
+
+def test_no_interleaving_loses_a_write_or_prevents_recovery():
+    exploration = GateModel().explore_states()
+    print(f"state_count={exploration.state_count}")
+    assert exploration.unrecoverable_states[:1] == []
+
+
+def start_without_permission(state, event, generation):
+    state = apply_event(state, event, generation)
+    return apply_event(state, Signal.VOUCHED, state.generation) if isinstance(event, Inspected) else state
+
+
+def keep_permissions_after_answering(state, event, generation):
+    return state if event is Signal.POSITION_REQUESTED else apply_event(state, event, generation)
+
+
+def reply_while_running(state, event, generation):
+    if event is Signal.POSITION_REQUESTED:
+        return replace(state, generation=generation + 1)
+    return apply_event(state, event, generation)
+
+
+def choose_all_replicas(positions):
+    return [tuple(positions)]
+
+
+def choose_any_usable_pair(positions):
+    return list(combinations([name for name, position in positions.items() if position], 2))
+
+
+def choose_first_two_replicas(positions):
+    return [tuple(positions)[:2]]
+
+
+@pytest.mark.parametrize(
+    ("function_name", "planted_bug"),
+    [
+        ("apply_event", start_without_permission),
+        ("apply_event", keep_permissions_after_answering),
+        ("apply_event", reply_while_running),
+        ("list_starting_pairs", choose_all_replicas),
+        ("list_starting_pairs", choose_first_two_replicas),
+        ("list_starting_pairs", choose_any_usable_pair),
+    ],
+)
+def test_exploration_finds_the_write_that_a_planted_bug_loses(function_name, planted_bug):
+    with pytest.raises(LostWriteError):
+        GateModel(**{function_name: planted_bug}).explore_states()
+
+
+def test_exploration_finds_the_deadlock_if_the_last_voter_keeps_running():
+    assert GateModel(is_last_running_voter=lambda _: False).explore_states().unrecoverable_states
+
+
+def test_event_from_an_earlier_generation_is_ignored():
+    for phase in Phase:
+        state = GateState(7, phase, POSITION)
+        assert all(apply_event(state, event, 6) is state for event in [*Signal, Inspected(POSITION)])
+
+
+@pytest.mark.parametrize("signal", [Signal.VOUCHED, Signal.START_GRANTED])
+@pytest.mark.parametrize("phase", [Phase.INSPECTING, Phase.WAITING, Phase.JOINING])
+def test_member_without_data_never_starts_under_its_old_id(phase, signal):
+    state = GateState(0, phase)
+    assert apply_event(state, signal, 0) is state
+
+
+def test_data_that_etcd_rejects_twice_is_rebuilt():
+    state, phases = GateState(0), []
+    for _ in range(3):
+        for event in (Inspected(POSITION), Signal.EPOCH_COMMITTED):
+            state = apply_event(state, event, state.generation)
+        phases.append(state.phase)
+        state = apply_event(state, Signal.DATA_REJECTED, state.generation)
+    assert phases == [Phase.STARTING, Phase.STARTING, Phase.JOINING]
+
+
+def test_term_takes_precedence_over_index():
+    positions = {"a": replace(POSITION, term=1, index=99), "b": POSITION, "c": replace(POSITION, index=11)}
+    assert list_starting_pairs(positions) == [("c", "b"), ("c", "a")]
+
+
+def test_disk_of_another_cluster_is_not_chosen():
+    positions = {"a": RaftPosition("before-restore", term=9, index=999), "b": POSITION, "c": POSITION}
+    assert list_starting_pairs(positions) == [("b", "c")]
+
+
+def test_nothing_starts_after_two_disks_are_lost():
+    assert list_starting_pairs({"a": POSITION, "b": None, "c": None}) == []

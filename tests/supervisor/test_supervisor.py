@@ -1,0 +1,138 @@
+"""The start gate on real etcd members."""
+
+import asyncio
+import contextlib
+import shutil
+import socket
+
+import psutil
+import pytest
+
+from joulefed.audit.auditor import audit_cluster
+from joulefed.errors import UnavailableError
+from joulefed.storage.etcd_store import EtcdStore
+from joulefed.supervisor.directory_lock import lock_data_directory
+from joulefed.supervisor.start_gate.client import GateClient
+from joulefed.supervisor.start_gate.gate import Phase
+from joulefed.tls import create_client_context
+from tests.support.live_cluster import create_cluster, publish_round
+
+FIRST, SECOND, THIRD = NAMES = ("replica-1", "replica-2", "replica-3")
+
+
+async def call_member(cluster, name, path, body):
+    config = cluster.replica_configs[name]
+    store = EtcdStore([config.address.etcd_client_url], create_client_context(config.tls))
+    try:
+        return await store.call_api(path, body, timeout_s=30.0)
+    finally:
+        await store.close()
+
+
+async def wait_for_gate(cluster, name, phase, text=""):
+    async with GateClient(cluster.client_config.tls) as client, asyncio.timeout(60):
+        while True:
+            with contextlib.suppress(UnavailableError):
+                status = await client.fetch_status(cluster.replica_configs[name].address)
+                if status.state is phase and text in status.detail:
+                    return
+            await asyncio.sleep(0.1)
+
+
+async def vouch_for_disk(cluster, name):
+    config = cluster.replica_configs[name]
+    async with GateClient(config.tls, timeout_s=30.0) as client:
+        await client.vouch_for_disk(config.address)
+
+
+async def check_recovery(cluster, operator, gateway, batch, accepted):
+    """Start every replica, and check that all three vote and that the published round is intact."""
+    cluster.start()
+    assert (await operator.wait_until_ready(120.0)).model_version == batch.base_version + 1
+    assert {refusal.receipt for refusal in (await gateway.send_request(batch)).refusals} == {accepted.receipt}
+    members = (await call_member(cluster, FIRST, "/v3/cluster/member/list", {}))["members"]
+    assert sorted(member["name"] for member in members if not member.get("isLearner")) == list(NAMES)
+    assert (await audit_cluster(cluster.client_config)).violations == []
+
+
+async def test_old_disk_and_lagging_replica_wait_for_the_newest(cluster, operator, gateway, tmp_path):
+    data_directory = cluster.replica_configs[SECOND].data_directory
+    cluster.kill_replica(SECOND)
+    shutil.copytree(data_directory, tmp_path / "old")
+    cluster.start()
+    await operator.wait_until_ready()
+    cluster.kill_replica(FIRST)
+    saved = await publish_round(operator, gateway)
+
+    cluster.kill_replica(SECOND)
+    cluster.kill_replica(THIRD)
+    shutil.rmtree(data_directory)
+    shutil.move(tmp_path / "old", data_directory)
+    cluster.start_replica(FIRST)
+    cluster.start_replica(SECOND)
+    await wait_for_gate(cluster, FIRST, Phase.WAITING, f"{SECOND} (waiting) and {THIRD} (unreachable)")
+    await check_recovery(cluster, operator, gateway, *saved)
+
+
+async def test_last_running_replica_lets_an_empty_and_a_restarted_one_rejoin(cluster, operator, gateway):
+    cluster.kill_replica(SECOND)
+    saved = await publish_round(operator, gateway)
+    cluster.kill_replica(FIRST)
+    shutil.rmtree(cluster.replica_configs[FIRST].data_directory)
+    cluster.start_replica(FIRST)
+    await wait_for_gate(cluster, FIRST, Phase.WAITING, "no usable etcd data")
+    with pytest.raises(UnavailableError, match="does not apply"):
+        await vouch_for_disk(cluster, FIRST)
+    await check_recovery(cluster, operator, gateway, *saved)
+
+
+async def test_member_with_a_silently_changed_value_is_rebuilt(cluster, operator, gateway):
+    await operator.revoke_certificates(["abcdef0123456789"])
+    saved = await publish_round(operator, gateway)
+    cluster.processes[THIRD].terminate()
+    cluster.processes[THIRD].wait()
+    database = cluster.replica_configs[THIRD].data_directory / "etcd/member/snap/db"
+    content = database.read_bytes()
+    assert b"abcdef0123456789" in content
+    database.write_bytes(content.replace(b"abcdef0123456789", b"abcdef0123456780"))
+    await check_recovery(cluster, operator, gateway, *saved)
+    replies = [await call_member(cluster, name, "/v3/kv/range", {"key": b"control"}) for name in NAMES]
+    assert replies[0]["kvs"] == replies[1]["kvs"] == replies[2]["kvs"]
+
+
+async def test_vouched_replica_serves_while_another_is_gone(cluster, operator, gateway):
+    cluster.kill_replica(THIRD)
+    cluster.kill_replica(SECOND)
+    cluster.start_replica(SECOND)
+    await wait_for_gate(cluster, SECOND, Phase.WAITING, "joulefed cluster vouch --config")
+    await vouch_for_disk(cluster, SECOND)
+    await check_recovery(cluster, operator, gateway, *await publish_round(operator, gateway))
+
+
+async def test_two_replicas_form_a_quorum_while_the_third_cannot_bind(tmp_path):
+    with create_cluster(tmp_path) as cluster:
+        address = cluster.replica_configs[FIRST].address
+        with socket.create_server((address.host, address.port + 1)):
+            cluster.start()
+            for name in (SECOND, THIRD):
+                await wait_for_gate(cluster, name, Phase.SERVING)
+
+
+async def test_children_end_with_a_killed_supervisor(cluster, operator):
+    cluster.processes[FIRST].kill()
+    cluster.processes[FIRST].wait()
+    with lock_data_directory(cluster.replica_configs[FIRST].data_directory, timeout_s=60.0):
+        pass  # etcd and the workers hold the lock while they live.
+
+
+@pytest.mark.parametrize("program", ["etcd", "worker"])
+async def test_killed_child_is_restarted_in_a_new_epoch(cluster, operator, program):
+    epoch_before = await call_member(cluster, FIRST, "/v3/kv/range", {"key": b"epoch"})
+    supervisor = psutil.Process(cluster.processes[SECOND].pid)
+    children = {"etcd" if child.name() == "etcd" else "worker": child for child in supervisor.children()}
+    children[program].kill()
+    children["worker"].wait(60.0)
+    await operator.wait_until_ready()
+    assert (await call_member(cluster, FIRST, "/v3/kv/range", {"key": b"epoch"}))["kvs"] != epoch_before[
+        "kvs"
+    ]
