@@ -13,7 +13,7 @@ from joulefed.client.calls import create_session
 from joulefed.config import ReplicaConfig
 from joulefed.deployment.local import LocalCluster
 from joulefed.protocol.settings import RoundSettings
-from joulefed.storage.blobs import BlobKind
+from joulefed.storage.refs import BlobKind
 from joulefed.storage.replication import ReplicatedBlobStore
 from joulefed.tls import create_client_context, create_server_context
 from load.command_line import run_benchmark

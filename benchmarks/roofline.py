@@ -21,10 +21,12 @@ from joulefed.deployment.certificates import Authority
 from joulefed.deployment.local import LOOPBACK_HOST
 from joulefed.planner.types import DECISION_DTYPE, REPORT_DTYPE
 from joulefed.protocol.codec import decode_request, encode_message
+from joulefed.protocol.identity import Role
 from joulefed.protocol.messages import CheckIn, CheckIns, Decision
 from joulefed.protocol.outcomes import DecisionReason, Mode
-from joulefed.storage.blobs import BlobKind, BlobRef, LocalBlobStore, compute_digest
-from joulefed.tls import Role, create_client_context, create_server_context
+from joulefed.storage.blobs import LocalBlobStore, compute_digest
+from joulefed.storage.refs import BlobKind, BlobRef
+from joulefed.tls import create_client_context, create_server_context
 from load.command_line import run_benchmark
 from load.testbed import REPLICA_COUNT
 

@@ -2,29 +2,11 @@
 
 import ssl
 from collections.abc import Mapping, Sequence
-from enum import StrEnum
 from typing import Any
-
-import msgspec
 
 from joulefed.config import TlsFiles
 from joulefed.errors import InputError
-
-
-class Role(StrEnum):
-    REPLICA = "replica"
-    GATEWAY = "gateway"
-    OPERATOR = "operator"
-    READ_ONLY = "read-only"
-
-
-class Identity(msgspec.Struct, frozen=True):
-    """A certificate's subject: OU is `role`, CN is `name`, and O is a gateway's `farm_id`."""
-
-    role: Role
-    name: str
-    farm_id: str
-    serial: str  # Lowercase hexadecimal without leading zeros.
+from joulefed.protocol.identity import Identity, Role
 
 
 def parse_identity(peer_certificate: Mapping[str, Any]) -> Identity:

@@ -6,8 +6,9 @@ from joulefed.client.stream import Stream
 from joulefed.deployment.certificates import Authority
 from joulefed.errors import UnavailableError
 from joulefed.protocol.endpoints import STREAM_PROTOCOL_NAME
+from joulefed.protocol.identity import Role
 from joulefed.runtime.frames import FRAME_HEADER
-from joulefed.tls import Role, create_client_context, create_server_context
+from joulefed.tls import create_client_context, create_server_context
 
 HOST = "127.0.0.1"
 

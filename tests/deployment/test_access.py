@@ -12,10 +12,11 @@ from joulefed.client.gateway import GatewayClient, RequestRejectedError
 from joulefed.deployment.certificates import Authority, get_identity
 from joulefed.deployment.revocation import find_gateway_serials, revoke_serials
 from joulefed.errors import UnavailableError
+from joulefed.protocol.identity import Role
 from joulefed.protocol.messages import Accepted, Connect
 from joulefed.protocol.outcomes import ErrorCode, RefusalReason
 from joulefed.supervisor.certificate_files import load_certificates
-from joulefed.tls import Role, create_client_context
+from joulefed.tls import create_client_context
 from tests.support.live_cluster import connect_gateway, prepare_batch
 from tests.support.messages import MODEL
 

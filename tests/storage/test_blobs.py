@@ -7,7 +7,8 @@ from pathlib import Path
 import pytest
 
 from joulefed.errors import InputError
-from joulefed.storage.blobs import BlobKind, BlobNotFoundError, BlobRef, LocalBlobStore, compute_digest
+from joulefed.storage.blobs import BlobNotFoundError, LocalBlobStore, compute_digest
+from joulefed.storage.refs import BlobKind, BlobRef
 
 DATA = b"segment content"
 REF = BlobRef(2, BlobKind.SEGMENT, 7, compute_digest(DATA))

@@ -16,12 +16,14 @@ from joulefed.config import ReplicaAddress, ReplicaConfig
 from joulefed.deployment.certificates import Authority
 from joulefed.deployment.ports import reserve_ports
 from joulefed.errors import UnavailableError
+from joulefed.protocol.identity import Role
 from joulefed.protocol.settings import RoundSettings
 from joulefed.storage import backlog, blobs, repair, replication
-from joulefed.storage.blobs import BlobKind, BlobNotFoundError, BlobRef, LocalBlobStore, compute_digest
+from joulefed.storage.blobs import BlobNotFoundError, LocalBlobStore, compute_digest
 from joulefed.storage.peer_api import BLOBS_PATH, LISTING_PATH
+from joulefed.storage.refs import BlobKind, BlobRef
 from joulefed.storage.replication import ReplicatedBlobStore
-from joulefed.tls import Role, create_client_context, create_server_context
+from joulefed.tls import create_client_context, create_server_context
 from tests.support import waiting
 
 HOST = "127.0.0.1"

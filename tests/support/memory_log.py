@@ -10,12 +10,13 @@ from joulefed.coordinator.state import rounds
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.segments import build_segment
 from joulefed.planner.types import RoundSpec
+from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.messages import CheckIns, Connect, Declare
 from joulefed.protocol.operator import RoundKind, RoundSummary
 from joulefed.protocol.outcomes import Mode, RoundPhase
 from joulefed.protocol.settings import RoundSettings
-from joulefed.storage.blobs import BlobKind, BlobRef, compute_digest
-from joulefed.tls import Identity, Role
+from joulefed.storage.blobs import compute_digest
+from joulefed.storage.refs import BlobKind, BlobRef
 from tests.support.messages import GATEWAY_PROFILE, MODEL, build_check_ins
 
 GATEWAY = Identity(Role.GATEWAY, "g", "farm", "1")

@@ -18,7 +18,8 @@ from joulefed.coordinator.log.records import View, decode_stored
 from joulefed.errors import InputError, JoulefedError
 from joulefed.protocol import endpoints
 from joulefed.protocol.operator import BlobQuery, Parameters
-from joulefed.storage.blobs import LOG_KINDS, BlobKind, BlobRef, compute_digest
+from joulefed.storage.blobs import compute_digest
+from joulefed.storage.refs import LOG_KINDS, BlobKind, BlobRef
 
 TIMEOUT_S = 30.0
 MIN_PARALLEL_SENSOR_COUNT = 100_000

@@ -14,7 +14,7 @@ from joulefed.coordinator.state.partition import Partition
 from joulefed.learning.validation import find_batch_errors
 from joulefed.planner.guard import BudgetViolationError, check_plan
 from joulefed.protocol.outcomes import RoundPhase
-from joulefed.storage.blobs import BlobKind, BlobRef
+from joulefed.storage.refs import BlobKind, BlobRef
 
 
 @dataclass

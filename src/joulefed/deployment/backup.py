@@ -14,7 +14,8 @@ from joulefed.coordinator.log.records import View, decode_stored, encode_stored
 from joulefed.coordinator.log.restoration import BACKUP_VIEW_FILE_NAME
 from joulefed.errors import InputError
 from joulefed.runtime.fsync import replace_file
-from joulefed.storage.blobs import BlobNotFoundError, BlobRef, LocalBlobStore, compute_digest
+from joulefed.storage.blobs import BlobNotFoundError, LocalBlobStore, compute_digest
+from joulefed.storage.refs import BlobRef
 from joulefed.supervisor.bootstrap import initialize_data_directory
 from joulefed.supervisor.directory_lock import lock_data_directory
 

@@ -25,9 +25,9 @@ from joulefed.deployment.service_files import write_prometheus_files, write_syst
 from joulefed.deployment.specification import ClusterSpecification
 from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig
+from joulefed.protocol.identity import Role
 from joulefed.runtime.filenames import encode_file_name
 from joulefed.supervisor.certificate_files import load_certificates
-from joulefed.tls import Role
 
 SPECIFICATION_FILE_NAME = "cluster.toml"
 OPERATOR_NAME = "operator"

@@ -18,9 +18,9 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from joulefed.config import TlsFiles
 from joulefed.errors import InputError
+from joulefed.protocol.identity import Identity, Role
 from joulefed.runtime.fsync import sync_path
 from joulefed.supervisor.certificate_files import load_certificates
-from joulefed.tls import Identity, Role
 
 ROOT_VALIDITY_DAYS = 7300
 DEFAULT_VALIDITY_DAYS = 730

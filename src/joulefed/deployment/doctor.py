@@ -23,13 +23,14 @@ from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.learning.trainer import load_trainer
 from joulefed.protocol.endpoints import HEALTH
+from joulefed.protocol.identity import Role
 from joulefed.protocol.operator import Parameters
 from joulefed.supervisor.bootstrap import list_data_files
 from joulefed.supervisor.certificate_files import load_certificates
 from joulefed.supervisor.directory_lock import is_data_directory_locked
 from joulefed.supervisor.etcd.executable import find_etcd, format_version
 from joulefed.supervisor.start_gate.client import GateClient
-from joulefed.tls import Role, create_client_context
+from joulefed.tls import create_client_context
 
 MAX_CLOCK_SKEW_S = 2.0
 MAX_FSYNC_S = 0.1

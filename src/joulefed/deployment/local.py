@@ -15,10 +15,10 @@ from joulefed.config import ClientConfig, ReplicaAddress, ReplicaConfig, save_co
 from joulefed.deployment.certificates import Authority
 from joulefed.deployment.ports import reserve_ports
 from joulefed.errors import InputError, JoulefedError
+from joulefed.protocol.identity import Role
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 from joulefed.supervisor.bootstrap import bootstrap_replica
 from joulefed.supervisor.directory_lock import lock_data_directory
-from joulefed.tls import Role
 
 LOOPBACK_HOST = "127.0.0.1"
 STOP_TIMEOUT_S = 10.0

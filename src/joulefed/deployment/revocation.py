@@ -6,8 +6,8 @@ from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig
 from joulefed.deployment.certificates import Authority, get_identity
 from joulefed.errors import InputError
+from joulefed.protocol.identity import Role
 from joulefed.supervisor.certificate_files import load_certificates
-from joulefed.tls import Role
 
 SERIALS_PER_REQUEST = 1000
 

@@ -6,7 +6,7 @@ from pathlib import Path
 from string import Template
 
 from joulefed.config import ClientConfig
-from joulefed.tls import Role
+from joulefed.protocol.identity import Role
 
 TEMPLATES = files("joulefed.deployment") / "templates"
 COMMANDS = {Role.REPLICA: "coordinator", Role.GATEWAY: "gateway"}

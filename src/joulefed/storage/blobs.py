@@ -2,48 +2,22 @@
 
 import itertools
 import os
-import re
 import threading
 from collections.abc import Collection, Iterable
 from contextlib import suppress
-from enum import StrEnum
 from pathlib import Path
 
-import msgspec
 import structlog
 from blake3 import blake3
 
 from joulefed.errors import InputError, UnavailableError
 from joulefed.runtime.fsync import create_directory, replace_file, sync_path
+from joulefed.storage.refs import FILE_NAME_PATTERN, LOG_KINDS, BlobKind, BlobRef
 
 FORMAT_MARKER = "format-1"
 TEMPORARY_SUFFIX = ".partial"
 
 logger = structlog.get_logger()
-
-
-class BlobKind(StrEnum):
-    SEGMENT = "segment"
-    BATCH = "batch"
-    CHECKPOINT = "checkpoint"
-    RECEIPTS = "receipts"
-    MODEL = "model"
-    RECORD = "record"
-
-
-LOG_KINDS = frozenset({BlobKind.SEGMENT, BlobKind.BATCH, BlobKind.CHECKPOINT, BlobKind.RECEIPTS})
-FILE_NAME_PATTERN = re.compile(rf"(?:{'|'.join(BlobKind)})\.[0-9a-f]{{64}}")
-
-
-class BlobRef(msgspec.Struct, frozen=True, array_like=True):
-    partition: int
-    kind: BlobKind
-    round_id: int
-    digest: str  # Hexadecimal.
-
-    @property
-    def file_name(self) -> str:
-        return f"{self.kind}.{self.digest}"
 
 
 class BlobNotFoundError(UnavailableError):

@@ -5,7 +5,8 @@ from collections.abc import Sequence
 from typing import Protocol
 
 from joulefed.errors import UnavailableError
-from joulefed.storage.blobs import BlobNotFoundError, BlobRef
+from joulefed.storage.blobs import BlobNotFoundError
+from joulefed.storage.refs import BlobRef
 
 HEDGE_DELAY_S = 0.2
 

@@ -8,7 +8,8 @@ from typing import TypeVar
 from joulefed.errors import UnavailableError
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.storage.backlog import Backlog
-from joulefed.storage.blobs import LOG_KINDS, BlobKind, BlobRef, LocalBlobStore, compute_digest
+from joulefed.storage.blobs import LocalBlobStore, compute_digest
+from joulefed.storage.refs import LOG_KINDS, BlobKind, BlobRef
 
 THREAD_COUNT = 4
 MAX_INLINE_DIGEST_BYTES = 2**20

@@ -12,14 +12,9 @@ from blake3 import blake3
 from joulefed.errors import UnavailableError
 from joulefed.protocol.fields import Counter
 from joulefed.runtime.bodies import ChunkedBody
-from joulefed.storage.blobs import (
-    FILE_NAME_PATTERN,
-    BlobNotFoundError,
-    BlobRef,
-    compute_digest,
-    parse_file_name,
-)
+from joulefed.storage.blobs import BlobNotFoundError, compute_digest, parse_file_name
 from joulefed.storage.local_replica import LocalReplica
+from joulefed.storage.refs import FILE_NAME_PATTERN, BlobRef
 
 BLOBS_PATH = "/v1/peer/blobs"
 ROUNDS_PATH = "/v1/peer/blob-rounds"

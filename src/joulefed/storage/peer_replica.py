@@ -11,9 +11,10 @@ from joulefed.errors import UnavailableError
 from joulefed.runtime.bodies import ChunkedBody
 from joulefed.runtime.timeouts import limit_wait
 from joulefed.storage.backlog import Backlog
-from joulefed.storage.blobs import BlobNotFoundError, BlobRef
+from joulefed.storage.blobs import BlobNotFoundError
 from joulefed.storage.local_replica import compute_digest_async
 from joulefed.storage.peer_api import BLOBS_PATH, LISTING_PATH, ROUNDS_PATH, compute_listing_digest
+from joulefed.storage.refs import BlobRef
 
 RESPONSE_TIMEOUT_S = 3.0
 MIN_TRANSFER_BYTES_PER_S = 4e6

@@ -9,11 +9,12 @@ from contextlib import suppress
 import structlog
 
 from joulefed.errors import UnavailableError
-from joulefed.storage.blobs import BlobNotFoundError, BlobRef, parse_file_name
+from joulefed.storage.blobs import BlobNotFoundError, parse_file_name
 from joulefed.storage.hedging import read_with_hedging
 from joulefed.storage.local_replica import LocalReplica
 from joulefed.storage.peer_api import MAX_ROUNDS_PER_LISTING
 from joulefed.storage.peer_replica import PeerReplica
+from joulefed.storage.refs import BlobRef
 
 LIVE_ROUND_COUNT = 2
 FETCH_CONCURRENCY = 3

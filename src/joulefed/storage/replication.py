@@ -12,11 +12,12 @@ from joulefed.errors import UnavailableError
 from joulefed.protocol.codec import rank_replicas
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.runtime.timeouts import limit_wait
-from joulefed.storage.blobs import BlobKind, BlobRef, LocalBlobStore
+from joulefed.storage.blobs import LocalBlobStore
 from joulefed.storage.hedging import read_with_hedging
 from joulefed.storage.local_replica import LocalReplica, compute_digest_async
 from joulefed.storage.peer_api import PeerApi
 from joulefed.storage.peer_replica import MIN_TRANSFER_BYTES_PER_S, PeerReplica
+from joulefed.storage.refs import BlobKind, BlobRef
 from joulefed.storage.repair import Repairer
 
 MIN_WRITE_TIMEOUT_S = 2.0

@@ -12,7 +12,8 @@ from joulefed.coordinator.state.segments import build_segment
 from joulefed.errors import UnavailableError
 from joulefed.protocol.settings import MAX_PARAMETER_COUNT, ModelLayout
 from joulefed.storage.backlog import Backlog
-from joulefed.storage.blobs import BlobKind, BlobRef, compute_digest
+from joulefed.storage.blobs import compute_digest
+from joulefed.storage.refs import BlobKind, BlobRef
 from tests.support.memory_log import GATEWAY, start_round
 from tests.support.messages import build_constant_batch
 

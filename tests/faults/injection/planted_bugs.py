@@ -6,7 +6,8 @@ from joulefed.coordinator.log.writer import LogWriter
 from joulefed.coordinator.state.batches import BatchValidator
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.protocol.outcomes import RefusalReason
-from joulefed.storage.blobs import BlobKind, BlobRef, compute_digest
+from joulefed.storage.blobs import compute_digest
+from joulefed.storage.refs import BlobKind, BlobRef
 from joulefed.storage.replication import ReplicatedBlobStore
 from joulefed.supervisor.start_gate.etcd_driver import EtcdGateDriver
 from joulefed.supervisor.start_gate.gate import Signal

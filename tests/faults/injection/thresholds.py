@@ -9,7 +9,7 @@ from types import SimpleNamespace
 from joulefed.coordinator.log import formats, staging
 from joulefed.coordinator.log.writer import LogWriter
 from joulefed.coordinator.worker import owner
-from joulefed.storage.blobs import BlobKind
+from joulefed.storage.refs import BlobKind
 from joulefed.storage.replication import ReplicatedBlobStore
 from tests.faults.injection.patching import replace_attribute, wrap_method
 

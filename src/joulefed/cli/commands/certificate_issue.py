@@ -8,7 +8,7 @@ from joulefed.cli.deployment_options import ClusterOption
 from joulefed.cli.output import JsonOption, print_json
 from joulefed.deployment.bundles import Deployment
 from joulefed.errors import InputError
-from joulefed.tls import Role
+from joulefed.protocol.identity import Role
 
 
 def run_command(

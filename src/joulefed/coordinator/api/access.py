@@ -6,7 +6,8 @@ from collections.abc import Collection
 from aiohttp import web
 
 from joulefed.protocol.endpoints import GATEWAY_PATH
-from joulefed.tls import Identity, Role, parse_identity
+from joulefed.protocol.identity import Identity, Role
+from joulefed.tls import parse_identity
 
 PEER_PATH_PREFIX = "/v1/peer/"
 MIN_SWEEP_SIZE = 64

@@ -21,10 +21,11 @@ from joulefed.coordinator.api.operator.openapi import build_openapi_description
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.protocol.endpoints import GATEWAY_PATH, STREAM_PROTOCOL_NAME, Endpoint
+from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Rejected
 from joulefed.protocol.operator import ErrorBody
 from joulefed.protocol.outcomes import ErrorCode
-from joulefed.tls import Identity, create_server_context
+from joulefed.tls import create_server_context
 
 LISTEN_BACKLOG = 4096
 MAX_JSON_BYTES = 2**20

@@ -6,7 +6,7 @@ from typing import Generic, TypeVar
 
 from joulefed.coordinator.log.formats import BlobReader
 from joulefed.runtime.tasks import BackgroundTasks
-from joulefed.storage.blobs import BlobRef
+from joulefed.storage.refs import BlobRef
 
 ValueT = TypeVar("ValueT")
 

@@ -11,7 +11,7 @@ from joulefed.planner.types import DECISION_DTYPE, REPORT_DTYPE, Plan, Records, 
 from joulefed.protocol.messages import Batch, GatewayProfile, Receipt, Row, SensorProfile
 from joulefed.protocol.operator import RoundSummary
 from joulefed.protocol.settings import ModelLayout, RoundSettings
-from joulefed.storage.blobs import BlobRef
+from joulefed.storage.refs import BlobRef
 
 BlobReader = Callable[[BlobRef], Awaitable[bytes]]
 

@@ -6,7 +6,7 @@ from joulefed.coordinator.log.formats import BlobReader, Model, RoundRecord
 from joulefed.coordinator.log.records import RoundEntry, View, decode_stored
 from joulefed.errors import InputError
 from joulefed.protocol.operator import RoundSummary
-from joulefed.storage.blobs import BlobRef
+from joulefed.storage.refs import BlobRef
 
 SKIP_INTERVAL = 128
 

@@ -13,8 +13,8 @@ from joulefed.coordinator.log.records import ROUND_KEY, RoundEntry, View, encode
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.protocol.operator import RoundKind, RoundSummary
 from joulefed.protocol.outcomes import RoundPhase
-from joulefed.storage.blobs import BlobKind, BlobRef
 from joulefed.storage.metadata import EPOCH_KEY
+from joulefed.storage.refs import BlobKind, BlobRef
 from joulefed.storage.replication import ReplicatedBlobStore
 
 

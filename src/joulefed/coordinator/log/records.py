@@ -12,8 +12,8 @@ from joulefed.errors import JoulefedError
 from joulefed.planner.types import PartitionForecast
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelSettings, RoundSettings
-from joulefed.storage.blobs import BlobRef
 from joulefed.storage.metadata import Snapshot
+from joulefed.storage.refs import BlobRef
 
 FORMAT_VERSION = 1
 ROUND_KEY = "round"

@@ -11,7 +11,7 @@ from joulefed.coordinator.state.partition import Partition, accumulate_batches
 from joulefed.learning.aggregation import Accumulator
 from joulefed.protocol.messages import Batch
 from joulefed.protocol.settings import ModelLayout
-from joulefed.storage.blobs import BlobKind, BlobRef
+from joulefed.storage.refs import BlobKind, BlobRef
 
 
 async def list_log(

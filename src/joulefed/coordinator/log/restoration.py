@@ -9,7 +9,7 @@ from joulefed.coordinator.log.history import build_record, read_model
 from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, View, encode_stored
 from joulefed.protocol.operator import RoundKind, RoundSummary
 from joulefed.protocol.outcomes import RoundPhase
-from joulefed.storage.blobs import BlobKind
+from joulefed.storage.refs import BlobKind
 from joulefed.storage.replication import ReplicatedBlobStore
 
 # The backup's `View`, in a data directory that `cluster restore` has filled.

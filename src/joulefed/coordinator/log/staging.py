@@ -14,12 +14,12 @@ from joulefed.coordinator.state.registry import UNKNOWN_SENSOR
 from joulefed.errors import UnavailableError
 from joulefed.learning.blocks import VALUE_DTYPE
 from joulefed.protocol.codec import encode_message
+from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Batch
 from joulefed.storage import backlog
-from joulefed.storage.blobs import BlobKind
 from joulefed.storage.metadata import EPOCH_KEY
+from joulefed.storage.refs import BlobKind
 from joulefed.storage.replication import ReplicatedBlobStore
-from joulefed.tls import Identity
 
 MAX_INLINE_SUMS_BYTES = 2**19
 MAX_CONCURRENT_WRITE_COUNT = 8

@@ -21,8 +21,8 @@ from joulefed.coordinator.state.partition import Partition, advance_position
 from joulefed.coordinator.state.retention import choose_retained_round
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.runtime.tasks import BackgroundTasks
-from joulefed.storage.blobs import BlobKind, BlobRef
 from joulefed.storage.metadata import EPOCH_KEY
+from joulefed.storage.refs import BlobKind, BlobRef
 from joulefed.storage.replication import ReplicatedBlobStore
 
 HEARTBEATS_PER_TIMEOUT = 4

@@ -11,9 +11,9 @@ from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import UNKNOWN_SENSOR, Registry
 from joulefed.learning.validation import find_batch_errors
 from joulefed.protocol.codec import compute_batch_digest
+from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Accepted, Batch, Receipt, Refusal, Refused, Reply, Retry
 from joulefed.protocol.outcomes import RefusalReason, RetryCause, RoundPhase
-from joulefed.tls import Identity
 
 
 def find_member_indexes(registry: Registry, farm_id: str, batch: Batch) -> list[int]:

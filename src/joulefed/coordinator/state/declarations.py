@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from joulefed.coordinator.log.formats import GatewayEntry, SensorEntry
 from joulefed.coordinator.state.check_ins import get_report_order
 from joulefed.coordinator.state.registry import Registry
+from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import (
     MAX_GATEWAYS_PER_FARM,
     MAX_SENSORS_PER_FARM,
@@ -20,7 +21,6 @@ from joulefed.protocol.messages import (
 )
 from joulefed.protocol.outcomes import ErrorCode
 from joulefed.protocol.settings import ModelLayout
-from joulefed.tls import Identity
 
 
 class Declarations:

@@ -6,8 +6,8 @@ from array import array
 import msgspec
 
 from joulefed.coordinator.state.registry import UNKNOWN_SENSOR, RegisteredFarm, Registry
+from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import CheckIns, LostJob
-from joulefed.tls import Identity
 
 _pack_report = struct.Struct("<qqqqddqq").pack  # One row of REPORT_DTYPE.
 

@@ -13,7 +13,7 @@ from joulefed.planner.types import Mask, RoundSpec
 from joulefed.protocol.messages import Receipt
 from joulefed.protocol.outcomes import Mode
 from joulefed.protocol.settings import ModelLayout
-from joulefed.storage.blobs import BlobRef
+from joulefed.storage.refs import BlobRef
 
 
 def advance_position(position: LogPosition, segment: Segment, ref: BlobRef) -> LogPosition:

@@ -13,9 +13,9 @@ from joulefed.coordinator.state.declarations import Declarations
 from joulefed.coordinator.state.packing import PackedCheckIns, pack_check_ins
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.rounds import build_round_status
+from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Batch, CheckIns, Connect, Decisions, Declare, Rejected, Reply
 from joulefed.protocol.outcomes import ErrorCode, RoundPhase
-from joulefed.tls import Identity
 
 LoggedRequest = Connect | Declare | CheckIns | PackedCheckIns | Batch
 

@@ -21,8 +21,8 @@ from joulefed.errors import InputError, UnavailableError
 from joulefed.modelfile import create_initial_weights
 from joulefed.protocol.operator import RoundKind, RoundSummary
 from joulefed.protocol.outcomes import RoundPhase
-from joulefed.storage.blobs import BlobKind
 from joulefed.storage.metadata import EPOCH_KEY, MetadataStore, Snapshot, get_revision
+from joulefed.storage.refs import BlobKind
 from joulefed.storage.replication import ReplicatedBlobStore
 
 RETRY_INTERVAL_S = 0.1

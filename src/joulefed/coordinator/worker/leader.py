@@ -17,7 +17,7 @@ from joulefed.errors import UnavailableError
 from joulefed.learning.aggregation import Accumulator
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.runtime.timeouts import wait_for_event
-from joulefed.storage.blobs import BlobRef
+from joulefed.storage.refs import BlobRef
 from joulefed.storage.replication import ReplicatedBlobStore
 
 SumsFetcher = Callable[[View, BlobRef], Awaitable[Accumulator]]

@@ -19,11 +19,11 @@ from joulefed.coordinator.state.segments import LoggedRequest, build_segment
 from joulefed.coordinator.worker.queueing import RequestQueue
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.planner.types import RoundSpec
+from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Batch, CheckIns, Reply, Retry
 from joulefed.protocol.outcomes import RetryCause, RoundPhase
 from joulefed.runtime.tasks import BackgroundTasks, wait_for_first
 from joulefed.runtime.timeouts import wait_for_event
-from joulefed.tls import Identity
 
 TRANSITION_POLL_INTERVAL_S = 0.03  # While the round is about to open, close or publish.
 MAX_CLUSTER_POLLS_PER_S = 200

@@ -23,7 +23,7 @@ from joulefed.errors import UnavailableError
 from joulefed.learning.aggregation import Accumulator
 from joulefed.protocol.endpoints import PARTITION_SUMS, Endpoint, ParametersT, ResultT
 from joulefed.protocol.operator import BlobQuery
-from joulefed.storage.blobs import LOG_KINDS, BlobKind, BlobRef
+from joulefed.storage.refs import LOG_KINDS, BlobKind, BlobRef
 from joulefed.storage.replication import ReplicatedBlobStore
 
 RETRY_INTERVAL_S = 0.1

@@ -10,9 +10,9 @@ import msgspec
 from joulefed.coordinator.state.packing import pack_check_ins
 from joulefed.coordinator.state.registry import Registry
 from joulefed.coordinator.state.segments import LoggedRequest
+from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Batch, CheckIns, Reply, Retry
 from joulefed.protocol.outcomes import RetryCause
-from joulefed.tls import Identity
 
 SHARED_ITEM_COUNT = 40_000  # Past it, a gateway adds check-ins only up to an equal share of this count.
 MAX_ITEMS_FOR_CHECK_INS = 70_000  # The remainder is for updates, which complete the round.

@@ -6,6 +6,7 @@ import msgspec
 from aiohttp import web
 
 from joulefed.protocol.endpoints import GATE_STATUS_PATH
+from joulefed.protocol.identity import Identity, Role
 from joulefed.supervisor.start_gate.client import (
     GRANT_PATH,
     POSITION_PATH,
@@ -16,7 +17,7 @@ from joulefed.supervisor.start_gate.client import (
 )
 from joulefed.supervisor.start_gate.driver import GateDriver
 from joulefed.supervisor.start_gate.gate import Signal
-from joulefed.tls import Identity, Role, parse_identity
+from joulefed.tls import parse_identity
 
 MAX_REQUEST_BYTES = 1024
 

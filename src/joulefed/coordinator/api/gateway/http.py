@@ -10,9 +10,9 @@ from joulefed.coordinator.api.gateway.replies import ModelSelection, ServiceRepl
 from joulefed.coordinator.api.gateway.service import GatewayService, build_size_rejection
 from joulefed.protocol.codec import encode_message
 from joulefed.protocol.endpoints import MAX_STREAM_REQUEST_BYTES
+from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Rejected, Reply
 from joulefed.protocol.outcomes import ErrorCode
-from joulefed.tls import Identity
 
 MAX_LARGE_REQUEST_COUNT = 48
 MAX_LARGE_REQUESTS_PER_GATEWAY = 2

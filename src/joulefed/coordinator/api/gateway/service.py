@@ -22,6 +22,7 @@ from joulefed.coordinator.worker.queueing import build_overload_reply
 from joulefed.errors import InputError, UnavailableError
 from joulefed.learning.blocks import parse_blocks
 from joulefed.protocol.codec import decode_request
+from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import (
     Batch,
     CheckIns,
@@ -38,7 +39,6 @@ from joulefed.protocol.messages import (
 from joulefed.protocol.outcomes import ErrorCode, RefusalReason, RetryCause
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.runtime.timeouts import wait_for_event
-from joulefed.tls import Identity
 
 MAX_REQUESTS_PER_GATEWAY = 64  # Unanswered at one time.
 RETRY_AFTER_S = 0.2

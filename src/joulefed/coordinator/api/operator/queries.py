@@ -14,7 +14,8 @@ from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.errors import InputError
 from joulefed.protocol import endpoints, operator
 from joulefed.protocol.codec import compute_partition
-from joulefed.storage.blobs import BlobKind, BlobNotFoundError, BlobRef
+from joulefed.storage.blobs import BlobNotFoundError
+from joulefed.storage.refs import BlobKind, BlobRef
 
 OWNER_TIMEOUT_S = 3.0
 

@@ -1,0 +1,21 @@
+"""The identity that a certificate states."""
+
+from enum import StrEnum
+
+import msgspec
+
+
+class Role(StrEnum):
+    REPLICA = "replica"
+    GATEWAY = "gateway"
+    OPERATOR = "operator"
+    READ_ONLY = "read-only"
+
+
+class Identity(msgspec.Struct, frozen=True):
+    """A certificate's subject: OU is `role`, CN is `name`, and O is a gateway's `farm_id`."""
+
+    role: Role
+    name: str
+    farm_id: str
+    serial: str  # Lowercase hexadecimal without leading zeros.
