@@ -1,7 +1,10 @@
 """Imports point one way, and the pure modules do no I/O."""
 
 import ast
+import functools
 from pathlib import Path
+
+import pytest
 
 import joulefed
 
@@ -22,22 +25,38 @@ LAYERS = [
     {"runtime"},
     {"protocol", "errors", "clock", "__init__"},
 ]
-IO_MODULES = {"asyncio", "time", "os", "pathlib", "socket", "sqlite3", "aiohttp", "joulefed.clock"}
-STATE_MACHINES = ["batches", "check_ins", "declarations", "partition", "rounds", "segments", "takeover"]
+PURE_PATTERNS = [
+    "planner/**/*.py",
+    "learning/**/*.py",
+    "coordinator/state/*.py",
+    "supervisor/start_gate/gate.py",
+]
+# All that a pure module may reach outside joulefed.
+PURE_LIBRARIES = {
+    *("abc", "array", "bisect", "collections", "contextlib", "copy", "dataclasses", "enum", "functools"),
+    *("hashlib", "heapq", "hmac", "itertools", "math", "operator", "re", "statistics", "struct", "typing"),
+    *("blake3", "msgspec", "numpy", "zlib", "zstandard"),
+}
+# A log line about a defect, and the import of a user's trainer. No decision depends on either.
+EXEMPT_IMPORTS = {("coordinator/state/check_ins.py", "structlog"), ("learning/trainer.py", "pkgutil")}
 
 
+def find_module(name):
+    """Return the file of the joulefed module or package `name`, or None."""
+    path = ROOT.parent.joinpath(*name.split("."))
+    return next((file for file in (path.with_suffix(".py"), path / "__init__.py") if file.exists()), None)
+
+
+@functools.cache
 def list_imports(path):
+    names = set()
     for node in ast.walk(ast.parse(path.read_text(encoding="utf-8"))):
         if isinstance(node, ast.Import):
-            yield from (alias.name for alias in node.names)
-        elif isinstance(node, ast.ImportFrom) and node.module == "joulefed":
-            yield from (f"joulefed.{alias.name}" for alias in node.names)
+            names.update(alias.name for alias in node.names)
         elif isinstance(node, ast.ImportFrom):
-            yield node.module
-
-
-def is_io_module(name):
-    return name in IO_MODULES or name.startswith("joulefed.runtime")
+            members = (f"{node.module}.{alias.name}" for alias in node.names)
+            names.update(member if find_module(member) else node.module for member in members)
+    return names
 
 
 def test_imports_point_to_lower_layers():
@@ -50,12 +69,14 @@ def test_imports_point_to_lower_layers():
     assert violations == []
 
 
-def test_pure_modules_import_no_io():
-    paths = [
-        *ROOT.glob("planner/**/*.py"),
-        *ROOT.glob("learning/*.py"),
-        ROOT / "supervisor/start_gate/gate.py",
-    ]
-    paths += [ROOT / f"coordinator/state/{name}.py" for name in STATE_MACHINES]
-    imports = [(path.name, name) for path in paths for name in list_imports(path)]
-    assert [(source, name) for source, name in imports if is_io_module(name)] == []
+@pytest.mark.parametrize("pattern", PURE_PATTERNS)
+def test_pure_modules_reach_no_io_through_any_import(pattern):
+    reached, violations = list(ROOT.glob(pattern)), []
+    assert reached
+    for path in reached:
+        for name in [*list_imports(path), ".".join(path.parent.relative_to(ROOT.parent).parts)]:
+            if (module := find_module(name)) and module not in reached:
+                reached.append(module)
+            elif module is None and name.partition(".")[0] not in PURE_LIBRARIES:
+                violations.append((str(path.relative_to(ROOT)), name))
+    assert set(violations) <= EXEMPT_IMPORTS

@@ -8,10 +8,10 @@ from joulefed.coordinator.log.history import build_record, read_model
 from joulefed.coordinator.log.records import Control, Head, RoundEntry, View, encode_stored
 from joulefed.coordinator.state import rounds
 from joulefed.coordinator.state.partition import Partition
-from joulefed.coordinator.state.segments import build_segment
+from joulefed.coordinator.state.segments import build_registration, build_segment
 from joulefed.planner.types import RoundSpec
 from joulefed.protocol.identity import Identity, Role
-from joulefed.protocol.messages import CheckIns, Connect, Declare
+from joulefed.protocol.messages import Connect, Declare
 from joulefed.protocol.operator import RoundKind, RoundSummary
 from joulefed.protocol.outcomes import Mode, RoundPhase
 from joulefed.protocol.settings import RoundSettings
@@ -70,10 +70,12 @@ class MemoryLog:
     def send_requests(self, requests, sender=GATEWAY):
         """Commit `requests` as one segment, and return their replies."""
         pairs = [(sender, request) for request in requests]
-        segment, outcomes = build_segment(self.partition, self.view, pairs, self.now_s)
+        if not (registration := build_registration(self.partition, pairs, self.now_s)).is_empty:
+            self.commit_segment(registration)
+        segment, replies = build_segment(self.partition, self.view, pairs, self.now_s)
         if not segment.is_empty:
             self.commit_segment(segment)
-        return [self.send_request(item, sender) if isinstance(item, CheckIns) else item for item in outcomes]
+        return replies
 
     def send_request(self, request, sender=GATEWAY):
         return self.send_requests([request], sender)[0]

@@ -3,7 +3,6 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from joulefed.coordinator.state.segments import build_segment
-from joulefed.coordinator.worker.queueing import RequestQueue
 from joulefed.protocol.messages import CheckIn, CheckIns
 from joulefed.protocol.outcomes import DecisionReason
 from tests.support.memory_log import GATEWAY, start_round
@@ -24,13 +23,6 @@ CHECK_IN = st.builds(
 )
 
 
-def queue_requests(log, requests):
-    queue = RequestQueue(log.partition.registry)
-    for sender, request in requests:
-        queue.add_request(sender, request, None)
-    return [(queued.sender, queued.request) for queued in queue.take_requests()]
-
-
 @settings(derandomize=True, deadline=None, max_examples=60)
 @given(st.lists(st.tuples(st.sampled_from(SENDERS), st.lists(CHECK_IN, max_size=4)), max_size=5))
 def test_each_check_in_is_answered_from_its_sensors_newest_report(groups):
@@ -38,7 +30,7 @@ def test_each_check_in_is_answered_from_its_sensors_newest_report(groups):
     for sender in SENDERS[1:]:
         log.connect_gateway(sender)
     log.send_request(build_check_ins("abc"), SENDERS[2])
-    requests = queue_requests(log, [(sender, CheckIns(0, items)) for sender, items in groups])
+    requests = [(sender, CheckIns(0, items)) for sender, items in groups]
 
     segment, outcomes = build_segment(log.partition, log.view, requests, log.now_s)
 
@@ -64,11 +56,8 @@ def test_each_check_in_is_answered_from_its_sensors_newest_report(groups):
         assert {entry[1].budget_j for entry in entries} == {planned["budget_j"]}
 
 
-def test_queued_check_in_uses_a_profile_that_is_committed_before_it():
-    log = start_round()
-    requests = queue_requests(log, [(GATEWAY, build_check_ins("az", profile=None))])
-    log.send_request(build_check_ins("z"))
-    _, (outcome,) = build_segment(log.partition, log.view, requests, log.now_s)
+def test_check_in_uses_a_profile_from_another_request_of_its_group():
+    outcome, _ = start_round().send_requests([build_check_ins("az", profile=None), build_check_ins("z")])
     assert outcome.decisions[1].reason is not DecisionReason.UNREGISTERED
 
 

@@ -3,9 +3,12 @@ from msgspec.structs import replace
 from joulefed.coordinator.log.formats import MIN_COMPRESSED_REPORT_COUNT, Segment
 from joulefed.coordinator.log.records import decode_stored
 from joulefed.coordinator.log.replay import replay_log, sum_round_updates
+from joulefed.coordinator.state import declarations
+from joulefed.coordinator.state.inspection import explain_sensors
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.segments import build_segment
-from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM, Accepted, Connect, Declare
+from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM, Accepted, Connect, Decisions, Declare, Rejected
+from joulefed.protocol.operator import SensorQuery
 from joulefed.protocol.outcomes import DecisionReason, ErrorCode
 from joulefed.protocol.settings import ModelLayout
 from tests.support.memory_log import GATEWAY, MemoryLog, start_round
@@ -48,6 +51,30 @@ def test_delayed_profile_replaces_nothing_newer():
     log.send_request(build_check_ins("a", sequence=9, profile=replace(SENSOR_PROFILE, train_j=7.0)))
     log.send_request(build_check_ins("a", sequence=8))
     assert log.partition.planner.explain_sensor(0, log.now_s).local_j >= 7.0
+
+
+async def test_saved_update_is_explained_until_the_next_decision():
+    def explain_sensor():
+        query = SensorQuery(sensor_id="a")
+        (explanation,) = explain_sensors(log.partition, query, log.control.settings, log.now_s).sensors
+        return explanation.round_id, explanation.has_saved_update
+
+    log = start_round()
+    log.send_request(build_constant_batch(1, 0, "abc"))
+    await log.end_round()
+    log.open_round()
+    assert explain_sensor() == (1, True)
+    log.assign_jobs("abc")
+    assert explain_sensor() == (2, False)
+
+
+def test_profiles_past_the_sensor_limit_are_rejected(monkeypatch):
+    monkeypatch.setattr(declarations, "MAX_SENSORS_PER_FARM", 4)
+    log = start_round()
+    replies = log.send_requests([build_check_ins("axy"), build_check_ins("az"), build_check_ins("w")])
+    assert [type(reply) for reply in replies] == [Rejected, Decisions, Rejected]
+    assert replies[0].code is ErrorCode.LIMIT_EXCEEDED
+    assert list(log.partition.registry.farms["farm"].sensors) == list("abcz")
 
 
 def test_invalid_connections_are_rejected():

@@ -1,6 +1,5 @@
 from msgspec.structs import replace
 
-from joulefed.coordinator.state.registry import Registry
 from joulefed.coordinator.worker.queueing import (
     MAX_ITEMS_FOR_CHECK_INS,
     MAX_QUEUED_ITEMS,
@@ -28,7 +27,7 @@ def fill_queue(queue, serials, request):
 
 
 def test_full_queue_answers_with_a_retry_and_keeps_its_order():
-    queue = RequestQueue(Registry())
+    queue = RequestQueue()
     fill_queue(queue, range(100), CHECK_INS)
     queue.restore_requests(queue.take_requests())
     serials = [int(queued.sender.serial) for queued in queue.take_requests()]
@@ -36,19 +35,19 @@ def test_full_queue_answers_with_a_retry_and_keeps_its_order():
 
 
 def test_gateway_that_fills_the_queue_does_not_exclude_another():
-    queue = RequestQueue(Registry())
+    queue = RequestQueue()
     assert fill_queue(queue, ["a"] * 100, CHECK_INS) == SHARED_ITEM_COUNT
     assert fill_queue(queue, ["b"] * 100, CHECK_INS) == SHARED_ITEM_COUNT * 1.5
 
 
 def test_updates_are_queued_after_check_ins_have_reached_their_limit():
-    queue = RequestQueue(Registry())
+    queue = RequestQueue()
     assert fill_queue(queue, range(100), CHECK_INS) == MAX_ITEMS_FOR_CHECK_INS
     assert fill_queue(queue, range(100), BATCH) == MAX_QUEUED_ITEMS
 
 
 def test_check_ins_are_not_queued_behind_an_overdue_request(monkeypatch):
     monkeypatch.setattr("joulefed.coordinator.worker.queueing.MAX_WAIT_FOR_CHECK_INS_S", 1e-9)
-    queue = RequestQueue(Registry())
+    queue = RequestQueue()
     assert fill_queue(queue, range(3), CHECK_INS) == ITEMS_PER_REQUEST
     assert fill_queue(queue, range(100), BATCH) == MAX_QUEUED_ITEMS

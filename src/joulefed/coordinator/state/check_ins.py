@@ -2,29 +2,41 @@
 
 import math
 from collections.abc import Sequence
+from operator import attrgetter
 from typing import NamedTuple, TypeVar
 
+import msgspec
 import numpy as np
 import structlog
 
 from joulefed.coordinator.log.formats import PlanEntry
 from joulefed.coordinator.log.records import View
-from joulefed.coordinator.state.packing import PackedCheckIns
 from joulefed.coordinator.state.partition import Partition
-from joulefed.coordinator.state.registry import UNKNOWN_SENSOR
+from joulefed.coordinator.state.registry import UNKNOWN_SENSOR, RegisteredFarm, Registry
 from joulefed.coordinator.state.rounds import OVERDUE_POLL_S, is_opening_due
 from joulefed.planner.guard import BudgetViolationError, check_plan
 from joulefed.planner.types import REPORT_DTYPE, Indexes, Plan, Records, Reports
-from joulefed.protocol.messages import Decision
-from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
+from joulefed.protocol.identity import Identity
+from joulefed.protocol.messages import MAX_SENSORS_PER_FARM, CheckIn, CheckIns, Decision, Rejected
+from joulefed.protocol.outcomes import DecisionReason, ErrorCode, Mode, RoundPhase
 
 _UNREGISTERED = Decision(Mode.SIT_OUT, DecisionReason.UNREGISTERED, wait_s=0.0)
 _MODES = {mode.value: mode for mode in Mode}
 _REASONS = {reason.value: reason for reason in DecisionReason}
+_COPIED_FIELDS = [name for name in CheckIn.__struct_fields__ if name in (REPORT_DTYPE.names or ())]
 
 OrderT = TypeVar("OrderT", int, Indexes)
 
 logger = structlog.get_logger()
+
+
+class ResolvedCheckIns(msgspec.Struct, frozen=True, gc=False):
+    """A request with the planner's indexes of its gateway and its sensors."""
+
+    message: CheckIns
+    farm: RegisteredFarm
+    gateway: int
+    sensors: list[int]  # By check-in; may be UNKNOWN_SENSOR.
 
 
 class PlannedCheckIns(NamedTuple):
@@ -38,10 +50,25 @@ def get_report_order(boot_count: OrderT, sequence: OrderT) -> OrderT:
     return boot_count << 31 | sequence
 
 
+def resolve_check_ins(registry: Registry, sender: Identity, request: CheckIns) -> ResolvedCheckIns | Rejected:
+    """The profiles in `request` are registered already, unless they exceed the farm's limit."""
+    gateway = registry.find_gateway(sender.farm_id, sender.name)
+    if gateway is None:
+        return Rejected(ErrorCode.STALE_CONNECTION, "send Connect before CheckIns")
+    farm = registry.farms[sender.farm_id]
+    sensors = [farm.sensors.get(item.sensor_id, UNKNOWN_SENSOR) for item in request.check_ins]
+    if UNKNOWN_SENSOR in sensors and any(
+        item.profile is not None and item.sensor_id not in farm.sensors for item in request.check_ins
+    ):
+        detail = f"farm {sender.farm_id!r} would have more than {MAX_SENSORS_PER_FARM} sensors"
+        return Rejected(ErrorCode.LIMIT_EXCEEDED, detail)
+    return ResolvedCheckIns(request, farm, gateway.index, sensors)
+
+
 def plan_check_ins(
-    partition: Partition, view: View, requests: Sequence[PackedCheckIns], now_s: float
+    partition: Partition, view: View, requests: Sequence[ResolvedCheckIns], now_s: float
 ) -> PlannedCheckIns:
-    reports, report_rows = _merge_reports(requests)
+    reports, report_rows = _merge_reports(_build_reports(requests))
     if not len(reports.rows):
         return PlannedCheckIns(None, 0, [_UNREGISTERED] * len(report_rows))
     plan = _build_plan(partition, view, reports, now_s)
@@ -55,13 +82,30 @@ def plan_check_ins(
     )
 
 
-def _merge_reports(requests: Sequence[PackedCheckIns]) -> tuple[Reports, Indexes]:
+def _build_reports(requests: Sequence[ResolvedCheckIns]) -> Reports:
+    """Return one row per check-in, so a sensor may be repeated."""
+    check_ins = [item for request in requests for item in request.message.check_ins]
+    rows = np.zeros(len(check_ins), REPORT_DTYPE)
+    rows["sensor"] = [sensor for request in requests for sensor in request.sensors]
+    rows["gateway"] = [request.gateway for request in requests for _ in request.sensors]
+    for name in _COPIED_FIELDS:
+        rows[name] = np.fromiter(map(attrgetter(name), check_ins), REPORT_DTYPE[name], len(rows))
+    slot_count = max((len(request.farm.gateways) for request in requests), default=0)
+    columns = [[0.0] * len(rows) for _ in range(slot_count)]
+    end = 0
+    for request in requests:
+        start, end = end, end + len(request.sensors)
+        for gateway_id, gateway in request.farm.gateways.items():
+            if gateway.entry.profile is not None:
+                columns[gateway.slot][start:end] = [
+                    item.goodput_bps.get(gateway_id, 0.0) for item in request.message.check_ins
+                ]
+    return Reports(rows, np.array(columns).reshape(slot_count, len(rows)).T)
+
+
+def _merge_reports(reports: Reports) -> tuple[Reports, Indexes]:
     """Return each sensor's newest report, and each check-in's row in them: -1 for an unknown sensor."""
-    rows = np.frombuffer(b"".join([request.reports for request in requests]), REPORT_DTYPE)
-    goodput_bps = np.empty((len(rows), max((len(request.farm.gateways) for request in requests), default=0)))
-    for slot in range(goodput_bps.shape[1]):
-        parts = [request.goodput_bps.get(slot) or bytes(8 * request.check_in_count) for request in requests]
-        goodput_bps[:, slot] = np.frombuffer(b"".join(parts))
+    rows, goodput_bps = reports.rows, reports.goodput_bps
     newest_first = np.argsort(-get_report_order(rows["boot_count"], rows["sequence"]), kind="stable")
     sensors, indexes = np.unique(rows["sensor"][newest_first], return_index=True)
     newest = newest_first[indexes]
@@ -87,7 +131,7 @@ def _build_plan(partition: Partition, view: View, reports: Reports, now_s: float
 
 
 def _build_decisions(
-    rows: Records, requests: Sequence[PackedCheckIns], now_s: float, default_wait_s: float | None
+    rows: Records, requests: Sequence[ResolvedCheckIns], now_s: float, default_wait_s: float | None
 ) -> list[Decision]:
     gateway_ids: dict[int, str] = {}
     for request in requests:

@@ -1,6 +1,7 @@
 """Decisions on gateway connections, gateway declarations and sensor profiles."""
 
 from collections import Counter
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -24,16 +25,14 @@ from joulefed.protocol.settings import ModelLayout
 
 
 class Declarations:
-    """The registry changes of one segment. The registry itself changes when the segment is applied."""
+    """The gateway entries of one segment. The registry itself changes when the segment is applied."""
 
     def __init__(self, registry: Registry, layout: ModelLayout, status: RoundStatus) -> None:
         self._registry = registry
         self._layout = layout
         self._status = status
         self._new_gateway_counts: Counter[str] = Counter()
-        self._new_sensor_counts: Counter[str] = Counter()
         self.gateways: dict[tuple[str, str], GatewayEntry] = {}
-        self.sensors: dict[tuple[str, str], SensorEntry] = {}
 
     def _find_entry(self, sender: Identity) -> GatewayEntry | None:
         gateway = self._registry.find_gateway(sender.farm_id, sender.name)
@@ -66,23 +65,28 @@ class Declarations:
             self.gateways[sender.farm_id, sender.name] = entry
         return Declared(self._status)
 
-    def declare_sensors(self, farm_id: str, request: CheckIns) -> CheckIns | Rejected:
-        """Record the profiles in `request`, and return the request without them."""
-        known = self._registry.farms[farm_id].sensors
-        declared_ids = {check_in.sensor_id for check_in in request.check_ins if check_in.profile is not None}
-        new_count = sum(name not in known and (farm_id, name) not in self.sensors for name in declared_ids)
-        if len(known) + self._new_sensor_counts[farm_id] + new_count > MAX_SENSORS_PER_FARM:
-            detail = f"farm {farm_id!r} would have more than {MAX_SENSORS_PER_FARM} sensors"
-            return Rejected(ErrorCode.LIMIT_EXCEEDED, detail)
-        self._new_sensor_counts[farm_id] += new_count
-        for check_in in request.check_ins:
-            key, order = (
-                (farm_id, check_in.sensor_id),
-                get_report_order(check_in.boot_count, check_in.sequence),
-            )
-            sensor = known.get(check_in.sensor_id)
-            stored_order = -1 if sensor is None else self._registry.profile_orders[sensor]
-            newest_order = self.sensors[key].report_order if key in self.sensors else stored_order
-            if check_in.profile is not None and order > newest_order:
-                self.sensors[key] = SensorEntry(*key, order, check_in.profile)
-        return replace(request, check_ins=[replace(check_in, profile=None) for check_in in request.check_ins])
+
+def declare_sensors(registry: Registry, requests: Iterable[tuple[Identity, CheckIns]]) -> list[SensorEntry]:
+    """Return the profiles in `requests` that are newer than the registry's.
+
+    A request adds none if its gateway has never connected, or if its farm would exceed the sensor limit.
+    """
+    entries: dict[tuple[str, str], SensorEntry] = {}
+    added_counts: Counter[str] = Counter()
+    for sender, request in requests:
+        declared = [(item, item.profile) for item in request.check_ins if item.profile is not None]
+        if not declared or registry.find_gateway(farm_id := sender.farm_id, sender.name) is None:
+            continue
+        known = registry.farms[farm_id].sensors
+        sensor_ids = {item.sensor_id for item, _ in declared}
+        added_count = sum(name not in known and (farm_id, name) not in entries for name in sensor_ids)
+        if len(known) + added_counts[farm_id] + added_count > MAX_SENSORS_PER_FARM:
+            continue
+        added_counts[farm_id] += added_count
+        for item, profile in declared:
+            key, sensor = (farm_id, item.sensor_id), known.get(item.sensor_id)
+            order = get_report_order(item.boot_count, item.sequence)
+            stored_order = -1 if sensor is None else registry.profile_orders[sensor]
+            if order > (entries[key].report_order if key in entries else stored_order):
+                entries[key] = SensorEntry(*key, order, profile)
+    return list(entries.values())

@@ -54,7 +54,8 @@ def explain_sensors(
 ) -> SensorList:
     explanations = []
     for farm_id, farm, sensor_id in islice(_match_sensors(partition, query), query.limit):
-        explanation = partition.planner.explain_sensor(farm.sensors[sensor_id], now_s)
+        sensor = farm.sensors[sensor_id]
+        explanation = partition.planner.explain_sensor(sensor, now_s)
         explanations.append(
             SensorExplanation(
                 sensor_id=sensor_id,
@@ -69,7 +70,7 @@ def explain_sensors(
                 mode=Mode(explanation.mode).name.lower(),
                 reason=DecisionReason(explanation.reason).name.lower(),
                 gateway_id=farm.get_gateway_ids().get(explanation.gateway),
-                has_saved_update=farm.sensors[sensor_id] in partition.registry.updated_sensors,
+                has_saved_update=partition.registry.saved_round_ids[sensor] == explanation.round_id,
             )
         )
     return SensorList(explanations)

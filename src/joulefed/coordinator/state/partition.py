@@ -1,12 +1,14 @@
 """A partition's committed state. The owner, replay and the audit all change it through `apply_segment`."""
 
+from itertools import groupby
+
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
 from joulefed.coordinator.log.formats import Checkpoint, RetainedRound, RoundReceipts, Segment
 from joulefed.coordinator.log.records import Counts, LogPosition
-from joulefed.coordinator.state.registry import Registry
+from joulefed.coordinator.state.registry import Registry, decode_registry
 from joulefed.learning.aggregation import Accumulator, view_block_sums
 from joulefed.planner.planner import Planner
 from joulefed.planner.types import Mask, RoundSpec
@@ -53,13 +55,12 @@ class Partition:
         self.spec: RoundSpec | None = None
         self.has_checked_in: Mask = np.zeros(0, bool)  # By sensor.
         self.receipts: dict[int, Receipt] = {}
-        self.batch_members: list[tuple[Receipt, list[int]]] = []
         self.accumulator = Accumulator(layout)
 
     @classmethod
     def load_checkpoint(cls, checkpoint: Checkpoint, ref: BlobRef, layout: ModelLayout) -> "Partition":
         partition = cls(ref.partition, layout)
-        partition.registry = msgspec.msgpack.decode(checkpoint.registry, type=Registry)
+        partition.registry = decode_registry(checkpoint.registry, checkpoint.round_id)
         partition.planner = Planner.import_state(checkpoint.planner)
         partition.has_checked_in = np.zeros(partition.registry.sensor_count, bool)
         partition.apply_checkpoint(checkpoint, ref)
@@ -73,7 +74,6 @@ class Partition:
             self.spec, self.is_round_active = segment.opened, True
             self.accumulator = Accumulator(self.layout)
             self.registry.update_counts.clear()
-            self.registry.updated_sensors.clear()
             self.has_checked_in[:] = False
             self.planner.open_round(segment.opened)
         if segment.plan is not None:
@@ -102,14 +102,16 @@ class Partition:
         for accepted in segment.batches:
             sensors += accepted.sensors
             self.receipts.update(dict.fromkeys(accepted.sensors, accepted.receipt))
-            self.batch_members.append((accepted.receipt, accepted.sensors))
             update_counts[accepted.gateway] = update_counts.get(accepted.gateway, 0) + len(accepted.sensors)
         accumulate_batches(self.accumulator, segment, self.layout)
-        self.registry.updated_sensors.update(sensors)
+        for sensor in sensors:
+            self.registry.saved_round_ids[sensor] = segment.round_id
         self.planner.record_updates(np.array(sensors, np.int64), segment.now_s)
 
     def build_receipts(self) -> RoundReceipts:
-        return RoundReceipts(round_id=self.position.round_id, batches=self.batch_members)
+        groups = groupby(self.receipts, self.receipts.__getitem__)
+        batches = [(receipt, list(sensors)) for receipt, sensors in groups]
+        return RoundReceipts(round_id=self.position.round_id, batches=batches)
 
     def build_checkpoint(self, receipts: BlobRef | None, retained_round_id: int) -> Checkpoint:
         """Return the state between two rounds. `receipts` is the stored result of `build_receipts`."""
@@ -130,7 +132,7 @@ class Partition:
         self.position = replace(checkpoint.position, newest=ref)
         self.retained_rounds = checkpoint.retained_rounds
         self.segment_count = 0
-        self.spec, self.receipts, self.batch_members = None, {}, []
+        self.spec, self.receipts = None, {}
 
     def is_round_archived(self, round_id: int) -> bool:
         """Return whether the receipts of `round_id` are final and no longer in memory."""

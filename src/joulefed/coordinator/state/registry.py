@@ -36,7 +36,7 @@ class Registry(msgspec.Struct):
     last_check_in_at_s: list[float | None] = msgspec.field(default_factory=list)  # By gateway.
     profile_orders: list[int] = msgspec.field(default_factory=list)  # By sensor.
     update_counts: dict[int, int] = msgspec.field(default_factory=dict)  # By gateway, in the last round.
-    updated_sensors: set[int] = msgspec.field(default_factory=set)  # In the last round.
+    saved_round_ids: list[int] = msgspec.field(default_factory=list)  # By sensor; -1 without an update.
 
     @property
     def gateway_count(self) -> int:
@@ -75,7 +75,17 @@ class Registry(msgspec.Struct):
             sensor = farm.sensors.setdefault(entry.sensor_id, len(self.profile_orders))
             if sensor == len(self.profile_orders):
                 self.profile_orders.append(entry.report_order)
+                self.saved_round_ids.append(-1)
             else:
                 self.profile_orders[sensor] = entry.report_order
             rows.append((sensor, farm.index, *astuple(entry.profile)))
         return np.array(rows, SENSOR_DTYPE)
+
+
+def decode_registry(data: bytes, round_id: int) -> Registry:
+    """Return the registry in the checkpoint of `round_id`. Version 1 lists only that round's updates."""
+    registry = msgspec.msgpack.decode(data, type=Registry)
+    if len(registry.saved_round_ids) < registry.sensor_count:
+        updated = set(msgspec.msgpack.decode(data)["updated_sensors"])
+        registry.saved_round_ids = [round_id if i in updated else -1 for i in range(registry.sensor_count)]
+    return registry

@@ -8,55 +8,60 @@ import numpy as np
 from joulefed.coordinator.log.formats import Segment
 from joulefed.coordinator.log.records import View
 from joulefed.coordinator.state.batches import BatchValidator
-from joulefed.coordinator.state.check_ins import plan_check_ins
-from joulefed.coordinator.state.declarations import Declarations
-from joulefed.coordinator.state.packing import PackedCheckIns, pack_check_ins
+from joulefed.coordinator.state.check_ins import ResolvedCheckIns, plan_check_ins, resolve_check_ins
+from joulefed.coordinator.state.declarations import Declarations, declare_sensors
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.rounds import build_round_status
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Batch, CheckIns, Connect, Decisions, Declare, Rejected, Reply
-from joulefed.protocol.outcomes import ErrorCode, RoundPhase
+from joulefed.protocol.outcomes import RoundPhase
 
-LoggedRequest = Connect | Declare | CheckIns | PackedCheckIns | Batch
+LoggedRequest = Connect | Declare | CheckIns | Batch
+
+
+def build_registration(
+    partition: Partition, requests: Sequence[tuple[Identity, LoggedRequest]], now_s: float
+) -> Segment:
+    """Return the segment with the new sensor profiles in `requests`. It is empty for most groups."""
+    check_ins = ((sender, request) for sender, request in requests if isinstance(request, CheckIns))
+    sensors, position = tuple(declare_sensors(partition.registry, check_ins)), partition.position
+    return Segment(round_id=position.round_id, previous=position.newest, now_s=now_s, sensors=sensors)
 
 
 def build_segment(
     partition: Partition, view: View, requests: Sequence[tuple[Identity, LoggedRequest]], now_s: float
-) -> tuple[Segment, list[Reply | CheckIns]]:
-    """Return the segment for `requests` and one outcome each, which holds only if the segment commits.
+) -> tuple[Segment, list[Reply]]:
+    """Return the segment for `requests` and one reply each, which holds only if the segment commits.
 
-    The planner needs a sensor's profile before its report. So the outcome of check-ins with profiles is the
-    same request without them, which goes into the next segment.
+    The planner needs a sensor's profile before its report, so `build_registration` is committed first.
     """
     registry = partition.registry
     status = build_round_status(view, now_s)
     declarations = Declarations(registry, partition.layout, status)
-    outcomes: dict[int, Reply | CheckIns] = {}
+    replies: dict[int, Reply] = {}
     batches: dict[int, tuple[Identity, Batch]] = {}
-    check_ins: dict[int, PackedCheckIns] = {}
+    check_ins: dict[int, ResolvedCheckIns] = {}
     for index, (sender, request) in enumerate(requests):
-        if isinstance(request, PackedCheckIns):
-            check_ins[index] = request
+        if isinstance(request, CheckIns):
+            resolved = resolve_check_ins(registry, sender, request)
+            if isinstance(resolved, Rejected):
+                replies[index] = resolved
+            else:
+                check_ins[index] = resolved
         elif isinstance(request, Batch):
             batches[index] = (sender, request)
         elif isinstance(request, Connect):
-            outcomes[index] = declarations.connect_gateway(sender, request)
-        elif isinstance(request, Declare):
-            outcomes[index] = declarations.declare_gateway(sender, request)
-        elif registry.find_gateway(sender.farm_id, sender.name) is None:
-            outcomes[index] = Rejected(ErrorCode.STALE_CONNECTION, "send Connect before CheckIns")
-        elif packed := pack_check_ins(registry, sender, request):
-            check_ins[index] = packed
+            replies[index] = declarations.connect_gateway(sender, request)
         else:
-            outcomes[index] = declarations.declare_sensors(sender.farm_id, request)
+            replies[index] = declarations.declare_gateway(sender, request)
 
     planned = plan_check_ins(partition, view, list(check_ins.values()), now_s)
     decisions = iter(planned.decisions)
-    for index, packed in check_ins.items():
-        outcomes[index] = Decisions(list(islice(decisions, packed.check_in_count)), status)
+    for index, resolved in check_ins.items():
+        replies[index] = Decisions(list(islice(decisions, len(resolved.sensors))), status)
     validator = BatchValidator(partition, view.round, now_s)
     if batches:
-        outcomes.update(zip(batches, validator.decide_batches(list(batches.values())), strict=True))
+        replies.update(zip(batches, validator.decide_batches(list(batches.values())), strict=True))
     is_open = view.round.phase is RoundPhase.OPEN
     segment = Segment(
         round_id=partition.position.round_id,
@@ -67,17 +72,16 @@ def build_segment(
         batches=tuple(validator.accepted),
         lost_sensors=_find_lost_sensors(partition, list(check_ins.values())) if is_open else (),
         gateways=tuple(declarations.gateways.values()),
-        sensors=tuple(declarations.sensors.values()),
     )
-    return segment, [outcomes[index] for index in range(len(requests))]
+    return segment, [replies[index] for index in range(len(requests))]
 
 
-def _find_lost_sensors(partition: Partition, requests: Sequence[PackedCheckIns]) -> tuple[int, ...]:
+def _find_lost_sensors(partition: Partition, requests: Sequence[ResolvedCheckIns]) -> tuple[int, ...]:
     """Return the sensors whose job of this round was reported lost by the job's own gateway."""
     claims = [
         (request.farm.sensors[job.sensor_id], request.gateway)
         for request in requests
-        for job in request.lost_jobs
+        for job in request.message.lost_jobs
         if job.round_id == partition.position.round_id and job.sensor_id in request.farm.sensors
     ]
     if not claims:

@@ -15,12 +15,12 @@ from joulefed.coordinator.log.history import find_record
 from joulefed.coordinator.log.records import View
 from joulefed.coordinator.log.writer import LogWriter, ViewChangedError
 from joulefed.coordinator.state.commit_pacing import CommitPacer
-from joulefed.coordinator.state.segments import LoggedRequest, build_segment
+from joulefed.coordinator.state.segments import LoggedRequest, build_registration, build_segment
 from joulefed.coordinator.worker.queueing import RequestQueue
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.planner.types import RoundSpec
 from joulefed.protocol.identity import Identity
-from joulefed.protocol.messages import Batch, CheckIns, Reply, Retry
+from joulefed.protocol.messages import Batch, Reply, Retry
 from joulefed.protocol.outcomes import RetryCause, RoundPhase
 from joulefed.runtime.tasks import BackgroundTasks, wait_for_first
 from joulefed.runtime.timeouts import wait_for_event
@@ -45,7 +45,7 @@ class PartitionOwner:
         self._tracker = tracker
         self._read_blob = read_blob
         self._log = log
-        self._queue = RequestQueue(log.partition.registry)
+        self._queue = RequestQueue()
         self._wakeup = asyncio.Event()
         self._is_released = asyncio.Event()
         self._tasks = BackgroundTasks()
@@ -218,16 +218,14 @@ class PartitionOwner:
         self._committed_request_count = len(taken)
         try:
             requests = [(queued.sender, queued.request) for queued in taken]
-            segment, outcomes = build_segment(self.partition, view, requests, now_s)
+            registration = build_registration(self.partition, requests, now_s)
+            if not registration.is_empty:
+                await self._log.commit_segment(registration, view)
+            segment, replies = build_segment(self.partition, view, requests, now_s)
             await self._log.commit_segment(segment, view)
         except BaseException:
             self._queue.restore_requests(taken)
             raise
-        unanswered = []
-        for queued, outcome in zip(taken, outcomes, strict=True):
-            if isinstance(outcome, CheckIns):
-                unanswered.append(replace(queued, request=outcome))
-            else:
-                queued.send_reply(outcome)
-        self._queue.restore_requests(unanswered)
+        for queued, reply in zip(taken, replies, strict=True):
+            queued.send_reply(reply)
         COMMIT_DURATION.observe(time.monotonic() - started_at_s)

@@ -7,8 +7,6 @@ from collections.abc import Callable
 
 import msgspec
 
-from joulefed.coordinator.state.packing import pack_check_ins
-from joulefed.coordinator.state.registry import Registry
 from joulefed.coordinator.state.segments import LoggedRequest
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Batch, CheckIns, Reply, Retry
@@ -40,8 +38,7 @@ class QueuedRequest(msgspec.Struct):
 
 
 class RequestQueue:
-    def __init__(self, registry: Registry) -> None:
-        self._registry = registry
+    def __init__(self) -> None:
         self._requests: deque[QueuedRequest] = deque()
         self._size_bytes = 0
         self._gateway_item_counts: dict[str, int] = {}  # By certificate serial; no count is zero.
@@ -65,10 +62,6 @@ class RequestQueue:
         queued = QueuedRequest(sender, request, send_reply, time.monotonic())
         if isinstance(request, CheckIns):
             queued.item_count += len(request.check_ins) + len(request.lost_jobs)
-            # The decoded objects are in the CPU's cache now, and would not be at the commit.
-            packed = pack_check_ins(self._registry, sender, request)
-            if packed is not None and not packed.has_unknown_sensor:
-                queued.request = packed
         elif isinstance(request, Batch):
             queued.item_count = queued.update_count = len(request.members)
             queued.size_bytes = len(request.blocks) + len(request.weights) + len(request.sums)
