@@ -65,3 +65,16 @@ def test_sensor_counts_once_per_round():
     log = start_round()
     log.send_request(build_check_ins("abzz"))
     assert log.partition.position.counts.check_in_count == 4
+
+
+async def test_log_of_a_paused_cluster_grows_only_with_new_sensors():
+    log = start_round()
+    await log.end_round()
+    log.control = replace(log.control, is_paused=True)
+    log.send_request(build_check_ins("z"))
+    position = log.partition.position
+    for sequence in range(2, 6):
+        reply = log.send_request(build_check_ins("abcz", sequence=sequence, profile=None))
+        assert {decision.reason for decision in reply.decisions} == {DecisionReason.ROUND_NOT_OPEN}
+    assert log.partition.position == position
+    assert log.partition.planner.get_budgets(log.now_s)[-1] > 0

@@ -75,9 +75,12 @@ def plan_check_ins(
     # While a failover delays the opening, sensors poll instead of sleeping through the round.
     default_wait_s = OVERDUE_POLL_S if is_opening_due(view, now_s) else None
     decisions = [*_build_decisions(plan.decisions, requests, now_s, default_wait_s), _UNREGISTERED]
+    first_check_in_count = int(np.count_nonzero(~partition.has_checked_in[reports.rows["sensor"]]))
+    # Retention deletes whole rounds, so the log of a paused cluster would grow without bound.
+    is_logged = first_check_in_count > 0 or not (view.control.is_paused and view.round.has_ended)
     return PlannedCheckIns(
-        PlanEntry.pack_arrays(reports, plan),
-        int(np.count_nonzero(~partition.has_checked_in[reports.rows["sensor"]])),
+        PlanEntry.pack_arrays(reports, plan) if is_logged else None,
+        first_check_in_count,
         [decisions[row] for row in report_rows.tolist()],
     )
 

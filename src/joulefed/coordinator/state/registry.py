@@ -8,6 +8,7 @@ from msgspec.structs import astuple
 
 from joulefed.coordinator.log.formats import GatewayEntry, SensorEntry
 from joulefed.planner.types import GATEWAY_DTYPE, SENSOR_DTYPE, Records
+from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import GatewayProfile
 
 UNKNOWN_SENSOR = -1
@@ -49,6 +50,11 @@ class Registry(msgspec.Struct):
     def find_gateway(self, farm_id: str, gateway_id: str) -> RegisteredGateway | None:
         farm = self.farms.get(farm_id)
         return None if farm is None else farm.gateways.get(gateway_id)
+
+    def record_check_in(self, sender: Identity, now_s: float) -> None:
+        """Record a check-in that no segment holds. Only the operator's view of silent farms depends on it."""
+        if gateway := self.find_gateway(sender.farm_id, sender.name):
+            self.last_check_in_at_s[gateway.index] = now_s
 
     def register_gateways(self, entries: Sequence[GatewayEntry]) -> Records:
         """Insert or update `entries`, and return their GATEWAY_DTYPE rows."""

@@ -20,7 +20,7 @@ from joulefed.coordinator.worker.queueing import RequestQueue
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.planner.types import RoundSpec
 from joulefed.protocol.identity import Identity
-from joulefed.protocol.messages import Batch, Reply, Retry
+from joulefed.protocol.messages import Batch, Decisions, Reply, Retry
 from joulefed.protocol.outcomes import RetryCause, RoundPhase
 from joulefed.runtime.tasks import BackgroundTasks, wait_for_first
 from joulefed.runtime.timeouts import wait_for_event
@@ -228,4 +228,6 @@ class PartitionOwner:
             raise
         for queued, reply in zip(taken, replies, strict=True):
             queued.send_reply(reply)
+            if segment.plan is None and isinstance(reply, Decisions) and reply.decisions:
+                self.partition.registry.record_check_in(queued.sender, now_s)
         COMMIT_DURATION.observe(time.monotonic() - started_at_s)
