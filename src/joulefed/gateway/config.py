@@ -29,14 +29,15 @@ class GatewayConfig(ClientConfig, frozen=True, kw_only=True):
     # Serves the same resources without OSCORE, on 127.0.0.1 only. Off by default, because any local user
     # can then act as any sensor. Set it to try a CoAP client that lacks OSCORE (journal/sensor-transport.md).
     unprotected_port: Port | None = None
-    # Serves each plot's risk over HTTP. Off by default, because it has no authentication and stores recent
-    # readings on disk. Set it on the gateway that the grower reads (journal/grower-workflow.md).
+    # Serves each plot's risk over HTTP. Off by default, because it has no authentication.
+    # Set it on the gateway that the grower reads (journal/grower-workflow.md).
     forecast_port: Port | None = None
     forecast_host: str = "127.0.0.1"
     capacity: Count = 60
     core_count: Annotated[int, Meta(ge=1, le=MAX_CORE_COUNT)] = 4
     job_cpu_s: NonNegative = 4.0
     max_readings_bytes: Annotated[int, Meta(ge=1, le=MAX_READINGS_BYTES)] = 2**20
+    readings_quota_bytes: Annotated[int, Meta(ge=MAX_READINGS_BYTES)] = 2**30
     time_scale: Positive = 1.0
 
     @property

@@ -23,6 +23,7 @@ from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.farm_store import Farm, FarmStore, SensorRecord
 from joulefed.gateway.store.model_cache import CachedModel, ModelCache
 from joulefed.gateway.store.outbox import Outbox
+from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.learning.blocks import BLOCK_DTYPE, parse_blocks
 from joulefed.learning.trainer import load_trainer
 from joulefed.protocol.messages import GatewayProfile
@@ -40,6 +41,10 @@ class Gateway:
         clock = Clock(config.time_scale)
         layout = config.model.layout
         self.trainer = load_trainer(config.model)
+        # Open while `run` serves.
+        self.readings = ReadingsStore(
+            config.data_directory, self.trainer.channel_names, config.readings_quota_bytes
+        )
         rounds = RoundTracker(backhaul, clock)
         declarer = Declarer(backhaul, rounds, layout, config.profile)
         models = ModelCache(config.data_directory, layout, backhaul, rounds, hooks)
@@ -48,7 +53,7 @@ class Gateway:
         jobs = JobPool(self.trainer, models, delivery, check_ins, hooks)
         self._config = config
         self._service = SensorService(
-            config, self.trainer, clock, hooks, rounds, declarer, models, check_ins, jobs, delivery
+            config, self.trainer, clock, self.readings, rounds, declarer, models, check_ins, jobs, delivery
         )
         resources = SensorResources(self._service)
         self._protected_site = ProtectedSite(resources)
@@ -86,6 +91,7 @@ class Gateway:
         async with AsyncExitStack() as stack:
             store = stack.enter_context(await asyncio.to_thread(FarmStore, config.data_directory))
             outbox = stack.enter_context(closing(await asyncio.to_thread(Outbox, config.data_directory)))
+            stack.enter_context(self.readings)
             data_version = store.read_data_version()
             self.set_farm(store.load_farm())
             self._service.delivery.recover_state(outbox)
@@ -118,6 +124,7 @@ class Gateway:
             tasks.create_task(service.declarer.send_declarations())
             tasks.create_task(service.check_ins.send_requests())
             tasks.create_task(self._reload_farm(store, data_version))
+            tasks.create_task(self.readings.flush_periodically())
             await self.is_declared.wait()  # The coordinator has now accepted the model layout.
             logger.info("declared", round_id=service.rounds.status.round_id)
             if service.rounds.status.version < service.rounds.min_version:

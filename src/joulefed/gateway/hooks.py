@@ -20,6 +20,3 @@ class GatewayHooks:
 
     def record_version(self, version: int) -> None:
         """Called when the gateway has fetched its sensors' blocks of `version`."""
-
-    def record_readings(self, sensor_id: str, readings: bytes) -> None:
-        """Called with the validated recent readings of a check-in, also while the backhaul is down."""

@@ -46,6 +46,12 @@ class Observations(NamedTuple):
     values: Values  # (m,)
 
 
+def merge_readings(*parts: Readings) -> Readings:
+    """Return the rows of `parts` in order of time. Of rows with the same time, the last is kept."""
+    times_s, rows = np.unique(np.concatenate([part.times_s for part in parts])[::-1], return_index=True)
+    return Readings(times_s, np.concatenate([part.values for part in parts])[::-1][rows])
+
+
 def encode_readings(readings: Readings, max_bytes: int | None = None) -> bytes:
     """Encode `readings`, without the oldest rows if the result would exceed `max_bytes`."""
     row_count, channel_count = readings.values.shape
@@ -53,7 +59,7 @@ def encode_readings(readings: Readings, max_bytes: int | None = None) -> bytes:
     if max_bytes is not None:
         start = max(row_count - max(max_bytes - _HEADER.size, 0) // (_WORD_BYTES * (1 + channel_count)), 0)
     header = _HEADER.pack(READINGS_FORMAT_VERSION, channel_count, row_count - start)
-    return header + _encode_rows(readings.times_s[start:], readings.values[start:])
+    return header + encode_rows(readings.times_s[start:], readings.values[start:])
 
 
 def decode_readings(data: bytes, channel_count: int) -> Readings:
@@ -68,7 +74,7 @@ def decode_readings(data: bytes, channel_count: int) -> Readings:
     end = _HEADER.size + row_count * _WORD_BYTES * (1 + channel_count)
     if len(data) < end:
         raise InputError(f"readings has {len(data)} bytes, expected {end} for row_count={row_count}")
-    times_s, values = _decode_rows(data[_HEADER.size : end], channel_count)
+    times_s, values = decode_rows(data[_HEADER.size : end], channel_count)
     if (times_s[1:] < times_s[:-1]).any():
         raise InputError("readings are not sorted by time")
     if np.isinf(values).any():
@@ -78,26 +84,26 @@ def decode_readings(data: bytes, channel_count: int) -> Readings:
 
 def encode_observations(observations: Observations) -> bytes:
     """Encode `observations`; without rows the result is empty."""
-    return _encode_rows(observations.times_s, observations.values[:, None])
+    return encode_rows(observations.times_s, observations.values[:, None])
 
 
 def decode_observations(data: bytes) -> Observations:
     """Decode observations, or raise InputError."""
     if len(data) % (2 * _WORD_BYTES):
         raise InputError(f"observations has {len(data)} bytes, expected a multiple of {2 * _WORD_BYTES}")
-    times_s, values = _decode_rows(data, 1)
+    times_s, values = decode_rows(data, 1)
     if not np.isfinite(values).all():
         raise InputError("observations contain a non-finite value")
     return Observations(times_s, values[:, 0])
 
 
-def _encode_rows(times_s: Times, values: Values) -> bytes:
+def encode_rows(times_s: Times, values: Values) -> bytes:
     words = np.empty((len(times_s), 1 + values.shape[1]), "<u4")
     words[:, 0] = times_s
     words.view("<f4")[:, 1:] = values
     return words.tobytes()
 
 
-def _decode_rows(data: bytes, column_count: int) -> tuple[Times, Values]:
+def decode_rows(data: bytes, column_count: int) -> tuple[Times, Values]:
     words = np.frombuffer(data, "<u4").reshape(-1, 1 + column_count)
     return words[:, 0].astype(np.int64), words.view("<f4")[:, 1:]

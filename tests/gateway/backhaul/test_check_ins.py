@@ -7,7 +7,6 @@ from msgspec.structs import replace
 from joulefed.client.gateway import RequestRejectedError
 from joulefed.errors import InputError, UnavailableError
 from joulefed.gateway.backhaul import check_ins
-from joulefed.gateway.hooks import GatewayHooks
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.learning.series import encode_readings
 from joulefed.protocol.codec import encode_message
@@ -18,15 +17,6 @@ from joulefed.protocol.sensor_messages import CheckInReply
 from joulefed.sensor.requests import send_request
 from tests.support.gateway_farm import CHECK_IN, START_S, create_readings
 from tests.support.waiting import wait_until
-
-
-class ReadingsRecorder(GatewayHooks):
-    def __init__(self):
-        self.readings = {}
-
-    def record_readings(self, sensor_id, readings):
-        self.readings[sensor_id] = readings
-
 
 RECENT_READINGS = encode_readings(create_readings(4))
 
@@ -41,11 +31,11 @@ async def test_waiting_check_ins_share_one_request_and_get_their_own_decisions(f
     for index, sensor_id in enumerate(sensor_ids):
         farm.coordinator.decisions[sensor_id] = Decision(Mode.SIT_OUT, DecisionReason.STANDBY, wait_s=index)
     farm.coordinator.set_outage(CheckIns)
-    await farm.start_gateway(hooks=(recorder := ReadingsRecorder()))
+    store = (await farm.start_gateway()).readings
     replies = asyncio.gather(
         *(send_check_in(farm, name, recent_readings=RECENT_READINGS) for name in sensor_ids)
     )
-    await wait_until(lambda: len(recorder.readings) == 50)
+    await wait_until(lambda: all(len(store.read_range(name).times_s) for name in sensor_ids))
     farm.coordinator.set_outage()
 
     assert [reply.decision.wait_s for reply in await replies] == list(range(50))
@@ -55,13 +45,13 @@ async def test_waiting_check_ins_share_one_request_and_get_their_own_decisions(f
 
 async def test_outage_is_answered_without_the_backhaul_and_readings_stay_on_the_gateway(farm, monkeypatch):
     farm.coordinator.set_outage(Message)
-    await farm.start_gateway(hooks=(recorder := ReadingsRecorder()))
+    store = (await farm.start_gateway()).readings
     with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="did not answer"):
         patch.setattr(check_ins, "BACKHAUL_TIMEOUT_S", 0.01)
         await send_check_in(farm)
     with pytest.raises(UnavailableError, match="coordinator is unreachable"):
         await send_check_in(farm, "b", recent_readings=RECENT_READINGS)
-    assert recorder.readings == {"b": RECENT_READINGS}
+    assert encode_readings(store.read_range("b")) == RECENT_READINGS
 
     farm.coordinator.set_outage()
     await farm.gateways["gateway"].is_declared.wait()

@@ -1,5 +1,4 @@
 import math
-import time
 
 import aiohttp
 import numpy as np
@@ -12,8 +11,7 @@ from joulefed.gateway.forecast.risk import STALE_AGE_S, Forecast, PlotForecast, 
 from joulefed.gateway.forecast.server import ForecastServer
 from joulefed.gateway.store.farm_store import SensorRecord
 from joulefed.gateway.store.model_cache import CachedModel
-from joulefed.gateway.store.recent_readings import FILE_NAME, MAX_ROW_COUNT, RecentReadings
-from joulefed.learning.series import Readings, encode_readings
+from joulefed.learning.series import Readings
 from tests.support.gateway_farm import TRAINER, GatewayFarm
 
 NOW_S = 1_750_000_000
@@ -67,40 +65,12 @@ def test_page_shows_names_as_text_and_marks_stale_and_untrained_results():
     assert "<td>0.256<" in render_forecast_page("farm", forecast, is_probability=False)
 
 
-def test_recent_readings_are_merged_bounded_and_immune_to_future_times(tmp_path):
-    store = RecentReadings(tmp_path, TRAINER)
-    for times_s in (
-        [NOW_S - 90_000, NOW_S - 10],
-        [NOW_S - 10, NOW_S],
-        [int(time.time()) + 10**6],
-        [NOW_S - 20],
-    ):
-        store.record_readings("s", encode_readings(create_readings(times_s)))
-    assert store.by_sensor["s"].times_s.tolist() == [NOW_S - 20, NOW_S - 10, NOW_S]
-    store.record_readings("s", encode_readings(create_readings(range(NOW_S, NOW_S + 5000))))
-    assert store.by_sensor["s"].times_s.tolist() == list(range(NOW_S, NOW_S + 5000))[-MAX_ROW_COUNT:]
-
-
-async def test_recent_readings_of_enrolled_sensors_survive_a_restart(tmp_path):
-    store = RecentReadings(tmp_path, TRAINER)
-    for sensor_id in ("enrolled", "retired"):
-        store.record_readings(sensor_id, encode_readings(create_readings([NOW_S])))
-    await store.save_changes({"enrolled"})
-    np.testing.assert_equal(
-        RecentReadings(tmp_path, TRAINER).by_sensor, {"enrolled": create_readings([NOW_S])}
-    )
-    (tmp_path / FILE_NAME).write_bytes(b"damaged")
-    assert RecentReadings(tmp_path, TRAINER).by_sensor == {}
-
-
 async def test_server_answers_local_host_names_only(tmp_path):
     expected_statuses = {"127.0.0.1": 200, "localhost:80": 200, "pi.local": 200, "a.example": 403}
     async with GatewayFarm(tmp_path) as farm, aiohttp.ClientSession() as session:
         farm.enroll_sensors("s")
         gateway = await farm.start_gateway()
-        server = ForecastServer(
-            replace(gateway._config, forecast_port=0), gateway, RecentReadings(tmp_path, TRAINER)
-        )
+        server = ForecastServer(replace(gateway._config, forecast_port=0), gateway)
         with structlog.testing.capture_logs() as events:
             async with server.serve_forecast():
                 port = next(event["port"] for event in events if event["event"] == "serving_forecast")

@@ -12,8 +12,6 @@ from joulefed.gateway.backhaul.client import open_backhaul
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.daemon import Gateway
 from joulefed.gateway.forecast.server import ForecastServer
-from joulefed.gateway.store.recent_readings import RecentReadings
-from joulefed.learning.trainer import load_trainer
 from joulefed.runtime.limits import raise_open_file_limit
 from joulefed.runtime.logs import configure_logging
 
@@ -36,10 +34,9 @@ def run_command(
 
 async def _run_gateway(config: GatewayConfig) -> None:
     async with open_backhaul(config) as client:
+        gateway = Gateway(config, client)
         if config.forecast_port is None:
-            await Gateway(config, client).run()
+            await gateway.run()
             return
-        readings = RecentReadings(config.data_directory, load_trainer(config.model))
-        gateway = Gateway(config, client, readings)
-        async with ForecastServer(config, gateway, readings).serve_forecast():
+        async with ForecastServer(config, gateway).serve_forecast():
             await gateway.run()

@@ -15,9 +15,7 @@ from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.daemon import Gateway
 from joulefed.gateway.forecast.page import render_forecast_page
 from joulefed.gateway.forecast.risk import Forecast, compute_forecast
-from joulefed.gateway.store.recent_readings import RecentReadings
-
-SAVE_INTERVAL_S = 60.0
+from joulefed.learning.series import Readings
 
 _HEADERS = {
     "Cache-Control": "no-store",
@@ -29,34 +27,25 @@ logger = structlog.get_logger()
 
 
 class ForecastServer:
-    def __init__(self, config: GatewayConfig, gateway: Gateway, readings: RecentReadings) -> None:
+    def __init__(self, config: GatewayConfig, gateway: Gateway) -> None:
         self._config = config
         self._gateway = gateway
-        self._readings = readings
         self._lock = asyncio.Lock()  # Leaves the default executor's other threads to the outbox.
 
     @asynccontextmanager
     async def serve_forecast(self) -> AsyncIterator[None]:
-        """Serve on `config.forecast_port`, and store the readings periodically and on exit."""
+        """Serve on `config.forecast_port`."""
         application = web.Application()
         application.add_routes(
             [web.get("/", self._handle_page), web.get("/forecast.json", self._handle_json)]
         )
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=1.0)
         await runner.setup()
-        saver = asyncio.create_task(self._save_readings_periodically())
         try:
             await self._start_site(runner)
             yield
         finally:
-            saver.cancel()
-            await self._save_readings()
             await runner.cleanup()
-
-    async def _save_readings_periodically(self) -> None:
-        while True:
-            await asyncio.sleep(SAVE_INTERVAL_S)
-            await self._save_readings()
 
     async def _start_site(self, runner: web.AppRunner) -> None:
         host, port = self._config.forecast_host, self._config.forecast_port
@@ -67,10 +56,6 @@ class ForecastServer:
                 f"cannot listen on forecast_host={host!r}, forecast_port={port}: {error}"
             ) from error
         logger.info("serving_forecast", host=host, port=runner.addresses[0][1])
-
-    async def _save_readings(self) -> None:
-        if self._gateway.is_listening.is_set():  # Until then the gateway lists no sensor.
-            await self._readings.save_changes({sensor.sensor_id for sensor in self._gateway.farm.sensors})
 
     async def _handle_json(self, request: web.Request) -> web.Response:
         body = msgspec.json.encode(await self._compute_forecast(request))
@@ -89,10 +74,18 @@ class ForecastServer:
         gateway = self._gateway
         await gateway.is_listening.wait()
         async with self._lock:
-            readings, now_s = self._readings.by_sensor.copy(), int(time.time())
+            readings, now_s = await asyncio.to_thread(self._read_newest_readings), int(time.time())
             return await asyncio.to_thread(
                 compute_forecast, gateway.trainer, gateway.model, gateway.farm.sensors, readings, now_s
             )
+
+    def _read_newest_readings(self) -> dict[str, Readings]:
+        store, history_s = self._gateway.readings, self._gateway.trainer.history_s
+        return {
+            sensor.sensor_id: readings
+            for sensor in self._gateway.farm.sensors
+            if len((readings := store.read_newest(sensor.sensor_id, history_s)).times_s)
+        }
 
     def _is_allowed_host(self, request: web.Request) -> bool:
         """Return False for a public DNS name, which a web page could rebind to read the forecast."""

@@ -11,11 +11,11 @@ from joulefed.gateway.backhaul.declarations import Declarer
 from joulefed.gateway.backhaul.delivery import UpdateDelivery
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.config import GatewayConfig
-from joulefed.gateway.hooks import GatewayHooks
 from joulefed.gateway.jobs.airtime import AirtimeSchedule
 from joulefed.gateway.jobs.job_pool import JobPool, OffloadedJob
 from joulefed.gateway.store.farm_store import Farm, SensorRecord
 from joulefed.gateway.store.model_cache import ModelCache
+from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.learning.aggregation import Update, clip_update
 from joulefed.learning.blocks import Blocks, parse_blocks, parse_values
 from joulefed.learning.series import decode_observations, decode_readings
@@ -59,7 +59,7 @@ class SensorService:
     config: GatewayConfig
     trainer: Trainer
     clock: Clock
-    hooks: GatewayHooks
+    readings: ReadingsStore
     rounds: RoundTracker
     declarer: Declarer
     models: ModelCache
@@ -98,8 +98,7 @@ class SensorService:
             )
         check_in = self._build_check_in(sensor, request)
         if request.recent_readings:
-            decode_readings(request.recent_readings, len(self.trainer.channel_names))
-            self.hooks.record_readings(sensor.sensor_id, request.recent_readings)
+            self._store_readings(sensor, request.recent_readings)
         # Most standby polls come after the round has closed, and need not cross the backhaul.
         is_poll = self.polled_round_ids.pop(sensor.sensor_id, None) == self.rounds.status.round_id
         is_closed = self.rounds.status.phase is not RoundPhase.OPEN
@@ -210,7 +209,7 @@ class SensorService:
     def _queue_job(self, sensor: SensorRecord, request: ReadingsUpload, status: RoundStatus) -> None:
         observations = self._get_observations(sensor, request.round_id)
         self._check_capacity(request.round_id)
-        decode_readings(request.readings, len(self.trainer.channel_names))
+        self._store_readings(sensor, request.readings)
         blocks = self._get_blocks(sensor)
         self.jobs.submit_job(OffloadedJob(status, sensor.sensor_id, blocks, request.readings, observations))
 
@@ -227,6 +226,10 @@ class SensorService:
         except InputError as error:
             raise JobRefusedError(request.round_id, JobState.INVALID_UPDATE, str(error)) from error
         self.delivery.add_update(request.round_id, status.version, sensor.sensor_id, update)
+
+    def _store_readings(self, sensor: SensorRecord, encoded: bytes) -> None:
+        readings = decode_readings(encoded, len(self.trainer.channel_names))
+        self.readings.queue_readings(sensor.sensor_id, readings)
 
     def _get_blocks(self, sensor: SensorRecord) -> Blocks:
         return parse_blocks(sensor.blocks, self.config.model.layout)

@@ -19,6 +19,15 @@ class CorruptDatabaseError(StorageError):
     """A database file is damaged."""
 
 
+def rename_corrupt_files(path: Path) -> None:
+    """Set aside the database `path` and its journal as `corrupt-*`."""
+    try:
+        for file in path.parent.glob(f"{path.name}*"):
+            file.replace(file.with_name(f"corrupt-{file.name}"))
+    except OSError as error:
+        raise StorageError(f"{path}: {error}") from error
+
+
 class Database:
     """One connection, which threads use in turn. Other processes may open the same file."""
 

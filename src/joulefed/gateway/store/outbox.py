@@ -9,7 +9,7 @@ import numpy as np
 import structlog
 from blake3 import blake3
 
-from joulefed.gateway.store.database import CorruptDatabaseError, Database
+from joulefed.gateway.store.database import CorruptDatabaseError, Database, rename_corrupt_files
 from joulefed.learning.aggregation import Update, build_batch
 from joulefed.learning.blocks import BLOCK_DTYPE, VALUE_DTYPE
 from joulefed.protocol.codec import compute_batch_digest, encode_message
@@ -52,8 +52,7 @@ class Outbox:
             self._database = _open_checked_database(path)
         except CorruptDatabaseError as error:
             logger.warning("outbox_replaced", error=str(error))
-            for file in data_directory.glob(f"{path.name}*"):
-                file.replace(file.with_name(f"corrupt-{file.name}"))
+            rename_corrupt_files(path)
             self._database = _open_checked_database(path)
 
     def close(self) -> None:
