@@ -8,6 +8,7 @@ import numpy as np
 
 from joulefed.learning.trainer import Evaluation, TrainedSlice
 
+CHANNEL_RANGES = {"temperature_c": (-50, 60)}
 HOUR_S = 3600
 INPUT_OFFSETS_S = HOUR_S * np.arange(-23, 1)
 BLOCK_SIZE = len(INPUT_OFFSETS_S) + 2
@@ -19,6 +20,7 @@ LEARNING_RATE = 0.05
 
 class FrostTrainer:
     channel_names = ("temperature_c",)
+    channel_ranges = CHANNEL_RANGES
     history_s = 23 * HOUR_S + MAX_GAP_S
     observation_range = (-50.0, 50.0)
 

@@ -35,7 +35,7 @@ CHECK_IN = CheckInRequest(1, 1, (16, 256), 9.0, EnergyUnit.JOULES, 30.0, 0, {"ga
 
 
 def create_readings(hour_count=240):
-    values = np.random.default_rng(1).uniform(15, 100, (hour_count, len(TRAINER.channel_names)))
+    values = np.random.default_rng(1).uniform((5, 15), (35, 100), (hour_count, len(TRAINER.channel_names)))
     return Readings(START_S + 3600 * np.arange(hour_count), values.astype(np.float32))
 
 

@@ -12,11 +12,17 @@ import numpy as np
 from blake3 import blake3
 
 from joulefed.learning.blocks import Blocks, Floats, ModelSlice, Values
+from joulefed.learning.plausibility import ChannelRange
 from joulefed.learning.series import Observations, Readings, Times
 from joulefed.learning.trainer import Evaluation, TrainedSlice, Trainer
 from joulefed.learning.wetness import CHANNEL_NAMES, WINDOW_S, CosineBasis, compute_wetness
 from joulefed.protocol.settings import ModelLayout
 
+# A wet hygrometer can read slightly above 100%, and a disconnected one reads 0%.
+CHANNEL_RANGES = {
+    "temperature_c": ChannelRange(-50, 60),
+    "humidity_percent": ChannelRange(2, 105, saturation=97),
+}
 STEP_COUNT = 8
 LEARNING_RATE = 1.0  # Stable for any data: the loss's curvature is below 2 / LEARNING_RATE.
 CORRECTION_DECAY = 0.95  # Per step: an L2 penalty, without which a plot's block memorizes its few labels.
@@ -32,6 +38,7 @@ class DiseaseTrainer:
     """Predicts the probability that scouting finds disease after the last 24 hours of weather."""
 
     channel_names = CHANNEL_NAMES
+    channel_ranges = CHANNEL_RANGES
     history_s = WINDOW_S
     observation_range = (0.0, 1.0)
 

@@ -6,11 +6,16 @@ from typing import NamedTuple, Protocol
 
 import numpy as np
 
-from joulefed.errors import InputError
+from joulefed.errors import InputError, JoulefedError
 from joulefed.learning.aggregation import Update
 from joulefed.learning.blocks import Blocks, Floats, ModelSlice, Values
+from joulefed.learning.plausibility import get_channel_ranges, screen_readings
 from joulefed.learning.series import Observations, Readings, Times, decode_observations, decode_readings
 from joulefed.protocol.settings import ModelSettings
+
+
+class TrainerError(JoulefedError):
+    """A method of a user's trainer raised an exception, timed out or crashed."""
 
 
 class TrainedSlice(NamedTuple):
@@ -24,7 +29,10 @@ class Evaluation(NamedTuple):
 
 
 class Trainer(Protocol):
-    """A model. Its methods run on several threads, and must not modify their arguments."""
+    """A model. Gateways and sensors call its methods in child processes, each with its own instance.
+
+    The optional attribute `channel_ranges` maps channel names to a `ChannelRange` of plausible values.
+    """
 
     @property
     def channel_names(self) -> tuple[str, ...]:
@@ -75,6 +83,7 @@ def load_trainer(settings: ModelSettings) -> Trainer:
     missing = [name for name in vars(Trainer) if not name.startswith("_") and not hasattr(trainer, name)]
     if missing:
         raise InputError(f"{setting} returned an object without {', '.join(missing)}")
+    get_channel_ranges(trainer)
     return trainer
 
 
@@ -87,8 +96,16 @@ def run_job(trainer: Trainer, model_slice: ModelSlice, readings: bytes, observat
 def compute_update(
     trainer: Trainer, model_slice: ModelSlice, readings: Readings, observations: Observations
 ) -> Update:
-    """Train `model_slice` and return the unclipped update. Raises InputError if there is no example."""
-    trained = trainer.train_slice(model_slice, readings, observations)
+    """Train `model_slice` and return the unclipped update.
+
+    Raises InputError if there is no example, or if the sensor is faulty.
+    """
+    screened = screen_readings(trainer, readings)
+    if not screened.is_usable:
+        raise InputError(f"the sensor is faulty: {screened.fault}")
+    # An optimizer may update the values in place.
+    writable_slice = ModelSlice(model_slice.blocks, model_slice.values.copy())
+    trained = trainer.train_slice(writable_slice, screened.readings, observations)
     if trained.example_count <= 0:
         raise InputError("the readings cover none of the observations")
     if trained.values.shape != model_slice.values.shape:

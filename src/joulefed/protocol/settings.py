@@ -1,6 +1,6 @@
 """Round and model settings."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
@@ -9,6 +9,7 @@ from joulefed.protocol.fields import MAX_QUANTITY, NonNegative, Positive, Positi
 from joulefed.protocol.outcomes import PolicyName
 
 MAX_PARAMETER_COUNT = 2**22
+PrecisionBits = Literal[32, 8, 4]
 RoundDuration = Annotated[float, Meta(ge=0.001, le=MAX_QUANTITY)]  # The planner divides by it.
 
 
@@ -28,6 +29,7 @@ class RoundSettings(Settings, frozen=True, kw_only=True):
     batch_interval_s: Positive = 0.25  # Longest time that a gateway holds a check-in or an update.
     clip_norm: Positive = 10.0  # Upper bound on the L2 norm of one sensor's update.
     max_weight: Positive = 1000.0  # Upper bound on the weight of one sensor's update.
+    precision_bits: PrecisionBits = 32  # Per parameter, of a batch's sums and of a version's step.
 
     def __post_init__(self) -> None:
         if self.lowest_quorum > self.quorum:

@@ -10,6 +10,7 @@ from tests.faults.history import SLICE_DECAY
 class RecomputableTrainer:
     def __init__(self, layout) -> None:
         self._trainer = create_disease_trainer(layout)
+        self.channel_ranges = {}  # The readings are markers, not weather.
 
     def __getattr__(self, name: str):
         return getattr(self._trainer, name)

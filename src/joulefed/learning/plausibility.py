@@ -1,0 +1,109 @@
+"""Detection of readings that only a faulty sensor gives: values out of range, and stuck channels."""
+
+import math
+from collections.abc import Mapping
+from typing import NamedTuple, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from joulefed.errors import InputError
+from joulefed.learning.blocks import Values
+from joulefed.learning.series import Readings, Times
+
+# A channel is stuck if it repeats one value in this many consecutive readings, over this span.
+STUCK_ROW_COUNT = 12
+STUCK_SPAN_S = 24 * 3600
+MAX_FAULTY_FRACTION = 0.25  # Of a usable sensor's rows in its newest `history_s`.
+
+Mask = NDArray[np.bool_]
+
+
+class ChannelRange(NamedTuple):
+    """The values that a working sensor reports. A plain (lowest, highest) pair is also accepted."""
+
+    lowest: float
+    highest: float
+    # From this value up, and at either limit, a channel can be constant for days: fog, or no rain.
+    saturation: float = math.inf
+
+
+class ChannelDeclarations(Protocol):
+    """The members of `Trainer` that describe readings, besides the optional `channel_ranges`."""
+
+    @property
+    def channel_names(self) -> tuple[str, ...]: ...
+
+    @property
+    def history_s(self) -> int: ...
+
+
+class ScreenedReadings(NamedTuple):
+    readings: Readings  # With NaN for each implausible or stuck value.
+    fault: str | None  # Describes the last such value, if it is in the newest `history_s`.
+    is_usable: bool  # False if the sensor must neither train nor count towards a forecast.
+
+
+def get_channel_ranges(trainer: ChannelDeclarations) -> dict[int, ChannelRange]:
+    """Return the ranges that `trainer.channel_ranges` states, by channel index, or raise InputError."""
+    stated: Mapping[str, tuple[float, float]] = getattr(trainer, "channel_ranges", {})
+    try:
+        ranges = {trainer.channel_names.index(name): ChannelRange(*limits) for name, limits in stated.items()}
+        if all(limits.lowest < limits.highest for limits in ranges.values()):
+            return ranges
+    except (AttributeError, TypeError, ValueError):
+        pass
+    raise InputError(
+        f"channel_ranges={stated!r} does not map names of channel_names={trainer.channel_names} "
+        "to (lowest, highest)"
+    )
+
+
+def find_implausible_values(trainer: ChannelDeclarations, values: Values) -> Mask:
+    """Return which of `values` (n, channel_count) are outside their channel's range. NaN is not."""
+    is_implausible = np.zeros(values.shape, np.bool_)
+    for channel, (lowest, highest, _) in get_channel_ranges(trainer).items():
+        is_implausible[:, channel] = (values[:, channel] < lowest) | (values[:, channel] > highest)
+    return is_implausible
+
+
+def screen_readings(trainer: ChannelDeclarations, readings: Readings) -> ScreenedReadings:
+    """Mask one sensor's faulty values. It is unusable if the newest row, or many recent rows, have one."""
+    times_s, values = readings
+    ranges = get_channel_ranges(trainer)
+    is_implausible = find_implausible_values(trainer, values)
+    is_faulty = is_implausible.copy()
+    for channel, limits in ranges.items():
+        rows = np.flatnonzero(~(np.isnan(values[:, channel]) | is_implausible[:, channel]))
+        is_faulty[rows, channel] = _find_stuck_values(times_s[rows], values[rows, channel], limits)
+    if not is_faulty.any():
+        return ScreenedReadings(readings, None, True)
+
+    masked = Readings(times_s, np.where(is_faulty, np.float32(np.nan), values))
+    is_recent = times_s >= times_s[-1] - trainer.history_s
+    faulty_rows = np.flatnonzero(is_faulty.any(axis=1) & is_recent)
+    if len(faulty_rows) == 0:
+        return ScreenedReadings(masked, None, True)
+    row = faulty_rows[-1]
+    channel = int(is_faulty[row].argmax())
+    name, value, limits = trainer.channel_names[channel], values[row, channel], ranges[channel]
+    fault = f"{name} is stuck at {value:g}"
+    if is_implausible[row, channel]:
+        fault = f"{name}={value:g} is outside the plausible range {limits.lowest:g} to {limits.highest:g}"
+    is_usable = row < len(times_s) - 1 and len(faulty_rows) <= MAX_FAULTY_FRACTION * is_recent.sum()
+    return ScreenedReadings(masked, fault, bool(is_usable))
+
+
+def _find_stuck_values(times_s: Times, values: Values, limits: ChannelRange) -> Mask:
+    is_change = values[1:] != values[:-1]
+    if len(values) - np.count_nonzero(is_change) < STUCK_ROW_COUNT:
+        return np.zeros(len(values), np.bool_)
+    starts = np.flatnonzero(np.append(True, is_change))
+    row_counts = np.diff(starts, append=len(values))
+    is_stuck: Mask = (
+        (row_counts >= STUCK_ROW_COUNT)
+        & (times_s[starts + row_counts - 1] - times_s[starts] >= STUCK_SPAN_S)
+        & (values[starts] > limits.lowest)
+        & (values[starts] < min(limits.saturation, limits.highest))
+    )
+    return is_stuck.repeat(row_counts)
