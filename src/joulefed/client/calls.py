@@ -7,12 +7,20 @@ import aiohttp
 import msgspec
 
 from joulefed.errors import InputError, JoulefedError, UnavailableError
+from joulefed.protocol.compatibility import convert_tolerantly
 from joulefed.protocol.endpoints import MIN_VERSION_HEADER, Endpoint, ParametersT, ResultT
 from joulefed.protocol.operator import ErrorBody
 from joulefed.runtime.bodies import ChunkedBody
 from joulefed.runtime.timeouts import limit_wait
 
 KEEPALIVE_TIMEOUT_S = 60.0
+
+
+class UndecodableReplyError(JoulefedError):
+    """A replica sent a reply that this release cannot decode, which no retry would change."""
+
+    def __init__(self, url: str, cause: Exception) -> None:
+        super().__init__(f"{url}: cannot decode the reply ({cause}); install the coordinator's release")
 
 
 def create_session(ssl_context: ssl.SSLContext) -> aiohttp.ClientSession:
@@ -55,7 +63,10 @@ async def call_endpoint(
     if status == 200:
         if endpoint.result_type is bytes:
             return cast(ResultT, content)
-        return msgspec.json.decode(content, type=endpoint.result_type)
+        try:
+            return convert_tolerantly(msgspec.json.decode(content), endpoint.result_type)
+        except msgspec.DecodeError as error:
+            raise UndecodableReplyError(url, error) from error
     try:
         cause = msgspec.json.decode(content, type=ErrorBody).error
     except msgspec.DecodeError:

@@ -1,10 +1,11 @@
 """One attempt at a gateway request."""
 
 import asyncio
+from http import HTTPStatus
 
 import msgspec
 
-from joulefed.client.calls import create_session, send_http_request
+from joulefed.client.calls import UndecodableReplyError, create_session, send_http_request
 from joulefed.client.stream import Stream
 from joulefed.config import TlsFiles
 from joulefed.errors import UnavailableError
@@ -29,7 +30,7 @@ class GatewayTransport:
         try:
             return decode_reply(await self._send_message(worker_url, request, timeout_s))
         except msgspec.DecodeError as error:
-            raise UnavailableError(f"{worker_url}: the response is not a reply: {error}") from error
+            raise UndecodableReplyError(worker_url, error) from error
 
     async def close(self) -> None:
         for stream in self._streams.values():
@@ -45,7 +46,10 @@ class GatewayTransport:
             if stream is None or stream.is_closed:
                 stream = self._streams[worker_url] = Stream(self._stream_context, worker_url)
             return await stream.exchange(message, timeout_s)
-        _, content = await send_http_request(self._session, worker_url + GATEWAY_PATH, timeout_s, message)
+        url = worker_url + GATEWAY_PATH
+        status, content = await send_http_request(self._session, url, timeout_s, message)
+        if status == HTTPStatus.INTERNAL_SERVER_ERROR:
+            raise UnavailableError(f"{url}: HTTP status {status}")
         return content
 
 

@@ -1,21 +1,35 @@
 """MessagePack encoding of gateway messages, and the identifiers that both ends derive."""
 
 from collections.abc import Sequence
+from typing import cast
 
 import msgspec
 from blake3 import blake3
 
+from joulefed.protocol.compatibility import convert_tolerantly, omit_trailing_defaults
 from joulefed.protocol.messages import Batch, Reply, Request
 
-encode_message = msgspec.msgpack.Encoder().encode
+_encoder = msgspec.msgpack.Encoder()
 _request_decoder: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 _reply_decoder: msgspec.msgpack.Decoder[Reply] = msgspec.msgpack.Decoder(Reply)
 decode_request = _request_decoder.decode
-decode_reply = _reply_decoder.decode
+
+
+def encode_message(message: object) -> bytes:
+    """Return the canonical encoding: fields in their declared order, without those that have a default."""
+    return _encoder.encode(omit_trailing_defaults(message))
+
+
+def decode_reply(data: bytes | memoryview) -> Reply:
+    """Decode a reply, ignoring the fields of later releases. In a request, an unknown field is an error."""
+    try:
+        return _reply_decoder.decode(data)
+    except msgspec.ValidationError:
+        return convert_tolerantly(msgspec.msgpack.decode(data), cast(type[Reply], Reply))
 
 
 def compute_batch_digest(batch: Batch) -> bytes:
-    """Return the identity of `batch`: the BLAKE3 digest of its encoding."""
+    """Return the identity of `batch`: the BLAKE3 digest of its canonical encoding."""
     return blake3(encode_message(batch)).digest()
 
 

@@ -3,9 +3,11 @@
 No message has a field for readings or observations, or for the sender's farm or name, which come from
 its certificate. Every time is a duration, so a gateway needs no synchronized clock. Array fields are
 little-endian bytes in C order.
+
+A message is extended by appending a field with a default, which is not encoded while it has that value.
 """
 
-from typing import Annotated
+from typing import Annotated, ClassVar
 
 import msgspec
 from msgspec import Meta
@@ -14,6 +16,8 @@ from joulefed.protocol.fields import Count, Counter, Name, NonNegative, Positive
 from joulefed.protocol.outcomes import DecisionReason, ErrorCode, Mode, RefusalReason, RetryCause, RoundPhase
 from joulefed.protocol.settings import ModelLayout
 
+# A gateway of version 1 fails on any unknown field. From version 2 on, it ignores unknown fields.
+PROTOCOL_VERSION = 2
 MAX_GATEWAYS_PER_FARM = 16
 MAX_SENSORS_PER_FARM = 100_000
 MAX_ITEMS_PER_REQUEST = 4096
@@ -23,8 +27,12 @@ MAX_WATCH_TIMEOUT_S = 60.0
 class Row(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, gc=False):
     """Base of the items in a message, which are encoded as arrays."""
 
+    min_length: ClassVar[int] = 0  # Fields that are encoded even if they have their default.
 
-class Message(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True, gc=False):
+
+class Message(
+    msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True, omit_defaults=True, gc=False
+):
     """Base of requests and replies, which are encoded as maps with the class name under `type`."""
 
 
@@ -64,6 +72,8 @@ class CheckIn(Row, frozen=True):
 
 class Decision(Row, frozen=True):
     """The answer to one check-in. A sensor gets at most one job per round; a retry repeats it."""
+
+    min_length = 6
 
     mode: Mode
     reason: DecisionReason
@@ -115,6 +125,8 @@ class Connect(Message, frozen=True):
     """Obtain a connection number that is higher than every earlier one of this gateway."""
 
     layout: ModelLayout
+    protocol_version: PositiveCount = 1  # The newest version whose replies the gateway can decode.
+    trainer: Annotated[str, Meta(max_length=1024)] | None = None
 
 
 class Connected(Message, frozen=True):

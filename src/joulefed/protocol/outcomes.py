@@ -67,6 +67,7 @@ class ErrorCode(StrEnum):
     TOO_LARGE = "too_large"
     FORBIDDEN = "forbidden"
     LAYOUT_MISMATCH = "layout_mismatch"
+    TRAINER_MISMATCH = "trainer_mismatch"
     STALE_CONNECTION = "stale_connection"  # Send `Connect` again.
     LIMIT_EXCEEDED = "limit_exceeded"
 

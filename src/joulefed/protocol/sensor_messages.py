@@ -11,6 +11,7 @@ import cbor2
 import msgspec
 from msgspec import Meta
 
+from joulefed.protocol.compatibility import convert_tolerantly, omit_trailing_defaults
 from joulefed.protocol.fields import Count, Counter, Name, NonNegative, PositiveCount
 from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM, Decision, Row, SensorProfile
 from joulefed.protocol.sensor_energy import EnergyUnit
@@ -47,6 +48,8 @@ class Transfer(IntEnum):
 
 
 class CheckInRequest(Row, frozen=True):
+    min_length = 11
+
     boot_count: Count
     sequence: Count
     layout: tuple[PositiveCount, PositiveCount]  # (block_count, block_size)
@@ -61,6 +64,8 @@ class CheckInRequest(Row, frozen=True):
 
 
 class JobStatus(Row, frozen=True):
+    min_length = 3
+
     round_id: int
     state: JobState
     detail: str = ""
@@ -145,11 +150,12 @@ class JobRefusedError(Exception):
 
 def encode_payload(message: Row) -> bytes:
     """Return the canonical CBOR encoding of `message`, with the shortest exact form of each float."""
-    return cbor2.dumps(msgspec.to_builtins(message, builtin_types=(bytes,)), canonical=True)
+    items = msgspec.to_builtins(omit_trailing_defaults(message), builtin_types=(bytes,))
+    return cbor2.dumps(items, canonical=True)
 
 
 def decode_payload(payload: bytes, message_type: type[RowT]) -> RowT:
-    """Decode and validate `payload`, or raise MalformedPayloadError."""
+    """Decode and validate `payload`, or raise MalformedPayloadError. A reply may have extra elements."""
     _check_item_heads(payload)
     stream = io.BytesIO(payload)
     try:
@@ -159,7 +165,9 @@ def decode_payload(payload: bytes, message_type: type[RowT]) -> RowT:
     if stream.tell() < len(payload):
         raise MalformedPayloadError(f"payload has {len(payload) - stream.tell()} bytes after its CBOR item")
     try:
-        return msgspec.convert(value, message_type, builtin_types=(bytes,))
+        if message_type in RESOURCE_NAMES:
+            return msgspec.convert(value, message_type, builtin_types=(bytes,))
+        return convert_tolerantly(value, message_type)
     except (msgspec.ValidationError, OverflowError) as error:
         fields = ", ".join(message_type.__struct_fields__)
         raise MalformedPayloadError(f"{error}; the fields are [{fields}]") from error

@@ -26,6 +26,7 @@ class GatewayEntry(Row, frozen=True):
     connection_number: int
     sequence: int  # Of the connection's newest declaration; -1 before its first.
     profile: GatewayProfile | None
+    protocol_version: int = 1  # Of the newest `Connect`.
 
 
 class SensorEntry(Row, frozen=True):

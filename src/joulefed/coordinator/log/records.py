@@ -4,18 +4,19 @@ Times that end in `at_s` are on the cluster clock (see `cluster_clock`).
 """
 
 from collections.abc import Mapping
-from typing import TypeVar
+from functools import cache
+from typing import Any, TypeVar
 
 import msgspec
 
 from joulefed.errors import JoulefedError
 from joulefed.planner.types import PartitionForecast
+from joulefed.protocol.compatibility import decode_tolerantly
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 from joulefed.storage.metadata import Snapshot
 from joulefed.storage.refs import BlobRef
 
-FORMAT_VERSION = 1
 ROUND_KEY = "round"
 CONTROL_KEY = "control"
 
@@ -25,16 +26,13 @@ def get_head_key(partition: int) -> str:
 
 
 class Stored(msgspec.Struct, frozen=True, kw_only=True):
-    """Base of every stored value: a MessagePack map with a format version."""
+    """Base of every stored value: a MessagePack map with a format version.
 
-    format_version: int = FORMAT_VERSION
+    Readers ignore unknown fields. A type overrides the default of `format_version` when a reader that ignored
+    a change would get a wrong result.
+    """
 
-    def __post_init__(self) -> None:
-        if self.format_version != FORMAT_VERSION:
-            raise JoulefedError(
-                f"stored format_version={self.format_version} is not supported; this release reads "
-                f"{FORMAT_VERSION}"
-            )
+    format_version: int = 1
 
 
 StoredT = TypeVar("StoredT", bound=Stored)
@@ -42,7 +40,17 @@ encode_stored = msgspec.msgpack.Encoder().encode
 
 
 def decode_stored(data: bytes, stored_type: type[StoredT]) -> StoredT:
-    return msgspec.msgpack.decode(data, type=stored_type)
+    version, newest = msgspec.msgpack.decode(data, type=Stored).format_version, _get_version(stored_type)
+    if version > newest:
+        raise JoulefedError(
+            f"stored {stored_type.__name__} has format_version={version}; this release reads up to {newest}"
+        )
+    return decode_tolerantly(data, stored_type)
+
+
+@cache
+def _get_version(stored_type: Any) -> int:
+    return int(msgspec.structs.fields(stored_type)[0].default)
 
 
 class RoundEntry(Stored, frozen=True, kw_only=True):

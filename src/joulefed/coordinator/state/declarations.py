@@ -51,7 +51,12 @@ class Declarations:
                 return Rejected(ErrorCode.LIMIT_EXCEEDED, detail)
             self._new_gateway_counts[sender.farm_id] += 1
             entry = GatewayEntry(sender.farm_id, sender.name, 0, -1, None)
-        entry = replace(entry, connection_number=entry.connection_number + 1, sequence=-1)
+        entry = replace(
+            entry,
+            connection_number=entry.connection_number + 1,
+            sequence=-1,
+            protocol_version=request.protocol_version,
+        )
         self.gateways[sender.farm_id, sender.name] = entry
         return Connected(entry.connection_number, self._status)
 

@@ -7,7 +7,7 @@ from typing import cast
 from joulefed.client.gateway import RequestRejectedError
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.hooks import Backhaul
-from joulefed.protocol.messages import Connect, Connected, Declare, Declared, GatewayProfile
+from joulefed.protocol.messages import PROTOCOL_VERSION, Connect, Connected, Declare, Declared, GatewayProfile
 from joulefed.protocol.outcomes import ErrorCode
 from joulefed.protocol.settings import ModelLayout
 
@@ -43,8 +43,9 @@ class Declarer:
 
     async def send_declarations(self) -> None:
         """Declare the profile now and after every change, forever."""
+        request = Connect(self._layout, PROTOCOL_VERSION)
         while True:
-            connected = cast(Connected, await self._backhaul.send_request(Connect(self._layout)))
+            connected = cast(Connected, await self._backhaul.send_request(request))
             try:
                 await self._declare_on_connection(connected.connection_number)
             except RequestRejectedError as error:
