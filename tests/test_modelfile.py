@@ -1,9 +1,18 @@
+import json
+
 import numpy as np
 import pytest
 import safetensors.numpy
 
 from joulefed.errors import InputError
-from joulefed.modelfile import MAX_FILE_BYTES, create_initial_weights, load_model, save_model
+from joulefed.modelfile import (
+    MAX_FILE_BYTES,
+    count_named_parameters,
+    create_initial_weights,
+    load_model,
+    read_tensor_shapes,
+    save_model,
+)
 from joulefed.protocol.settings import ModelSettings
 
 WEIGHTS = np.arange(6, dtype=np.float32).reshape(3, 2)
@@ -37,8 +46,8 @@ def test_initial_weights_can_be_a_flat_float64_array_of_any_name(tmp_path):
         ({"weights": WEIGHTS.T}, r"shape \(2, 3\), expected \(3, 2\)"),
         ({"weights": np.full(6, 1e300)}, "finite float32"),
         ({"weights": np.array(["text"])}, "dtype"),
-        ({"weights": np.array([None])}, "allow_pickle"),
-        ({"a": WEIGHTS, "b": WEIGHTS}, "named 'weights'"),
+        ({"weights": np.array([None])}, "holds Python objects.*floating-point array"),
+        ({"a": WEIGHTS, "b": WEIGHTS}, "2 tensors need model.parameter_count=12"),
         ({"weights": np.zeros(MAX_FILE_BYTES, np.uint8)}, "exceed the limit"),
     ],
 )
@@ -55,3 +64,30 @@ def test_missing_or_malformed_file_is_named(tmp_path, name, content):
         (tmp_path / name).write_bytes(content)
     with pytest.raises(InputError, match=name):
         load_model(tmp_path / name)
+
+
+def test_bfloat16_weights_are_widened(tmp_path):
+    header = json.dumps({"w": {"dtype": "BF16", "shape": [6], "data_offsets": [0, 12]}}).encode()
+    upper_halves = WEIGHTS.ravel().view("<u2")[1::2].tobytes()
+    (tmp_path / "m.safetensors").write_bytes(len(header).to_bytes(8, "little") + header + upper_halves)
+    np.testing.assert_array_equal(load_initial_weights(tmp_path / "m.safetensors"), WEIGHTS, strict=True)
+
+
+def test_array_named_weights_stands_alone_if_it_is_the_whole_model(tmp_path):
+    np.savez(tmp_path / "m.npz", weights=WEIGHTS, description="text")
+    np.testing.assert_array_equal(load_initial_weights(tmp_path / "m.npz"), WEIGHTS)
+
+
+@pytest.mark.parametrize(
+    ("name", "read_arrays"), [("out.npz", np.load), ("out.safetensors", safetensors.numpy.load_file)]
+)
+def test_named_tensors_are_joined_by_name_and_saved_with_their_shapes(tmp_path, name, read_arrays):
+    tensors = {"weights": np.array([[3, 4, 5]], "f2"), "bias": np.array([1.0]), "count": np.array(2)}
+    safetensors.numpy.save_file(tensors, path := tmp_path / "in.safetensors")
+    assert count_named_parameters(path, 2) == 6
+    weights = load_initial_weights(path)
+    assert weights.tolist() == [[1, 2], [3, 4], [5, 0]]
+    save_model(tmp_path / name, weights, 3, read_tensor_shapes(ModelSettings(initial_weights=str(path))))
+    saved = read_arrays(tmp_path / name)
+    assert {key: saved[key].tolist() for key in saved} == {key: tensors[key].tolist() for key in tensors}
+    np.testing.assert_equal(load_model(tmp_path / name), (weights, 3))

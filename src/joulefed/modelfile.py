@@ -1,10 +1,16 @@
-"""Model weights in .safetensors and .npz files."""
+"""Model weights in .safetensors and .npz files: one array, or several named tensors.
+
+Named tensors are flattened in C order and concatenated in the order of their sorted names. Zeros fill the
+rest of the last block.
+"""
 
 import io
 import json
+import math
 import tokenize
 import zipfile
 import zlib
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -19,20 +25,22 @@ from joulefed.learning.blocks import Values
 from joulefed.learning.trainer import load_trainer
 from joulefed.protocol.settings import MAX_PARAMETER_COUNT, ModelLayout, ModelSettings
 
+TensorShapes = dict[str, tuple[int, ...]]
+
 FORMAT_VERSION = 1
 MAX_FILE_BYTES = 8 * MAX_PARAMETER_COUNT + 2**20  # The largest model as float64, and a header.
+MAX_SHAPES_BYTES = 2**16  # The names and shapes are part of the cluster's metadata.
 
 _WEIGHTS_KEY = "weights"
 _NPZ_COMPRESSION_METHODS = {zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED}  # Those that NumPy writes.
+_SAFETENSORS_DTYPES = {"F64": "<f8", "F32": "<f4", "F16": "<f2", "BF16": "<u2", "I64": "<i8", "I32": "<i4"}
 # MemoryError: an array's header states a shape that is far larger than the file.
 # RuntimeError: encryption or deep nesting.
-# AttributeError: a safetensors dtype that NumPy lacks.
 _DECODE_ERRORS = (
     ValueError,
     TypeError,
     MemoryError,
     RuntimeError,
-    AttributeError,
     EOFError,
     OverflowError,
     SyntaxError,
@@ -51,6 +59,7 @@ class SavedModel(NamedTuple):
 class _Metadata(msgspec.Struct):
     joulefed_format: int = FORMAT_VERSION
     model_version: int | None = None
+    block_size: int = 0  # Stated for named tensors.
 
 
 def check_model_suffix(path: Path) -> None:
@@ -59,58 +68,83 @@ def check_model_suffix(path: Path) -> None:
         raise InputError(f"{path}: suffix {path.suffix!r} is not .safetensors or .npz")
 
 
-def save_model(path: Path, weights: Values, version: int) -> None:
-    """Write `weights` as the only array in `path`.
+def split_tensors(weights: Values, shapes: Mapping[str, tuple[int, ...]]) -> dict[str, Values]:
+    """Return the named tensors of a whole model, as views if `weights` is contiguous."""
+    names = sorted(shapes)
+    *parts, _padding = np.split(weights.ravel(), np.cumsum([math.prod(shapes[name]) for name in names]))
+    return {name: part.reshape(shapes[name]) for name, part in zip(names, parts, strict=True)}
+
+
+def save_model(path: Path, weights: Values, version: int, shapes: TensorShapes | None = None) -> None:
+    """Write `weights` as float32: the tensors of `shapes`, or else one array.
 
     `version` goes into the safetensors metadata or the zip comment, so the file holds only parameters.
     """
     check_model_suffix(path)
     metadata = {"joulefed_format": str(FORMAT_VERSION), "model_version": str(version)}
-    weights = np.ascontiguousarray(weights, np.float32)
+    tensors = {_WEIGHTS_KEY: np.ascontiguousarray(weights, np.float32)}
+    if shapes:
+        tensors = split_tensors(tensors[_WEIGHTS_KEY], shapes)
+        metadata["block_size"] = str(weights.shape[1])
     if path.suffix.lower() == ".npz":
         buffer = io.BytesIO()
-        with zipfile.ZipFile(buffer, "w") as archive, archive.open(f"{_WEIGHTS_KEY}.npy", "w") as member:
+        with zipfile.ZipFile(buffer, "w") as archive:
             archive.comment = json.dumps(metadata).encode()
-            np.save(member, weights)
+            for name, tensor in tensors.items():
+                with archive.open(f"{name}.npy", "w") as member:
+                    np.save(member, tensor)
         data = buffer.getvalue()
     else:
-        data = safetensors.numpy.save({_WEIGHTS_KEY: weights}, metadata)
+        data = safetensors.numpy.save(tensors, metadata)
     try:
         path.write_bytes(data)
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from error
 
 
-def load_model(path: Path) -> SavedModel:
-    """Read the array named `weights` in `path`, or its only array."""
-    check_model_suffix(path)
-    try:
-        _check_size(path.stat().st_size)
-        arrays, metadata = _read_npz(path) if path.suffix.lower() == ".npz" else _read_safetensors(path)
-        header = msgspec.convert(metadata, _Metadata, strict=False)
-    except OSError as error:
-        raise InputError(f"{path}: {error.strerror or error}") from error
-    except _DECODE_ERRORS as error:
-        raise InputError(f"{path}: {error}") from error
-    if header.joulefed_format != FORMAT_VERSION:
-        raise InputError(f"{path}: joulefed_format={header.joulefed_format}, expected {FORMAT_VERSION}")
-    if _WEIGHTS_KEY not in arrays and len(arrays) != 1:
-        raise InputError(f"{path}: expected one array or one named {_WEIGHTS_KEY!r}, found {sorted(arrays)}")
-    weights = arrays.get(_WEIGHTS_KEY, next(iter(arrays.values())))
-    return SavedModel(_convert_weights(weights, str(path)), header.model_version)
+def load_model(path: Path, layout: ModelLayout | None = None) -> SavedModel:
+    """Read the weights in `path`, in the shape of `layout` or else in the shape that the file states."""
+    tensors, metadata = _read_tensors(path, layout)
+    if len(tensors) == 1:
+        weights = _convert_weights(*tensors.values(), source=str(path))
+    else:
+        weights = _join_tensors(tensors, layout.block_size if layout else metadata.block_size, path)
+        if layout and len(weights) != layout.block_count:
+            raise InputError(
+                f"{path}: its {len(tensors)} tensors need model.parameter_count={weights.size} in blocks of "
+                f"{layout.block_size}, not {layout.block_count * layout.block_size}"
+            )
+    return SavedModel(
+        _reshape_weights(weights, layout, str(path)) if layout else weights, metadata.model_version
+    )
+
+
+def read_tensor_shapes(settings: ModelSettings) -> TensorShapes | None:
+    """Return the shapes in the file `settings.initial_weights`, if it has several named tensors."""
+    if settings.initial_weights is None:
+        return None
+    tensors, _ = _read_tensors(Path(settings.initial_weights), settings.layout)
+    return {name: tensor.shape for name, tensor in tensors.items()} if len(tensors) > 1 else None
+
+
+def count_named_parameters(path: Path, block_size: int | None) -> int | None:
+    """Return the `parameter_count` of whole blocks that the named tensors in `path` need, if it has any."""
+    defaults = ModelSettings(initial_weights=str(path))
+    block_size = max(block_size or defaults.block_size, 1)
+    shapes = read_tensor_shapes(defaults)
+    return math.ceil(sum(map(math.prod, shapes.values())) / block_size) * block_size if shapes else None
 
 
 def create_initial_weights(settings: ModelSettings) -> Values:
     """Return version 0: the file `settings.initial_weights` if it is set, else the trainer's weights."""
     if settings.initial_weights is not None:
-        weights = load_model(Path(settings.initial_weights)).weights
-        return reshape_weights(weights, settings.layout, settings.initial_weights)
+        return load_model(Path(settings.initial_weights), settings.layout).weights
     source = f"model.trainer={settings.trainer!r}"
-    weights = _convert_weights(np.asarray(load_trainer(settings).initialize_weights()), source)
-    return reshape_weights(weights, settings.layout, source)
+    weights = _convert_weights(np.asarray(load_trainer(settings).initialize_weights()), source=source)
+    return _reshape_weights(weights, settings.layout, source)
 
 
-def reshape_weights(weights: Values, layout: ModelLayout, source: str) -> Values:
+def _reshape_weights(weights: Values, layout: ModelLayout, source: str) -> Values:
     """Return `weights`, a flat vector or an array of the layout's shape, in that shape."""
     shape = (layout.block_count, layout.block_size)
     if weights.shape not in (shape, (shape[0] * shape[1],)):
@@ -121,7 +155,22 @@ def reshape_weights(weights: Values, layout: ModelLayout, source: str) -> Values
     return weights.reshape(shape)
 
 
-def _convert_weights(weights: NDArray[Any], source: str) -> Values:
+def _join_tensors(tensors: Mapping[str, NDArray[Any]], block_size: int, path: Path) -> Values:
+    """Return `tensors` in blocks of `block_size`, or as a flat vector if that is unknown."""
+    # A state dictionary can hold integer counters, such as `num_batches_tracked`.
+    parts = [
+        _convert_weights(
+            tensor * 1.0 if tensor.dtype.kind == "i" else tensor, source=f"{path}: tensor {name!r}"
+        )
+        for name, tensor in tensors.items()
+    ]
+    flat = np.concatenate(parts, axis=None)
+    if not 0 < block_size <= MAX_PARAMETER_COUNT:
+        return flat
+    return np.pad(flat, (0, -len(flat) % block_size)).reshape(-1, block_size)
+
+
+def _convert_weights(weights: NDArray[Any], *, source: str) -> Values:
     if weights.dtype.kind != "f":
         raise InputError(f"{source}: weights have dtype {weights.dtype}, expected floating point")
     with np.errstate(over="ignore"):
@@ -131,9 +180,39 @@ def _convert_weights(weights: NDArray[Any], source: str) -> Values:
     return converted
 
 
+def _read_tensors(path: Path, layout: ModelLayout | None) -> tuple[dict[str, NDArray[Any]], _Metadata]:
+    """Return the tensors in order of name. An array named `weights` that is the whole model stands alone."""
+    check_model_suffix(path)
+    try:
+        _check_size(path.stat().st_size)
+        arrays, fields = _read_npz(path) if path.suffix.lower() == ".npz" else _read_safetensors(path)
+        metadata = msgspec.convert(fields, _Metadata, strict=False)
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror or error}") from error
+    except InputError as error:
+        raise InputError(f"{path}: {error}") from error
+    except _DECODE_ERRORS as error:
+        raise InputError(f"{path} is not a valid {path.suffix} file: {error}") from error
+    if metadata.joulefed_format != FORMAT_VERSION:
+        raise InputError(f"{path}: joulefed_format={metadata.joulefed_format}, expected {FORMAT_VERSION}")
+    if not any(array.size for array in arrays.values()):
+        raise InputError(f"{path}: the file has no parameters")
+    if len(msgspec.msgpack.encode({name: array.shape for name, array in arrays.items()})) > MAX_SHAPES_BYTES:
+        raise InputError(
+            f"{path}: the tensors' names and shapes exceed the limit of {MAX_SHAPES_BYTES} bytes"
+        )
+    if (weights := arrays.get(_WEIGHTS_KEY)) is not None:
+        is_whole = (
+            weights.size == layout.block_count * layout.block_size if layout else not metadata.block_size
+        )
+        if is_whole:
+            return {_WEIGHTS_KEY: weights}, metadata
+    return {name: arrays[name] for name in sorted(arrays)}, metadata
+
+
 def _check_size(byte_count: int) -> None:
     if byte_count > MAX_FILE_BYTES:
-        raise ValueError(f"{byte_count} bytes exceed the limit of {MAX_FILE_BYTES}")
+        raise InputError(f"{byte_count} bytes exceed the limit of {MAX_FILE_BYTES}")
 
 
 def _read_npz(path: Path) -> tuple[dict[str, NDArray[Any]], object]:
@@ -141,13 +220,30 @@ def _read_npz(path: Path) -> tuple[dict[str, NDArray[Any]], object]:
         _check_size(sum(member.file_size for member in archive.infolist()))
         if {member.compress_type for member in archive.infolist()} - _NPZ_COMPRESSION_METHODS:
             raise ValueError("the compression method is not stored or deflate")
-        arrays = {
-            name.removesuffix(".npy"): np.lib.format.read_array(io.BytesIO(archive.read(name)))
-            for name in archive.namelist()
-        }
+        arrays = {name.removesuffix(".npy"): _read_member(archive, name) for name in archive.namelist()}
         return arrays, json.loads(archive.comment or b"{}")
 
 
+def _read_member(archive: zipfile.ZipFile, name: str) -> NDArray[Any]:
+    try:
+        return np.lib.format.read_array(io.BytesIO(archive.read(name)), allow_pickle=False)
+    except ValueError as error:
+        if "allow_pickle" in str(error) or name.endswith(".pkl"):
+            raise InputError(
+                f"{name!r} holds Python objects, which are never unpickled: "
+                "save one floating-point array, or one per named tensor"
+            ) from error
+        raise
+
+
 def _read_safetensors(path: Path) -> tuple[dict[str, NDArray[Any]], object]:
+    arrays = {}
+    for name, tensor in safetensors.deserialize(path.read_bytes()):  # type: ignore[no-untyped-call, unused-ignore]
+        if (dtype := tensor["dtype"]) not in _SAFETENSORS_DTYPES:
+            raise InputError(f"tensor {name!r} has dtype {dtype}, expected {', '.join(_SAFETENSORS_DTYPES)}")
+        array = np.frombuffer(tensor["data"], _SAFETENSORS_DTYPES[dtype])
+        if dtype == "BF16":  # The upper half of a float32. NumPy lacks the type.
+            array = (array.astype("<u4") << 16).view("<f4")
+        arrays[name] = array.reshape(tensor["shape"])
     with safetensors.safe_open(path, framework="numpy") as file:
-        return safetensors.numpy.load_file(path), file.metadata() or {}
+        return arrays, file.metadata() or {}

@@ -1,6 +1,7 @@
 """Times, readings and observations in CSV files."""
 
 import time
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -24,6 +25,10 @@ def use_central_european_time():
 def write_file(directory, *lines):
     (directory / "file.csv").write_text("\n".join(lines))
     return directory / "file.csv"
+
+
+def declare_channels(*names):
+    return SimpleNamespace(channel_names=names)
 
 
 def load_rows(directory, *rows, header="plot_id;date;value"):
@@ -81,15 +86,30 @@ def test_observations_of_other_farms_are_skipped(tmp_path):
         load_rows(tmp_path, "other,a,2025-06-30,0", header=header)
 
 
+def test_visits_without_a_value_are_skipped_and_ids_take_their_known_spelling(tmp_path):
+    rows = ("Farm,east,2025-06-30,1", "farm,East,2025-06-01,NA", "farm,East,2025-06-02,", "other,a,b,c")
+    path, notes = write_file(tmp_path, "farm_id,plot_id,date,value", *rows), []
+    assert load_observations(path, "farm", (0, 1), NOON_S, ["East"], notes) == [("East", NOON_S, 1)]
+    for expected in ("1 row(s) of other farms", "'east' was read as 'East'", "2 row(s) without a value"):
+        assert any(expected in note for note in notes)
+
+
 def test_readings_are_grouped_sorted_and_in_the_order_of_the_channels(tmp_path):
     rows = ("01,2025-06-30 13:00,,-2", "02,2025-06-30,5,6", "01,2025-06-30 12:00,3,4")
-    readings = load_readings(write_file(tmp_path, "DevEUI,timestamp,b,a", *rows), ("a", "b"), "unused")
+    readings = load_readings(
+        write_file(tmp_path, "DevEUI,timestamp,b,a", *rows), declare_channels("a", "b"), "unused"
+    )
     expected = {"01": ([NOON_S, NOON_S + 3600], [[4, 3], [-2, np.nan]]), "02": ([NOON_S - 43200], [[6, 5]])}
     np.testing.assert_equal(readings, expected)
 
 
 def test_readings_without_sensor_ids_belong_to_the_given_sensor(tmp_path):
-    assert load_sensor_readings(write_file(tmp_path, "time,a", "2025-06-30,7"), ("a",), "s").values == 7
+    assert (
+        load_sensor_readings(
+            write_file(tmp_path, "time,a", "2025-06-30,7"), declare_channels("a"), "s"
+        ).values
+        == 7
+    )
 
 
 @pytest.mark.parametrize(
@@ -102,4 +122,4 @@ def test_readings_without_sensor_ids_belong_to_the_given_sensor(tmp_path):
 )
 def test_unusable_readings_are_explained(tmp_path, lines, message):
     with pytest.raises(InputError, match=message):
-        load_sensor_readings(write_file(tmp_path, *lines), ("a",), "s")
+        load_sensor_readings(write_file(tmp_path, *lines), declare_channels("a"), "s")

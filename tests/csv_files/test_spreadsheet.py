@@ -57,6 +57,8 @@ def test_three_digits_after_a_mark_follow_the_rest_of_the_file(tmp_path, text, e
         (HEADER + ",1", "row 2, column sensor_id: the cell is empty"),
         (HEADER + "a,1\na,2", "row 3, column sensor_id: 'a' is a duplicate of row 2"),
         (HEADER + "7.03457E+15,1", "rounded as a number"),
+        (HEADER + "2.40E+125,1", "rounded as a number"),
+        (HEADER + "00aa00bb00cc00d1,1\n00:AA:00:BB:00:CC:00:D1,2", "is a duplicate of row 2"),
         (HEADER + "a\x1b[2J,1", "non-printing"),
         (HEADER + "a,2,5", "row 2 has 3 cells and the header has 2"),
         (HEADER + '"a,1\nb,2', "row 2 has an unbalanced quote"),

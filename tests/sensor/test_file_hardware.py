@@ -1,4 +1,5 @@
 import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -21,7 +22,9 @@ gateways = [{gateway_id = "gateway", uri = "coap://127.0.0.1"}]
 def create_hardware(directory, config=CONFIG):
     (directory / "sensor.toml").write_text(config)
     (directory / "readings.csv").write_text("time,level\n2025-06-01T00:00Z,1.5\n")
-    return FileHardware(load_config(directory / "sensor.toml", FileSensorConfig), ("level",))
+    return FileHardware(
+        load_config(directory / "sensor.toml", FileSensorConfig), SimpleNamespace(channel_names=("level",))
+    )
 
 
 @pytest.mark.parametrize(

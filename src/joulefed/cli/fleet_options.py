@@ -1,6 +1,5 @@
 """Options and output files that `plan` and `simulate` share."""
 
-import sys
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -19,10 +18,6 @@ GatewaysOption = Annotated[
 QuorumOption = Annotated[
     int | None, typer.Option(help="Updates per round. Default: the scenario's, or a quarter of the sensors.")
 ]
-
-
-def print_notes(notes: Iterable[str]) -> None:
-    sys.stderr.writelines(f"note: {note}\n" for note in notes)
 
 
 @contextmanager

@@ -24,6 +24,7 @@ GROUP_HELP = {
     "gateway": "Enroll and run gateways.",
     "model": "Export, apply and roll back the model.",
     "observations": "Manage the scouting results on a gateway.",
+    "readings": "Manage the sensors' readings on a gateway.",
     "sensor": "Manage the sensors of a farm.",
 }
 

@@ -13,7 +13,7 @@ from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
 from joulefed.gateway.store.model_cache import CachedModel, load_cached_model
 from joulefed.learning.blocks import Values
-from joulefed.modelfile import load_model, reshape_weights
+from joulefed.modelfile import load_model
 from joulefed.protocol.settings import ModelSettings
 
 
@@ -73,8 +73,8 @@ def _load_file_source(model_path: Path) -> ModelSource:
 
 
 def _load_file(model_path: Path, settings: ModelSettings) -> CachedModel:
-    weights, version = load_model(model_path)
-    return wrap_weights(version, reshape_weights(weights, settings.layout, str(model_path)))
+    weights, version = load_model(model_path, settings.layout)
+    return wrap_weights(version, weights)
 
 
 def wrap_weights(version: int | None, weights: Values) -> CachedModel:

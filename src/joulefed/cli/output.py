@@ -23,6 +23,10 @@ def _encode_path(value: object) -> str:
     return str(value)
 
 
+def print_notes(notes: Iterable[str]) -> None:
+    sys.stderr.writelines(f"note: {note}\n" for note in notes)
+
+
 def print_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
     """Print aligned columns. Control characters in a cell are escaped, and None is shown as a dash."""
     lines = [list(header), *([_format_cell(cell) for cell in row] for row in rows)]

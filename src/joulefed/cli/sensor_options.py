@@ -14,6 +14,14 @@ GatewayConfigOption = Annotated[
 SensorDirectoryOption = Annotated[
     Path, typer.Option(metavar="DIR", help="The sensors' files, with their secrets. Keep it off the gateway.")
 ]
+ColumnOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--column",
+        metavar="TARGET=NAME[:UNIT]",
+        help="The readings file's own name and unit of a column: 'temperature_c=Temp Out:fahrenheit'.",
+    ),
+]
 
 
 def print_remaining_gateways(gateway_ids: Sequence[str]) -> None:

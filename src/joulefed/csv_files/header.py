@@ -2,79 +2,123 @@
 
 import csv
 import io
-from collections.abc import Iterator, Sequence
+import re
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from itertools import islice
+from itertools import islice, zip_longest
+
+from joulefed.csv_files.time_zones import UTC_OFFSET
+from joulefed.errors import InputError
 
 DELIMITERS = ",;\t|"
-MAX_HEADER_ROW_NUMBER = 50
+SPACES = " "  # The delimiter of aligned columns, in which a run of spaces counts as one.
+MAX_HEADER_ROW_NUMBER = 100
+MAX_QUOTED_HEADER_LENGTH = 1200
 # A column under an alias is used only if none has the standard name.
 COLUMN_ALIASES = {"sensor_id": "dev_eui"}
+
+
+class MissingColumnsError(InputError):
+    def __init__(self, message: str, columns: Sequence[str]) -> None:
+        super().__init__(message)
+        self.columns = columns
 
 
 @dataclass(frozen=True, slots=True)
 class Header:
     delimiter: str
-    row_number: int
-    cells: list[str]
+    rows: list[list[str]]  # The file's rows up to and including the header.
+    cells: list[str]  # The column names. In a header of two rows, each joins both.
     positions: dict[str, int]  # Of the known columns.
+
+    @property
+    def row_number(self) -> int:
+        return len(self.rows)
 
     def list_unknown_cells(self) -> list[str]:
         known = set(self.positions.values())
         return [cell for position, cell in enumerate(self.cells) if cell and position not in known]
 
+    def quote_cells(self) -> str:
+        delimiter = "," if self.delimiter.isspace() else self.delimiter
+        return repr(delimiter.join(self.cells)[:MAX_QUOTED_HEADER_LENGTH])
+
 
 def read_rows(text: str, delimiter: str, *, is_strict: bool = False) -> Iterator[list[str]]:
-    return csv.reader(
-        io.StringIO(text, newline=""), delimiter=delimiter, skipinitialspace=True, strict=is_strict
-    )
+    file = io.StringIO(text, newline="")
+    lines = map(str.strip, file) if delimiter == SPACES else file
+    return csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=is_strict)
 
 
-def find_header(text: str, required: Sequence[str], optional: Sequence[str]) -> Header:
-    """Return the row, among the first ones and under any delimiter, that names the most known columns.
+def find_header(text: str, columns: Sequence[str], sources: Mapping[str, str]) -> Header:
+    """Return the row, among the first ones and under any delimiter, that names the most of `columns`.
 
-    Raise ValueError if it lacks one of the `required` columns or has a known column twice.
+    `sources` has the file's own name of some columns. Raise ValueError if the row has a column twice.
     """
-    best = Header(",", 1, [], {})
-    for delimiter, row_number, cells in _iterate_candidate_rows(text):
-        positions = _match_columns(cells, [*required, *optional])
-        if len(positions) > len(best.positions) or not any(best.cells):
-            best = Header(delimiter, row_number, cells, positions)
-    if missing := [column for column in required if column not in best.positions]:
-        names = [
-            f"{name} (or {COLUMN_ALIASES[name]})" if name in COLUMN_ALIASES else name for name in missing
-        ]
-        raise ValueError(
-            f"no column {', '.join(names)} in the header {best.delimiter.join(best.cells)[:120]!r}"
-        )
+    best, best_rank = Header(",", [[]], [], {}), (0, False, 0)
+    for delimiter in DELIMITERS + SPACES:
+        for rows, cells in _iterate_candidates(text[: 2**20], delimiter):
+            positions = _match_columns(cells, columns, sources)
+            # Any sentence splits at spaces, so there one known word is no evidence of a header.
+            match_count = 0 if delimiter == SPACES and len(positions) < 2 else len(positions)
+            rank = (match_count, delimiter != SPACES, sum(cell[:1].isalpha() for cell in rows[-1]))
+            if rank > best_rank:
+                best, best_rank = Header(delimiter, rows.copy(), cells, positions), rank
     keys = [_normalize_name(cell) for cell in best.cells]
     for column, position in best.positions.items():
-        if keys.count(keys[position]) > 1:
-            raise ValueError(f"row {best.row_number}: the header has the column {column} twice")
+        names = best.cells if best.cells[position] == sources.get(column) else keys
+        if names.count(names[position]) > 1:
+            raise ValueError(
+                f"row {best.row_number}: the header has the column {sources.get(column, column)} twice"
+            )
     return best
 
 
-def _iterate_candidate_rows(text: str) -> Iterator[tuple[str, int, list[str]]]:
-    """Yield (delimiter, row_number, cells) for the first rows under each delimiter."""
-    for delimiter in DELIMITERS:
-        rows = islice(read_rows(text[: 2**20], delimiter), MAX_HEADER_ROW_NUMBER)
-        # Under the wrong delimiter, a row can exceed the csv module's limit on a field.
-        with suppress(csv.Error):
-            for row_number, cells in enumerate(rows, 1):
-                yield delimiter, row_number, cells
+def _iterate_candidates(text: str, delimiter: str) -> Iterator[tuple[list[list[str]], list[str]]]:
+    """Yield (rows so far, names) for each of the first rows: alone, then joined with the row above."""
+    rows: list[list[str]] = []
+    lines = list(islice(io.StringIO(text, newline=""), MAX_HEADER_ROW_NUMBER))
+    # Under the wrong delimiter, a row can exceed the csv module's limit on a field.
+    with suppress(csv.Error):
+        for index, row in enumerate(islice(read_rows(text, delimiter), MAX_HEADER_ROW_NUMBER)):
+            rows.append(row)
+            if delimiter == SPACES and any(other in lines[index] for other in DELIMITERS):
+                continue
+            yield rows, [cell.strip() for cell in row]
+            if index > 0:
+                above = _align_words(lines[index - 1], lines[index]) if delimiter == SPACES else rows[-2]
+                pairs = zip_longest(above[: len(row)], row, fillvalue="")
+                yield rows, [f"{upper.strip()} {lower.strip()}".strip() for upper, lower in pairs]
 
 
-def _match_columns(cells: Sequence[str], columns: Sequence[str]) -> dict[str, int]:
-    positions = {_normalize_name(cell): position for position, cell in enumerate(cells)}
-    return {
-        column: positions[key]
-        for column in columns
-        for key in map(_normalize_name, (COLUMN_ALIASES.get(column, column), column))
-        if key in positions
+def _align_words(upper_line: str, line: str) -> list[str]:
+    """Return, per word of `line`, the first word of `upper_line` that overlaps it horizontally."""
+    upper_words = {
+        index: word[0] for word in re.finditer(r"\S{1,64}", upper_line) for index in range(*word.span())
     }
+    return [
+        next((upper_words[index] for index in range(*word.span()) if index in upper_words), "")
+        for word in re.finditer(r"\S+", line)
+    ]
+
+
+def _match_columns(
+    cells: Sequence[str], columns: Sequence[str], sources: Mapping[str, str]
+) -> dict[str, int]:
+    positions = {_normalize_name(UTC_OFFSET.sub("", cell)): position for position, cell in enumerate(cells)}
+    positions |= {_normalize_name(cell): position for position, cell in enumerate(cells)}
+    positions.pop("", None)
+    matches = {}
+    for column in columns:
+        names = [sources[column]] if column in sources else [COLUMN_ALIASES.get(column, column), column]
+        for key in map(_normalize_name, names):
+            if key in positions:
+                matches[column] = positions[key]
+    return matches | {column: cells.index(name) for column, name in sources.items() if name in cells}
 
 
 def _normalize_name(name: str) -> str:
-    """Return the same key for `energy_j`, `Energy (J)` and `ENERGY-J`."""
-    return "".join(filter(str.isalnum, name.casefold()))
+    """Return the same key for `energy_j`, `Energy (J)` and `ENERGY-J`, and for `x_percent` and `X (%)`."""
+    key = "".join(filter(str.isalnum, name.casefold()))
+    return key.removesuffix("percent") + "percent" if "%" in name else key

@@ -1,5 +1,7 @@
 """CSV files of scouting results: `plot_id`, a time, `value`, and optionally `farm_id`."""
 
+import math
+from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,29 +19,48 @@ class Observation(NamedTuple):
     value: float
 
 
-def select_farm_rows(sheet: Spreadsheet, farm_id: str) -> list[int]:
-    """Return the rows of `farm_id`, which are all rows if the file has no `farm_id` column."""
-    if "farm_id" not in sheet:
+def select_farm_rows(sheet: Spreadsheet, farm_id: str | None) -> list[int]:
+    """Return the rows of `farm_id`, which are all rows if it is None or the file has no such column."""
+    if farm_id is None or "farm_id" not in sheet:
         return list(range(sheet.row_count))
-    rows = [row for row, cell in enumerate(sheet.parse_ids("farm_id")) if cell == farm_id]
+    farm_ids = sheet.parse_ids("farm_id", known_ids=[farm_id])
+    rows = [row for row, cell in enumerate(farm_ids) if cell == farm_id]
     if not rows:
-        raise InputError(f"{sheet.path}: no row has the gateway's farm_id={farm_id!r}")
+        raise InputError(
+            f"{sheet.path}: no row has the gateway's farm_id={farm_id!r}; the first has {farm_ids[0]!r}"
+        )
+    if other_ids := set(farm_ids) - {farm_id}:
+        sheet.add_note(
+            f"skipped {len(farm_ids) - len(rows)} row(s) of other farms, such as {min(other_ids)!r}"
+        )
     return rows
 
 
 def load_observations(
-    path: Path, farm_id: str | None, value_range: tuple[float, float], now_s: float
+    path: Path,
+    farm_id: str | None,
+    value_range: tuple[float, float],
+    now_s: float,
+    known_plot_ids: Iterable[str] = (),
+    notes: list[str] | None = None,
 ) -> list[Observation]:
     """Return the distinct observations of `farm_id`, or of the whole file if that is None."""
-    sheet = read_spreadsheet(path, ("plot_id", "value"), ("farm_id", *TIME_COLUMNS))
-    plot_ids = sheet.parse_ids("plot_id")
+    sheet = read_spreadsheet(path, ("plot_id", "value"), ("farm_id", *TIME_COLUMNS), notes=notes)
+    sheet.remove_unit_rows()
+    sheet.keep_rows(select_farm_rows(sheet, farm_id))
+    plot_ids = sheet.parse_ids("plot_id", known_ids=known_plot_ids)
     time_column = find_time_column(sheet)
     times_s = parse_times(sheet, time_column, INSPECTION_HOUR)
     sheet.check_cells(time_column, times_s <= now_s + MAX_FUTURE_S, "is in the future")
-    values = sheet.parse_numbers("value", *value_range)
+    values = sheet.parse_numbers("value", *value_range, default=math.nan, has_missing_markers=True).tolist()
+    rows = [row for row, value in enumerate(values) if not math.isnan(value)]
+    if not rows:
+        raise InputError(f"{path}: no row has a number in the column value")
+    if len(rows) < len(values):
+        sheet.add_note(f"skipped {len(values) - len(rows)} row(s) without a value")
     distinct: dict[tuple[str, int], float] = {}
-    for row in range(sheet.row_count) if farm_id is None else select_farm_rows(sheet, farm_id):
-        first_value = distinct.setdefault((plot_ids[row], int(times_s[row])), float(values[row]))
+    for row in rows:
+        first_value = distinct.setdefault((plot_ids[row], int(times_s[row])), values[row])
         if first_value != values[row]:
             problem = (
                 f"differs from {first_value:g} for the same plot and time: keep one row, or add times of day"

@@ -1,45 +1,218 @@
 """CSV files of readings: a time, one column per channel of the trainer, and optionally `sensor_id`."""
 
 import math
+import re
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
 import numpy as np
 
-from joulefed.csv_files.spreadsheet import read_spreadsheet
-from joulefed.csv_files.times import TIME_COLUMNS, find_time_column, parse_times
+from joulefed.csv_files.dates import AmbiguousDateError, DateOrder
+from joulefed.csv_files.header import MissingColumnsError
+from joulefed.csv_files.ids import resolve_spellings
+from joulefed.csv_files.observations import select_farm_rows
+from joulefed.csv_files.spreadsheet import Spreadsheet, read_spreadsheet
+from joulefed.csv_files.times import DATE_COLUMNS, TIME_COLUMNS, find_time_column, parse_times
 from joulefed.errors import InputError
-from joulefed.learning.series import Readings
+from joulefed.learning.blocks import Floats
+from joulefed.learning.field_mapping import FieldSource, list_conversions, parse_mappings
+from joulefed.learning.plausibility import ChannelDeclarations, ChannelRange, Mask, get_channel_ranges
+from joulefed.learning.series import MAX_TIME_S, Readings, Times, merge_readings
 from joulefed.protocol.fields import MAX_QUANTITY
 
+MIN_DISTINCT_TIME_FRACTION = 0.9
+_OTHER_TARGETS: dict[str, Sequence[str]] = {
+    name: list(DateOrder) if name in DATE_COLUMNS else [] for name in ("sensor_id", *TIME_COLUMNS)
+}
+_STATED_UNITS = {
+    "fahrenheit": re.compile(r"fahrenheit|(?<![a-z])(?:deg(?:rees)?)?f(?![a-z])|\N{DEGREE FAHRENHEIT}", re.I),
+    "kelvin": re.compile(r"kelvin|[(\[]K[)\]]", re.IGNORECASE),
+}
 
-def load_readings(path: Path, channel_names: Sequence[str], default_sensor_id: str) -> dict[str, Readings]:
-    """Return each sensor's readings. An empty cell of a channel is a missing value.
 
-    A file without a `sensor_id` column belongs to `default_sensor_id`.
+def load_readings(
+    path: Path,
+    trainer: ChannelDeclarations,
+    default_sensor_id: str,
+    mappings: Sequence[str] = (),
+    *,
+    known_ids: Iterable[str] = (),
+    skip_unknown: bool = False,
+    farm_id: str | None = None,
+    latest_s: float = MAX_TIME_S,
+    notes: list[str] | None = None,
+) -> dict[str, Readings]:
+    """Return each sensor's readings, with NaN for a missing value. `mappings` are those of `--column`.
+
+    A file without a `sensor_id` column belongs to `default_sensor_id`. Ids take their spelling from
+    `known_ids`, and `skip_unknown` leaves out the rows of other sensors.
     """
-    sheet = read_spreadsheet(path, channel_names, ("sensor_id", *TIME_COLUMNS))
-    sensor_ids = (
-        sheet.parse_ids("sensor_id") if "sensor_id" in sheet else [default_sensor_id] * sheet.row_count
-    )
-    times_s = parse_times(sheet, find_time_column(sheet))
+    sources = parse_mappings(mappings, trainer.channel_names, _OTHER_TARGETS)
+    sheet = _read_sheet(path, trainer.channel_names, sources, notes)
+    sheet.keep_rows(select_farm_rows(sheet, farm_id))
+    sensor_ids = _select_sensors(sheet, default_sensor_id, set(known_ids), skip_unknown)
+    times_s = _parse_reading_times(sheet, sources, sensor_ids, latest_s)
+    row_lists = defaultdict(list)
+    for row in times_s.argsort(kind="stable").tolist():
+        row_lists[sensor_ids[row]].append(row)
+    sensor_rows = {sensor_id: np.array(rows) for sensor_id, rows in row_lists.items()}
+    ranges = get_channel_ranges(trainer)
     channels = [
-        sheet.parse_numbers(name, -MAX_QUANTITY, default=math.nan, has_missing_markers=True)
-        for name in channel_names
+        _parse_channel(
+            sheet, name, sources.get(name, FieldSource(name)), ranges.get(index), list(sensor_rows.values())
+        )
+        for index, name in enumerate(trainer.channel_names)
     ]
     values = np.stack(channels, axis=1, dtype=np.float32)
-    sensor_rows = defaultdict(list)
-    for row in times_s.argsort(kind="stable").tolist():
-        sensor_rows[sensor_ids[row]].append(row)
-    # A local hour repeats once a year. More repeats mean several sensors under an unrecognized header.
-    if "sensor_id" not in sheet and len(np.unique(times_s)) < 0.9 * len(times_s):
-        raise InputError(f"{path}: many rows have the same time, and the header has no column sensor_id")
-    return {sensor_id: Readings(times_s[rows], values[rows]) for sensor_id, rows in sensor_rows.items()}
+    by_sensor = {sensor_id: Readings(times_s[rows], values[rows]) for sensor_id, rows in sensor_rows.items()}
+    _check_repeated_times(sheet, list(by_sensor.values()))
+    return {sensor_id: merge_readings(readings) for sensor_id, readings in by_sensor.items()}
 
 
-def load_sensor_readings(path: Path, channel_names: Sequence[str], sensor_id: str) -> Readings:
-    readings = load_readings(path, channel_names, sensor_id)
-    if sensor_id not in readings:
-        raise InputError(f"{path}: no row has sensor_id={sensor_id!r}")
-    return readings[sensor_id]
+def load_sensor_readings(
+    path: Path, trainer: ChannelDeclarations, sensor_id: str, mappings: Sequence[str] = ()
+) -> Readings:
+    return load_readings(path, trainer, sensor_id, mappings, known_ids=[sensor_id], skip_unknown=True)[
+        sensor_id
+    ]
+
+
+def _read_sheet(
+    path: Path, channel_names: Sequence[str], sources: Mapping[str, FieldSource], notes: list[str] | None
+) -> Spreadsheet:
+    # A mapped column of dates takes precedence over those that the file names in the standard way.
+    has_mapped_dates = not sources.keys().isdisjoint(("datetime", "date", "time", "day"))
+    ignored = {"timestamp", "datetime"} - sources.keys() if has_mapped_dates else set()
+    optional = [name for name in ("farm_id", *_OTHER_TARGETS) if name not in ignored]
+    names = {target: source.name for target, source in sources.items()}
+    try:
+        sheet = read_spreadsheet(path, channel_names, optional, sources=names, notes=notes)
+        sheet.remove_unit_rows()
+        find_time_column(sheet)
+    except MissingColumnsError as error:
+        options = " ".join(
+            f"--column '{column}=NAME{'[:UNIT]' if column in channel_names else ''}'"
+            for column in error.columns
+        )
+        raise InputError(f"{error}: name the file's column with {options}") from error
+    return sheet
+
+
+def _select_sensors(
+    sheet: Spreadsheet, default_id: str, known_ids: set[str], skip_unknown: bool
+) -> list[str]:
+    if "sensor_id" not in sheet:
+        return [resolve_spellings([default_id], known_ids)[default_id]] * sheet.row_count
+    sensor_ids = sheet.parse_ids("sensor_id", known_ids=known_ids)
+    if not skip_unknown or not (unknown_ids := set(sensor_ids) - known_ids):
+        return sensor_ids
+    rows = [row for row, sensor_id in enumerate(sensor_ids) if sensor_id in known_ids]
+    if not rows:
+        expected = f"sensor_id={min(known_ids)!r}" if len(known_ids) == 1 else "the id of an enrolled sensor"
+        raise InputError(f"{sheet.path}: no row has {expected}; the first has {sensor_ids[0]!r}")
+    sheet.add_note(
+        f"skipped {sheet.row_count - len(rows)} row(s) of {len(unknown_ids)} unenrolled sensor(s), "
+        f"such as {min(unknown_ids)!r}"
+    )
+    sheet.keep_rows(rows)
+    return [sensor_ids[row] for row in rows]
+
+
+def _parse_reading_times(
+    sheet: Spreadsheet, sources: Mapping[str, FieldSource], sensor_ids: Sequence[str], latest_s: float
+) -> Times:
+    column = find_time_column(sheet)
+    unit = sources[column].unit if column in sources else None
+    try:
+        times_s = parse_times(
+            sheet, column, date_order=DateOrder(unit) if unit else None, series_ids=sensor_ids
+        )
+    except InputError as error:
+        if isinstance(error.__cause__, AmbiguousDateError):
+            raise InputError(f"{error}, or pass {_format_option(sheet, column, 'ORDER')}") from error
+        raise
+    sheet.check_cells(column, times_s <= latest_s, "is in the future: check the time zone and the clock")
+    return times_s
+
+
+def _parse_channel(
+    sheet: Spreadsheet, name: str, source: FieldSource, limits: ChannelRange | None, sensor_rows: list[Times]
+) -> Floats:
+    """Return the channel's values in its own unit. `sensor_rows` has each sensor's rows, oldest first."""
+    values = sheet.parse_numbers(name, -MAX_QUANTITY, default=math.nan, has_missing_markers=True)
+    values = values * source.conversion.scale + source.conversion.offset
+    if source.unit is None:
+        _check_stated_unit(sheet, name)
+    if limits is None:
+        return values
+    is_plausible = _is_in_range(values, limits)
+    is_code = np.zeros(len(values), np.bool_)
+    for rows in sensor_rows:
+        rows = rows[~np.isnan(values[rows])]
+        if is_plausible[rows].all():
+            continue
+        if source.unit is None:
+            _check_apparent_unit(sheet, name, limits, rows, values[rows])
+        # A logger writes a code such as -9999 for a gap. Implausible values from which the sensor has not
+        # recovered are kept, so that it is flagged as faulty.
+        recovered_rows = rows[: np.flatnonzero(is_plausible[rows]).max(initial=0)]
+        is_code[recovered_rows] = ~is_plausible[recovered_rows]
+    if is_code.any():
+        row = int(is_code.argmax())
+        sheet.add_note(
+            f"{is_code.sum()} value(s) outside {limits.lowest:g} to {limits.highest:g} count as missing, "
+            f"such as {values[row]:g} in {sheet.locate_cell(name, row)}"
+        )
+    return np.where(is_code, math.nan, values)
+
+
+def _is_in_range(values: Floats, limits: ChannelRange) -> Mask:
+    return (values >= limits.lowest) & (values <= limits.highest)
+
+
+def _check_stated_unit(sheet: Spreadsheet, name: str) -> None:
+    heading, conversions = sheet.get_heading(name), list_conversions(name)
+    for unit, pattern in _STATED_UNITS.items():
+        if conversions.get(unit, (1, 0)) != (1, 0) and pattern.search(heading.replace(name, "")):
+            raise InputError(
+                f"{sheet.path}: heading {heading!r} states {unit}: pass {_format_option(sheet, name, unit)}"
+            )
+
+
+def _check_apparent_unit(
+    sheet: Spreadsheet, name: str, limits: ChannelRange, rows: Times, values: Floats
+) -> None:
+    """Refuse one sensor's `values` if another unit explains many or several distinct implausible ones."""
+    is_plausible = _is_in_range(values, limits)
+    for unit, (scale, offset) in list_conversions(name).items():
+        is_plausible_in_unit = _is_in_range(values * scale + offset, limits)
+        is_explained = is_plausible_in_unit & ~is_plausible
+        is_systematic = len(np.unique(values[is_explained])) > 1 or is_explained.mean() >= 0.25
+        if is_systematic and is_plausible_in_unit.sum() > is_plausible.sum():
+            problem = (
+                f"is implausible (outside {limits.lowest:g} to {limits.highest:g}) and the column "
+                f"looks like {unit}: state its unit, as in {_format_option(sheet, name, unit)}"
+            )
+            raise sheet.build_cell_error(name, int(rows[is_explained][0]), problem)
+
+
+def _format_option(sheet: Spreadsheet, column: str, unit: str) -> str:
+    return f"--column {f'{column}={sheet.header.cells[sheet.header.positions[column]]}:{unit}'!r}"
+
+
+def _check_repeated_times(sheet: Spreadsheet, series: list[Readings]) -> None:
+    """Note a sensor's different readings at one time. Many of them mean that a column went unrecognized."""
+    conflict_count, min_step_s = 0, MAX_TIME_S
+    for times_s, values in series:
+        steps_s, words = np.diff(times_s), values.view(np.uint32)
+        conflict_count += int(((steps_s == 0) & (words[1:] != words[:-1]).any(axis=1)).sum())
+        min_step_s = int(steps_s[steps_s > 0].min(initial=min_step_s))
+    causes = ["sensor_id"] * ("sensor_id" not in sheet) + ["time"] * (min_step_s >= 23 * 3600)
+    if causes and conflict_count > (1 - MIN_DISTINCT_TIME_FRACTION) * sheet.row_count:
+        raise InputError(
+            f"{sheet.path}: many rows have the same time, and the header {sheet.header.quote_cells()} has no "
+            f"column {' or '.join(causes)} that separates them: name one with --column '{causes[0]}=NAME'"
+        )
+    if conflict_count:
+        sheet.add_note(f"{conflict_count} row(s) were replaced by a later row of the same sensor and time")

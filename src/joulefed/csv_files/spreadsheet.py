@@ -2,7 +2,7 @@
 
 import csv
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from itertools import islice
 from pathlib import Path
@@ -11,7 +11,15 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from joulefed.csv_files.header import Header, find_header, read_rows
+from joulefed.csv_files.header import (
+    COLUMN_ALIASES,
+    SPACES,
+    Header,
+    MissingColumnsError,
+    find_header,
+    read_rows,
+)
+from joulefed.csv_files.ids import normalize_eui, resolve_spellings
 from joulefed.csv_files.numbers import AMBIGUOUS_NUMBER, find_decimal_marks, parse_number
 from joulefed.errors import InputError
 from joulefed.protocol.fields import MAX_QUANTITY
@@ -19,9 +27,14 @@ from joulefed.protocol.fields import MAX_QUANTITY
 MAX_FILE_BYTES = 128 * 2**20
 MAX_ROW_COUNT = 2_000_000
 MAX_ID_LENGTH = 64
-MISSING_MARKERS = frozenset(("nan", "na", "n/a", "#n/a", "null"))
+MAX_UNIT_ROW_COUNT = 3
+MISSING_MARKER = re.compile(
+    r"-?nan|n\.?a\.?|#?n/a|null|none|missing|no ?data|mm?|[-\u2013\u2014.*?/]+", re.IGNORECASE
+)
 # What a spreadsheet leaves of a long numeric id, such as 7.03457E+15.
-ROUNDED_ID = re.compile(r"^\d(?:[.,]\d+)?E\+\d\d$", re.MULTILINE)
+ROUNDED_ID = re.compile(r"^\d(?:[.,]\d+)?E\+\d{2,3}$", re.MULTILINE | re.IGNORECASE)
+_LEADING_DIGIT = re.compile(r"[-+.,]?\d")
+_RULER_CHARACTERS = "-=_+ "
 ValueT = TypeVar("ValueT")
 
 
@@ -29,14 +42,24 @@ class Spreadsheet:
     """The known columns of a file, as stripped text. `row` arguments are indexes into these columns."""
 
     def __init__(
-        self, path: Path, header: Header, columns: dict[str, list[str]], row_numbers: list[int]
+        self,
+        path: Path,
+        header: Header,
+        columns: dict[str, list[str]],
+        row_numbers: list[int],
+        notes: list[str],
     ) -> None:
         self.path = path
-        self.row_count = len(row_numbers)
+        self.header = header
         self.column_names = list(columns)
-        self._header = header
         self._columns = columns
         self._row_numbers = row_numbers
+        self._notes = notes
+        self._unit_cells: dict[str, list[str]] = {}
+
+    @property
+    def row_count(self) -> int:
+        return len(self._row_numbers)
 
     def __contains__(self, column: str) -> bool:
         return column in self._columns
@@ -45,18 +68,39 @@ class Spreadsheet:
         """Return the cells of `column`, which are all empty if the file lacks it."""
         return self._columns.get(column) or [""] * self.row_count
 
+    def get_heading(self, column: str) -> str:
+        """Return the file's name of `column`, followed by its cells in the rows of units."""
+        name = self.header.cells[self.header.positions[column]] if column in self else ""
+        return " ".join((name, *self._unit_cells.get(column, ()))).strip()
+
+    def add_note(self, text: str) -> None:
+        """Tell the user what was skipped or assumed."""
+        self._notes.append(f"{self.path}: {text}")
+
+    def keep_rows(self, rows: Sequence[int]) -> None:
+        if len(rows) < self.row_count:
+            self._columns = {name: [cells[row] for row in rows] for name, cells in self._columns.items()}
+            self._row_numbers = [self._row_numbers[row] for row in rows]
+
+    def remove_unit_rows(self) -> None:
+        """Remove the rows without a number or a date that a logger writes directly below the header."""
+        rows = islice(zip(*self._columns.values(), strict=True), MAX_UNIT_ROW_COUNT + 1)
+        count = next((row for row, cells in enumerate(rows) if any(map(_LEADING_DIGIT.match, cells))), 0)
+        if count:
+            self.add_note(f"skipped {count} row(s) of units below the header")
+            self._unit_cells = {name: cells[:count] for name, cells in self._columns.items()}
+            self.keep_rows(range(count, self.row_count))
+
     def describe_ignored_columns(self) -> list[str]:
         """Return a note that names the unknown columns, if there are any."""
-        names = list(map(repr, self._header.list_unknown_cells()))
+        names = list(map(repr, self.header.list_unknown_cells()))
         return [f"{self.path}: ignored the column(s) {', '.join(names)[:200]}"] if names else []
 
     def parse_cells(self, column: str, parse_cell: Callable[[str], ValueT]) -> list[ValueT]:
         """Parse each distinct cell once. The text of a ValueError continues a sentence about the cell."""
-        return self._parse_texts(column, self.get_texts(column), parse_cell)
+        return self.parse_texts(column, self.get_texts(column), parse_cell)
 
-    def _parse_texts(
-        self, column: str, cells: list[str], parse_cell: Callable[[str], ValueT]
-    ) -> list[ValueT]:
+    def parse_texts(self, column: str, cells: list[str], parse_cell: Callable[[str], ValueT]) -> list[ValueT]:
         values = {}
         for cell in dict.fromkeys(cells):
             try:
@@ -65,8 +109,8 @@ class Spreadsheet:
                 raise self.build_cell_error(column, cells.index(cell), str(error)) from error
         return [values[cell] for cell in cells]
 
-    def parse_ids(self, column: str, *, is_unique: bool = False) -> list[str]:
-        """Return the cells of `column` as they are written: `007` and `1E5` stay text."""
+    def parse_ids(self, column: str, *, is_unique: bool = False, known_ids: Iterable[str] = ()) -> list[str]:
+        """Return the ids in `column`, each in its known or else its first spelling. `007` stays text."""
         ids = self.get_texts(column)
         lengths = np.fromiter(map(len, ids), np.int64, len(ids))
         self.check_cells(
@@ -78,13 +122,33 @@ class Spreadsheet:
         if match := ROUNDED_ID.search("\n".join(ids)):
             problem = "is an id that a spreadsheet rounded as a number: format the column as text"
             raise self.build_cell_error(column, ids.index(match[0]), problem)
-        if is_unique and len(set(ids)) < len(ids):
-            first_rows: dict[str, int] = {}
-            row = next(row for row, text in enumerate(ids) if first_rows.setdefault(text, row) != row)
-            raise self.build_cell_error(
-                column, row, f"is a duplicate of row {self._row_numbers[first_rows[ids[row]]]}"
+        known = set(known_ids)
+        if is_unique and not known:
+            spellings = {}
+        else:
+            spellings = {
+                text: other for text, other in resolve_spellings(ids, known).items() if text != other
+            }
+        if is_unique:  # Two rows that differ in case are two devices, unless their ids are DevEUIs.
+            unlisted = known.difference(ids)
+            spellings = {text: other for text, other in spellings.items() if other in unlisted}
+        if spellings:
+            text, other = next(iter(spellings.items()))
+            self.add_note(
+                f"{len(spellings)} {column} value(s) have another spelling: {text!r} was read as {other!r}"
             )
+            ids = [spellings.get(text, text) for text in ids]
+        if is_unique:
+            self._check_duplicates(column, list(map(normalize_eui, ids)))
         return ids
+
+    def _check_duplicates(self, column: str, keys: list[str]) -> None:
+        if len(set(keys)) < len(keys):
+            first_rows: dict[str, int] = {}
+            row = next(row for row, key in enumerate(keys) if first_rows.setdefault(key, row) != row)
+            raise self.build_cell_error(
+                column, row, f"is a duplicate of row {self._row_numbers[first_rows[keys[row]]]}"
+            )
 
     def parse_numbers(
         self,
@@ -106,7 +170,8 @@ class Spreadsheet:
         if column.endswith("_percent"):
             cells = [cell.removesuffix("%").rstrip() for cell in cells]
         if has_missing_markers:
-            cells = ["" if cell.lower() in MISSING_MARKERS else cell for cell in cells]
+            markers = set(filter(MISSING_MARKER.fullmatch, set(cells)))
+            cells = ["" if cell in markers else cell for cell in cells]
         values = np.array(self._convert_numbers(column, cells))
         is_defaulted = np.array([not cell for cell in cells]) & (default is not None)
         self.check_cells(column, np.isfinite(values) | is_defaulted, "is not a finite number")
@@ -127,7 +192,10 @@ class Spreadsheet:
         """Return an error that quotes the cell and continues with `problem`, or says that it is empty."""
         cell = self.get_texts(column)[row]
         detail = f"{cell[:80]!r} {problem}" if cell else "the cell is empty"
-        return InputError(f"{self.path}: row {self._row_numbers[row]}, column {column}: {detail}")
+        return InputError(f"{self.path}: {self.locate_cell(column, row)}: {detail}")
+
+    def locate_cell(self, column: str, row: int) -> str:
+        return f"row {self._row_numbers[row]}, column {column}"
 
     def _convert_numbers(self, column: str, cells: list[str]) -> list[float]:
         text = "\n".join(cells)
@@ -137,7 +205,7 @@ class Spreadsheet:
             # The usual column has no digit groups, and needs no regular expression per cell.
             with suppress(ValueError):
                 return [float(cell.replace(",", ".") or "nan") for cell in cells]
-        return self._parse_texts(column, cells, lambda cell: parse_number(cell or "nan", decimal_mark))
+        return self.parse_texts(column, cells, lambda cell: parse_number(cell or "nan", decimal_mark))
 
     def _choose_decimal_mark(self, cells: list[str]) -> str | None:
         """Return the mark that the column's cells prove, else the file's, else the delimiter's convention."""
@@ -146,29 +214,51 @@ class Spreadsheet:
         )
         if marks:
             return marks[0] if len(marks) == 1 else None
-        usual_mark, other_mark = (",", ".") if self._header.delimiter == ";" else (".", ",")
+        usual_mark, other_mark = (",", ".") if self.header.delimiter == ";" else (".", ",")
         return None if any(other_mark in cell for cell in cells) else usual_mark
 
 
 def read_spreadsheet(
-    path: Path, required: Sequence[str], optional: Sequence[str] = (), *, keep_unknown: bool = False
+    path: Path,
+    required: Sequence[str],
+    optional: Sequence[str] = (),
+    *,
+    keep_unknown: bool = False,
+    sources: Mapping[str, str] | None = None,
+    notes: list[str] | None = None,
 ) -> Spreadsheet:
     """Read the named columns of a UTF-8 CSV file that has at least one data row.
 
-    Title rows above the header, empty rows and repeats of the header are skipped. With `keep_unknown`, the
-    other columns are read too, under their names in snake case.
+    Title rows above the header, empty rows, rulers and repeats of the header are skipped. With
+    `keep_unknown`, the other columns are read too, under their names in snake case. `sources` has the
+    file's own names of columns. The sheet appends to `notes` what it skips or assumes.
     """
-    text = _read_text(path)
+    text, sources, columns = _read_text(path), sources or {}, [*required, *optional]
     try:
-        header = find_header(text, required, optional)
-        if keep_unknown:
-            names = (
-                "_".join(re.findall(r"[^\W_]+", cell.casefold())) for cell in header.list_unknown_cells()
+        header = find_header(text, columns, sources)
+        if missing := [name for name in dict.fromkeys([*required, *sources]) if name not in header.positions]:
+            listed = ", ".join(_describe_column(column, sources) for column in missing)
+            raise MissingColumnsError(
+                f"{path}: no column {listed} in the header {header.quote_cells()}", missing
             )
-            header = find_header(text, required, [*optional, *filter(None, names)])
-        return Spreadsheet(path, header, *_read_columns(text, header))
+        if keep_unknown:
+            names = {
+                "_".join(re.findall(r"[^\W_]+", cell.casefold())): cell
+                for cell in header.list_unknown_cells()
+            }
+            names = {name: cell for name, cell in names.items() if name and name not in columns}
+            header = find_header(text, [*columns, *names], {**names, **sources})
+        return Spreadsheet(path, header, *_read_columns(text, header), [] if notes is None else notes)
+    except MissingColumnsError:
+        raise
     except ValueError as error:
         raise InputError(f"{path}: {error}") from error
+
+
+def _describe_column(column: str, sources: Mapping[str, str]) -> str:
+    if column in sources:
+        return f"{sources[column]!r} (for {column})"
+    return f"{column} (or {COLUMN_ALIASES[column]})" if column in COLUMN_ALIASES else column
 
 
 def _read_text(path: Path) -> str:
@@ -194,13 +284,19 @@ def _read_columns(text: str, header: Header) -> tuple[dict[str, list[str]], list
     cells: list[str] = []
     row_numbers: list[int] = []
     row_number = header.row_number
+    repeatable_rows = header.rows[-2:]
     rows = enumerate(read_rows(text, header.delimiter, is_strict=True), start=1)
     try:
         for row_number, row in islice(rows, header.row_number, None):
             if row_number > header.row_number + MAX_ROW_COUNT:
                 raise ValueError(f"the file exceeds the limit of {MAX_ROW_COUNT:,} rows")
-            if not "".join(row).strip() or row == header.cells:
+            if not "".join(row).strip().strip(_RULER_CHARACTERS) or row in repeatable_rows:
                 continue
+            if header.delimiter == SPACES and len(row) != width:
+                raise ValueError(
+                    f"the columns are separated by spaces, and row {row_number} has {len(row)} words under a "
+                    f"header of {width}: save the file with commas or tabs"
+                )
             if len(row) > len(header.cells) and "".join(row[width:]).strip():
                 raise ValueError(
                     f"row {row_number} has {len(row)} cells and the header has {len(header.cells)}: "

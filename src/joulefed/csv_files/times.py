@@ -1,90 +1,152 @@
-"""Dates and times as loggers and spreadsheets write them. Without a UTC offset they are local time."""
+"""Columns of dates and times, as loggers and spreadsheets write them."""
 
 import re
-from contextlib import suppress
-from datetime import date, datetime, time
-from functools import cache
+from collections.abc import Sequence
+from datetime import datetime, time, timedelta, tzinfo
+from functools import cache, partial
 
 import numpy as np
 
+from joulefed.csv_files.dates import DateOrder, find_date_orders, parse_date, parse_time_of_day
+from joulefed.csv_files.header import MissingColumnsError
 from joulefed.csv_files.spreadsheet import Spreadsheet
-from joulefed.errors import InputError
+from joulefed.csv_files.time_zones import find_title_zone, find_zone, load_local_zone
 from joulefed.learning.series import MAX_TIME_S, Times
 
-# The first that a file has is read. A `time` column beside `date` holds the time of day.
-TIME_COLUMNS = ("timestamp", "datetime", "date", "time")
+DATE_COLUMNS = ("timestamp", "datetime", "date", "time")  # The first that a file has is read.
+_DATE_PART_COLUMNS = ("year", "month", "day")
+TIME_COLUMNS = (*DATE_COLUMNS, *_DATE_PART_COLUMNS, "hour", "minute", "time_zone")
 
-_UNIX_TIME = re.compile(r"(\d{9,10})(?:[.,]\d*)?")
-_TIME_OF_DAY = re.compile(r"[T\s](\d{1,2}:\d\d.*)")
-_YEAR_LAST = re.compile(r"(\d\d?)[-/](\d\d?)[-/](\d\d|\d{4})")
-_DATE_FORMATS = ("%Y %m %d", "%d %b %Y", "%d %B %Y", "%d %b %y", "%b %d %Y", "%B %d %Y")
-_DAY_FIRST_FORMATS = ("%d %m %Y", "%d %m %y")
-_MONTH_FIRST_FORMATS = ("%m %d %Y", "%m %d %y")
-_TIME_FORMATS = ("%H:%M", "%H:%M:%S", "%I:%M%p", "%I:%M:%S%p")
+_UNIX_TIME = re.compile(r"(\d{9,10})(?:[.,]\d*)?|(\d{10})\d{3}")  # Seconds or milliseconds.
+_COMPACT_TIME = re.compile(
+    r"((?:19|20)\d\d(?:0[1-9]|1[0-2])(?:0[1-9]|[12]\d|3[01]))[T_: ]?([01]\d|2[0-4])(\d\d(?:\d\d)?)?([-+Z].*)?"
+)
+_TIME_OF_DAY = re.compile(r"[T\s_](\d{1,2}:\d\d.*)")
 
 
 def find_time_column(sheet: Spreadsheet) -> str:
-    for column in TIME_COLUMNS:
-        if column in sheet:
-            return column
-    raise InputError(f"{sheet.path}: the header has none of the columns {', '.join(TIME_COLUMNS)}")
+    """Return the column with the date, which is `day` if the year, month and day have a column each."""
+    column = next((column for column in DATE_COLUMNS if column in sheet), None)
+    if (
+        column in (None, "time")
+        and all(part in sheet for part in _DATE_PART_COLUMNS)
+        and not _has_dates(sheet)
+    ):
+        return "day"
+    if column is None:
+        raise MissingColumnsError(
+            f"{sheet.path}: the header {sheet.header.quote_cells()} has none of the columns "
+            f"{', '.join(DATE_COLUMNS)}",
+            DATE_COLUMNS[:1],
+        )
+    return column
 
 
 def parse_times(
-    sheet: Spreadsheet, column: str, default_hour: int = 0, default_s: int | None = None
+    sheet: Spreadsheet,
+    column: str,
+    default_hour: int = 0,
+    default_s: int | None = None,
+    *,
+    date_order: DateOrder | None = None,
+    series_ids: Sequence[str] | None = None,
 ) -> Times:
-    """Return `column` as Unix seconds. A date alone means `default_hour`, and an empty cell `default_s`."""
-    cells = sheet.get_texts(column)
-    if column == "date" and "time" in sheet:
-        sheet.parse_cells("time", lambda cell: cell and _parse_time_of_day(cell))
-        cells = [" ".join(pair).strip() for pair in zip(cells, sheet.get_texts("time"), strict=True)]
-    parts = {cell: _TIME_OF_DAY.split(cell, maxsplit=1) for cell in dict.fromkeys(cells)}
-    year_last_formats = _find_year_last_formats({texts[0] for texts in parts.values()})
-    parse_date, parse_time_of_day = cache(_parse_date), cache(_parse_time_of_day)
-    times_s: dict[str, int] = {}
-    for cell, (date_text, *rest) in parts.items():
+    """Return `column` as Unix seconds. A date alone means `default_hour`, and an empty cell `default_s`.
+
+    With `series_ids`, the order of a series' rows separates the two passes of a repeated local hour.
+    """
+    cells = _join_columns(sheet, column)
+    parts = _split_cells(set(cells))
+    orders = [date_order] if date_order else find_date_orders({date_text for date_text, _ in parts.values()})
+    get_date, get_time_of_day = cache(partial(parse_date, orders=orders)), cache(parse_time_of_day)
+    get_local_zone = cache(partial(_load_and_note_local_zone, sheet))
+    keys = list(zip(cells, _list_zones(sheet, column), strict=True))
+    times_s: dict[tuple[str, tzinfo | None], int] = {}
+    repeated_s: dict[tuple[str, tzinfo | None], int] = {}
+    for key in dict.fromkeys(keys):
+        (date_text, time_text), zone = parts[key[0]], key[1]
         try:
-            if not cell and default_s is not None:
-                times_s[cell] = default_s
-            elif match := _UNIX_TIME.fullmatch(cell):
-                times_s[cell] = int(match[1])
+            if not date_text and default_s is not None:
+                times_s[key] = default_s
+            elif not time_text and (match := _UNIX_TIME.fullmatch(date_text)):
+                times_s[key] = int(match[1] or match[2])
             else:
-                time_of_day = parse_time_of_day(rest[0]) if rest else time(default_hour)
-                moment = datetime.combine(parse_date(date_text, year_last_formats), time_of_day)
-                times_s[cell] = int(moment.timestamp())
-            if not 0 <= times_s[cell] <= MAX_TIME_S:
-                raise ValueError("is outside the years 1970 to 2105")
-        except ValueError as error:
-            raise sheet.build_cell_error(column, cells.index(cell), str(error)) from error
-    return np.array([times_s[cell] for cell in cells], np.int64)
+                time_of_day, carry = (
+                    get_time_of_day(time_text) if time_text else (time(default_hour), timedelta())
+                )
+                day = get_date(date_text) + carry
+                moment = datetime.combine(day, time_of_day, time_of_day.tzinfo or zone or get_local_zone())
+                times_s[key] = int(moment.timestamp())
+                if series_ids and (later_s := int(moment.replace(fold=1).timestamp())) > times_s[key]:
+                    repeated_s[key] = later_s
+            if not 0 <= times_s[key] <= MAX_TIME_S:
+                raise OverflowError
+        except (ValueError, OverflowError) as error:
+            problem = str(error) if isinstance(error, ValueError) else "is outside the years 1970 to 2105"
+            raise sheet.build_cell_error(column, keys.index(key), problem) from error
+    result = np.array([times_s[key] for key in keys], np.int64)
+    if series_ids and repeated_s:
+        rows = [row for row, key in enumerate(keys) if key in repeated_s]
+        first_rows: dict[tuple[str, str], int] = {}
+        for row in rows if np.sign(np.diff(result)).sum() >= 0 else reversed(rows):
+            if first_rows.setdefault((series_ids[row], cells[row]), row) != row:
+                result[row] = repeated_s[keys[row]]
+    return result
 
 
-def _find_year_last_formats(date_texts: set[str]) -> tuple[str, ...]:
-    """Return the formats of a date like 01/02/2025 if the other dates prove one order, else none."""
-    matches = [match for text in date_texts if (match := _YEAR_LAST.fullmatch(text.rstrip(", ")))]
-    is_day_first, is_month_first = (any(int(match[group]) > 12 for match in matches) for group in (1, 2))
-    if is_day_first == is_month_first:
-        return ()
-    return _DAY_FIRST_FORMATS if is_day_first else _MONTH_FIRST_FORMATS
+def _has_dates(sheet: Spreadsheet) -> bool:
+    """Return True if the column `time` holds more than times of day."""
+    return any(re.search(r"\d{8}|\d[-/.]\w+[-/.]\d", cell) for cell in sheet.get_texts("time")[:1])
 
 
-def _parse_date(text: str, year_last_formats: tuple[str, ...]) -> date:
-    text = text.rstrip(", ")
-    formats = year_last_formats if _YEAR_LAST.fullmatch(text) else _DATE_FORMATS + _DAY_FIRST_FORMATS
-    if not formats:
-        raise ValueError("is ambiguous between day/month and month/day: write the dates as YYYY-MM-DD")
-    for date_format in formats:
-        with suppress(ValueError):
-            return datetime.strptime(re.sub(r"[-/.,\s]+", " ", text), date_format).date()
-    raise ValueError("is not a date such as 2025-06-30, 2025-06-30 14:00 or Unix seconds")
+def _join_columns(sheet: Spreadsheet, column: str) -> list[str]:
+    """Return each row's date, followed by the time of day if the column `time` or `hour` holds that."""
+    cells = sheet.get_texts(column)
+    if column == "day":
+        cells = list(map("-".join, zip(*map(sheet.get_texts, _DATE_PART_COLUMNS), strict=True)))
+        sheet.parse_numbers("year", 1970, 2105, is_integer=True)
+    clock_column = next((name for name in ("time", "hour") if name in sheet), None)
+    if column not in ("date", "day") or clock_column is None:
+        return cells
+    if clock_column == "hour" and any(map(_TIME_OF_DAY.search, cells)):
+        return cells
+    clocks = sheet.get_texts(clock_column)
+    if all(len(clock) <= 2 for clock in clocks):
+        minutes = sheet.parse_numbers("minute", 0, 59, default=0, is_integer=True).tolist()
+        clocks = [clock and f"{clock}:{minute:02.0f}" for clock, minute in zip(clocks, minutes, strict=True)]
+    elif all(clock.isdecimal() for clock in clocks):  # hhmm or hhmmss, which may lack leading zeros.
+        width = 4 if max(map(len, clocks)) <= 4 else 6
+        clocks = [":".join(re.findall("..?", clock.zfill(width))) for clock in clocks]
+    sheet.parse_texts(clock_column, clocks, lambda clock: clock and parse_time_of_day(clock))
+    return [" ".join(pair).strip() for pair in zip(cells, clocks, strict=True)]
 
 
-def _parse_time_of_day(text: str) -> time:
-    text = "".join(text.replace("UTC", "Z").split())
-    if ":" in text:
-        with suppress(ValueError):
-            return time.fromisoformat(text)
-    for time_format in _TIME_FORMATS:
-        with suppress(ValueError):
-            return datetime.strptime(text, time_format).time()
-    raise ValueError("has no valid time of day, such as 14:00, 14:00:30+02:00 or 2:00 PM")
+def _split_cells(cells: set[str]) -> dict[str, tuple[str, str]]:
+    """Return the date and the time of day of each cell."""
+    # Ten digits are YYYYMMDDhh only if all such cells are. As Unix seconds they would be after 2030.
+    has_unix_seconds = any(
+        len(cell) == 10 and cell.isdigit() and not _COMPACT_TIME.fullmatch(cell) for cell in cells
+    )
+    parts = {}
+    for cell in cells:
+        if not has_unix_seconds and (match := _COMPACT_TIME.fullmatch(cell)):
+            parts[cell] = (match[1], f"{match[2]}{match[3] or '00'}{match[4] or ''}")
+        else:
+            date_text, time_text, *_ = *_TIME_OF_DAY.split(cell, maxsplit=1), ""
+            parts[cell] = (date_text.rstrip(", "), time_text)
+    return parts
+
+
+def _list_zones(sheet: Spreadsheet, column: str) -> list[tzinfo | None]:
+    """Return the zone that the file states for each row, or None."""
+    zone = find_zone(" ".join(sheet.get_heading(name) for name in (column, "time", "hour")))
+    if zone is None and "time_zone" in sheet:
+        return sheet.parse_cells("time_zone", find_zone)
+    return [zone or find_title_zone(sheet.header.rows[:-1])] * sheet.row_count
+
+
+def _load_and_note_local_zone(sheet: Spreadsheet) -> tzinfo | None:
+    zone = load_local_zone()
+    name = zone or f"{datetime.now().astimezone():%Z, now %z}"
+    sheet.add_note(f"times without a UTC offset were read as local time ({name}); set TZ for another zone")
+    return zone

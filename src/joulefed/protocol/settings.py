@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
-from joulefed.protocol.fields import MAX_QUANTITY, NonNegative, Positive, PositiveCount
+from joulefed.protocol.fields import MAX_QUANTITY, Count, NonNegative, Positive, PositiveCount
 from joulefed.protocol.outcomes import PolicyName
 
 MAX_PARAMETER_COUNT = 2**22
@@ -67,6 +67,8 @@ class ModelSettings(Settings, frozen=True, kw_only=True):
     parameter_count: Annotated[int, Meta(ge=1, le=MAX_PARAMETER_COUNT)] = 524288
     block_size: PositiveCount = 256
     initial_weights: str | None = None  # Path of a .safetensors or .npz file.
+    # The named tensors of that file, for `model export`. The coordinator records them with version 0.
+    tensor_shapes: dict[str, tuple[Count, ...]] | None = None
 
     def __post_init__(self) -> None:
         if self.parameter_count % self.block_size:

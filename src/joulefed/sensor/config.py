@@ -40,6 +40,7 @@ class FileSensorConfig(SensorConfig, frozen=True, kw_only=True):
     """The TOML file of `sensor run`, whose readings come from a CSV file and whose gauge is constant."""
 
     readings_file: Path
+    columns: tuple[str, ...] | None = None  # Mappings for `readings_file`, as in `--column`.
     state_file: Path
     # What `sensor import` issued, so that every later gateway gets the same. The sensor reads neither.
     plot_id: str | None = None

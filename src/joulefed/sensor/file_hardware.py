@@ -9,6 +9,7 @@ import structlog
 from joulefed.clock import Clock
 from joulefed.csv_files.readings import load_sensor_readings
 from joulefed.errors import InputError, JoulefedError
+from joulefed.learning.plausibility import ChannelDeclarations
 from joulefed.learning.series import MAX_TIME_S, Readings, decode_readings, encode_readings
 from joulefed.protocol.messages import Decision, SensorProfile
 from joulefed.protocol.sensor_messages import MAX_RECENT_READINGS_BYTES, CheckInReply, JobState
@@ -30,12 +31,12 @@ class _StateFile(msgspec.Struct):
 class FileHardware:
     """Rereads `readings_file` whenever it changes, so that a data logger can append to it."""
 
-    def __init__(self, config: FileSensorConfig, channel_names: tuple[str, ...]) -> None:
+    def __init__(self, config: FileSensorConfig, trainer: ChannelDeclarations) -> None:
         self._config = config
-        self._channel_names = channel_names
+        self._trainer = trainer
         self._clock = Clock(config.time_scale)
         self._state = PersistentState()
-        self._readings = load_sensor_readings(config.readings_file, channel_names, config.sensor_id)
+        self._readings = self._load_readings()
         self._file_version: tuple[int, int] | None = None
 
     async def wait_for_power(self) -> None:
@@ -85,7 +86,7 @@ class FileHardware:
         return encode_readings(self._reload_readings(), self._config.raw_bytes)
 
     def get_oldest_reading_time(self) -> int:
-        times_s = decode_readings(self.read_readings(), len(self._channel_names)).times_s
+        times_s = decode_readings(self.read_readings(), len(self._trainer.channel_names)).times_s
         return int(times_s.min(initial=MAX_TIME_S))
 
     def read_recent_readings(self) -> bytes:
@@ -120,13 +121,19 @@ class FileHardware:
     def end_job(self, round_id: int, state: JobState) -> None:
         logger.info("job_ended", round_id=round_id, state=state.name.lower())
 
+    def _load_readings(self) -> Readings:
+        config = self._config
+        return load_sensor_readings(
+            config.readings_file, self._trainer, config.sensor_id, config.columns or ()
+        )
+
     def _reload_readings(self) -> Readings:
         """Return the file's readings, or the last valid ones while it is being rewritten."""
         path = self._config.readings_file
         try:
             metadata = path.stat()
             if (file_version := (metadata.st_mtime_ns, metadata.st_size)) != self._file_version:
-                self._readings = load_sensor_readings(path, self._channel_names, self._config.sensor_id)
+                self._readings = self._load_readings()
                 self._file_version = file_version
         except (OSError, InputError) as error:
             logger.warning("readings_not_reloaded", error=str(error))

@@ -159,8 +159,19 @@ def test_unusable_gauge_is_named_by_row_and_column(import_sensors, row, message)
 def test_observations_import_corrects_rows_and_names_unmatched_plots(import_sensors, run_command):
     import_sensors()
     for value in (0, 1):
-        Path("scouting.csv").write_text(f"plot_id,date,value\nnorth,2025-06-30,{value}\nSouth,2025-06-30,1\n")
+        Path("scouting.csv").write_text(f"plot_id,date,value\nnorth,2025-06-30,{value}\nsuoth,2025-06-30,1\n")
         result = run_command("gateway", "observations", "import", "scouting.csv")
-    assert (result["plots_without_sensors"], result["plots_without_observations"]) == (["South"], ["south"])
+    assert (result["plots_without_sensors"], result["plots_without_observations"]) == (["suoth"], ["south"])
     with FarmStore(Path("a")) as store:
         assert store.read_observations("north").values.tolist() == [1]
+
+
+def test_one_device_stays_one_sensor_in_every_spelling(import_sensors, run_command):
+    import_sensors(text="dev_eui,plot_id\n00-AA-00-BB-00-CC-00-D2,East")
+    other_spelling = "dev_eui,farm_id,plot_id\n00aa00bb00cc00d2,Farm,east"
+    assert import_sensors(text=other_spelling)["new_count"] == 0
+    assert [record.plot_id for record in read_records().values()] == ["East"]
+    import_sensors(text=other_spelling, gateway="b")
+    assert list(read_records("b")) == FILES.list_ids() == ["00-AA-00-BB-00-CC-00-D2"]
+    run_command("sensor", "retire", "00AA00BB00CC00D2")
+    assert read_records() == {}

@@ -41,10 +41,10 @@ def test_exported_model_needs_no_configuration(run_command):
 
 def test_score_is_the_log_loss_on_covered_observations(run_command):
     Path("labels.csv").write_text(
-        "plot_id,time,value\nnorth,2025-06-30 20:00,0\nnorth,2025-05-01,1\nNorth,2025-06-30,1\n"
+        "plot_id,time,value\nnorth,2025-06-30 20:00,0\nnorth,2025-05-01,1\nnrth,2025-06-30,1\n"
     )
     score = run_command(*ARGUMENTS, "--model", "model.npz", "--observations", "labels.csv")["score"]
-    assert score.pop("plots_without_readings") == ["North"]
+    assert score.pop("plots_without_readings") == ["nrth"]
     assert score == pytest.approx({"example_count": 1, "loss": math.log(10), "untrained_loss": math.log(2)})
 
 

@@ -15,7 +15,7 @@ from joulefed.deployment.specification import (
     choose_partition_count,
     parse_replica_address,
 )
-from joulefed.modelfile import create_initial_weights
+from joulefed.modelfile import count_named_parameters, create_initial_weights
 
 
 def run_command(
@@ -34,7 +34,9 @@ def run_command(
     reserve_j: Annotated[float | None, typer.Option(help="Energy that no job may use. Default: 2.")] = None,
     partitions: Annotated[int | None, typer.Option(min=1, help="Default: one per 62,500 sensors.")] = None,
     trainer: Annotated[str | None, typer.Option(help="MODULE:FACTORY. Default: the disease model.")] = None,
-    parameter_count: Annotated[int | None, typer.Option(help="Default: 524288.")] = None,
+    parameter_count: Annotated[
+        int | None, typer.Option(help="Default: 524288, or what named tensors need.")
+    ] = None,
     block_size: Annotated[int | None, typer.Option(help="Parameters per block. Default: 256.")] = None,
     initial_weights: Annotated[Path | None, typer.Option(help="A .safetensors or .npz file.")] = None,
     as_json: JsonOption = False,
@@ -42,6 +44,8 @@ def run_command(
     """Write a new cluster's certificate authority, and a kit for each replica and for the operator."""
     if deadline_s is None and period_s is not None:
         deadline_s = period_s * 2 / 3
+    if initial_weights is not None and parameter_count is None:
+        parameter_count = count_named_parameters(initial_weights, block_size)
     fields = {
         "partition_count": partitions or choose_partition_count(sensor_count),
         "replicas": [parse_replica_address(text, f"replica-{i}") for i, text in enumerate(replicas, start=1)],

@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from joulefed.cli.output import JsonOption, print_json
+from joulefed.cli.output import JsonOption, print_json, print_notes
 from joulefed.cli.sensor_options import GatewayConfigOption
 from joulefed.config import load_config
 from joulefed.csv_files.observations import load_observations
@@ -25,13 +25,16 @@ def run_command(
     """Store scouting results on a gateway, running or not. A row replaces one of the same plot and time."""
     gateway = load_config(config, GatewayConfig)
     value_range = load_trainer(gateway.model).observation_range
-    observations = load_observations(file, gateway.farm_id, value_range, time.time())
+    notes: list[str] = []
     with FarmStore(gateway.data_directory) as store:
+        known_ids = {sensor.plot_id for sensor in store.list_sensors()}
+        observations = load_observations(file, gateway.farm_id, value_range, time.time(), known_ids, notes)
         store.add_observations(observations)
         sensor_plots = store.load_farm().observations
     plot_ids = {observation.plot_id for observation in observations}
     without_sensors = sorted(plot_ids - sensor_plots.keys())
     without_observations = sorted(plot_id for plot_id, encoded in sensor_plots.items() if not encoded)
+    print_notes(notes)
     if as_json:
         print_json(
             {
@@ -44,7 +47,6 @@ def run_command(
         )
     else:
         print(f"Stored {len(observations)} observations of {len(plot_ids)} plots.")
-        print(f"Any time without a UTC offset was read as local time ({time.tzname[0]}).")
         _print_plots("Plots without a sensor, whose observations are unused", without_sensors)
         _print_plots("Plots without observations, whose sensors sit out", without_observations)
 

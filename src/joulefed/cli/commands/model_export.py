@@ -19,7 +19,8 @@ def run_command(
     """Write a published version to a file."""
     check_model_suffix(file)
     exported_version, weights = call_cluster(config, lambda client: client.fetch_model(version))
-    save_model(file, weights, exported_version)
+    settings = call_cluster(config, lambda client: client.get_status(include_replicas=False)).model
+    save_model(file, weights, exported_version, settings.tensor_shapes)
     if as_json:
         print_json({"file": file, "model_version": exported_version, "parameter_count": weights.size})
     else:

@@ -7,7 +7,8 @@ import typer
 from msgspec.structs import asdict
 
 from joulefed.cli.model_source import load_model_source
-from joulefed.cli.output import JsonOption, print_json, print_table
+from joulefed.cli.output import JsonOption, print_json, print_notes, print_table
+from joulefed.cli.sensor_options import ColumnOption
 from joulefed.gateway.forecast.prediction import Predictor
 
 
@@ -26,13 +27,15 @@ def run_command(
     observations: Annotated[
         Path | None, typer.Option(metavar="CSV", help="Also report the loss on these.")
     ] = None,
+    mappings: ColumnOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Predict each plot's risk at its newest readings in a file."""
     source = load_model_source(config, model, trainer)
-    predictor = Predictor(source.settings, source.model, source.sensors, file)
+    predictor = Predictor(source.settings, source.model, source.sensors, file, mappings or ())
     forecast = predictor.compute_forecast()
     score = predictor.compute_score(observations, source.farm_id) if observations else None
+    print_notes(predictor.notes)
     if as_json:
         print_json({**asdict(forecast), "unenrolled_sensors": predictor.unenrolled_ids, "score": score})
         return

@@ -6,8 +6,8 @@ from typing import Annotated
 
 import typer
 
-from joulefed.cli.fleet_options import GatewaysOption, QuorumOption, print_notes
-from joulefed.cli.output import JsonOption, print_json, print_table
+from joulefed.cli.fleet_options import GatewaysOption, QuorumOption
+from joulefed.cli.output import JsonOption, print_json, print_notes, print_table
 from joulefed.csv_files.writer import SpreadsheetWriter
 from joulefed.errors import InputError
 from joulefed.simulation.single_plan import Assignment, SinglePlan, plan_round

@@ -5,8 +5,13 @@ from typing import Annotated
 
 import typer
 
-from joulefed.cli.output import JsonOption, print_json
-from joulefed.cli.sensor_options import DEFAULT_SENSOR_DIRECTORY, GatewayConfigOption, SensorDirectoryOption
+from joulefed.cli.output import JsonOption, print_json, print_notes
+from joulefed.cli.sensor_options import (
+    DEFAULT_SENSOR_DIRECTORY,
+    ColumnOption,
+    GatewayConfigOption,
+    SensorDirectoryOption,
+)
 from joulefed.config import load_config
 from joulefed.deployment.sensors.enrollment import Enrollment
 from joulefed.deployment.sensors.sensor_rows import load_sensor_rows
@@ -31,6 +36,7 @@ def run_command(
         typer.Option(min=0, max=2**31 - 1, help="For a replacement gateway: above its predecessor's."),
     ] = None,
     readings: Annotated[Path | None, typer.Option(help="The CSV file that `sensor run` reads.")] = None,
+    mappings: ColumnOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Issue keys and model slices to the sensors of a gateway's farm. Repeating it keeps both."""
@@ -39,11 +45,15 @@ def run_command(
         uri = None if gateway_uri is None else GatewayAddress(gateway.gateway_id, gateway_uri).uri
     except ValueError as error:
         raise InputError(f"--gateway-uri: {error}") from error
-    rows = load_sensor_rows(file, gateway.farm_id)
+    notes: list[str] = []
     with FarmStore(gateway.data_directory) as store:
         enrollment = Enrollment(gateway, store, sensor_directory)
+        rows = load_sensor_rows(file, gateway.farm_id, enrollment.known_ids, enrollment.plot_ids, notes)
+        if mappings:
+            rows = [row._replace(settings=row.settings | {"columns": tuple(mappings)}) for row in rows]
         new_count = enrollment.import_sensors(rows, uri, key_generation, readings)
     directory = enrollment.files.directory
+    print_notes(notes)
     if as_json:
         print_json({"sensor_count": len(rows), "new_count": new_count, "directory": directory})
         return

@@ -29,6 +29,7 @@ def run_command(
     gateway = load_config(config, GatewayConfig)
     with FarmStore(gateway.data_directory) as store:
         enrollment = Enrollment(gateway, store, sensor_directory)
+        old_id, new_id = enrollment.resolve_ids([old_id, new_id])
         other_gateways = enrollment.replace_sensor(old_id, new_id, time.time())
     path = enrollment.files.get_path(new_id)
     if as_json:

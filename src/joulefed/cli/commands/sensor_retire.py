@@ -28,6 +28,7 @@ def run_command(
     gateway = load_config(config, GatewayConfig)
     with FarmStore(gateway.data_directory) as store:
         enrollment = Enrollment(gateway, store, sensor_directory)
+        sensor_ids = enrollment.resolve_ids(sensor_ids)
         other_gateways = enrollment.retire_sensors(sensor_ids)
     for sensor_id in sensor_ids:
         if enrollment.files.find_config(sensor_id, include_retired=True) is None:

@@ -20,6 +20,6 @@ def run_command(config_path: ConfigOption) -> None:
 
 async def _run_sensor(config: FileSensorConfig) -> None:
     trainer = load_trainer(config.model)
-    hardware = FileHardware(config, trainer.channel_names)
+    hardware = FileHardware(config, trainer)
     async with SensorTransport() as transport:
         await Sensor(config, hardware, transport, trainer).run()

@@ -10,8 +10,8 @@ from msgspec.structs import asdict, astuple
 from rich.console import Console
 from rich.progress import Progress
 
-from joulefed.cli.fleet_options import GatewaysOption, QuorumOption, open_output_file, print_notes
-from joulefed.cli.output import JsonOption, print_json, print_table
+from joulefed.cli.fleet_options import GatewaysOption, QuorumOption, open_output_file
+from joulefed.cli.output import JsonOption, print_json, print_notes, print_table
 from joulefed.errors import InputError
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.simulation.experiment import RoundObserver, Run, compare_policies, run_policy

@@ -4,6 +4,8 @@ import asyncio
 import time
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from joulefed.config import ReplicaConfig
 from joulefed.coordinator.log.formats import Model, RoundRecord
 from joulefed.coordinator.log.records import (
@@ -18,7 +20,7 @@ from joulefed.coordinator.log.records import (
 )
 from joulefed.coordinator.log.restoration import BACKUP_VIEW_FILE_NAME, store_restored_round
 from joulefed.errors import InputError, UnavailableError
-from joulefed.modelfile import create_initial_weights
+from joulefed.modelfile import create_initial_weights, read_tensor_shapes
 from joulefed.protocol.operator import RoundKind, RoundSummary
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.storage.metadata import EPOCH_KEY, MetadataStore, Snapshot, get_revision
@@ -78,7 +80,7 @@ async def _store_initial_round(config: ReplicaConfig, blobs: ReplicatedBlobStore
     )
     control = Control(
         partition_count=config.partition_count,
-        model=config.model,
+        model=replace(config.model, tensor_shapes=read_tensor_shapes(config.model)),
         settings=config.round,
         is_paused=config.start_paused,
     )

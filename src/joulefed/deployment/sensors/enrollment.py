@@ -12,6 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from joulefed.csv_files.energy import GAUGE_COLUMNS
+from joulefed.csv_files.ids import resolve_spellings
 from joulefed.csv_files.spreadsheet import MAX_ID_LENGTH
 from joulefed.deployment.sensors.sensor_files import SensorFiles
 from joulefed.deployment.sensors.sensor_rows import SensorRow
@@ -34,6 +35,13 @@ class Enrollment:
         self._gateway = gateway
         self._store = store
         self._records = {record.sensor_id: record for record in store.list_sensors()}
+        self.known_ids = {*self._records, *self.files.list_ids()}  # Also those of the farm's other gateways.
+        self.plot_ids = {record.plot_id for record in self._records.values()}
+
+    def resolve_ids(self, sensor_ids: Sequence[str]) -> list[str]:
+        """Return `sensor_ids`, each in its enrolled spelling if it has one."""
+        spellings = resolve_spellings(sensor_ids, self.known_ids)
+        return [spellings[sensor_id] for sensor_id in sensor_ids]
 
     def import_sensors(
         self,

@@ -1,6 +1,7 @@
 """The operator's directory of sensor configurations, which hold the sensors' secrets."""
 
 from pathlib import Path
+from urllib.parse import unquote
 
 from joulefed.config import encode_config, load_config
 from joulefed.errors import InputError, JoulefedError
@@ -17,6 +18,9 @@ class SensorFiles:
 
     def get_path(self, sensor_id: str, suffix: str = ".toml") -> Path:
         return self.directory / f"{encode_file_name(sensor_id)}{suffix}"
+
+    def list_ids(self) -> list[str]:
+        return [unquote(path.stem) for path in self.directory.glob("*.toml")]
 
     def find_config(self, sensor_id: str, *, include_retired: bool = False) -> FileSensorConfig | None:
         path = self.get_path(sensor_id)

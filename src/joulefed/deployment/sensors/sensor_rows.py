@@ -1,5 +1,6 @@
 """One farm's rows of a sensor inventory, as `sensor import` reads them."""
 
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -35,12 +36,16 @@ class SensorRow(NamedTuple):
     storage: EnergyStorage
 
 
-def load_sensor_rows(path: Path, farm_id: str) -> list[SensorRow]:
+def load_sensor_rows(
+    path: Path, farm_id: str, known_ids: Iterable[str], known_plot_ids: Iterable[str], notes: list[str]
+) -> list[SensorRow]:
     optional = ("farm_id", "plot_id", "goodput_bps", *_SETTING_COLUMNS, *STORAGE_COLUMNS)
-    sheet = read_spreadsheet(path, ("sensor_id",), optional, keep_unknown=True)
-    sensor_ids = sheet.parse_ids("sensor_id", is_unique=True)
+    sheet = read_spreadsheet(path, ("sensor_id",), optional, keep_unknown=True, notes=notes)
+    sheet.keep_rows(select_farm_rows(sheet, farm_id))
+    columns = {name: sheet.get_texts(name) for name in sheet.column_names}
+    sensor_ids = columns["sensor_id"] = sheet.parse_ids("sensor_id", is_unique=True, known_ids=known_ids)
     if "plot_id" in sheet:
-        sheet.parse_ids("plot_id")
+        columns["plot_id"] = sheet.parse_ids("plot_id", known_ids=known_plot_ids)
     storages = parse_energy_storages(sheet)
     parse_available_energy(sheet, storages, now_s=0.0)  # Refuses a gauge that the gateway could not convert.
     settings = parse_filled_numbers(sheet, _SETTING_COLUMNS)
@@ -50,7 +55,6 @@ def load_sensor_rows(path: Path, farm_id: str) -> list[SensorRow]:
             if column in fields:
                 fields[column] = int(fields[column])
     links = parse_filled_numbers(sheet, ("goodput_bps",))
-    columns = {name: sheet.get_texts(name) for name in sheet.column_names}
     return [
         SensorRow(
             sensor_ids[row],
@@ -59,5 +63,5 @@ def load_sensor_rows(path: Path, farm_id: str) -> list[SensorRow]:
             links[row],
             storages[row],
         )
-        for row in select_farm_rows(sheet, farm_id)
+        for row in range(sheet.row_count)
     ]

@@ -2,7 +2,7 @@
 
 import time
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -39,12 +39,16 @@ class Predictor:
         model: CachedModel,
         enrolled: Iterable[SensorRecord],
         readings_path: Path,
+        mappings: Sequence[str] = (),
     ) -> None:
         self._settings = settings
         self._model = model
         self._trainer = load_trainer(settings)
-        self._readings = load_readings(readings_path, self._trainer.channel_names, readings_path.stem)
+        self.notes: list[str] = []  # What was skipped or assumed in the files.
         records = {record.sensor_id: record for record in enrolled}
+        self._readings = load_readings(
+            readings_path, self._trainer, readings_path.stem, mappings, known_ids=records, notes=self.notes
+        )
         self.unenrolled_ids = sorted(self._readings.keys() - records.keys())
         for sensor_id in self.unenrolled_ids:
             attributes = {"sensor_id": sensor_id, "plot_id": sensor_id, "farm_id": ""}
@@ -58,7 +62,10 @@ class Predictor:
         return compute_forecast(self._trainer, self._model, self._sensors, self._readings, int(time.time()))
 
     def compute_score(self, observations_path: Path, farm_id: str | None) -> Score:
-        rows = load_observations(observations_path, farm_id, self._trainer.observation_range, time.time())
+        plot_ids = {sensor.plot_id for sensor in self._sensors}
+        rows = load_observations(
+            observations_path, farm_id, self._trainer.observation_range, time.time(), plot_ids, self.notes
+        )
         by_plot: dict[str, dict[int, float]] = defaultdict(dict)
         for plot_id, time_s, value in sorted(rows):
             by_plot[plot_id][time_s] = value

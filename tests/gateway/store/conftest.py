@@ -1,0 +1,1 @@
+from tests.deployment.sensors.conftest import run_command as run_command
