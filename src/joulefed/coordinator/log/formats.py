@@ -1,9 +1,11 @@
 """Contents of the blobs: log segments, checkpoints, receipts, models and round records."""
 
 from collections.abc import Awaitable, Callable
+from functools import cache
 
 import numpy as np
 import zstandard
+from numpy.lib.recfunctions import require_fields
 from numpy.typing import NDArray
 
 from joulefed.coordinator.log.records import LogPosition, Stored
@@ -18,6 +20,16 @@ BlobReader = Callable[[BlobRef], Awaitable[bytes]]
 MIN_COMPRESSED_REPORT_COUNT = 32
 _COMPRESSOR = zstandard.ZstdCompressor(level=1)
 _DECOMPRESSOR = zstandard.ZstdDecompressor()
+
+
+@cache
+def _format_columns(dtype: np.dtype[np.void]) -> str:
+    return " ".join(f"{name}:{dtype[name].str[1:]}" for name in dtype.names or ())
+
+
+@cache
+def _parse_columns(columns: str) -> np.dtype[np.void]:
+    return np.dtype([tuple(column.replace(":", ":<").split(":")) for column in columns.split()])
 
 
 class GatewayEntry(Row, frozen=True):
@@ -55,7 +67,15 @@ class PlanEntry(Row, frozen=True):
     goodput_bps: bytes
     assignments: bytes
     decisions: bytes
-    is_compressed: bool = False  # Each of the other fields is then one Zstandard frame.
+    is_compressed: bool = False  # Each of the fields above is then one Zstandard frame.
+    # The stored dtypes. The defaults are those of release 0.1.0, which stored none.
+    report_columns: str = (
+        "sensor:i8 gateway:i8 boot_count:i8 sequence:i8 energy_j:f8 age_s:f8 "
+        "last_job_round_id:i8 has_labels:i8"
+    )
+    decision_columns: str = (
+        "sensor:i8 mode:i4 reason:i4 gateway:i8 estimated_j:f8 budget_j:f8 wake_at_s:f8 finish_at_s:f8"
+    )
 
     @classmethod
     def pack_arrays(cls, reports: Reports, plan: Plan) -> "PlanEntry":
@@ -64,16 +84,22 @@ class PlanEntry(Row, frozen=True):
         rows, goodput_bps, assignments, decisions = (
             _COMPRESSOR.compress(array.tobytes()) if is_compressed else array.tobytes() for array in arrays
         )
-        return cls(rows, goodput_bps, assignments, decisions, is_compressed)
+        columns = (_format_columns(reports.rows.dtype), _format_columns(plan.decisions.dtype))
+        return cls(rows, goodput_bps, assignments, decisions, is_compressed, *columns)
 
     def unpack_arrays(self) -> tuple[Reports, Plan]:
-        rows = np.frombuffer(self._decompress_field(self.reports), REPORT_DTYPE)
+        rows = self._unpack_records(self.reports, self.report_columns, REPORT_DTYPE)
         goodput_bps = np.frombuffer(self._decompress_field(self.goodput_bps), "<f8").reshape(len(rows), -1)
-        decisions = np.frombuffer(self._decompress_field(self.decisions), DECISION_DTYPE)
+        decisions = self._unpack_records(self.decisions, self.decision_columns, DECISION_DTYPE)
         return Reports(rows, goodput_bps), Plan(self.unpack_assignments(), decisions)
 
     def unpack_assignments(self) -> Records:
-        return np.frombuffer(self._decompress_field(self.assignments), DECISION_DTYPE)
+        return self._unpack_records(self.assignments, self.decision_columns, DECISION_DTYPE)
+
+    def _unpack_records(self, data: bytes, columns: str, dtype: np.dtype[np.void]) -> Records:
+        """Return records of `dtype`. A column that `columns` lacks is zero, and an unknown one is dropped."""
+        records = np.frombuffer(self._decompress_field(data), _parse_columns(columns))
+        return records if records.dtype == dtype else require_fields(records, dtype)
 
     def _decompress_field(self, data: bytes) -> bytes:
         return _DECOMPRESSOR.decompress(data) if self.is_compressed else data

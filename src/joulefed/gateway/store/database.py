@@ -2,7 +2,7 @@
 
 import sqlite3
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -31,15 +31,16 @@ def rename_corrupt_files(path: Path) -> None:
 class Database:
     """One connection, which threads use in turn. Other processes may open the same file."""
 
-    def __init__(self, path: Path, schema: str, format_version: int) -> None:
+    def __init__(self, path: Path, migrations: Sequence[str]) -> None:
+        """Open `path`. The SQL script `migrations[n]` converts format version n to n + 1."""
         self._path = path
         self._lock = threading.Lock()
         with self._translate_errors():
             path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             path.touch(mode=0o600)
-            self._connection = sqlite3.connect(path, BUSY_TIMEOUT_S, check_same_thread=False)
+            self._connection = sqlite3.connect(path, timeout=BUSY_TIMEOUT_S, check_same_thread=False)
         try:
-            self._create_schema(schema, format_version)
+            self._apply_migrations(migrations)
         except JoulefedError:
             self.close()
             raise
@@ -54,16 +55,23 @@ class Database:
         with self._lock:
             self._connection.close()
 
-    def _create_schema(self, schema: str, format_version: int) -> None:
+    def _apply_migrations(self, migrations: Sequence[str]) -> None:
+        """Apply each missing migration in a transaction of its own."""
         with self.begin_transaction() as connection:
             connection.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL")
-            (stored_version,) = connection.execute("PRAGMA user_version").fetchone()
-            if stored_version == 0:
-                connection.executescript(f"BEGIN IMMEDIATE; {schema} PRAGMA user_version = {format_version}")
-            elif stored_version != format_version:
-                raise InputError(
-                    f"{self._path} has format version {stored_version}, expected {format_version}"
-                )
+            while (version := _read_format_version(connection)) < len(migrations):
+                try:
+                    connection.executescript(
+                        f"BEGIN IMMEDIATE; {migrations[version]}; PRAGMA user_version = {version + 1}; COMMIT"
+                    )
+                except sqlite3.OperationalError:
+                    connection.rollback()
+                    if _read_format_version(connection) == version:  # Otherwise another process applied it.
+                        raise
+        if version > len(migrations):
+            raise InputError(
+                f"{self._path} has format version {version}; this release reads up to {len(migrations)}"
+            )
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:
@@ -73,3 +81,7 @@ class Database:
             primary_code = getattr(error, "sqlite_errorcode", 0) & 0xFF
             is_corrupt = primary_code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
             raise (CorruptDatabaseError if is_corrupt else StorageError)(f"{self._path}: {error}") from error
+
+
+def _read_format_version(connection: sqlite3.Connection) -> int:
+    return int(connection.execute("PRAGMA user_version").fetchone()[0])

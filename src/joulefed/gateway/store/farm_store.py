@@ -15,16 +15,17 @@ from joulefed.protocol.fields import Count, Name
 from joulefed.protocol.sensor_energy import EnergyStorage
 from joulefed.protocol.sensor_keys import Algorithm, compute_key_id
 
-FORMAT_VERSION = 1
 _MAX_VALUE = float(np.finfo(np.float32).max)
-_SCHEMA = """
+_MIGRATIONS = [
+    """
 CREATE TABLE IF NOT EXISTS sensors (
     sensor_id TEXT PRIMARY KEY, key_id BLOB NOT NULL UNIQUE, record BLOB NOT NULL
 );
 CREATE TABLE IF NOT EXISTS observations (
     plot_id TEXT NOT NULL, time_s INTEGER NOT NULL, value REAL NOT NULL, PRIMARY KEY (plot_id, time_s)
 ) WITHOUT ROWID;
-"""
+""",
+]
 
 
 class SensorRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -54,7 +55,7 @@ class FarmStore:
     """`farm.sqlite` in a gateway's `data_directory`. Each method is one transaction."""
 
     def __init__(self, data_directory: Path) -> None:
-        self._database = Database(data_directory / "farm.sqlite", _SCHEMA, FORMAT_VERSION)
+        self._database = Database(data_directory / "farm.sqlite", _MIGRATIONS)
 
     def __enter__(self) -> Self:
         return self

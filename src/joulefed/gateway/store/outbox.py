@@ -16,13 +16,14 @@ from joulefed.protocol.codec import compute_batch_digest, encode_message
 from joulefed.protocol.messages import Batch
 from joulefed.protocol.sensor_messages import JobState, JobStatus
 
-FORMAT_VERSION = 1
-_SCHEMA = """
+_MIGRATIONS = [
+    """
 CREATE TABLE IF NOT EXISTS batches (digest BLOB PRIMARY KEY, checksum BLOB NOT NULL, content BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS jobs (
     sensor_id TEXT PRIMARY KEY, round_id INTEGER NOT NULL, state INTEGER NOT NULL
 ) WITHOUT ROWID;
-"""
+""",
+]
 # The batch, and each member's (blocks, delta).
 _decode_content = msgspec.msgpack.Decoder(tuple[Batch, list[tuple[bytes, bytes]]]).decode
 
@@ -96,7 +97,7 @@ class Outbox:
 
 
 def _open_checked_database(path: Path) -> Database:
-    database = Database(path, _SCHEMA, FORMAT_VERSION)
+    database = Database(path, _MIGRATIONS)
     try:
         with database.begin_transaction() as connection:
             (result,) = connection.execute("PRAGMA quick_check(1)").fetchone()

@@ -31,13 +31,13 @@ from joulefed.learning.series import (
 )
 
 FILE_NAME = "readings.sqlite"
-FORMAT_VERSION = 1
 CHUNK_S = 86400
 MAX_CLOCK_SKEW_S = 900
 WRITE_INTERVAL_S = 10.0  # Real seconds.
 MAX_UNWRITTEN_ROW_COUNT = 2048  # Per sensor, while writes fail.
 
-_SCHEMA = """
+_MIGRATIONS = [
+    """
 CREATE TABLE IF NOT EXISTS series (
     series_id INTEGER PRIMARY KEY, sensor_id TEXT NOT NULL, channels TEXT NOT NULL,
     UNIQUE (sensor_id, channels)
@@ -47,7 +47,8 @@ CREATE TABLE IF NOT EXISTS chunks (
     UNIQUE (series_id, day)
 );
 CREATE INDEX IF NOT EXISTS chunks_by_day ON chunks (day);
-"""
+""",
+]
 _EVICTION_BATCH_SIZE = 16
 
 logger = structlog.get_logger()
@@ -231,8 +232,8 @@ class ReadingsStore:
 
     def _open_databases(self) -> None:
         """Open two connections, so that a read never waits for a write."""
-        self._writer = Database(self._path, _SCHEMA, FORMAT_VERSION)
-        self._reader = Database(self._path, _SCHEMA, FORMAT_VERSION)
+        self._writer = Database(self._path, _MIGRATIONS)
+        self._reader = Database(self._path, _MIGRATIONS)
 
     def _close_databases(self) -> None:
         self._reader.close()
