@@ -23,6 +23,8 @@ class Balances(NamedTuple):
     measured_at_s: Floats
     goodput_bps: Floats  # (n, slot_count)
     has_labels: Mask
+    relays: Indexes  # The gateway that relayed the report; -1 if unknown.
+    missing_bytes: Indexes
 
 
 class LedgerUpdate(NamedTuple):
@@ -44,6 +46,8 @@ class ReportTable(Table):
         "measured_at_s": ("f8", np.nan),
         "pending_j": ("f8", 0.0),
         "has_labels": ("?", False),
+        "relay": ("i4", -1),
+        "missing_bytes": ("i4", 0),
         "goodput_bps": ("f8", 0.0, 1),
         "job_round_ids": ("i8", 0, JOB_HISTORY_LENGTH),
         "job_costs_j": ("f8", 0.0, JOB_HISTORY_LENGTH),
@@ -55,6 +59,8 @@ class ReportTable(Table):
     measured_at_s: Floats
     pending_j: Floats  # Cost of the jobs that may have run after the measurement.
     has_labels: Mask
+    relay: Indexes
+    missing_bytes: Indexes
     goodput_bps: Floats
     # The newest jobs, oldest first. Column 0 also carries the cost of all earlier jobs, so a
     # measurement that predates the history is overcharged, never undercharged.
@@ -94,7 +100,9 @@ class Ledger:
         idle_j = self._compute_idle_energy(sensors, now_s - measured_at_s)
         budget_j = table.energy_j[sensors] - table.pending_j[sensors] - idle_j
         goodput_bps = table.goodput_bps.take(sensors, axis=0)
-        return Balances(sensors, budget_j, measured_at_s, goodput_bps, table.has_labels[sensors])
+        has_labels, relays = table.has_labels[sensors], table.relay[sensors]
+        missing_bytes = table.missing_bytes[sensors]
+        return Balances(sensors, budget_j, measured_at_s, goodput_bps, has_labels, relays, missing_bytes)
 
     def build_update(self, reports: Reports, now_s: float) -> LedgerUpdate:
         """Return the balances that hold once `reports` are recorded, without recording them."""
@@ -123,6 +131,8 @@ class Ledger:
         # A poll may repeat the measurement while its links and labels have changed.
         is_current = is_newer | (step == 0)
         np.copyto(balances.has_labels, rows["has_labels"] != 0, where=is_current)
+        np.copyto(balances.relays, rows["gateway"], where=is_current)
+        np.copyto(balances.missing_bytes, rows["missing_bytes"], where=is_current)
         np.copyto(balances.goodput_bps[:, :slot_count], reports.goodput_bps, where=is_current[:, None])
         np.copyto(balances.goodput_bps[:, slot_count:], 0.0, where=is_current[:, None])
         return LedgerUpdate(reports, previous, balances, is_newer, pending_j)
@@ -131,6 +141,8 @@ class Ledger:
         table, balances = self.reports, update.balances
         table.goodput_bps[balances.sensors, : balances.goodput_bps.shape[1]] = balances.goodput_bps
         table.has_labels[balances.sensors] = balances.has_labels
+        table.relay[balances.sensors] = balances.relays
+        table.missing_bytes[balances.sensors] = balances.missing_bytes
         table.measured_at_s[balances.sensors] = balances.measured_at_s
         rows = update.reports.rows.compress(update.is_newer)
         sensors = balances.sensors[update.is_newer]

@@ -15,6 +15,7 @@ class Costs(NamedTuple):
     """Arrays of shape (sensor_count, slot_count), by gateway slot. Energy is infinite without a link."""
 
     gateways: Indexes
+    offload_bytes: Floats
     offload_j: Floats
     offload_airtime_s: Floats
     local_j: Floats
@@ -29,6 +30,10 @@ def compute_costs(fleet: DeclaredFleet, balances: Balances) -> Costs:
     byte_s = 8.0 / np.maximum(goodput_bps, MIN_GOODPUT_BPS)
     column = sensors[:, None]
     tx_power_w = table.tx_power_w[column]
-    raw_s, slice_s = table.raw_bytes[column] * byte_s, table.slice_bytes[column] * byte_s
+    raw_bytes, missing_bytes = table.raw_bytes[column], balances.missing_bytes[:, None]
+    is_incremental = (gateways == balances.relays[:, None]) & (missing_bytes > 0)
+    offload_bytes = np.where(is_incremental, np.minimum(missing_bytes, raw_bytes), raw_bytes)
+    raw_s, slice_s = offload_bytes * byte_s, table.slice_bytes[column] * byte_s
     local_j = table.train_j[column] + (tx_power_w + table.rx_power_w[column]) * slice_s
-    return Costs(gateways, tx_power_w * raw_s + no_link_j, raw_s, local_j + no_link_j, 2.0 * slice_s)
+    offload_j = tx_power_w * raw_s + no_link_j
+    return Costs(gateways, offload_bytes, offload_j, raw_s, local_j + no_link_j, 2.0 * slice_s)

@@ -15,7 +15,7 @@ _OPAQUE_ROW = np.dtype((np.void, DECISION_DTYPE.itemsize))
 
 
 def build_sit_outs(sensors: Indexes, budget_j: Floats, reasons: ArrayLike, poll_at_s: ArrayLike) -> Records:
-    return _build_records(sensors, Mode.SIT_OUT.value, reasons, -1, 0.0, budget_j, poll_at_s, np.inf)
+    return _build_records(sensors, Mode.SIT_OUT.value, reasons, -1, 0.0, budget_j, poll_at_s, np.inf, 0)
 
 
 def build_local_jobs(options: Options, rows: Indexes, wake_at_s: ArrayLike, finish_at_s: Floats) -> Records:
@@ -28,6 +28,7 @@ def build_local_jobs(options: Options, rows: Indexes, wake_at_s: ArrayLike, fini
         options.budget_j[rows],
         wake_at_s,
         finish_at_s,
+        0,
     )
 
 
@@ -43,6 +44,7 @@ def build_offloads(
         options.budget_j[rows],
         wake_at_s,
         finish_at_s,
+        options.offload_bytes[rows, slots],
     )
 
 

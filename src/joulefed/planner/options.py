@@ -27,6 +27,7 @@ class Options(NamedTuple):
     measured_at_s: Floats
     reasons: Indexes  # NOT_NEEDED if an option is feasible; otherwise why none is.
     gateways: Indexes  # (n, slot_count)
+    offload_bytes: Floats  # (n, slot_count)
     offload_j: Floats  # (n, slot_count)
     offload_airtime_s: Floats  # (n, slot_count)
     home_slots: Indexes  # The slot of the gateway that an offload tries first.
@@ -89,6 +90,7 @@ def build_options(
         measured_at_s=balances.measured_at_s,
         reasons=reasons,
         gateways=costs.gateways,
+        offload_bytes=costs.offload_bytes,
         offload_j=costs.offload_j,
         offload_airtime_s=offload_airtime_s,
         home_slots=home_slots,

@@ -41,9 +41,18 @@ class Table:
         return {name: getattr(self, name) for name in self.COLUMNS}
 
     def load_columns(self, columns: dict[str, NDArray[Any]]) -> None:
-        """Replace the contents with a copy of `columns`."""
-        self._buffers = {name: columns[name].copy() for name in self.COLUMNS}
-        self._bind_columns(len(next(iter(self._buffers.values()))))
+        """Replace the contents with a copy of `columns`.
+
+        A missing column gets its default, an unknown one is dropped, and another dtype is converted.
+        """
+        row_count = len(next(iter(columns.values())))
+        self._buffers = {
+            name: columns[name].astype(dtype, "C")
+            if name in columns
+            else np.full((row_count, *width), default, dtype)
+            for name, (dtype, default, *width) in self.COLUMNS.items()
+        }
+        self._bind_columns(row_count)
 
     def _reallocate_column(self, name: str, shape: tuple[int, ...]) -> None:
         old = self._buffers[name]

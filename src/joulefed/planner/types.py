@@ -31,6 +31,7 @@ GATEWAY_DTYPE = np.dtype(
         ("job_cpu_s", "<f8"),
     ]
 )
+# The log stores reports and decisions. A field that a stored row lacks reads as 0.
 REPORT_DTYPE = np.dtype(
     [
         ("sensor", "<i8"),
@@ -41,6 +42,8 @@ REPORT_DTYPE = np.dtype(
         ("age_s", "<f8"),
         ("last_job_round_id", "<i8"),
         ("has_labels", "<i8"),
+        ("missing_bytes", "<i8"),  # Readings that the relaying gateway lacks; 0 stands for `raw_bytes`.
+        ("observation_tag", "<i8"),  # Changes when the sensor's plot gets an observation; 0 if unknown.
     ]
 )
 DECISION_DTYPE = np.dtype(
@@ -53,6 +56,7 @@ DECISION_DTYPE = np.dtype(
         ("budget_j", "<f8"),
         ("wake_at_s", "<f8"),  # Start of the job, or the next poll; infinity for none in this round.
         ("finish_at_s", "<f8"),  # Predicted arrival of the job's update.
+        ("upload_limit_bytes", "<i8"),  # The readings that an offload's `estimated_j` covers; otherwise 0.
     ]
 )
 
