@@ -72,3 +72,19 @@ def test_farm_without_a_listed_gateway_sits_out(tmp_path):
 def test_impossible_quorum_is_refused(quorum):
     with pytest.raises(InputError, match="quorum"):
         run_in_process("plan", SENSORS, "--quorum", quorum)
+
+
+def test_profile_columns_of_sensor_import_set_the_cost_the_budget_and_the_duration(tmp_path):
+    text = (
+        "sensor_id,farm_id,energy_j,goodput_bps,raw_bytes,tx_power_w,idle_power_w,report_age_s,train_s\n"
+        "a,f,500,768000,96000,0.25,0.01,100,5000\n"
+        "b,f,500,768000,2000000000,0,,0,5000\n"
+    )
+    first, second = plan_text(tmp_path, text, "--quorum", 1)["assignments"]
+    assert (first["estimated_j"], first["budget_j"]) == pytest.approx((0.25, 499))
+    assert second["reason"] == "deadline"
+
+
+def test_row_with_an_attribute_in_two_units_is_refused(tmp_path):
+    with pytest.raises(InputError, match="only one of train_s, train_power_w"):
+        plan_text(tmp_path, "sensor_id,farm_id,energy_j,train_s,train_power_w\na,f,9,1,1")

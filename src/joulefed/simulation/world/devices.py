@@ -55,6 +55,8 @@ class Sensors:
     message_j: Floats
     train_j: Floats
     train_power_w: Floats
+    tx_power_w: Floats
+    rx_power_w: Floats
     gauge_bias_j: Floats
     raw_bytes: Indexes
     slice_bytes: Indexes
@@ -132,6 +134,8 @@ def draw_sensors(
         raw_bytes=sampler.draw_integers("raw_bytes", scenario.sensor.raw_bytes),
         slice_bytes=np.full(len(farms), scenario.sensor.slice_bytes),
         goodput_bps=goodput_bps,
+        tx_power_w=np.full(len(farms), float(scenario.link.tx_power_w)),
+        rx_power_w=np.full(len(farms), float(scenario.link.rx_power_w)),
         **{key: sampler.draw_range(key, getattr(scenario.sensor, key)) for key in SENSOR_KEYS},
     )
 

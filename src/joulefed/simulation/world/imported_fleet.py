@@ -41,10 +41,14 @@ SENSOR_LIMITS = {
     "message_j": (0.0, MAX_QUANTITY),
     "train_j": (0.0, MAX_QUANTITY),
     "train_power_w": (MIN_POSITIVE, MAX_QUANTITY),
+    "tx_power_w": (0.0, MAX_QUANTITY),
+    "rx_power_w": (0.0, MAX_QUANTITY),
     "gauge_bias_j": (-MAX_QUANTITY, MAX_QUANTITY),
     "raw_bytes": (0.0, MAX_COUNT),
     "slice_bytes": (1.0, MAX_COUNT),
 }
+# Columns of `sensor import` that state an attribute in another unit.
+EQUIVALENT_COLUMNS = {"train_s": "train_power_w", "idle_power_w": "idle_j"}
 GATEWAY_LIMITS = {
     "capacity": (0.0, MAX_COUNT),
     "core_count": (1.0, 100_000),
@@ -68,7 +72,7 @@ def import_fleet(
 ) -> ImportedFleet:
     """Replace the fleet of `scenario` with the listed devices. `quorum` overrides the scenario's."""
     optional = [*SENSOR_LIMITS, "goodput_bps", "distance_m", "report_age_s", *GAUGE_COLUMNS, *STORAGE_COLUMNS]
-    sheet = read_spreadsheet(sensors_path, ["sensor_id", "farm_id"], optional)
+    sheet = read_spreadsheet(sensors_path, ["sensor_id", "farm_id"], [*optional, *EQUIVALENT_COLUMNS])
     sensor_ids = sheet.parse_ids("sensor_id", is_unique=True)
     farm_indexes: dict[str, int] = {}
     sensor_farms = np.array(
@@ -88,6 +92,7 @@ def import_fleet(
     keys = np.array([zlib.crc32(sensor_id.encode()) for sensor_id in sensor_ids], dtype=np.int64)
     sensors = draw_sensors(scenario, sensor_ids, keys, sensor_farms, gateways)
     energy_j = _import_energy(sheet, sensors)
+    _import_equivalent_columns(sheet, scenario, sensors)
     _import_links(sheet, scenario, sensors)
     has_gateway = np.array([gateways.ids[gateway] != NO_GATEWAY_ID for gateway in farms.first_gateway])
     sensors.goodput_bps[~has_gateway[sensor_farms]] = 0
@@ -114,6 +119,23 @@ def _import_energy(sheet: Spreadsheet, sensors: Sensors) -> Floats:
     sheet.check_cells("storage_j", energy_j <= sensors.storage_j, "is below the row's energy")
     sensors.initial_charge[:] = energy_j / sensors.storage_j
     return energy_j
+
+
+def _import_equivalent_columns(sheet: Spreadsheet, scenario: Scenario, sensors: Sensors) -> None:
+    """Apply the cells of EQUIVALENT_COLUMNS. `sensors.train_j` must be final."""
+    train_s = sheet.parse_numbers("train_s", 0.0, MAX_QUANTITY, default=np.nan)
+    idle_power_w = sheet.parse_numbers("idle_power_w", 0.0, MAX_QUANTITY, default=np.nan)
+    # The duration of a pass is train_j / train_power_w, which requires train_j > 0.
+    np.maximum(sensors.train_j, MIN_POSITIVE, out=sensors.train_j, where=~np.isnan(train_s))
+    converted = {
+        "train_s": sensors.train_j / np.maximum(train_s, MIN_POSITIVE),
+        "idle_power_w": idle_power_w * scenario.round.period_s,
+    }
+    for column, attribute in EQUIVALENT_COLUMNS.items():
+        is_empty = np.isnan(converted[column])
+        is_valid = is_empty | np.isnan(sheet.parse_numbers(attribute, default=np.nan))
+        sheet.check_cells(column, is_valid, f"conflicts: fill only one of {column}, {attribute}")
+        np.copyto(getattr(sensors, attribute), converted[column], where=~is_empty)
 
 
 def _import_links(sheet: Spreadsheet, scenario: Scenario, sensors: Sensors) -> None:

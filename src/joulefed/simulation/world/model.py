@@ -121,8 +121,7 @@ class World:
     @cached_property
     def phase_power_w(self) -> Floats:
         """The watts (n, 3) that each sensor draws during its download, training and upload."""
-        link = self.scenario.link
-        return np.stack(np.broadcast_arrays(link.rx_power_w, self.sensors.train_power_w, link.tx_power_w), 1)
+        return np.stack([self.sensors.rx_power_w, self.sensors.train_power_w, self.sensors.tx_power_w], 1)
 
     def compute_job_energy(self, is_local: bool) -> Floats:
         """Return the nominal joules of each sensor's local or offloaded job over its best link."""
@@ -189,6 +188,6 @@ class World:
             profiles[name] = getattr(self.sensors, name)
         profiles["train_s"] = self.sensors.train_j / self.sensors.train_power_w
         profiles["idle_power_w"] = self.sensors.idle_j / self.period_s
-        profiles["tx_power_w"] = self.scenario.link.tx_power_w
-        profiles["rx_power_w"] = self.scenario.link.rx_power_w
+        profiles["tx_power_w"] = self.sensors.tx_power_w
+        profiles["rx_power_w"] = self.sensors.rx_power_w
         return profiles
