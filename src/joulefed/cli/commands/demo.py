@@ -69,6 +69,8 @@ def run_command(
     result = run_demo(scenario, options, partial(_print_result, options, as_json))
     if result.violation_count:
         raise JoulefedError(f"violation_count={result.violation_count}; the first: {result.violations[0]}")
+    if result.model_version == 0:
+        raise JoulefedError("no round was published: lower --time-scale, or the scenario's quorum")
 
 
 def _choose_replica_count() -> int:
