@@ -89,6 +89,7 @@ def test_layouts_and_units_give_the_same_readings(load_text, text, mappings):
         (HEADER + "25-06-14,15,95", "day_first and year_first"),
         ("North block\nWhen,Temp,RH\n2025-06-14,15,95", r"'When,Temp,RH'.*--column 'air_c=NAME\[:UNIT\]'"),
         ("When,air_c,rh_percent\n2025-06-14,15,95", "'When,air_c,rh_percent'.*--column 'timestamp=NAME'"),
+        (f"Station,{HEADER}a,2025-06-14,15,95\nb,2025-06-15,16,95", "--column 'sensor_id=Station'"),
         ("date air_c rh_percent\n2025-06-14        95", "separated by spaces, and row 2 has 2 words"),
         ("sensor_id,date,h,air_c,rh_percent\ns,2025-06-14,1,15,95\ns,2025-06-14,2,16,95", "no column time"),
     ],
@@ -136,7 +137,10 @@ def test_unknown_local_zone_is_refused_only_if_a_time_needs_it(load_text, monkey
 
 
 def test_spellings_of_one_id_are_one_sensor(load_text):
-    ids = ("A8-40-41-00-00-00-00-0B", "a84041000000000b", "node", "Node")
+    ids = ("A8-40-41-00-00-00-00-0B", "a84041000000000b", "node 1", "Node\N{NO-BREAK SPACE}1.")
     rows = (f"{sensor_id},2025-06-1{day},15,95" for day, sensor_id in enumerate(ids))
     readings = load_text("dev_eui," + HEADER + "\n".join(rows), known_ids=["A84041000000000B"])
-    assert {name: len(rows.times_s) for name, rows in readings.items()} == {"A84041000000000B": 2, "node": 2}
+    assert {name: len(rows.times_s) for name, rows in readings.items()} == {
+        "A84041000000000B": 2,
+        "node 1": 2,
+    }

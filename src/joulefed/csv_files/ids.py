@@ -15,7 +15,7 @@ def normalize_eui(text: str) -> str:
 
 def normalize_id(text: str) -> str:
     """Return the key that all spellings of the id `text` share."""
-    return " ".join(unicodedata.normalize("NFKC", normalize_eui(text)).casefold().split())
+    return " ".join(unicodedata.normalize("NFKC", normalize_eui(text)).casefold().split()).rstrip(".,;")
 
 
 def resolve_spellings(ids: Iterable[str], known_ids: Iterable[str]) -> dict[str, str]:

@@ -25,6 +25,9 @@ MIN_DISTINCT_TIME_FRACTION = 0.9
 _OTHER_TARGETS: dict[str, Sequence[str]] = {
     name: list(DateOrder) if name in DATE_COLUMNS else [] for name in ("sensor_id", *TIME_COLUMNS)
 }
+_DEVICE_COLUMNS = [
+    f"{noun}{suffix}" for noun in ("device", "station", "node", "logger") for suffix in ("", "_id", "_name")
+]
 _STATED_UNITS = {
     "fahrenheit": re.compile(r"fahrenheit|(?<![a-z])(?:deg(?:rees)?)?f(?![a-z])|\N{DEGREE FAHRENHEIT}", re.I),
     "kelvin": re.compile(r"kelvin|[(\[]K[)\]]", re.IGNORECASE),
@@ -84,7 +87,7 @@ def _read_sheet(
     # A mapped column of dates takes precedence over those that the file names in the standard way.
     has_mapped_dates = not sources.keys().isdisjoint(("datetime", "date", "time", "day"))
     ignored = {"timestamp", "datetime"} - sources.keys() if has_mapped_dates else set()
-    optional = [name for name in ("farm_id", *_OTHER_TARGETS) if name not in ignored]
+    optional = [name for name in ("farm_id", *_OTHER_TARGETS, *_DEVICE_COLUMNS) if name not in ignored]
     names = {target: source.name for target, source in sources.items()}
     try:
         sheet = read_spreadsheet(path, channel_names, optional, sources=names, notes=notes)
@@ -103,6 +106,10 @@ def _select_sensors(
     sheet: Spreadsheet, default_id: str, known_ids: set[str], skip_unknown: bool
 ) -> list[str]:
     if "sensor_id" not in sheet:
+        for column in _DEVICE_COLUMNS:
+            if len(set(sheet.get_texts(column)) - {""}) > 1:
+                option = f"sensor_id={sheet.header.cells[sheet.header.positions[column]]}"
+                raise InputError(f"{sheet.path}: the rows are of several devices: pass --column {option!r}")
         return [resolve_spellings([default_id], known_ids)[default_id]] * sheet.row_count
     sensor_ids = sheet.parse_ids("sensor_id", known_ids=known_ids)
     if not skip_unknown or not (unknown_ids := set(sensor_ids) - known_ids):

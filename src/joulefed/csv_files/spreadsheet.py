@@ -267,7 +267,7 @@ def _read_text(path: Path) -> str:
             data = file.read(MAX_FILE_BYTES + 1)
         if len(data) > MAX_FILE_BYTES:
             raise InputError(f"{path}: the file exceeds the limit of {MAX_FILE_BYTES // 2**20} MiB")
-        return data.decode("utf-8-sig")
+        return data.decode("utf-8-sig").replace("\N{NO-BREAK SPACE}", " ")
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from error
     except UnicodeDecodeError as error:

@@ -29,7 +29,10 @@ def parse_gateway_rows(sheet: Spreadsheet) -> list[dict[str, Any]]:
     rows: list[dict[str, Any]] = []
     seen_keys: set[tuple[str, str]] = set()
     gateway_counts: Counter[str] = Counter()
-    for farm_id, gateway_id in zip(sheet.parse_ids("farm_id"), sheet.parse_ids("gateway_id"), strict=True):
+    sheet.parse_ids("gateway_id")
+    for farm_id, gateway_id in zip(sheet.parse_ids("farm_id"), sheet.get_texts("gateway_id"), strict=True):
+        if farm_id != sheet.get_texts("farm_id")[len(rows)]:  # A wrong guess would be in a certificate.
+            raise sheet.build_cell_error("farm_id", len(rows), f"is another spelling of {farm_id!r}")
         if (farm_id, gateway_id) in seen_keys:
             raise sheet.build_cell_error("gateway_id", len(rows), f"occurs twice in farm {farm_id!r}")
         if gateway_counts[farm_id] == MAX_GATEWAYS_PER_FARM:

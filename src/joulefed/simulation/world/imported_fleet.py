@@ -150,7 +150,7 @@ def _import_gateways(
     scenario: Scenario, path: Path, farm_indexes: dict[str, int], notes: list[str]
 ) -> Gateways:
     sheet = read_spreadsheet(path, ["gateway_id", "farm_id"], list(GATEWAY_LIMITS))
-    gateway_ids, farm_ids = sheet.parse_ids("gateway_id"), sheet.parse_ids("farm_id")
+    gateway_ids, farm_ids = sheet.parse_ids("gateway_id"), sheet.parse_ids("farm_id", known_ids=farm_indexes)
     rows_by_farm: dict[str, dict[str, int]] = {}
     for row, (gateway_id, farm_id) in enumerate(zip(gateway_ids, farm_ids, strict=True)):
         farm_rows = rows_by_farm.setdefault(farm_id, {})
