@@ -79,3 +79,11 @@ def test_excessive_time_scale_is_reported(tmp_path):
         assert result["round_count"] == result["overloaded_round_count"] == 3
         assert "cannot keep up with --time-scale 5000" in demo.read_stderr()
         assert result["violation_count"] == 0
+
+
+def test_demo_fails_if_no_round_is_published(tmp_path):
+    scenario = SCENARIO.replace("initial_charge = 0.9", "initial_charge = 0.05, harvest_j = 0.0")
+    with DemoProcess(tmp_path, scenario, "--rounds=1", "--replicas=1", "--time-scale=100") as demo:
+        assert demo.wait_for_result()["published_count"] == 0
+        assert demo.process.wait(TIMEOUT_S) == 1
+        assert "error: no round was published" in demo.read_stderr()

@@ -70,7 +70,7 @@ def run_command(
     if result.violation_count:
         raise JoulefedError(f"violation_count={result.violation_count}; the first: {result.violations[0]}")
     if result.model_version == 0:
-        raise JoulefedError("no round was published: lower --time-scale, or the scenario's quorum")
+        raise JoulefedError(f"no round was published; the last ended with {result.rounds[-1].abandon_reason}")
 
 
 def _choose_replica_count() -> int:
