@@ -10,6 +10,7 @@ from msgspec import Meta
 from joulefed.errors import InputError
 from joulefed.protocol.fields import Name, Positive
 from joulefed.protocol.settings import ModelSettings, RoundSettings, Settings, check_cluster_policy
+from joulefed.runtime.output_files import write_output_file
 
 MAX_CONFIG_BYTES = 2**22
 MAX_PARTITION_COUNT = 64
@@ -144,7 +145,7 @@ def convert_fields(fields: Mapping[str, Any], config_type: type[ConfigT]) -> Con
 
 
 def save_config(path: Path, config: msgspec.Struct) -> None:
-    path.write_bytes(encode_config(config, path))
+    write_output_file(path, encode_config(config, path))
 
 
 def encode_config(config: msgspec.Struct, path: Path) -> bytes:

@@ -24,6 +24,7 @@ from joulefed.errors import InputError
 from joulefed.learning.blocks import Values
 from joulefed.learning.trainer import load_trainer
 from joulefed.protocol.settings import MAX_PARAMETER_COUNT, ModelLayout, ModelSettings
+from joulefed.runtime.output_files import write_output_file
 
 TensorShapes = dict[str, tuple[int, ...]]
 
@@ -96,10 +97,7 @@ def save_model(path: Path, weights: Values, version: int, shapes: TensorShapes |
         data = buffer.getvalue()
     else:
         data = safetensors.numpy.save(tensors, metadata)
-    try:
-        path.write_bytes(data)
-    except OSError as error:
-        raise InputError(f"{path}: {error.strerror}") from error
+    write_output_file(path, data)
 
 
 def load_model(path: Path, layout: ModelLayout | None = None) -> SavedModel:

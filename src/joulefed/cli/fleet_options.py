@@ -8,6 +8,7 @@ from typing import Annotated, TextIO
 import typer
 
 from joulefed.errors import InputError
+from joulefed.runtime.output_files import stage_output_file
 
 GatewaysOption = Annotated[
     Path | None,
@@ -22,11 +23,8 @@ QuorumOption = Annotated[
 
 @contextmanager
 def open_output_file(path: Path, input_paths: Iterable[Path | None]) -> Iterator[TextIO]:
-    """Open `path` for writing, unless that would overwrite one of `input_paths`."""
+    """Yield a file that replaces `path` if the block succeeds. `path` must not be in `input_paths`."""
     if any(other and other.resolve() == path.resolve() for other in input_paths):
         raise InputError(f"{path}: the output file is also an input file")
-    try:
-        with path.open("w", encoding="utf-8", newline="") as file:
-            yield file
-    except OSError as error:
-        raise InputError(f"{path}: {error.strerror}") from error
+    with stage_output_file(path) as staged_path, staged_path.open("w", encoding="utf-8", newline="") as file:
+        yield file

@@ -5,7 +5,6 @@ It has two roots. One signs replicas, and is the only one that etcd trusts. The 
 """
 
 import ipaddress
-import os
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -20,6 +19,7 @@ from joulefed.config import TlsFiles
 from joulefed.errors import InputError
 from joulefed.protocol.identity import Identity, Role
 from joulefed.runtime.fsync import sync_path
+from joulefed.runtime.output_files import write_output_file
 from joulefed.supervisor.certificate_files import load_certificates
 
 ROOT_VALIDITY_DAYS = 7300
@@ -38,8 +38,8 @@ class Credential:
 
     def write_files(self, certificate_path: Path, key_path: Path) -> None:
         key = self.key.private_bytes(PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
-        _write_private_file(key_path, key)
-        certificate_path.write_bytes(self.certificate.public_bytes(PEM))
+        write_output_file(key_path, key, is_private=True)
+        write_output_file(certificate_path, self.certificate.public_bytes(PEM))
 
 
 class Authority:
@@ -94,10 +94,10 @@ class Authority:
 
         # The copy comes first, so that no certificate exists whose serial number is unknown.
         copy_path = self.directory / "issued" / f"{certificate.serial_number:x}.pem"
-        copy_path.write_bytes(certificate.public_bytes(PEM))
+        write_output_file(copy_path, certificate.public_bytes(PEM))
         output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         files = get_tls_files(output_directory)
-        files.authority.write_bytes(self._bundle)
+        write_output_file(files.authority, self._bundle)
         Credential(certificate, key).write_files(files.certificate, files.key)
         return files
 
@@ -106,6 +106,7 @@ class Authority:
 
     def record_revocation(self, serial: str) -> None:
         (self.directory / "revoked" / serial).touch()
+        sync_path(self.directory / "revoked")
 
     def is_revoked(self, serial: str) -> bool:
         return (self.directory / "revoked" / serial).exists()
@@ -136,13 +137,6 @@ def get_identity(certificate: x509.Certificate) -> Identity:
         farm_id=subject.get(NameOID.ORGANIZATION_NAME, ""),
         serial=f"{certificate.serial_number:x}",
     )
-
-
-def _write_private_file(path: Path, data: bytes) -> None:
-    """Replace `path` with a file that only its owner can read."""
-    path.unlink(missing_ok=True)
-    with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
-        file.write(data)
 
 
 def _create_builder(

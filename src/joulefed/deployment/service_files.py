@@ -7,6 +7,7 @@ from string import Template
 
 from joulefed.config import ClientConfig
 from joulefed.protocol.identity import Role
+from joulefed.runtime.output_files import write_output_file
 
 TEMPLATES = files("joulefed.deployment") / "templates"
 COMMANDS = {Role.REPLICA: "coordinator", Role.GATEWAY: "gateway"}
@@ -15,7 +16,7 @@ COMMANDS = {Role.REPLICA: "coordinator", Role.GATEWAY: "gateway"}
 def write_systemd_unit(kit_directory: Path, role: Role) -> None:
     template = Template((TEMPLATES / "daemon.service").read_text())
     unit = template.substitute(command=COMMANDS[role], role=role.value)
-    (kit_directory / f"joulefed-{COMMANDS[role]}.service").write_text(unit)
+    write_output_file(kit_directory / f"joulefed-{COMMANDS[role]}.service", unit.encode())
 
 
 def write_prometheus_files(kit_directory: Path, config: ClientConfig) -> None:
@@ -41,5 +42,6 @@ def write_prometheus_files(kit_directory: Path, config: ClientConfig) -> None:
         "static_configs": targets,
     }
     document = {"rule_files": ["alerts.yml"], "scrape_configs": [job]}
-    (kit_directory / "prometheus.yml").write_text(json.dumps(document, indent=2) + "\n")  # JSON is YAML.
-    (kit_directory / "alerts.yml").write_text((TEMPLATES / "alerts.yml").read_text())
+    content = json.dumps(document, indent=2) + "\n"  # JSON is YAML.
+    write_output_file(kit_directory / "prometheus.yml", content.encode())
+    write_output_file(kit_directory / "alerts.yml", (TEMPLATES / "alerts.yml").read_bytes())
