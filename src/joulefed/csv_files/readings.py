@@ -109,7 +109,9 @@ def _select_sensors(
         for column in _DEVICE_COLUMNS:
             if len(set(sheet.get_texts(column)) - {""}) > 1:
                 option = f"sensor_id={sheet.header.cells[sheet.header.positions[column]]}"
-                raise InputError(f"{sheet.path}: the rows are of several devices: pass --column {option!r}")
+                raise InputError(
+                    f"{sheet.path}: several devices and no column sensor_id: pass --column {option!r}"
+                )
         return [resolve_spellings([default_id], known_ids)[default_id]] * sheet.row_count
     sensor_ids = sheet.parse_ids("sensor_id", known_ids=known_ids)
     if not skip_unknown or not (unknown_ids := set(sensor_ids) - known_ids):
