@@ -12,9 +12,10 @@ from rich.progress import Progress
 
 from joulefed.cli.fleet_options import GatewaysOption, QuorumOption, open_output_file
 from joulefed.cli.output import JsonOption, print_json, print_notes, print_table
-from joulefed.errors import InputError
+from joulefed.errors import InputError, JoulefedError
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.simulation.experiment import RoundObserver, Run, compare_policies, run_policy
+from joulefed.simulation.quorum_search import MIN_PUBLISHED_PERCENT, find_largest_quorum, replace_quorum
 from joulefed.simulation.reporting import report
 from joulefed.simulation.reporting.advice import Advice, AdviceRecorder
 from joulefed.simulation.reporting.bounds import compute_bounds
@@ -33,6 +34,9 @@ def run_command(
     rounds: Annotated[int | None, typer.Option(help="Overrides round_count.")] = None,
     seed: Annotated[int | None, typer.Option(help="Overrides seed.")] = None,
     quorum: QuorumOption = None,
+    find_quorum: Annotated[
+        bool, typer.Option("--find-quorum", help="Use the largest quorum that publishes in 99% of rounds.")
+    ] = False,
     train: Annotated[bool, typer.Option("--train", help="Train the model and report held-out loss.")] = False,
     compare: Annotated[bool, typer.Option("--compare", help="Run every policy in the same world.")] = False,
     trace: Annotated[Path | None, typer.Option(metavar="FILE", help="Write one CSV row per job.")] = None,
@@ -49,6 +53,8 @@ def run_command(
     """Run the planner against a simulated fleet, in virtual time."""
     if compare and (policy or trace):
         raise InputError("--compare runs every policy, so it excludes --policy and --trace")
+    if find_quorum and (compare or quorum is not None):
+        raise InputError("--find-quorum excludes --compare and --quorum")
     if gateways and not sensors:
         raise InputError("--gateways requires --sensors")
     scenario = load_scenario(scenario_name, seed=seed, round_count=rounds)
@@ -58,6 +64,9 @@ def run_command(
         world = fleet.world
     else:
         world = World(override_scenario(scenario, quorum=quorum))
+    if find_quorum:
+        quorum = _search_quorum(world, policy or PolicyName.INCREMENTAL)
+        world = replace_quorum(world, quorum)
     advisor = AdviceRecorder(world) if sensors and not compare else None
     observers: list[RoundObserver] = [advisor.add_round] if advisor else []
     inputs = (Path(scenario_name), sensors, gateways)
@@ -80,12 +89,26 @@ def run_command(
     if as_json:
         results = {run.policy.value: _format_run(run) for run in runs}
         body = {"policies": results} if compare else results[runs[0].policy]
-        print_json({**body, "seed": scenario.seed, **asdict(bounds), **(asdict(advice) if advice else {})})
+        search = {"largest_quorum": quorum} if find_quorum else {}
+        print_json(
+            {**body, **search, "seed": scenario.seed, **asdict(bounds), **(asdict(advice) if advice else {})}
+        )
         return
     print_table(*report.format_table(runs))
     print(f"\n{report.describe_bounds(bounds)}")
+    if find_quorum:
+        print(f"\nThe largest quorum that publishes in {MIN_PUBLISHED_PERCENT}% of rounds is {quorum:,}.")
     if advice:
         _print_advice(advice)
+
+
+def _search_quorum(world: World, policy: PolicyName) -> int:
+    def print_trial(quorum: int, is_sustained: bool) -> None:
+        print(f"quorum {quorum:,}: {'sustained' if is_sustained else 'too high'}", file=sys.stderr)
+
+    if quorum := find_largest_quorum(world, policy, print_trial):
+        return quorum
+    raise JoulefedError(f"not even quorum=1 publishes in {MIN_PUBLISHED_PERCENT}% of rounds")
 
 
 def _run_with_progress(
