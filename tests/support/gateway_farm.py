@@ -10,6 +10,7 @@ from joulefed.config import ReplicaAddress, TlsFiles
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.daemon import Gateway
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
+from joulefed.isolation.trainer import load_isolated_trainer
 from joulefed.learning.series import Readings, encode_readings
 from joulefed.learning.trainer import load_trainer
 from joulefed.protocol.messages import SensorProfile
@@ -26,6 +27,7 @@ from tests.support.fake_coordinator import FakeCoordinator
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 MODEL = ModelSettings(parameter_count=4096, block_size=256)
+FAULTY_MODEL = ModelSettings(trainer="tests.support.faulty_trainer:FaultyTrainer", parameter_count=4096)
 TRAINER = load_trainer(MODEL)
 BLOCKS = np.array([0, 3, 7, 12], "<u4").tobytes()
 START_S = 1_750_000_000
@@ -135,5 +137,5 @@ class GatewayFarm:
 
     def start_sensor(self, sensor_id, hardware, **overrides):
         config = self.create_sensor_config(sensor_id, **overrides)
-        sensor = Sensor(config, hardware, self.transport, load_trainer(config.model))
+        sensor = Sensor(config, hardware, self.transport, load_isolated_trainer(config.model))
         self.tasks[sensor_id] = asyncio.create_task(sensor.run())

@@ -24,8 +24,8 @@ from joulefed.gateway.store.farm_store import Farm, FarmStore, SensorRecord
 from joulefed.gateway.store.model_cache import CachedModel, ModelCache
 from joulefed.gateway.store.outbox import Outbox
 from joulefed.gateway.store.readings import ReadingsStore
+from joulefed.isolation.trainer import load_isolated_trainer
 from joulefed.learning.blocks import BLOCK_DTYPE, parse_blocks
-from joulefed.learning.trainer import load_trainer
 from joulefed.protocol.messages import GatewayProfile
 
 RELOAD_INTERVAL_S = 1.0  # Real seconds.
@@ -40,7 +40,7 @@ class Gateway:
         hooks = hooks or GatewayHooks()
         clock = Clock(config.time_scale)
         layout = config.model.layout
-        self.trainer = load_trainer(config.model)
+        self.trainer = load_isolated_trainer(config.model)
         # Open while `run` serves.
         self.readings = ReadingsStore(
             config.data_directory, self.trainer.channel_names, config.readings_quota_bytes
@@ -50,7 +50,7 @@ class Gateway:
         models = ModelCache(config.data_directory, layout, backhaul, rounds, hooks)
         check_ins = CheckInBatcher(backhaul, rounds, declarer, clock)
         delivery = UpdateDelivery(backhaul, rounds, clock)
-        jobs = JobPool(self.trainer, models, delivery, check_ins, hooks)
+        jobs = JobPool(self.trainer, rounds, clock, models, delivery, check_ins, hooks)
         self._config = config
         self._service = SensorService(
             config, self.trainer, clock, self.readings, rounds, declarer, models, check_ins, jobs, delivery

@@ -67,6 +67,11 @@ def find_implausible_values(trainer: ChannelDeclarations, values: Values) -> Mas
     return is_implausible
 
 
+def compute_screening_span(trainer: ChannelDeclarations) -> int:
+    """Return the span of a sensor's newest readings that `screen_readings` needs to find its faults."""
+    return trainer.history_s + STUCK_SPAN_S
+
+
 def screen_readings(trainer: ChannelDeclarations, readings: Readings) -> ScreenedReadings:
     """Mask one sensor's faulty values. It is unusable if the newest row, or many recent rows, have one."""
     times_s, values = readings

@@ -9,9 +9,10 @@ import structlog
 from msgspec.structs import replace
 
 from joulefed.clock import Clock
-from joulefed.errors import InputError, UnavailableError
+from joulefed.errors import InputError, JoulefedError, UnavailableError
+from joulefed.isolation.trainer import run_in_trainer_thread
 from joulefed.learning.blocks import VALUE_DTYPE, ModelSlice, parse_blocks, parse_values
-from joulefed.learning.trainer import Trainer, run_job
+from joulefed.learning.trainer import Trainer, TrainerError, run_job
 from joulefed.protocol.messages import SensorProfile
 from joulefed.protocol.outcomes import DecisionReason, Mode
 from joulefed.protocol.sensor_messages import (
@@ -140,6 +141,10 @@ class Sensor:
             logger.info("job_failed", sensor_id=self._config.sensor_id, round_id=round_id, error=str(error))
             if isinstance(error, JobRefusedError):
                 state = error.status.state
+        except TrainerError as error:
+            logger.exception(
+                "job_failed", sensor_id=self._config.sensor_id, round_id=round_id, error=str(error)
+            )
         finally:
             self._hardware.end_job(round_id, state)
 
@@ -162,7 +167,14 @@ class Sensor:
         layout = self._config.model.layout
         blocks = parse_blocks(served.blocks, layout)
         model_slice = ModelSlice(blocks, parse_values(served.values, len(blocks), layout))
-        update = run_job(self._trainer, model_slice, self._hardware.read_readings(), served.observations)
+        arguments = (self._trainer, model_slice, self._hardware.read_readings(), served.observations)
+        timeout_s = (deadline_s - self._clock.get_time()) / self._clock.time_scale
+        try:
+            update = await run_in_trainer_thread(timeout_s, run_job, *arguments)
+        except JoulefedError:
+            raise
+        except Exception as error:  # The trainer is not isolated, or its result has the wrong type.
+            raise TrainerError(f"training with {self._config.model.trainer} raised {error!r}") from error
 
         await self._wait_for_airtime(channel, round_id, Transfer.UPDATE, slice_bytes, deadline_s)
         await self._hardware.transmit_bytes(channel.gateway.gateway_id, slice_bytes)

@@ -4,12 +4,12 @@ import asyncio
 from collections import defaultdict
 from typing import Self
 
-from aiocoap import Context, Message, error
+from aiocoap import Context, Message, TransportTuning, error
 from aiocoap.message import UndecidedRemote
 
 from joulefed.errors import UnavailableError
 
-EXCHANGE_TIMEOUT_S = 45.0  # Real seconds: MAX_TRANSMIT_SPAN of RFC 7252.
+EXCHANGE_TIMEOUT_S = TransportTuning().MAX_TRANSMIT_WAIT  # 93 real seconds (RFC 7252, section 4.8.2).
 
 
 class SensorTransport:

@@ -6,7 +6,7 @@ from aiocoap import Code, Message, TransportTuning
 from aiocoap.transports.generic_udp import GenericMessageInterface
 from msgspec.structs import replace
 
-from joulefed.gateway.coap import blockwise
+from joulefed.gateway.coap import blockwise, resources
 from joulefed.protocol.outcomes import Mode
 from joulefed.protocol.sensor_messages import (
     CheckInReply,
@@ -103,7 +103,7 @@ async def test_many_uploads_can_interleave(farm):
 
 
 async def test_longest_idle_upload_is_dropped_at_the_memory_limit(farm, monkeypatch):
-    monkeypatch.setattr(blockwise, "MAX_BUFFERED_BYTES", 2048)
+    monkeypatch.setattr(resources, "MAX_BUFFERED_BYTES", 2 * (1024 + blockwise.TRANSFER_OVERHEAD_BYTES))
     await farm.start_gateway()
     channels = [farm.open_channel(sensor_id) for sensor_id in "abc"]
     for channel in channels:

@@ -5,7 +5,6 @@ import pytest
 from msgspec.structs import replace
 
 from joulefed.gateway.hooks import GatewayHooks
-from joulefed.gateway.jobs import service
 from joulefed.learning.series import encode_readings
 from joulefed.protocol.messages import Batch, CheckIns, Declare, FetchModel, GatewayProfile, LostJob
 from joulefed.protocol.outcomes import Mode, RoundPhase
@@ -142,9 +141,8 @@ async def test_failed_job_is_reported_lost_and_the_pool_goes_on(farm):
     assert farm.coordinator.list_requests(CheckIns)[0].lost_jobs == (LostJob(1, "a"),)
 
 
-async def test_upload_that_never_arrives_is_reported_lost(farm, monkeypatch):
-    monkeypatch.setattr(service, "UPLOAD_GRACE_S", 0.0)
-    await farm.start_gateway()
+async def test_upload_that_never_arrives_is_reported_lost(farm):
+    await farm.start_gateway(time_scale=10.0)
     await send_request(farm.open_channel("a"), AirtimeRequest(1, Transfer.READINGS, 0.001), AirtimeReply)
     await wait_until(lambda: farm.coordinator.list_requests(CheckIns))
     assert farm.coordinator.list_requests(CheckIns)[0].lost_jobs == (LostJob(1, "a"),)

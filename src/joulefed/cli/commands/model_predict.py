@@ -47,7 +47,10 @@ def run_command(
             for plot in forecast.plots
         ),
     )
-    if any(plot.risk is None for plot in forecast.plots):
+    for plot in forecast.plots:
+        for sentence in plot.describe_faults():
+            print(f"{plot.plot_id}: {sentence}")
+    if any(plot.risk is None and not plot.describe_faults() for plot in forecast.plots):
         print("A dash means that the plot's newest readings span too little time for a prediction.")
     if predictor.unenrolled_ids:
         print(f"Unenrolled sensors ({len(predictor.unenrolled_ids)}) appear by id, without plot corrections.")

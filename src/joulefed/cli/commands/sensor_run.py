@@ -3,7 +3,7 @@
 from joulefed.cli.daemon import run_until_signal
 from joulefed.cli.output import ConfigOption
 from joulefed.config import load_config
-from joulefed.learning.trainer import load_trainer
+from joulefed.isolation.trainer import load_isolated_trainer
 from joulefed.runtime.logs import configure_logging
 from joulefed.sensor.config import FileSensorConfig
 from joulefed.sensor.device import Sensor
@@ -19,7 +19,7 @@ def run_command(config_path: ConfigOption) -> None:
 
 
 async def _run_sensor(config: FileSensorConfig) -> None:
-    trainer = load_trainer(config.model)
+    trainer = load_isolated_trainer(config.model)
     hardware = FileHardware(config, trainer)
     async with SensorTransport() as transport:
         await Sensor(config, hardware, transport, trainer).run()

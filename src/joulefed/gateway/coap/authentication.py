@@ -7,13 +7,18 @@ from collections.abc import Iterable
 from aiocoap import Code, Message, error, oscore
 from aiocoap.pipe import Pipe
 
+from joulefed.gateway.coap.blockwise import TransferBuffers
+from joulefed.gateway.coap.options import check_options
 from joulefed.gateway.coap.resources import SensorResources
 from joulefed.gateway.store.farm_store import SensorRecord
 from joulefed.protocol.sensor_keys import compute_key_id
 from joulefed.protocol.sensor_messages import KeyGenerationHint, encode_payload
-from joulefed.protocol.sensor_security import NONCE_BYTES, SecurityContext, parse_nonces, parse_option
+from joulefed.protocol.sensor_security import DATAGRAM_BLOCK_BYTES, NONCE_BYTES, SecurityContext, parse_nonces, parse_option
 
 MAX_PENDING_NONCES = 4
+# Outer blocks are unauthenticated until the last one, so they cannot evict the sensors' inner transfers.
+MAX_UNFRAGMENTED_BYTES = 2**20
+MAX_OUTER_BUFFERED_BYTES = 8 * 2**20
 
 
 class _Session:
@@ -73,6 +78,7 @@ class ProtectedSite:
     def __init__(self, resources: SensorResources) -> None:
         self._resources = resources
         self._sessions: dict[bytes, _Session] = {}
+        self._outer_buffers = TransferBuffers(MAX_OUTER_BUFFERED_BYTES)
 
     def set_sensors(self, sensors: Iterable[SensorRecord]) -> None:
         """Admit exactly `sensors`. One whose record is unchanged keeps its context."""
@@ -82,11 +88,29 @@ class ProtectedSite:
         }
 
     async def render_to_pipe(self, pipe: Pipe) -> None:
-        pipe.add_response(await self._render_request(pipe.request), is_last=True)
+        pipe.add_response(await self._render_outer_block(pipe.request), is_last=True)
 
-    async def _render_request(self, outer: Message) -> Message:
+    async def _render_outer_block(self, outer: Message) -> Message:
+        """Process the outer Block options, which fragment an OSCORE message (RFC 8613, section 4.1.3.4.2)."""
+        check_options(outer)
         if outer.opt.oscore is None or outer.code != Code.POST:
             raise error.Unauthorized("OSCORE is required")
+        block1, block2 = outer.opt.block1, outer.opt.block2
+        if block1 is None and block2 is None:
+            return await self._render_request(outer)
+        # The OSCORE option has the key id and the sequence number, so it identifies the message.
+        buffers, sender = self._outer_buffers, (outer.remote.blockwise_key, hash(outer.opt.oscore))
+        if block2 is not None and block2.block_number > 0:
+            return buffers.continue_response(sender, outer, DATAGRAM_BLOCK_BYTES).copy(code=Code.CHANGED)
+        outer.payload = buffers.assemble_request(sender, outer, MAX_UNFRAGMENTED_BYTES)
+        response = await self._render_request(outer)
+        response.opt.block1 = block1
+        if block2 is not None:
+            first = buffers.start_response(sender, outer, response.payload, DATAGRAM_BLOCK_BYTES)
+            response.payload, response.opt.block2 = first.payload, first.opt.block2
+        return response
+
+    async def _render_request(self, outer: Message) -> Message:
         # The codes and texts are those of RFC 8613, section 8.2.
         try:
             option = parse_option(outer)

@@ -1,8 +1,9 @@
-"""Block-wise transfers (RFC 7959, RFC 8323) of each sensor, within one memory limit.
+"""Block-wise transfers (RFC 7959, RFC 8323) of each sender, within one memory limit.
 
 aiocoap's own spool holds ten transfers, and compares its size limit with one block instead of the body.
 """
 
+from collections.abc import Hashable
 from typing import NamedTuple
 
 from aiocoap import Message, error
@@ -10,7 +11,7 @@ from aiocoap.blockwise import ContinueException
 
 from joulefed.protocol.sensor_security import BERT_SIZE_EXPONENT, DATAGRAM_BLOCK_BYTES
 
-MAX_BUFFERED_BYTES = 64 * 2**20
+TRANSFER_OVERHEAD_BYTES = 1024  # Bounds the number of empty transfers.
 
 
 class _Transfer(NamedTuple):
@@ -20,15 +21,16 @@ class _Transfer(NamedTuple):
 
 
 class TransferBuffers:
-    """At most one unfinished transfer per sensor. At the limit, the one idle for longest is dropped."""
+    """At most one unfinished transfer per sender. At the limit, the one idle for longest is dropped."""
 
-    def __init__(self) -> None:
-        self._transfers: dict[str, _Transfer] = {}
+    def __init__(self, max_buffered_bytes: int) -> None:
+        self._max_buffered_bytes = max_buffered_bytes
+        self._transfers: dict[Hashable, _Transfer] = {}
         self._buffered_bytes = 0
 
-    def assemble_request(self, sensor_id: str, request: Message, size_limit: int) -> bytes:
+    def assemble_request(self, sender: Hashable, request: Message, size_limit: int) -> bytes:
         """Return the whole body of `request`, or raise the response: 2.31 Continue, 4.08 or 4.13."""
-        transfer = self._remove_transfer(sensor_id)
+        transfer = self._remove_transfer(sender)
         block = request.opt.block1
         start = 0 if block is None else block.start
         body_bytes = max(start + len(request.payload), request.opt.size1 or 0)
@@ -45,24 +47,26 @@ class TransferBuffers:
             raise error.RequestEntityIncomplete(f"the blocks before byte {start} are missing")
         transfer.body.extend(request.payload)
         if block.more:
-            self._store_transfer(sensor_id, transfer)
+            self._store_transfer(sender, transfer)
             raise ContinueException(block)
         return bytes(transfer.body)
 
-    def start_response(self, sensor_id: str, request: Message, body: bytes, max_block_bytes: int) -> Message:
+    def start_response(
+        self, sender: Hashable, request: Message, body: bytes, max_block_bytes: int
+    ) -> Message:
         """Return a message with the first block of `body`, and keep `body` if more blocks follow."""
         transfer = _Transfer(False, request.opt.uri_path, bytearray(body))
-        return self._extract_block(sensor_id, request, transfer, max_block_bytes)
+        return self._extract_block(sender, request, transfer, max_block_bytes)
 
-    def continue_response(self, sensor_id: str, request: Message, max_block_bytes: int) -> Message:
+    def continue_response(self, sender: Hashable, request: Message, max_block_bytes: int) -> Message:
         """Return a message with the later block that `request` names."""
-        transfer = self._remove_transfer(sensor_id)
+        transfer = self._remove_transfer(sender)
         if transfer is None or transfer.is_upload or transfer.path != request.opt.uri_path:
             raise error.RequestEntityIncomplete("the response is not buffered; request block 0 again")
-        return self._extract_block(sensor_id, request, transfer, max_block_bytes)
+        return self._extract_block(sender, request, transfer, max_block_bytes)
 
     def _extract_block(
-        self, sensor_id: str, request: Message, transfer: _Transfer, block_bytes: int
+        self, sender: Hashable, request: Message, transfer: _Transfer, block_bytes: int
     ) -> Message:
         exponent = BERT_SIZE_EXPONENT if block_bytes > DATAGRAM_BLOCK_BYTES else BERT_SIZE_EXPONENT - 1
         number = start = 0
@@ -77,18 +81,18 @@ class TransferBuffers:
         if has_more or block is not None:
             response.opt.block2 = (number, has_more, exponent)
         if has_more:
-            self._store_transfer(sensor_id, transfer)
+            self._store_transfer(sender, transfer)
         return response
 
-    def _store_transfer(self, sensor_id: str, transfer: _Transfer) -> None:
-        self._remove_transfer(sensor_id)
-        self._transfers[sensor_id] = transfer
-        self._buffered_bytes += len(transfer.body)
-        while self._buffered_bytes > MAX_BUFFERED_BYTES:
+    def _store_transfer(self, sender: Hashable, transfer: _Transfer) -> None:
+        self._remove_transfer(sender)
+        self._transfers[sender] = transfer
+        self._buffered_bytes += len(transfer.body) + TRANSFER_OVERHEAD_BYTES
+        while self._buffered_bytes > self._max_buffered_bytes:
             self._remove_transfer(next(iter(self._transfers)))
 
-    def _remove_transfer(self, sensor_id: str) -> _Transfer | None:
-        transfer = self._transfers.pop(sensor_id, None)
+    def _remove_transfer(self, sender: Hashable) -> _Transfer | None:
+        transfer = self._transfers.pop(sender, None)
         if transfer is not None:
-            self._buffered_bytes -= len(transfer.body)
+            self._buffered_bytes -= len(transfer.body) + TRANSFER_OVERHEAD_BYTES
         return transfer

@@ -9,6 +9,7 @@ from aiocoap import Context
 from aiocoap.util import hostportjoin
 
 from joulefed.errors import JoulefedError
+from joulefed.gateway.coap.deduplication import deduplicate_by_content
 from joulefed.gateway.config import Transport, format_coap_uri
 
 # Linux's default holds about 250 datagrams, fewer than a large farm sends at once. net.core.rmem_max caps it.
@@ -51,7 +52,9 @@ async def _bind_context(site: object, transport: Transport, host: str, port: int
         for server_socket in context.request_interfaces[0].token_interface.server.sockets:
             server_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
     else:
-        interface = context.request_interfaces[0].token_interface.message_interface
+        message_manager = context.request_interfaces[0].token_interface
+        deduplicate_by_content(message_manager)
+        interface = message_manager.message_interface
         endpoint = interface.transport if udp_name == "udp6" else interface._pool._transport
         endpoint.get_extra_info("socket").setsockopt(
             socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES

@@ -4,6 +4,7 @@ from aiocoap import Code, Message, error
 
 from joulefed.errors import InputError, UnavailableError
 from joulefed.gateway.coap.blockwise import TransferBuffers
+from joulefed.gateway.coap.options import check_options
 from joulefed.gateway.jobs.service import SensorService
 from joulefed.gateway.store.farm_store import SensorRecord
 from joulefed.protocol.sensor_messages import (
@@ -17,6 +18,7 @@ from joulefed.protocol.sensor_messages import (
 )
 from joulefed.protocol.sensor_security import DATAGRAM_BLOCK_BYTES, STREAM_BLOCK_BYTES
 
+MAX_BUFFERED_BYTES = 64 * 2**20
 MAX_DIAGNOSTIC_LENGTH = 250
 _REQUEST_TYPES = {(PROTOCOL_VERSION, name): request_type for request_type, name in RESOURCE_NAMES.items()}
 
@@ -24,7 +26,7 @@ _REQUEST_TYPES = {(PROTOCOL_VERSION, name): request_type for request_type, name 
 class SensorResources:
     def __init__(self, service: SensorService) -> None:
         self._service = service
-        self._buffers = TransferBuffers()
+        self._buffers = TransferBuffers(MAX_BUFFERED_BYTES)
 
     async def render_request(self, sensor: SensorRecord, request: Message) -> Message:
         """Return the response to `request`. An error other than 4.09 has a diagnostic text as its payload."""
@@ -40,6 +42,7 @@ class SensorResources:
             return Message(code=code, payload=str(failure)[:MAX_DIAGNOSTIC_LENGTH].encode())
 
     async def _call_service(self, sensor: SensorRecord, request: Message) -> Message:
+        check_options(request)
         request_type = _REQUEST_TYPES.get(request.opt.uri_path)
         if request_type is None:
             raise error.NotFound(
@@ -54,6 +57,8 @@ class SensorResources:
         if request.opt.block2 is not None and request.opt.block2.block_number > 0:
             response = self._buffers.continue_response(sensor.sensor_id, request, block_bytes)
         else:
+            if request.opt.block1 is not None:
+                self._service.upload_timeouts.record_block(sensor.sensor_id)
             size_limit = self._service.get_size_limit(sensor, request_type)
             body = self._buffers.assemble_request(sensor.sensor_id, request, size_limit)
             reply = await self._service.handle_request(sensor, decode_payload(body, request_type))

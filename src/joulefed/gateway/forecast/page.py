@@ -12,7 +12,9 @@ table { width: 100%; border-collapse: collapse; font-variant-numeric: tabular-nu
 th, td { padding: .5rem .5rem .5rem 0; text-align: left; border-bottom: 1px solid #8885 }
 h1, td:first-child { overflow-wrap: anywhere }
 meter { width: min(9rem, 16vw) }
-.stale { color: #c2570c; font-weight: 600 }
+.stale, .fault { color: #c2570c; font-weight: 600 }
+tr:has(+ .fault) td { border-bottom: 0 }
+.fault td { padding-top: 0; font-size: .9rem }
 """
 
 
@@ -23,7 +25,7 @@ def render_forecast_page(farm_id: str, forecast: Forecast, is_probability: bool)
     summary = "The gateway has not fetched a model yet." if version is None else f"Model version {version}."
     if version == 0:
         summary += " No round has trained it yet."
-    rows = "\n".join(_render_row(plot, is_probability) for plot in forecast.plots)
+    rows = "\n".join(_render_row(plot, is_probability) + _render_faults(plot) for plot in forecast.plots)
     return f"""<!doctype html>
 <html lang="en">
 <meta charset="utf-8">
@@ -44,7 +46,8 @@ def render_forecast_page(farm_id: str, forecast: Forecast, is_probability: bool)
 def _render_row(plot: PlotForecast, is_probability: bool) -> str:
     start = f"<tr><td>{escape(plot.plot_id)}"
     if plot.risk is None or plot.age_s is None:
-        return f'{start}<td colspan="3">Waiting for readings or the model</tr>'
+        cause = "No prediction" if plot.error or plot.faulty_sensors else "Waiting for readings or the model"
+        return f'{start}<td colspan="3">{cause}</tr>'
     value = f"{plot.risk:.3g}"
     if is_probability:
         value = f'<meter value="{plot.risk:.3f}" low=".2" high=".5" optimum="0"></meter> {plot.risk:.0%}'
@@ -52,6 +55,12 @@ def _render_row(plot: PlotForecast, is_probability: bool) -> str:
     if plot.age_s > STALE_AGE_S:
         age = f'<span class="stale">{age} (stale)</span>'
     return f"{start}<td>{value}<td>{age}<td>{plot.sensor_count}</tr>"
+
+
+def _render_faults(plot: PlotForecast) -> str:
+    return "".join(
+        f'<tr class="fault"><td colspan="4">{escape(text)}</tr>' for text in plot.describe_faults()
+    )
 
 
 def _format_age(age_s: int) -> str:

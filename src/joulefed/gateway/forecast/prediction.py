@@ -14,9 +14,10 @@ from joulefed.errors import InputError, JoulefedError
 from joulefed.gateway.forecast.risk import Forecast, compute_forecast
 from joulefed.gateway.store.farm_store import SensorRecord
 from joulefed.gateway.store.model_cache import CachedModel
+from joulefed.isolation.trainer import load_isolated_trainer
 from joulefed.learning.blocks import BLOCK_DTYPE, ModelSlice
+from joulefed.learning.plausibility import screen_readings
 from joulefed.learning.series import Observations
-from joulefed.learning.trainer import load_trainer
 from joulefed.modelfile import create_initial_weights
 from joulefed.protocol.settings import ModelSettings
 
@@ -43,7 +44,7 @@ class Predictor:
     ) -> None:
         self._settings = settings
         self._model = model
-        self._trainer = load_trainer(settings)
+        self._trainer = load_isolated_trainer(settings)
         self.notes: list[str] = []  # What was skipped or assumed in the files.
         records = {record.sensor_id: record for record in enrolled}
         self._readings = load_readings(
@@ -81,8 +82,9 @@ class Predictor:
                     raise JoulefedError(
                         f"the gateway has not yet fetched the slice of sensor {sensor.sensor_id!r}"
                     )
+                readings = screen_readings(self._trainer, self._readings[sensor.sensor_id]).readings
                 totals += [
-                    self._trainer.evaluate_slice(candidate, self._readings[sensor.sensor_id], observations)
+                    self._trainer.evaluate_slice(candidate, readings, observations)
                     for candidate in (
                         model_slice,
                         ModelSlice(model_slice.blocks, untrained[model_slice.blocks]),

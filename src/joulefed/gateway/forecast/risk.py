@@ -1,6 +1,7 @@
 """The risk of each plot, from the gateway's cached model and its sensors' recent readings."""
 
 import math
+import time
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from statistics import fmean
@@ -12,10 +13,20 @@ import numpy as np
 from joulefed.gateway.store.farm_store import SensorRecord
 from joulefed.gateway.store.model_cache import CachedModel
 from joulefed.learning.blocks import BLOCK_DTYPE
+from joulefed.learning.plausibility import screen_readings
 from joulefed.learning.series import Readings
-from joulefed.learning.trainer import Trainer
+from joulefed.learning.trainer import Trainer, TrainerError
 
 STALE_AGE_S = 3 * 3600
+MAX_FAILURE_DURATION_S = (
+    60.0  # Real seconds per forecast, so that a trainer that always hangs cannot stop it.
+)
+
+
+class SensorFault(msgspec.Struct, frozen=True):
+    sensor_id: str
+    fault: str
+    is_excluded: bool  # If False, its few faulty values count as missing.
 
 
 class PlotForecast(msgspec.Struct, frozen=True):
@@ -25,6 +36,16 @@ class PlotForecast(msgspec.Struct, frozen=True):
     risk: float | None = None  # The mean prediction of `sensor_count` sensors, each at its newest reading.
     age_s: int | None = None  # Of the oldest of those readings.
     sensor_count: int = 0
+    faulty_sensors: tuple[SensorFault, ...] = ()
+    error: str | None = None  # Why the trainer gave no prediction.
+
+    def describe_faults(self) -> list[str]:
+        """Return one sentence for `error` and for each faulty sensor."""
+        sentences = [f"The model failed: {self.error}."] if self.error else []
+        for sensor in self.faulty_sensors:
+            state = "is faulty and excluded" if sensor.is_excluded else "has values that count as missing"
+            sentences.append(f"Sensor {sensor.sensor_id} {state}: {sensor.fault}.")
+        return sentences
 
 
 class Forecast(msgspec.Struct, frozen=True):
@@ -46,18 +67,46 @@ def compute_forecast(
     now_s: int,
 ) -> Forecast:
     """Return the forecast of every plot of `sensors`. `readings` are keyed by sensor id and not empty."""
-    by_plot: dict[str, list[_Prediction]] = defaultdict(list)
+    by_plot: dict[str, list[SensorRecord]] = defaultdict(list)
     for sensor in sensors:
-        predictions = by_plot[sensor.plot_id]
+        by_plot[sensor.plot_id].append(sensor)
+    plots, failure_duration_s = [], 0.0
+    for plot_id, plot_sensors in by_plot.items():
+        start_s = time.monotonic()
+        try:
+            if failure_duration_s > MAX_FAILURE_DURATION_S:
+                raise TrainerError(f"skipped after {failure_duration_s:.0f} s of failures on other plots")
+            plots.append(_forecast_plot(trainer, model, plot_sensors, readings, now_s))
+        except Exception as error:  # A fault in the user's trainer costs one plot's forecast.
+            failure_duration_s += time.monotonic() - start_s
+            cause = str(error) if isinstance(error, TrainerError) else f"the trainer failed: {error!r}"
+            plots.append(PlotForecast(plot_id, error=cause))
+    plots.sort(key=lambda plot: (math.inf if plot.risk is None else -plot.risk, plot.plot_id))
+    return Forecast(now_s, model.version if model else None, plots)
+
+
+def _forecast_plot(
+    trainer: Trainer,
+    model: CachedModel | None,
+    sensors: list[SensorRecord],
+    readings: Mapping[str, Readings],
+    now_s: int,
+) -> PlotForecast:
+    predictions, faults = [], []
+    for sensor in sensors:
+        if sensor.sensor_id not in readings:
+            continue
+        rows, fault, is_usable = screen_readings(trainer, readings[sensor.sensor_id])
+        if fault is not None:
+            faults.append(SensorFault(sensor.sensor_id, fault, is_excluded=not is_usable))
         model_slice = model.find_slice(np.frombuffer(sensor.blocks, BLOCK_DTYPE)) if model else None
-        if model_slice is None or (rows := readings.get(sensor.sensor_id)) is None:
+        if model_slice is None or not is_usable:
             continue
         value = float(trainer.predict_values(model_slice, rows, rows.times_s[-1:])[0])
         if math.isfinite(value):
             predictions.append(_Prediction(value, max(now_s - int(rows.times_s[-1]), 0)))
-    plots = [_combine_predictions(plot_id, predictions) for plot_id, predictions in by_plot.items()]
-    plots.sort(key=lambda plot: (math.inf if plot.risk is None else -plot.risk, plot.plot_id))
-    return Forecast(now_s, model.version if model else None, plots)
+    plot = _combine_predictions(sensors[0].plot_id, predictions)
+    return msgspec.structs.replace(plot, faulty_sensors=tuple(faults))
 
 
 def _combine_predictions(plot_id: str, predictions: list[_Prediction]) -> PlotForecast:

@@ -15,6 +15,8 @@ from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.daemon import Gateway
 from joulefed.gateway.forecast.page import render_forecast_page
 from joulefed.gateway.forecast.risk import Forecast, compute_forecast
+from joulefed.isolation.trainer import DEFAULT_TIMEOUT_S, run_in_trainer_thread
+from joulefed.learning.plausibility import compute_screening_span
 from joulefed.learning.series import Readings
 
 _HEADERS = {
@@ -75,16 +77,18 @@ class ForecastServer:
         await gateway.is_listening.wait()
         async with self._lock:
             readings, now_s = await asyncio.to_thread(self._read_newest_readings), int(time.time())
-            return await asyncio.to_thread(
-                compute_forecast, gateway.trainer, gateway.model, gateway.farm.sensors, readings, now_s
-            )
+            arguments = (gateway.trainer, gateway.model, gateway.farm.sensors, readings, now_s)
+            forecast = await run_in_trainer_thread(DEFAULT_TIMEOUT_S, compute_forecast, *arguments)
+        if errors := {plot.plot_id: plot.error for plot in forecast.plots if plot.error}:
+            logger.warning("forecast_failed", errors=errors)
+        return forecast
 
     def _read_newest_readings(self) -> dict[str, Readings]:
-        store, history_s = self._gateway.readings, self._gateway.trainer.history_s
+        store, span_s = self._gateway.readings, compute_screening_span(self._gateway.trainer)
         return {
             sensor.sensor_id: readings
             for sensor in self._gateway.farm.sensors
-            if len((readings := store.read_newest(sensor.sensor_id, history_s)).times_s)
+            if len((readings := store.read_newest(sensor.sensor_id, span_s)).times_s)
         }
 
     def _is_allowed_host(self, request: web.Request) -> bool:

@@ -1,16 +1,18 @@
-"""The queue of offloaded jobs, and the threads that train them."""
+"""The queue of offloaded jobs, and the tasks that train them."""
 
 import asyncio
-from concurrent.futures import Executor, ThreadPoolExecutor
 from typing import NamedTuple
 
 import structlog
 
+from joulefed.clock import Clock
 from joulefed.errors import InputError
 from joulefed.gateway.backhaul.check_ins import CheckInBatcher
 from joulefed.gateway.backhaul.delivery import UpdateDelivery
+from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.hooks import GatewayHooks
 from joulefed.gateway.store.model_cache import ModelCache
+from joulefed.isolation.trainer import run_in_trainer_thread
 from joulefed.learning.aggregation import Update, clip_update
 from joulefed.learning.blocks import Blocks, ModelSlice
 from joulefed.learning.trainer import Trainer, run_job
@@ -36,12 +38,16 @@ class JobPool:
     def __init__(
         self,
         trainer: Trainer,
+        rounds: RoundTracker,
+        clock: Clock,
         models: ModelCache,
         delivery: UpdateDelivery,
         check_ins: CheckInBatcher,
         hooks: GatewayHooks,
     ) -> None:
         self._trainer = trainer
+        self._rounds = rounds
+        self._clock = clock
         self._models = models
         self._delivery = delivery
         self._check_ins = check_ins
@@ -61,19 +67,15 @@ class JobPool:
 
     async def run_jobs(self, core_count: int) -> None:
         """Run `core_count` jobs at a time, forever."""
-        executor = ThreadPoolExecutor(core_count, "job")
-        try:
-            async with asyncio.TaskGroup() as tasks:
-                for _ in range(core_count):
-                    tasks.create_task(self._run_worker(executor))
-        finally:
-            executor.shutdown(wait=False)
+        async with asyncio.TaskGroup() as tasks:
+            for _ in range(core_count):
+                tasks.create_task(self._run_worker())
 
-    async def _run_worker(self, executor: Executor) -> None:
+    async def _run_worker(self) -> None:
         while True:
             job = await self._queue.get()
             round_id = job.status.round_id
-            result = await self._run_job(job, executor)
+            result = await self._run_job(job)
             if isinstance(result, JobStatus):
                 self._delivery.set_job_status(job.sensor_id, result)
                 self._check_ins.report_lost_job(round_id, job.sensor_id)
@@ -82,14 +84,17 @@ class JobPool:
             if round_id == self._round_id:
                 self._unfinished_count -= 1
 
-    async def _run_job(self, job: OffloadedJob, executor: Executor) -> Update | JobStatus:
+    async def _run_job(self, job: OffloadedJob) -> Update | JobStatus:
         round_id = job.status.round_id
         model_slice = await self._models.wait_for_slice(round_id, job.blocks)
         if model_slice is None:
             return JobStatus(round_id, JobState.LATE, "the round closed before the job started")
-        training = asyncio.get_running_loop().run_in_executor(executor, self._train_slice, job, model_slice)
-        await self._hooks.occupy_core(round_id, job.sensor_id)
-        return await training
+        timeout_s = self._rounds.get_time_to_deadline() / self._clock.time_scale
+        result, _ = await asyncio.gather(
+            run_in_trainer_thread(timeout_s, self._train_slice, job, model_slice),
+            self._hooks.occupy_core(round_id, job.sensor_id),
+        )
+        return result
 
     def _train_slice(self, job: OffloadedJob, model_slice: ModelSlice) -> Update | JobStatus:
         try:

@@ -13,6 +13,8 @@ from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.jobs.airtime import AirtimeSchedule
 from joulefed.gateway.jobs.job_pool import JobPool, OffloadedJob
+from joulefed.gateway.jobs.sensor_health import SensorHealth
+from joulefed.gateway.jobs.upload_timeouts import UploadTimeouts
 from joulefed.gateway.store.farm_store import Farm, SensorRecord
 from joulefed.gateway.store.model_cache import ModelCache
 from joulefed.gateway.store.readings import ReadingsStore
@@ -41,9 +43,6 @@ from joulefed.protocol.sensor_messages import (
 )
 
 LAYOUT_MISMATCH_POLL_INTERVAL_S = 900.0
-# An upload is reported as lost this long after the end of its reservation, plus half its airtime.
-UPLOAD_GRACE_S = 2.0
-MIN_UPLOAD_GRACE_REAL_S = 0.25
 
 JobRequest = AirtimeRequest | SliceRequest | ReadingsUpload | UpdateUpload
 
@@ -69,6 +68,10 @@ class SensorService:
     farm: Farm = field(default_factory=Farm)
     airtime: AirtimeSchedule = field(default_factory=AirtimeSchedule)
     polled_round_ids: dict[str, int] = field(default_factory=dict)  # By sensor that was told to poll.
+
+    def __post_init__(self) -> None:
+        self.upload_timeouts = UploadTimeouts(self.clock.time_scale, self._report_missing_upload)
+        self._health = SensorHealth(self.trainer, self.readings)
 
     def get_size_limit(self, sensor: SensorRecord, request_type: type[SensorRequest]) -> int:
         """Return the most payload bytes that `sensor` may send in a request of `request_type`."""
@@ -96,9 +99,9 @@ class SensorService:
             return self._build_sit_out(
                 sensor, DecisionReason.LAYOUT_MISMATCH, LAYOUT_MISMATCH_POLL_INTERVAL_S
             )
-        check_in = self._build_check_in(sensor, request)
         if request.recent_readings:
             self._store_readings(sensor, request.recent_readings)
+        check_in = self._build_check_in(sensor, request)
         # Most standby polls come after the round has closed, and need not cross the backhaul.
         is_poll = self.polled_round_ids.pop(sensor.sensor_id, None) == self.rounds.status.round_id
         is_closed = self.rounds.status.phase is not RoundPhase.OPEN
@@ -126,6 +129,8 @@ class SensorService:
             )
         except ValueError as error:
             raise InputError(str(error)) from error
+        round_id = self.rounds.status.round_id
+        is_faulty = self._health.is_faulty(sensor.sensor_id, round_id, bool(request.recent_readings))
         return CheckIn(
             sensor_id=sensor.sensor_id,
             boot_count=request.boot_count,
@@ -134,7 +139,7 @@ class SensorService:
             age_s=request.age_s,
             last_job_round_id=request.last_job_round_id,
             goodput_bps=request.goodput_bps,
-            has_labels=self._has_labels(sensor, request.oldest_reading_unix_s),
+            has_labels=not is_faulty and self._has_labels(sensor, request.oldest_reading_unix_s),
             profile=request.profile,
         )
 
@@ -184,10 +189,7 @@ class SensorService:
                 self._report_missing_upload(request.round_id, sensor.sensor_id)
             raise
         if is_offload:
-            grace_s = max(UPLOAD_GRACE_S, MIN_UPLOAD_GRACE_REAL_S * self.clock.time_scale)
-            timeout_s = (wait_s + 1.5 * request.airtime_s + grace_s) / self.clock.time_scale
-            loop = asyncio.get_running_loop()
-            loop.call_later(timeout_s, self._report_missing_upload, request.round_id, sensor.sensor_id)
+            self.upload_timeouts.expect_upload(request.round_id, sensor.sensor_id, wait_s, request.airtime_s)
         return AirtimeReply(wait_s)
 
     def _report_missing_upload(self, round_id: int, sensor_id: str) -> None:

@@ -5,7 +5,7 @@ import logging
 import socket
 from dataclasses import dataclass
 
-from joulefed.learning.trainer import load_trainer
+from joulefed.isolation.trainer import load_isolated_trainer
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.sensor.device import Sensor
 from joulefed.sensor.transport import SensorTransport
@@ -52,7 +52,7 @@ async def _run_devices(
     async with SensorTransport() as transport:
         if spec.sensors:
             group = SensorGroup(deployment, spec.sensors, clock, reporter)
-            trainer = load_trainer(deployment.world.scenario.model)
+            trainer = load_isolated_trainer(deployment.world.scenario.model)
             for row, config in enumerate(map(deployment.build_sensor_config, spec.sensors)):
                 hardware.append(SimulatedHardware(group, row, config))
                 devices.append(Sensor(config, hardware[row], transport, trainer))

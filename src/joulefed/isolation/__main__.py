@@ -1,0 +1,64 @@
+"""The child process: it runs one pickled call at a time, and exits when its parent closes the connection."""
+
+import faulthandler
+import pickle
+import signal
+import sys
+import traceback
+from contextlib import suppress
+from multiprocessing.connection import Connection
+from typing import Any
+
+from joulefed.isolation.calls import KILL_DELAY_S, LOAD_METHOD_NAME, PICKLE_PROTOCOL, Call, Failure
+from joulefed.learning.trainer import load_trainer
+
+
+class _Timeout(BaseException):
+    """Not an Exception, so that a trainer's own handlers let it pass."""
+
+
+def _raise_timeout(*_: object) -> None:
+    raise _Timeout
+
+
+class _TrainerHost:
+    def __init__(self, traceback_descriptor: int) -> None:
+        self._traceback_descriptor = traceback_descriptor
+        faulthandler.enable(traceback_descriptor)
+        signal.signal(signal.SIGALRM, _raise_timeout)
+
+    def run_call(self, call: Call) -> bytes:
+        """Return the pickled result of `call`, or a pickled Failure."""
+        # The signal interrupts Python code and keeps the instance. The watchdog ends stuck native code.
+        faulthandler.dump_traceback_later(
+            call.timeout_s + KILL_DELAY_S, file=self._traceback_descriptor, exit=True
+        )
+        try:
+            try:
+                signal.setitimer(signal.ITIMER_REAL, call.timeout_s)
+                return pickle.dumps(self._call_method(call), PICKLE_PROTOCOL)
+            finally:
+                signal.setitimer(signal.ITIMER_REAL, 0)
+        except _Timeout:
+            return pickle.dumps(Failure(call.describe_timeout(), traceback.format_exc()))
+        except BaseException as error:
+            return pickle.dumps(Failure(f"raised {type(error).__name__}: {error}", traceback.format_exc()))
+        finally:
+            faulthandler.cancel_dump_traceback_later()
+
+    def _call_method(self, call: Call) -> Any:
+        if call.method_name == LOAD_METHOD_NAME:
+            self._trainer = load_trainer(*call.arguments)
+            return None
+        return getattr(self._trainer, call.method_name)(*call.arguments)
+
+
+def serve_calls(connection_descriptor: int, traceback_descriptor: int) -> None:
+    connection, host = Connection(connection_descriptor), _TrainerHost(traceback_descriptor)
+    with suppress(EOFError, OSError):
+        while True:
+            connection.send_bytes(host.run_call(pickle.loads(connection.recv_bytes())))
+
+
+if __name__ == "__main__":
+    serve_calls(*map(int, sys.argv[1:]))

@@ -1,0 +1,67 @@
+"""The parent's handle on one trainer process."""
+
+import os
+import pickle
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from multiprocessing.connection import Pipe
+
+from joulefed.isolation.calls import KILL_DELAY_S, PICKLE_PROTOCOL, Call, Failure
+
+MAX_TRACEBACK_BYTES = 8192
+
+
+class TrainerProcess:
+    """One thread at a time may use it. Any thread may call `kill`."""
+
+    def __init__(self) -> None:
+        self._traceback_file = tempfile.TemporaryFile()  # noqa: SIM115 - `close` closes it.
+        self._connection, child_connection = Pipe()
+        descriptors = (child_connection.fileno(), self._traceback_file.fileno())
+        # A job is planned for one core, and a BLAS thread pool in each process would cost memory.
+        environment = {"OMP_NUM_THREADS": "1", **os.environ, "PYTHONPATH": os.pathsep.join(sys.path)}
+        with child_connection:
+            self._process = subprocess.Popen(
+                [sys.executable, "-P", "-u", "-m", "joulefed.isolation", *map(str, descriptors)],
+                stdin=subprocess.DEVNULL,
+                stdout=sys.__stderr__,  # A trainer's `print` must not enter a command's JSON output.
+                pass_fds=descriptors,
+                env=environment,
+                start_new_session=True,  # Ctrl-C is for the parent.
+            )
+
+    @property
+    def is_running(self) -> bool:
+        return self._process.poll() is None
+
+    def run_call(self, call: Call) -> object:
+        """Return the result of `call`, or a Failure."""
+        start_s = time.monotonic()
+        try:
+            self._connection.send_bytes(pickle.dumps(call, PICKLE_PROTOCOL))
+            if self._connection.poll(call.timeout_s + 2 * KILL_DELAY_S):
+                return pickle.loads(self._connection.recv_bytes())
+        except (EOFError, OSError):
+            pass
+        exit_code = self.kill()
+        if time.monotonic() - start_s >= call.timeout_s:
+            cause = call.describe_timeout()
+        elif exit_code < 0:
+            cause = f"crashed with signal {-exit_code} ({signal.strsignal(-exit_code)})"
+        else:
+            cause = f"ended its process with exit code {exit_code}"
+        traceback = os.pread(self._traceback_file.fileno(), MAX_TRACEBACK_BYTES, 0)
+        return Failure(cause, traceback.decode(errors="replace"))
+
+    def kill(self) -> int:
+        """End the process, and return its exit code."""
+        self._process.kill()
+        return self._process.wait()
+
+    def close(self) -> None:
+        self.kill()
+        self._connection.close()
+        self._traceback_file.close()

@@ -1,0 +1,56 @@
+import asyncio
+
+import numpy as np
+import psutil
+import pytest
+
+from joulefed.isolation.trainer import load_isolated_trainer, run_in_trainer_thread
+from joulefed.learning.blocks import ModelSlice
+from joulefed.learning.trainer import TrainerError, compute_update, load_trainer
+from tests.support.faulty_trainer import select_fault
+from tests.support.gateway_farm import FAULTY_MODEL, create_readings
+from tests.support.waiting import wait_until
+
+TRAINER = load_isolated_trainer(FAULTY_MODEL)
+MODEL_SLICE = ModelSlice(np.zeros(1, np.uint32), np.frombuffer(bytes(1024), "<f4").reshape(1, 256))
+
+
+def run_faulty_job(fault, timeout_s):
+    readings = select_fault(create_readings(), fault)
+    return run_in_trainer_thread(timeout_s, compute_update, TRAINER, MODEL_SLICE, readings, None)
+
+
+@pytest.mark.parametrize(
+    ("fault", "cause", "keeps_process"),
+    [
+        ("raise", "raised ZeroDivisionError", True),
+        ("exit", "raised SystemExit", True),
+        ("hang", "did not return in 0.1 s", True),
+        ("native_hang", "did not return in 0.1 s", False),
+        ("native_exit", "ended its process with exit code 3", False),
+        ("crash", "crashed with signal 11", False),
+    ],
+)
+async def test_fault_costs_one_call_and_names_its_cause(fault, cause, keeps_process):
+    process_id = TRAINER.get_process_id()
+    with pytest.raises(TrainerError, match=f"train_slice of trainer .*:FaultyTrainer {cause}") as raised:
+        await run_faulty_job(fault, 0.1 if "hang" in fault else 60)
+    assert fault == "native_exit" or "faulty_trainer.py" in raised.value.__notes__[0]
+    assert (TRAINER.get_process_id() == process_id) == keeps_process
+
+
+async def test_crash_spares_a_concurrent_call_and_cancellation_ends_it():
+    process_id = TRAINER.get_process_id()
+    idle_count = len(TRAINER._idle_processes)
+    stuck_job = asyncio.create_task(run_faulty_job("native_hang", 3600))
+    await wait_until(lambda: len(TRAINER._idle_processes) < idle_count)
+    with pytest.raises(TrainerError):
+        await run_faulty_job("crash", 60)
+    assert psutil.pid_exists(process_id)
+    assert stuck_job.cancel()
+    await wait_until(lambda: not psutil.pid_exists(process_id))
+
+
+@pytest.mark.parametrize("trainer", [TRAINER, load_trainer(FAULTY_MODEL)], ids=["isolated", "local"])
+def test_update_in_place_gives_the_right_delta(trainer):
+    assert (compute_update(trainer, MODEL_SLICE, create_readings(), None).delta == 0.25).all()
