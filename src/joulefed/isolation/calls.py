@@ -1,6 +1,6 @@
 """The messages between a trainer's process and its parent."""
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 LOAD_METHOD_NAME = "__init__"  # The first call, whose argument is the ModelSettings.
 KILL_DELAY_S = 1.0  # From a timeout until a process that has not answered is ended.
@@ -9,7 +9,7 @@ PICKLE_PROTOCOL = 4  # Protocol 5 would keep an array read-only.
 
 class Call(NamedTuple):
     method_name: str
-    arguments: tuple[object, ...]
+    arguments: tuple[Any, ...]
     timeout_s: float  # Real seconds; positive.
 
     def describe_timeout(self) -> str:

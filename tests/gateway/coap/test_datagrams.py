@@ -131,7 +131,9 @@ async def test_outer_blocks_are_reassembled_before_decryption(farm, gateway_addr
 
     try:
         channel = farm.open_channel("a", SimpleNamespace(exchange_message=exchange_in_blocks))
-        assert await send_request(channel, StatusRequest(2**40), JobStatus) == JobStatus(2**40, JobState.UNKNOWN)
+        assert await send_request(channel, StatusRequest(2**40), JobStatus) == JobStatus(
+            2**40, JobState.UNKNOWN
+        )
     finally:
         await context.shutdown()
 

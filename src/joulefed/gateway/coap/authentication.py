@@ -13,7 +13,13 @@ from joulefed.gateway.coap.resources import SensorResources
 from joulefed.gateway.store.farm_store import SensorRecord
 from joulefed.protocol.sensor_keys import compute_key_id
 from joulefed.protocol.sensor_messages import KeyGenerationHint, encode_payload
-from joulefed.protocol.sensor_security import DATAGRAM_BLOCK_BYTES, NONCE_BYTES, SecurityContext, parse_nonces, parse_option
+from joulefed.protocol.sensor_security import (
+    DATAGRAM_BLOCK_BYTES,
+    NONCE_BYTES,
+    SecurityContext,
+    parse_nonces,
+    parse_option,
+)
 
 MAX_PENDING_NONCES = 4
 # Outer blocks are unauthenticated until the last one, so they cannot evict the sensors' inner transfers.
