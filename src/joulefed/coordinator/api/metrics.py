@@ -1,7 +1,7 @@
 """Prometheus metrics of one worker. No metric has a label per sensor, gateway or farm."""
 
 import shutil
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -11,13 +11,26 @@ from prometheus_client.registry import Collector
 
 from joulefed.protocol.messages import Refused, Rejected, Retry
 from joulefed.protocol.operator import ClusterStatus, FarmStatus, RoundSummary
+from joulefed.protocol.outcomes import ErrorCode, RefusalReason, RetryCause
 
 COMMIT_DURATION = Histogram("joulefed_commit_duration_seconds", "Duration of a group commit.")
 QUEUED_ITEMS = Gauge("joulefed_queued_items", "Check-ins and updates that wait for a commit.")
 TAKEOVERS = Counter("joulefed_takeovers", "Times that this worker has claimed its partition.")
-_REFUSALS = Counter("joulefed_refused_updates", "Refused updates.", ["reason"])
-_REJECTIONS = Counter("joulefed_rejected_requests", "Invalid gateway requests.", ["code"])
-_RETRIES = Counter("joulefed_retried_requests", "Gateway requests that were told to retry.", ["cause"])
+
+
+def _create_counter(name: str, documentation: str, label: str, values: Iterable[str]) -> Counter:
+    """Return a counter that exports 0 for each of `values`: `increase` misses a series' first sample."""
+    counter = Counter(name, documentation, [label])
+    for value in values:
+        counter.labels(value)
+    return counter
+
+
+_REFUSALS = _create_counter("joulefed_refused_updates", "Refused updates.", "reason", RefusalReason)
+_REJECTIONS = _create_counter("joulefed_rejected_requests", "Invalid gateway requests.", "code", ErrorCode)
+_RETRIES = _create_counter(
+    "joulefed_retried_requests", "Gateway requests that were told to retry.", "cause", RetryCause
+)
 
 Sample = tuple[str, str, float]  # Name without the prefix, help text, value.
 
