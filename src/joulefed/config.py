@@ -10,6 +10,7 @@ from msgspec import Meta
 from joulefed.errors import InputError
 from joulefed.protocol.fields import Name, Positive
 from joulefed.protocol.settings import ModelSettings, RoundSettings, Settings, check_cluster_policy
+from joulefed.runtime.addresses import choose_bind_host
 from joulefed.runtime.output_files import write_output_file
 
 MAX_CONFIG_BYTES = 2**22
@@ -98,7 +99,7 @@ class ReplicaConfig(ClientConfig, frozen=True, kw_only=True):
 
     @property
     def bind_host(self) -> str:
-        return self.listen_host or self.address.host
+        return self.listen_host or choose_bind_host(self.address.host)
 
 
 class ConfigKind(msgspec.Struct):
