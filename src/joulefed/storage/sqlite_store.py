@@ -74,7 +74,7 @@ class SqliteStore:
     def _connect(self) -> sqlite3.Connection:
         self._path.parent.mkdir(parents=True, exist_ok=True)
         self._connection = connection = sqlite3.connect(
-            self._path, LOCK_TIMEOUT_S, isolation_level=None, check_same_thread=False
+            self._path, timeout=LOCK_TIMEOUT_S, isolation_level=None, check_same_thread=False
         )
         (version,) = connection.execute("PRAGMA user_version").fetchone()
         if version not in (0, FORMAT_VERSION):
