@@ -8,7 +8,7 @@ target="$(cd "$1" && pwd)/bin/etcd"
 
 # The same range as in src/joulefed/supervisor/etcd/executable.py.
 is_supported() {
-    [[ "$("$1" --version 2>/dev/null)" =~ etcd\ Version:\ 3\.([46]\.|5\.([6-9]|[1-9][0-9])) ]]
+    [[ "$("$1" --version 2>/dev/null)" =~ etcd\ Version:\ 3\.([467]\.|5\.([6-9]|[1-9][0-9])) ]]
 }
 
 link_from_path() {
@@ -31,7 +31,7 @@ install_from_debian() (
 install_from_conda_forge() {
     local installer prefix="$work_directory/conda"
     installer=$(command -v micromamba || command -v mamba || command -v conda) &&
-        "$installer" create --yes --prefix "$prefix" --override-channels --channel conda-forge 'etcd>=3.4.16,<3.7' &&
+        "$installer" create --yes --prefix "$prefix" --override-channels --channel conda-forge 'etcd>=3.4.16,<3.8' &&
         is_supported "$prefix/bin/etcd" && cp "$prefix/bin/etcd" "$target"
 }
 
@@ -41,7 +41,7 @@ work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 if ! { link_from_path || install_from_debian || install_from_conda_forge; } >"$work_directory/log" 2>&1; then
     cat "$work_directory/log" >&2
-    echo "error: etcd 3.4 to 3.6 is not on PATH, and neither apt-get nor micromamba could install it" >&2
+    echo "error: etcd 3.4 to 3.7 is not on PATH, and neither apt-get nor micromamba could install it" >&2
     exit 1
 fi
 echo "Installed $target"

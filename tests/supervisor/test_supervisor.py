@@ -7,11 +7,16 @@ import socket
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from joulefed.audit.auditor import audit_cluster
+from joulefed.client.calls import create_session
+from joulefed.deployment.doctor import Severity, diagnose_config
 from joulefed.errors import UnavailableError
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.supervisor.directory_lock import lock_data_directory
+from joulefed.supervisor.etcd.admin import fetch_member_versions
+from joulefed.supervisor.etcd.executable import find_etcd
 from joulefed.supervisor.start_gate.client import GateClient
 from joulefed.supervisor.start_gate.gate import Phase
 from joulefed.tls import create_client_context
@@ -107,6 +112,32 @@ async def test_vouched_replica_serves_while_another_is_gone(cluster, operator, g
     await wait_for_gate(cluster, SECOND, Phase.WAITING, "joulefed cluster vouch --config")
     await vouch_for_disk(cluster, SECOND)
     await check_recovery(cluster, operator, gateway, *await publish_round(operator, gateway))
+
+
+async def test_incompatible_etcd_is_reported_and_keeps_its_member(cluster, operator, gateway, tmp_path):
+    async def list_member_ids():
+        members = (await call_member(cluster, FIRST, "/v3/cluster/member/list", {}))["members"]
+        return {member["ID"] for member in members}
+
+    config, member_ids = cluster.replica_configs[THIRD], await list_member_ids()
+    saved = await publish_round(operator, gateway)
+    async with create_session(create_client_context(config.tls)) as session:
+        while (await fetch_member_versions(session, config.peers))[FIRST].cluster in ("not_decided", "3.0.0"):
+            await asyncio.sleep(0.1)
+    version = "3.7.0" if find_etcd().version < (3, 5) else "3.4.23"
+    executable = tmp_path / "etcd"
+    executable.write_text(f'#!/bin/sh\necho "etcd Version: {version}"\nexec "{find_etcd().path}" "$@"\n')
+    executable.chmod(0o700)
+    cluster.kill_replica(THIRD)
+    cluster.replica_configs[THIRD] = replace(config, etcd_executable=executable)
+    cluster.start_replica(THIRD)
+    cluster.replica_configs[THIRD] = config
+    await wait_for_gate(cluster, THIRD, Phase.WAITING, f"etcd {version} cannot join")
+    findings = await asyncio.to_thread(diagnose_config, cluster.get_config_path(THIRD))
+    assert [item.check for item in findings if item.status is Severity.FAILED] == ["etcd"]
+    cluster.kill_replica(THIRD)
+    await check_recovery(cluster, operator, gateway, *saved)
+    assert await list_member_ids() == member_ids
 
 
 async def test_two_replicas_form_a_quorum_while_the_third_cannot_bind(tmp_path):

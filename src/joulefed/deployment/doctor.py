@@ -1,8 +1,10 @@
 """Preflight checks of a replica's, a gateway's or a client's configuration and machine."""
 
 import asyncio
+import contextlib
 import os
 import shutil
+import sys
 import tempfile
 import time
 from collections.abc import Iterator
@@ -25,16 +27,19 @@ from joulefed.learning.trainer import load_trainer
 from joulefed.protocol.endpoints import HEALTH
 from joulefed.protocol.identity import Role
 from joulefed.protocol.operator import Parameters
+from joulefed.runtime.addresses import is_loopback_literal, resolves_to_loopback
 from joulefed.supervisor.bootstrap import list_data_files
 from joulefed.supervisor.certificate_files import load_certificates
 from joulefed.supervisor.directory_lock import is_data_directory_locked
-from joulefed.supervisor.etcd.executable import find_etcd, format_version
+from joulefed.supervisor.etcd.admin import fetch_member_versions, find_version_mismatch
+from joulefed.supervisor.etcd.executable import find_etcd, format_version, parse_version
 from joulefed.supervisor.start_gate.client import GateClient
 from joulefed.tls import create_client_context
 
 MAX_CLOCK_SKEW_S = 2.0
 MAX_FSYNC_S = 0.1
 MIN_FREE_BYTES = 2**30
+MIN_MAINTAINED_ETCD_VERSION = (3, 5)
 REQUEST_TIMEOUT_S = 3.0
 COPY_KIT_FIX = "copy the three .pem files of this kit again"
 
@@ -61,9 +66,9 @@ def diagnose_config(path: Path) -> list[Finding]:
     if findings[0].status is not Severity.FAILED:
         findings += [_check_key_permissions(config.tls.key), *asyncio.run(_check_replicas(config))]
     if isinstance(config, ReplicaConfig | GatewayConfig):
-        findings += [_check_disk(config.data_directory), _check_trainer(config)]
+        findings += [*_check_word_size(), _check_disk(config.data_directory), _check_trainer(config)]
     if isinstance(config, ReplicaConfig):
-        findings += [_check_ports(config), *_check_metadata_store(config)]
+        findings += [_check_ports(config), *_check_listen_host(config), *_check_metadata_store(config)]
     return findings
 
 
@@ -148,6 +153,11 @@ async def _check_replica(
     return [finding, Finding(check, Severity.OK, detail)]
 
 
+def _check_word_size() -> Iterator[Finding]:
+    if sys.maxsize < 2**32:
+        yield Finding("system", Severity.FAILED, "Python is a 32-bit build", "install a 64-bit system")
+
+
 def _check_disk(data_directory: Path) -> Finding:
     try:
         directory = next(path for path in (data_directory, *data_directory.parents) if path.exists())
@@ -189,13 +199,38 @@ def _check_ports(config: ReplicaConfig) -> Finding:
     return Finding("ports", Severity.OK, f"{ports[0]} to {ports[-1]} are free on {config.bind_host}")
 
 
+def _check_listen_host(config: ReplicaConfig) -> Iterator[Finding]:
+    remote_hosts = [replica.host for replica in config.replicas if not is_loopback_literal(replica.host)]
+    if remote_hosts and resolves_to_loopback(config.bind_host):
+        detail = f"{config.bind_host} is a loopback address, but the cluster has the host {remote_hosts[0]}"
+        fix = "set listen_host to an address that other machines reach, unless a proxy forwards to it"
+        yield Finding("address", Severity.WARNING, detail, fix)
+
+
 def _check_metadata_store(config: ReplicaConfig) -> Iterator[Finding]:
     if config.peers:
-        try:
-            etcd = find_etcd(config.etcd_executable)
-            yield Finding("etcd", Severity.OK, f"version {format_version(etcd.version)} at {etcd.path}")
-        except InputError as error:
-            yield Finding("etcd", Severity.FAILED, str(error), "install the package etcd-server")
+        yield asyncio.run(_check_etcd(config))
     if not list_data_files(config.data_directory):
         fix = "run `joulefed cluster bootstrap` if the cluster is new; a replacement replica needs nothing"
         yield Finding("data", Severity.WARNING, f"{config.data_directory} is empty", fix)
+
+
+async def _check_etcd(config: ReplicaConfig) -> Finding:
+    try:
+        etcd = find_etcd(config.etcd_executable)
+    except InputError as error:
+        return Finding("etcd", Severity.FAILED, str(error), "install the package etcd-server")
+    versions = {}
+    with contextlib.suppress(InputError):  # The check "certificate" reports unusable TLS files.
+        async with create_session(create_client_context(config.tls)) as session:
+            versions = await fetch_member_versions(session, config.peers)
+    fix = "install the same etcd series on every replica"
+    if mismatch := find_version_mismatch(etcd, versions):
+        return Finding("etcd", Severity.FAILED, mismatch, fix)
+    detail = f"version {format_version(etcd.version)} at {etcd.path}"
+    for name, version in sorted(versions.items()):
+        if parse_version(version.server)[:2] != etcd.version[:2]:
+            return Finding("etcd", Severity.WARNING, f"{detail}; {name} runs {version.server}", fix)
+    if etcd.version < MIN_MAINTAINED_ETCD_VERSION:
+        return Finding("etcd", Severity.WARNING, f"{detail} gets no more fixes", "upgrade to etcd 3.5")
+    return Finding("etcd", Severity.OK, detail)

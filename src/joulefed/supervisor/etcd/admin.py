@@ -3,19 +3,59 @@
 import asyncio
 import contextlib
 import ssl
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import Any, TypeVar
 
+import aiohttp
+import msgspec
 import structlog
 
-from joulefed.config import ReplicaConfig
+from joulefed.client.calls import create_session, send_http_request
+from joulefed.config import ReplicaAddress, ReplicaConfig
 from joulefed.errors import UnavailableError
 from joulefed.storage.etcd_store import ALL_KEYS, EtcdStore
+from joulefed.supervisor.etcd.executable import MIN_VERSION, EtcdExecutable, format_version, parse_version
 
 RETRY_INTERVAL_S = 0.2
+VERSION_TIMEOUT_S = 2.0
 MIN_DEFRAGMENT_BYTES = 16 * 2**20
 ResultT = TypeVar("ResultT")
 logger = structlog.get_logger()
+
+
+class MemberVersion(msgspec.Struct, frozen=True):
+    """The reply to `/version`. The cluster version is the oldest series among the members."""
+
+    server: str = msgspec.field(name="etcdserver")
+    cluster: str = msgspec.field(name="etcdcluster")
+
+
+async def fetch_member_versions(
+    session: aiohttp.ClientSession, replicas: Sequence[ReplicaAddress]
+) -> dict[str, MemberVersion]:
+    """Return the version of each of `replicas` that answers on its etcd peer port, by name."""
+    versions = {}
+
+    async def fetch_version(replica: ReplicaAddress) -> None:
+        with contextlib.suppress(UnavailableError, msgspec.DecodeError):
+            _, content = await send_http_request(
+                session, f"{replica.etcd_peer_url}/version", VERSION_TIMEOUT_S
+            )
+            versions[replica.name] = msgspec.json.decode(content, type=MemberVersion)
+
+    await asyncio.gather(*map(fetch_version, replicas))
+    return versions
+
+
+def find_version_mismatch(etcd: EtcdExecutable, versions: Mapping[str, MemberVersion]) -> str | None:
+    """Return why `etcd` cannot join the members with `versions`; None if it can."""
+    cluster_version = max((parse_version(item.cluster) for item in versions.values()), default=())
+    if cluster_version < MIN_VERSION:  # It is "not_decided" or 3.0 until every member has connected once.
+        return None
+    major, minor = cluster_version[:2]
+    if etcd.version[:2] in ((major, minor), (major, minor + 1)):
+        return None
+    return f"etcd {format_version(etcd.version)} cannot join the other replicas' etcd {major}.{minor}"
 
 
 async def retry_until_available(operation: Callable[[], Awaitable[ResultT]]) -> ResultT:
@@ -35,8 +75,14 @@ class EtcdAdmin:
         self.own_store = EtcdStore([config.address.etcd_client_url], ssl_context)
         self._peer_stores = [EtcdStore([peer.etcd_client_url], ssl_context) for peer in config.peers]
         self.any_peer_store = EtcdStore([peer.etcd_client_url for peer in config.peers], ssl_context)
+        self._peers = config.peers
+        self._session = create_session(ssl_context)
+
+    async def fetch_peer_versions(self) -> dict[str, MemberVersion]:
+        return await fetch_member_versions(self._session, self._peers)
 
     async def close(self) -> None:
+        await self._session.close()
         for store in (self.own_store, self.any_peer_store, *self._peer_stores):
             await store.close()
 

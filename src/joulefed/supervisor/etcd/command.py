@@ -1,4 +1,4 @@
-"""The command line of an etcd member, and the meaning of its exit."""
+"""The command line of an etcd member."""
 
 import math
 import os
@@ -16,23 +16,6 @@ HEARTBEAT_INTERVAL_MS = 100
 ELECTION_TIMEOUT_MS = 700
 # More threads than its load needs make etcd spend CPU on waking them (journal/scaling.md).
 PARTITIONS_PER_THREAD = 16
-
-# Failures that say nothing about the stored data.
-ENVIRONMENT_ERRORS = (
-    "bind:",
-    "no space left",
-    "quota exceeded",
-    "file too large",
-    "read-only file system",
-    "too many open files",
-    "out of memory",
-    "cannot allocate memory",
-    "resource temporarily unavailable",
-    "failed to create new os thread",
-    "permission denied",
-    "file already locked",
-    "flag provided but not defined",
-)
 
 
 def get_etcd_directory(config: ReplicaConfig) -> Path:
@@ -55,7 +38,7 @@ def build_member_command(config: ReplicaConfig, etcd: EtcdExecutable, trusted_ro
         "snapshot-count": 5000,
         "max-snapshots": 2,
         "max-wals": 2,
-        "log-level": "error",
+        "log-level": "warn",  # A member logs its own removal as a warning.
     }
     for prefix in ("", "peer-"):
         flags[f"{prefix}cert-file"] = config.tls.certificate
@@ -93,17 +76,6 @@ def build_environment(config: ReplicaConfig) -> dict[str, str]:
         if not name.startswith("ETCD_") or name == "ETCD_UNSUPPORTED_ARCH"
     }
     return {**inherited, "GOMAXPROCS": str(math.ceil(config.partition_count / PARTITIONS_PER_THREAD))}
-
-
-def is_data_rejected(exit_code: int, log: str) -> bool:
-    """Return whether etcd ended because of its data. A removed member exits with code 0."""
-    return exit_code >= 0 and not any(error in log.lower() for error in ENVIRONMENT_ERRORS)
-
-
-def find_exit_cause(log: str) -> str:
-    """Return the line of `log` that best explains why etcd ended."""
-    lines = log.splitlines() or [""]
-    return next((line for line in lines if "panic" in line or "fatal" in line), lines[-1])[:400]
 
 
 def _build_command(config: ReplicaConfig, etcd: EtcdExecutable, flags: Mapping[str, object]) -> list[str]:

@@ -14,11 +14,10 @@ from joulefed.runtime.fsync import sync_path
 from joulefed.supervisor.etcd.command import (
     build_environment,
     build_isolated_command,
-    find_exit_cause,
     get_etcd_directory,
-    is_data_rejected,
 )
 from joulefed.supervisor.etcd.executable import find_etcd
+from joulefed.supervisor.etcd.exits import find_exit_cause, is_data_rejected
 from joulefed.supervisor.processes import set_parent_death_signal
 from joulefed.supervisor.start_gate.gate import RaftPosition
 
@@ -41,7 +40,7 @@ class EtcdData:
     def create_first_entries(self, token: str) -> None:
         """Write the initial log of the cluster that `token` identifies. It is equal on all replicas."""
         self.erase_data()
-        _, log = self._boot_isolated(token)
+        log = self._boot_isolated(token)
         if CAMPAIGN_MESSAGE not in log:
             shutil.rmtree(self.directory)
             raise JoulefedError(f"etcd could not initialize {self.directory}: {find_exit_cause(log)}")
@@ -55,12 +54,12 @@ class EtcdData:
         # Without a write-ahead log, etcd would start empty under its old member id.
         if not self._voter_marker.exists() or not any(self.directory.glob("member/wal/*.wal")):
             return None
-        exit_code, log = self._boot_isolated(None)
-        if is_data_rejected(exit_code, log):
+        log = self._boot_isolated(None)
+        if is_data_rejected(log):
             return None
         position, cluster_id = POSITION_PATTERN.search(log), CLUSTER_ID_PATTERN.search(log)
         if position is None or cluster_id is None:
-            raise UnavailableError(f"etcd logged no position for {self.directory}: {find_exit_cause(log)}")
+            raise UnavailableError(f"etcd does not start on {self.directory}: {find_exit_cause(log)}")
         return RaftPosition(cluster_id[1], term=int(position[2]), index=int(position[1]))
 
     def erase_data(self) -> None:
@@ -75,8 +74,8 @@ class EtcdData:
         sync_path(self.directory)
         sync_path(self.directory.parent)
 
-    def _boot_isolated(self, new_token: str | None) -> tuple[int, str]:
-        """Run the member until it campaigns or exits. Return its exit code and log."""
+    def _boot_isolated(self, new_token: str | None) -> str:
+        """Run the member until it campaigns or exits. Return its log."""
         with (
             tempfile.TemporaryDirectory(prefix="joulefed-etcd-") as socket_directory,
             subprocess.Popen(
@@ -89,10 +88,11 @@ class EtcdData:
             ) as process,
         ):
             try:
-                log = _read_until_campaign(process, REPLAY_TIMEOUT_S if new_token is None else BOOT_TIMEOUT_S)
+                return _read_until_campaign(
+                    process, REPLAY_TIMEOUT_S if new_token is None else BOOT_TIMEOUT_S
+                )
             finally:
                 process.kill()
-            return process.wait(), log
 
 
 def _read_until_campaign(process: subprocess.Popen[bytes], replay_timeout_s: float) -> str:

@@ -8,9 +8,9 @@ from pathlib import Path
 
 from joulefed.errors import InputError
 
-# 3.4 introduced learners. The start gate parses etcd's log, so a newer series needs a test first.
+# 3.4 introduced learners. The start gate parses etcd's log, so a newer series needs a check first.
 MIN_VERSION = (3, 4)
-MAX_VERSION = (3, 6)
+MAX_VERSION = (3, 7)
 
 
 @dataclass(frozen=True)
@@ -33,13 +33,17 @@ def find_etcd(configured_path: Path | None = None) -> EtcdExecutable:
     match = re.search(r"etcd Version: (\d+\.\d+\.\d+)", output)
     if match is None:
         raise InputError(f"`{path} --version` printed no etcd version")
-    version = tuple(map(int, match[1].split(".")))
+    version = parse_version(match[1])
     if not MIN_VERSION <= version[:2] <= MAX_VERSION:
         supported = f"{format_version(MIN_VERSION)} to {format_version(MAX_VERSION)}"
         raise InputError(f"{path} is etcd {match[1]}; the supported versions are {supported}")
     if (3, 5, 0) <= version < (3, 5, 6):
         raise InputError(f"{path} is etcd {match[1]}, which a crash can corrupt: use 3.5.6 or later")
     return EtcdExecutable(Path(path).absolute(), version)
+
+
+def parse_version(text: str) -> tuple[int, ...]:
+    return tuple(map(int, re.findall(r"\d+", text)[:3]))
 
 
 def format_version(version: tuple[int, ...]) -> str:

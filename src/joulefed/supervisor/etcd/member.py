@@ -9,10 +9,9 @@ from joulefed.supervisor.certificate_files import read_replica_root
 from joulefed.supervisor.etcd.command import (
     build_environment,
     build_member_command,
-    find_exit_cause,
-    is_data_rejected,
 )
 from joulefed.supervisor.etcd.data import EtcdData
+from joulefed.supervisor.etcd.exits import find_exit_cause, is_data_rejected
 from joulefed.supervisor.processes import set_parent_death_signal, stop_process
 from joulefed.supervisor.start_gate.gate import Signal
 
@@ -23,6 +22,7 @@ logger = structlog.get_logger()
 class EtcdMember:
     def __init__(self, config: ReplicaConfig, lock_descriptor: int) -> None:
         self.data = EtcdData(config)
+        self.exit_cause = ""  # Of the last unrequested exit.
         self._config = config
         self._lock_descriptor = lock_descriptor
         self._process: asyncio.subprocess.Process | None = None
@@ -56,5 +56,6 @@ class EtcdMember:
             self._log_tail = (self._log_tail + chunk)[-LOG_TAIL_BYTES:]
         exit_code = await self._process.wait()
         log = self._log_tail.decode(errors="replace")
-        logger.error("etcd_exited", exit_code=exit_code, cause=find_exit_cause(log))
-        return Signal.DATA_REJECTED if is_data_rejected(exit_code, log) else Signal.RESTART_NEEDED
+        self.exit_cause = find_exit_cause(log) if exit_code >= 0 else f"signal {-exit_code}"
+        logger.error("etcd_exited", exit_code=exit_code, cause=self.exit_cause)
+        return Signal.DATA_REJECTED if is_data_rejected(log) else Signal.RESTART_NEEDED

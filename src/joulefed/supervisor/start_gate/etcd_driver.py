@@ -12,7 +12,12 @@ from joulefed.config import ReplicaAddress, ReplicaConfig
 from joulefed.errors import UnavailableError
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.storage.metadata import increment_epoch
-from joulefed.supervisor.etcd.admin import RETRY_INTERVAL_S, EtcdAdmin, retry_until_available
+from joulefed.supervisor.etcd.admin import (
+    RETRY_INTERVAL_S,
+    EtcdAdmin,
+    find_version_mismatch,
+    retry_until_available,
+)
 from joulefed.supervisor.etcd.member import EtcdMember
 from joulefed.supervisor.start_gate.client import GateClient
 from joulefed.supervisor.start_gate.driver import GateDriver
@@ -55,7 +60,8 @@ class EtcdGateDriver(GateDriver):
             case Phase.WAITING:
                 return await self._wait_for_permission(state)
             case Phase.STARTING:
-                self.set_detail("waiting for the etcd member to reach a quorum and catch up")
+                last_exit = self._member.exit_cause and f"; it last exited with {self._member.exit_cause}"
+                self.set_detail(f"waiting for the etcd member to reach a quorum and catch up{last_exit}")
                 return await self._run_with_member(self._catch_up)
             case Phase.JOINING:
                 self.set_detail("rebuilding the etcd member from its peers")
@@ -64,7 +70,7 @@ class EtcdGateDriver(GateDriver):
                     await retry_until_available(self._admin.replace_with_learner)
                 return await self._run_with_member(self._promote_learner)
             case Phase.SERVING:
-                self._failed_grant_count = 0
+                self._failed_grant_count, self._member.exit_cause = 0, ""
                 return await self._run_with_member(
                     lambda: self._supervise_workers(self._admin.own_store), self._run_defragmentation
                 )
@@ -80,9 +86,11 @@ class EtcdGateDriver(GateDriver):
         is_collector = self.config.name == min(replica.name for replica in self.config.replicas)
         while state.position is not None or time.monotonic() < deadline_s:
             phases = await self._fetch_peer_phases()
-            self.set_detail(self._describe_wait(state, phases))
+            are_all_running = all(phase in (Phase.STARTING, Phase.SERVING) for phase in phases)
+            join_error = await self._find_join_error() if are_all_running else None
+            self.set_detail(join_error or self._describe_wait(state, phases))
             with contextlib.suppress(UnavailableError):
-                if all(phase in (Phase.STARTING, Phase.SERVING) for phase in phases):
+                if are_all_running and join_error is None:
                     await increment_epoch(self._admin.any_peer_store)
                     return Signal.EPOCH_COMMITTED
                 are_all_waiting = all(phase is Phase.WAITING for phase in phases)
@@ -90,6 +98,14 @@ class EtcdGateDriver(GateDriver):
                     return Signal.START_GRANTED
             await asyncio.sleep(RETRY_INTERVAL_S)
         return Signal.RESTART_NEEDED
+
+    async def _find_join_error(self) -> str | None:
+        """Return what would keep this member from joining its running peers, whatever its data."""
+        versions = await self._admin.fetch_peer_versions()
+        for peer in self.config.peers:
+            if peer.name not in versions:
+                return f"waiting for the etcd member of {peer.name} to answer at {peer.etcd_peer_url}"
+        return find_version_mismatch(self._member.data.executable, versions)
 
     async def _grant_starts(self, state: GateState) -> tuple[str, ...]:
         """Apply rule 2, and return the names of the replicas that start."""
@@ -153,7 +169,7 @@ class EtcdGateDriver(GateDriver):
             catch_up_poll_count = catch_up_poll_count + 1 if is_catching_up else 0
             if catch_up_poll_count >= MAX_CATCH_UP_POLL_COUNT:
                 # A member whose log contradicts the leader's record of it neither exits nor catches up.
-                is_own_fault = all(phase is Phase.SERVING for phase in phases)
+                is_own_fault = set(phases) == {Phase.SERVING} and await self._find_join_error() is None
                 return Signal.DATA_REJECTED if is_own_fault else Signal.RESTART_NEEDED
 
     async def _run_defragmentation(self) -> NoReturn:
