@@ -1,6 +1,7 @@
 """The published CDDL and test vectors agree with the code."""
 
 import secrets
+import zlib
 
 import cbor2
 import numpy as np
@@ -32,7 +33,7 @@ RULES = zcbor.DataTranslator.from_cddl(
 
 
 def get_message_type(rule):
-    return getattr(sensor_messages, rule.title().replace("-", ""))
+    return getattr(sensor_messages, rule.split()[0].title().replace("-", ""))
 
 
 def decode_vector(rule):
@@ -44,9 +45,9 @@ def test_vector_matches_its_notation_the_codec_and_the_cddl(rule):
     payload = PAYLOADS[rule]
     assert cbor2.loads(diag2cbor(VECTORS["messages"][rule]["diagnostic"])) == cbor2.loads(payload)
     assert encode_payload(decode_vector(rule)) == payload
-    RULES[rule].validate_str(payload)
+    RULES[rule.split()[0]].validate_str(payload)
     with pytest.raises(zcbor.CddlValidationError):
-        RULES[rule].validate_str(cbor2.dumps([*cbor2.loads(payload)[:-1], []]))
+        RULES[rule.split()[0]].validate_str(cbor2.dumps([*cbor2.loads(payload)[:-1], []]))
 
 
 @settings(derandomize=True, deadline=None, max_examples=300)
@@ -73,6 +74,14 @@ def test_update_vector_is_the_result_of_training_on_the_other_vectors():
     update = run_job(load_trainer(VECTOR_MODEL), model_slice, readings, served.observations)
     np.testing.assert_allclose(update.delta.ravel(), np.frombuffer(expected.delta, "<f4"), atol=1e-5)
     assert update.weight == expected.weight
+
+
+def test_incremental_vector_completes_the_whole_upload():
+    rows, upload = (
+        decode_vector("readings-upload").readings[8:],
+        decode_vector("readings-upload (incremental)"),
+    )
+    assert (upload.stored.checksum, upload.readings[8:]) == (zlib.crc32(rows[:-12]), rows[-12:])
 
 
 def test_key_vectors():

@@ -9,6 +9,7 @@ Observations: per row a uint32 time and a float32 value. The enclosing message h
 """
 
 import struct
+import zlib
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +17,7 @@ from numpy.typing import NDArray
 
 from joulefed.errors import InputError
 from joulefed.learning.blocks import Values
+from joulefed.protocol.sensor_readings import StoredReadings
 
 Times = NDArray[np.int64]
 
@@ -52,12 +54,25 @@ def merge_readings(*parts: Readings) -> Readings:
     return Readings(times_s, np.concatenate([part.values for part in parts])[::-1][rows])
 
 
+def describe_readings(readings: Readings) -> StoredReadings | None:
+    """Return the span and checksum of `readings`, or None if there are none."""
+    if len(readings.times_s) == 0:
+        return None
+    return StoredReadings(
+        int(readings.times_s[0]), int(readings.times_s[-1]), zlib.crc32(encode_rows(*readings))
+    )
+
+
+def count_fitting_rows(max_bytes: int, channel_count: int) -> int:
+    return max(max_bytes - _HEADER.size, 0) // (_WORD_BYTES * (1 + channel_count))
+
+
 def encode_readings(readings: Readings, max_bytes: int | None = None) -> bytes:
     """Encode `readings`, without the oldest rows if the result would exceed `max_bytes`."""
     row_count, channel_count = readings.values.shape
     start = 0
     if max_bytes is not None:
-        start = max(row_count - max(max_bytes - _HEADER.size, 0) // (_WORD_BYTES * (1 + channel_count)), 0)
+        start = max(row_count - count_fitting_rows(max_bytes, channel_count), 0)
     header = _HEADER.pack(READINGS_FORMAT_VERSION, channel_count, row_count - start)
     return header + encode_rows(readings.times_s[start:], readings.values[start:])
 

@@ -68,6 +68,8 @@ class CheckIn(Row, frozen=True):
     goodput_bps: Annotated[dict[Name, NonNegative], Meta(max_length=MAX_GATEWAYS_PER_FARM)]  # By gateway.
     has_labels: bool = True
     profile: SensorProfile | None = None  # Required on first contact and after a change.
+    # The size of an offload to the sending gateway, which holds the other readings. 0 stands for `raw_bytes`.
+    missing_bytes: Count = 0
 
 
 class Decision(Row, frozen=True):
@@ -83,6 +85,8 @@ class Decision(Row, frozen=True):
     # With a job: the delay before its first transfer. Without: the delay before the next poll, or None
     # to sleep until the next round.
     wait_s: float | None = None
+    # The bytes of readings that an offload's `estimated_j` covers. Set only in answer to `missing_bytes`.
+    upload_limit_bytes: int = 0
 
 
 class RoundStatus(Row, frozen=True):

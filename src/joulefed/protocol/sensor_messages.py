@@ -15,12 +15,13 @@ from joulefed.protocol.compatibility import convert_tolerantly, omit_trailing_de
 from joulefed.protocol.fields import Count, Counter, Name, NonNegative, PositiveCount
 from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM, Decision, Row, SensorProfile
 from joulefed.protocol.sensor_energy import EnergyUnit
+from joulefed.protocol.sensor_readings import StoredReadings
 
 PROTOCOL_VERSION = "v1"
 CBOR_CONTENT_FORMAT = 60
 MAX_RECENT_READINGS_BYTES = 512
 MAX_SMALL_REQUEST_BYTES = 8192  # Every request, not counting an upload's readings, blocks and delta.
-MAX_ITEM_COUNT = 100  # The largest check-in has 55 CBOR items.
+MAX_ITEM_COUNT = 100  # The largest check-in has 60 CBOR items.
 
 RowT = TypeVar("RowT", bound=Row)
 
@@ -39,6 +40,7 @@ class JobState(IntEnum):
     EXPIRED = 8
     NO_CAPACITY = 9
     NO_LABELS = 10
+    MISSING_READINGS = 11  # Only in answer to `ReadingsUpload.stored`.
 
 
 class Transfer(IntEnum):
@@ -61,6 +63,10 @@ class CheckInRequest(Row, frozen=True):
     profile: SensorProfile | None = None
     recent_readings: Annotated[bytes, Meta(max_length=MAX_RECENT_READINGS_BYTES)] = b""
     oldest_reading_unix_s: Counter = 0  # Of the readings that a job would use; 0 if unknown.
+    missing_bytes: Count = (
+        0  # The size of an upload to this gateway if it holds `stored`; 0 if not incremental.
+    )
+    stored: StoredReadings | None = None
 
 
 class JobStatus(Row, frozen=True):
@@ -78,6 +84,7 @@ class CheckInReply(Row, frozen=True):
     next_round_after_s: float
     unix_time_s: int
     last_job: JobStatus  # The sensor's newest upload to this gateway; round 0 if there is none.
+    is_stored: bool = False  # Whether the gateway holds the request's `stored`.
 
 
 class AirtimeRequest(Row, frozen=True):
@@ -105,6 +112,7 @@ class SliceReply(Row, frozen=True):
 class ReadingsUpload(Row, frozen=True):
     round_id: Counter
     readings: bytes
+    stored: StoredReadings | None = None  # The job's other readings.
 
 
 class UpdateUpload(Row, frozen=True):

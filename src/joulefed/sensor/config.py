@@ -34,6 +34,7 @@ class SensorConfig(Settings, frozen=True, kw_only=True):
     algorithm: Algorithm = Algorithm.CCM
     model: ModelSettings = ModelSettings()
     time_scale: Positive = 1.0
+    incremental_uploads: bool | None = None  # Default: on, if the hardware is an IncrementalHardware.
 
 
 class FileSensorConfig(SensorConfig, frozen=True, kw_only=True):

@@ -30,10 +30,11 @@ from joulefed.protocol.sensor_messages import (
     UpdateUpload,
 )
 from joulefed.sensor.config import SensorConfig
-from joulefed.sensor.hardware import JobLostError, PowerLossError, SensorHardware
+from joulefed.sensor.hardware import IncrementalHardware, JobLostError, PowerLossError, SensorHardware
 from joulefed.sensor.requests import send_request
 from joulefed.sensor.secure_channel import SecureChannel
 from joulefed.sensor.transport import SensorTransport
+from joulefed.sensor.uploads import UploadCursors
 
 MIN_BACKOFF_S = 5.0
 MAX_BACKOFF_S = 120.0
@@ -70,6 +71,11 @@ class Sensor:
         self._hardware.save_state(self._state)
         self._channels: dict[str, SecureChannel] = {}
         self._sequence = 0
+        self._cursors = UploadCursors(len(self._trainer.channel_names))
+        self._incremental_gateway_ids: set[str] = set()
+        if self._config.incremental_uploads is not False and isinstance(self._hardware, IncrementalHardware):
+            self._incremental_gateway_ids.update(self._gateways)
+            self._count_upload_bytes = self._hardware.count_upload_bytes
         self._min_version = 0
         self._declared_profile: SensorProfile | None = None
 
@@ -118,12 +124,31 @@ class Sensor:
             oldest_reading_unix_s=self._hardware.get_oldest_reading_time(),
         )
         self._declared_profile = None  # Unknown until the coordinator answers.
-        await self._hardware.send_message()
-        reply = await send_request(self._get_channel(gateway_id), request, CheckInReply)
+        reply = await self._exchange_check_in(gateway_id, request)
         if reply.decision.reason not in (DecisionReason.UNREGISTERED, DecisionReason.LAYOUT_MISMATCH):
             self._declared_profile = profile
         self._hardware.record_reply(reply)
         return reply
+
+    async def _exchange_check_in(self, gateway_id: str, request: CheckInRequest) -> CheckInReply:
+        """Send `request` with what the gateway lacks, unless the gateway refuses those optional fields."""
+        channel, hardware = self._get_channel(gateway_id), self._hardware
+        if gateway_id in self._incremental_gateway_ids:
+            recent, stored, payload_bytes = self._cursors.prepare_check_in(
+                gateway_id, hardware.read_readings(), request.recent_readings
+            )
+            missing_bytes = self._count_upload_bytes(gateway_id, payload_bytes)
+            extended = replace(request, recent_readings=recent, stored=stored, missing_bytes=missing_bytes)
+            await hardware.send_message()
+            with suppress(InputError):
+                reply = await send_request(channel, extended, CheckInReply)
+                self._cursors.set_cursor(
+                    gateway_id, stored.newest_unix_s if stored and reply.is_stored else None
+                )
+                return reply
+            self._incremental_gateway_ids.remove(gateway_id)
+        await hardware.send_message()
+        return await send_request(channel, request, CheckInReply)
 
     async def _run_job(self, reply: CheckInReply) -> None:
         round_id, decision = reply.round_id, reply.decision
@@ -135,8 +160,12 @@ class Sensor:
         try:
             channel = self._get_channel(decision.gateway_id or "")
             await self._hardware.sleep(decision.wait_s or 0.0)
-            run_steps = self._offload_job if decision.mode is Mode.OFFLOAD else self._train_locally
-            state = (await run_steps(channel, round_id, deadline_s)).state
+            if decision.mode is Mode.OFFLOAD:
+                state = (
+                    await self._offload_job(channel, round_id, deadline_s, decision.upload_limit_bytes)
+                ).state
+            else:
+                state = (await self._train_locally(channel, round_id, deadline_s)).state
         except (JobRefusedError, JobLostError, UnavailableError, InputError) as error:
             logger.info("job_failed", sensor_id=self._config.sensor_id, round_id=round_id, error=str(error))
             if isinstance(error, JobRefusedError):
@@ -148,13 +177,30 @@ class Sensor:
         finally:
             self._hardware.end_job(round_id, state)
 
-    async def _offload_job(self, channel: SecureChannel, round_id: int, deadline_s: float) -> JobStatus:
-        raw_bytes = self._hardware.get_profile().raw_bytes
-        await self._wait_for_airtime(channel, round_id, Transfer.READINGS, raw_bytes, deadline_s)
-        await self._hardware.transmit_bytes(channel.gateway.gateway_id, raw_bytes)
-        return await send_request(
-            channel, ReadingsUpload(round_id, self._hardware.read_readings()), JobStatus
-        )
+    async def _offload_job(
+        self, channel: SecureChannel, round_id: int, deadline_s: float, limit_bytes: int
+    ) -> JobStatus:
+        gateway_id, hardware = channel.gateway.gateway_id, self._hardware
+        byte_count = limit_bytes or hardware.get_profile().raw_bytes
+        readings, stored, newest_s = hardware.read_readings(), None, None
+        if gateway_id in self._incremental_gateway_ids:
+            readings, stored, newest_s = self._cursors.prepare_upload(gateway_id, readings, byte_count)
+            byte_count = min(self._count_upload_bytes(gateway_id, len(readings)), byte_count)
+        elif len(readings) > limit_bytes > 0:
+            raise JobLostError(f"the readings exceed upload_limit_bytes={limit_bytes}")
+        await self._wait_for_airtime(channel, round_id, Transfer.READINGS, byte_count, deadline_s)
+        await hardware.transmit_bytes(gateway_id, byte_count)
+        try:
+            status = await send_request(channel, ReadingsUpload(round_id, readings, stored), JobStatus)
+        except JobRefusedError as error:
+            if error.status.state is JobState.MISSING_READINGS:
+                self._cursors.set_cursor(gateway_id, None)
+            raise
+        except InputError:
+            self._incremental_gateway_ids.discard(gateway_id)
+            raise
+        self._cursors.set_cursor(gateway_id, newest_s)
+        return status
 
     async def _train_locally(self, channel: SecureChannel, round_id: int, deadline_s: float) -> JobStatus:
         slice_bytes = self._hardware.get_profile().slice_bytes

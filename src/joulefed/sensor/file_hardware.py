@@ -92,6 +92,9 @@ class FileHardware:
     def read_recent_readings(self) -> bytes:
         return encode_readings(self._reload_readings(), MAX_RECENT_READINGS_BYTES)
 
+    def count_upload_bytes(self, gateway_id: str, payload_bytes: int) -> int:
+        return payload_bytes
+
     async def send_message(self) -> None:
         """Do nothing: the operating system drives the radio."""
 

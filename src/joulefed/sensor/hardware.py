@@ -1,6 +1,6 @@
 """What the reference sensor needs from a device, or from a model of one. Durations are scaled seconds."""
 
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, runtime_checkable
 
 import msgspec
 
@@ -85,3 +85,11 @@ class SensorHardware(Protocol):
 
     def end_job(self, round_id: int, state: JobState) -> None:
         """Called once per `start_job`. `state` is RECEIVED, a refusal, or UNKNOWN for an aborted job."""
+
+
+@runtime_checkable
+class IncrementalHardware(Protocol):
+    """The optional part of a SensorHardware that lets it send only the readings that a gateway lacks."""
+
+    def count_upload_bytes(self, gateway_id: str, payload_bytes: int) -> int:
+        """Return the bytes that the radio sends for `payload_bytes` of encoded readings."""

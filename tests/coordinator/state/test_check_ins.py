@@ -1,12 +1,13 @@
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from joulefed.coordinator.state.segments import build_segment
 from joulefed.protocol.messages import CheckIn, CheckIns
-from joulefed.protocol.outcomes import DecisionReason
-from tests.support.memory_log import GATEWAY, start_round
-from tests.support.messages import build_check_ins
+from joulefed.protocol.outcomes import DecisionReason, Mode
+from tests.support.memory_log import GATEWAY, MemoryLog, start_round
+from tests.support.messages import SENSOR_PROFILE, build_check_ins
 
 SENDERS = [GATEWAY, replace(GATEWAY, name="second"), replace(GATEWAY, farm_id="other")]
 CHECK_IN = st.builds(
@@ -50,7 +51,7 @@ def test_each_check_in_is_answered_from_its_sensors_newest_report(groups):
         entries = candidates[row["sensor"]]
         item, _, farm, sender = max(entries, key=lambda entry: (entry[0].boot_count, entry[0].sequence))
         assert row["gateway"] == farm.gateways[sender.name].index
-        assert all(row[name] == getattr(item, name) for name in row.dtype.names[2:])
+        assert all(row[name] == getattr(item, name, 0) for name in row.dtype.names[2:])
         expected_bps = [item.goodput_bps.get(name, 0.0) for name in farm.gateways]
         assert goodput_bps.tolist() == [*expected_bps, 0.0][: len(goodput_bps)]
         assert {entry[1].budget_j for entry in entries} == {planned["budget_j"]}
@@ -78,3 +79,22 @@ async def test_log_of_a_paused_cluster_grows_only_with_new_sensors():
         assert {decision.reason for decision in reply.decisions} == {DecisionReason.ROUND_NOT_OPEN}
     assert log.partition.position == position
     assert log.partition.planner.get_budgets(log.now_s)[-1] > 0
+
+
+@pytest.mark.parametrize(("missing_bytes", "expected_limit"), [(0, 0), (20, 20), (2**31 - 1, 96_000)])
+def test_offload_names_the_bytes_that_its_estimate_covers(missing_bytes, expected_limit):
+    log = MemoryLog(quorum=1)
+    log.connect_gateway()
+    log.open_round()
+    profile = replace(SENSOR_PROFILE, train_j=100.0, raw_bytes=96_000)
+    (item,) = build_check_ins("a", profile=profile).check_ins
+
+    def request_decision(byte_count):
+        return log.send_request(CheckIns(0, [replace(item, missing_bytes=byte_count)])).decisions[0]
+
+    while (decision := request_decision(missing_bytes)).mode is Mode.SIT_OUT:
+        log.now_s += decision.wait_s
+    assert decision.upload_limit_bytes == expected_limit
+    transfer_j = (expected_limit or profile.raw_bytes) * 8 / 1e6 * profile.tx_power_w
+    assert 0.999 * transfer_j < decision.estimated_j < 2 * transfer_j + 0.05
+    assert request_decision(5000).upload_limit_bytes == (expected_limit or profile.raw_bytes)

@@ -68,20 +68,25 @@ def resolve_check_ins(registry: Registry, sender: Identity, request: CheckIns) -
 def plan_check_ins(
     partition: Partition, view: View, requests: Sequence[ResolvedCheckIns], now_s: float
 ) -> PlannedCheckIns:
-    reports, report_rows = _merge_reports(_build_reports(requests))
+    received = _build_reports(requests)
+    reports, report_rows = _merge_reports(received)
     if not len(reports.rows):
         return PlannedCheckIns(None, 0, [_UNREGISTERED] * len(report_rows))
     plan = _build_plan(partition, view, reports, now_s)
     # While a failover delays the opening, sensors poll instead of sleeping through the round.
     default_wait_s = OVERDUE_POLL_S if is_opening_due(view, now_s) else None
     decisions = [*_build_decisions(plan.decisions, requests, now_s, default_wait_s), _UNREGISTERED]
+    answers = [decisions[row] for row in report_rows.tolist()]
+    limits_bytes = np.append(plan.decisions["upload_limit_bytes"], 0)[report_rows]
+    for index in np.flatnonzero((limits_bytes > 0) & (received.rows["missing_bytes"] > 0)).tolist():
+        answers[index] = msgspec.structs.replace(answers[index], upload_limit_bytes=limits_bytes.item(index))
     first_check_in_count = int(np.count_nonzero(~partition.has_checked_in[reports.rows["sensor"]]))
     # Retention deletes whole rounds, so the log of a paused cluster would grow without bound.
     is_logged = first_check_in_count > 0 or not (view.control.is_paused and view.round.has_ended)
     return PlannedCheckIns(
         PlanEntry.pack_arrays(reports, plan) if is_logged else None,
         first_check_in_count,
-        [decisions[row] for row in report_rows.tolist()],
+        answers,
     )
 
 

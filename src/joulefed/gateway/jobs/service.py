@@ -4,6 +4,8 @@ import asyncio
 import time
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from joulefed.clock import Clock
 from joulefed.errors import InputError, UnavailableError
 from joulefed.gateway.backhaul.check_ins import BACKHAUL_TIMEOUT_S, CheckInBatcher
@@ -13,6 +15,7 @@ from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.jobs.airtime import AirtimeSchedule
 from joulefed.gateway.jobs.job_pool import JobPool, OffloadedJob
+from joulefed.gateway.jobs.job_readings import UNKNOWN_MISSING_BYTES, JobReadings
 from joulefed.gateway.jobs.sensor_health import SensorHealth
 from joulefed.gateway.jobs.upload_timeouts import UploadTimeouts
 from joulefed.gateway.store.farm_store import Farm, SensorRecord
@@ -20,7 +23,7 @@ from joulefed.gateway.store.model_cache import ModelCache
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.learning.aggregation import Update, clip_update
 from joulefed.learning.blocks import Blocks, parse_blocks, parse_values
-from joulefed.learning.series import decode_observations, decode_readings
+from joulefed.learning.series import decode_observations
 from joulefed.learning.trainer import Trainer
 from joulefed.protocol.messages import CheckIn, Decision, RoundStatus, Row
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
@@ -72,6 +75,7 @@ class SensorService:
     def __post_init__(self) -> None:
         self.upload_timeouts = UploadTimeouts(self.clock.time_scale, self._report_missing_upload)
         self._health = SensorHealth(self.trainer, self.readings)
+        self._job_readings = JobReadings(self.readings, self.config.max_readings_bytes)
 
     def get_size_limit(self, sensor: SensorRecord, request_type: type[SensorRequest]) -> int:
         """Return the most payload bytes that `sensor` may send in a request of `request_type`."""
@@ -99,8 +103,12 @@ class SensorService:
             return self._build_sit_out(
                 sensor, DecisionReason.LAYOUT_MISMATCH, LAYOUT_MISMATCH_POLL_INTERVAL_S
             )
-        if request.recent_readings:
-            self._store_readings(sensor, request.recent_readings)
+        is_stored = self._job_readings.store_check_in(sensor.sensor_id, request)
+        if request.stored and not is_stored:
+            request = replace(request, missing_bytes=UNKNOWN_MISSING_BYTES)
+        return replace(await self._relay_check_in(sensor, request), is_stored=is_stored)
+
+    async def _relay_check_in(self, sensor: SensorRecord, request: CheckInRequest) -> CheckInReply:
         check_in = self._build_check_in(sensor, request)
         # Most standby polls come after the round has closed, and need not cross the backhaul.
         is_poll = self.polled_round_ids.pop(sensor.sensor_id, None) == self.rounds.status.round_id
@@ -141,6 +149,7 @@ class SensorService:
             goodput_bps=request.goodput_bps,
             has_labels=not is_faulty and self._has_labels(sensor, request.oldest_reading_unix_s),
             profile=request.profile,
+            missing_bytes=request.missing_bytes,
         )
 
     def _has_labels(self, sensor: SensorRecord, oldest_reading_unix_s: int) -> bool:
@@ -211,9 +220,9 @@ class SensorService:
     def _queue_job(self, sensor: SensorRecord, request: ReadingsUpload, status: RoundStatus) -> None:
         observations = self._get_observations(sensor, request.round_id)
         self._check_capacity(request.round_id)
-        self._store_readings(sensor, request.readings)
+        readings = self._job_readings.store_upload(sensor.sensor_id, request)
         blocks = self._get_blocks(sensor)
-        self.jobs.submit_job(OffloadedJob(status, sensor.sensor_id, blocks, request.readings, observations))
+        self.jobs.submit_job(OffloadedJob(status, sensor.sensor_id, blocks, readings, observations))
 
     def _queue_update(self, sensor: SensorRecord, request: UpdateUpload, status: RoundStatus) -> None:
         if request.base_version != status.version:
@@ -228,10 +237,6 @@ class SensorService:
         except InputError as error:
             raise JobRefusedError(request.round_id, JobState.INVALID_UPDATE, str(error)) from error
         self.delivery.add_update(request.round_id, status.version, sensor.sensor_id, update)
-
-    def _store_readings(self, sensor: SensorRecord, encoded: bytes) -> None:
-        readings = decode_readings(encoded, len(self.trainer.channel_names))
-        self.readings.queue_readings(sensor.sensor_id, readings)
 
     def _get_blocks(self, sensor: SensorRecord) -> Blocks:
         return parse_blocks(sensor.blocks, self.config.model.layout)

@@ -6,11 +6,12 @@ chunks of other channels stay until the quota evicts them.
 """
 
 import asyncio
+import math
 import sqlite3
 import threading
 import time
 import zlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Literal, Self
 
@@ -49,6 +50,10 @@ CREATE TABLE IF NOT EXISTS chunks (
 CREATE INDEX IF NOT EXISTS chunks_by_day ON chunks (day);
 """,
 ]
+_FIRST_AND_LAST_DAY = """day IN (
+    (SELECT min(day) FROM chunks WHERE series_id = series.series_id),
+    (SELECT max(day) FROM chunks WHERE series_id = series.series_id)
+)"""
 _EVICTION_BATCH_SIZE = 16
 
 logger = structlog.get_logger()
@@ -68,6 +73,7 @@ class ReadingsStore:
     """
 
     def __init__(self, data_directory: Path, channel_names: Sequence[str], quota_bytes: int) -> None:
+        self.channel_names = channel_names
         self._path = data_directory / FILE_NAME
         self._channel_count = len(channel_names)
         self._channels = msgspec.json.encode(list(channel_names)).decode()
@@ -127,10 +133,14 @@ class ReadingsStore:
         """Store all of `by_sensor` durably, or raise InputError and store nothing if it exceeds the quota."""
         self._write_readings({key: merge_readings(rows) for key, rows in by_sensor.items()}, may_evict=False)
 
-    def read_range(self, sensor_id: str, after_s: int = -1, until_s: int = MAX_TIME_S) -> Readings:
-        """Return the rows with `after_s` < time <= `until_s`."""
+    def read_range(
+        self, sensor_id: str, after_s: int = -1, until_s: int = MAX_TIME_S, max_bytes: float = math.inf
+    ) -> Readings:
+        """Return the rows with `after_s` < time <= `until_s`. Days beyond `max_bytes` may be left out."""
         queued = self._get_queued(sensor_id)  # First, because a concurrent flush moves rows to the file.
-        contents = self._read_chunks(sensor_id, "day BETWEEN ? AND ?", after_s // CHUNK_S, until_s // CHUNK_S)
+        contents = self._read_chunks(
+            sensor_id, "day BETWEEN ? AND ?", after_s // CHUNK_S, until_s // CHUNK_S, max_bytes=max_bytes
+        )
         stored = self._decode_chunk(b"".join(contents))
         rows = merge_readings(stored, queued) if len(queued.times_s) else stored
         return rows.select_range(after_s, until_s)
@@ -148,10 +158,14 @@ class ReadingsStore:
 
     def read_newest(self, sensor_id: str, history_s: int) -> Readings:
         """Return the sensor's newest row and those of the `history_s` before it."""
+        return self.read_windows(sensor_id, self.read_span(sensor_id)[-1:], history_s)
+
+    def read_span(self, sensor_id: str) -> Times:
+        """Return the times of the sensor's oldest and newest rows, or none if it has no row."""
         queued = self._get_queued(sensor_id)
-        condition = "day = (SELECT max(day) FROM chunks WHERE series_id = series.series_id)"
-        stored = self._decode_chunk(b"".join(self._read_chunks(sensor_id, condition)))
-        return self.read_windows(sensor_id, merge_readings(stored, queued).times_s[-1:], history_s)
+        stored = self._decode_chunk(b"".join(self._read_chunks(sensor_id, _FIRST_AND_LAST_DAY)))
+        times_s = np.concatenate((stored.times_s, queued.times_s))
+        return np.array((times_s.min(), times_s.max())) if len(times_s) else times_s
 
     def _get_queued(self, sensor_id: str) -> Readings:
         return self._queued.get(sensor_id) or self._decode_chunk(b"")
@@ -159,24 +173,31 @@ class ReadingsStore:
     def _decode_chunk(self, content: bytes) -> Readings:
         return Readings(*decode_rows(content, self._channel_count))
 
-    def _read_chunks(self, sensor_id: str, condition: str, *parameters: int) -> list[bytes]:
+    def _read_chunks(
+        self, sensor_id: str, condition: str, *parameters: int, max_bytes: float = math.inf
+    ) -> list[bytes]:
+        contents: list[bytes] = []
         try:
             with self._reader.begin_transaction() as connection:
-                return self._select_chunks(connection, sensor_id, condition, *parameters)
+                for content in self._select_chunks(connection, sensor_id, condition, *parameters):
+                    max_bytes -= len(content) if contents else 0  # The first day may lie mostly out of range.
+                    contents.append(content)
+                    if max_bytes < 0:
+                        break
         except StorageError as error:
             self._record_error("readings_not_read", error)
-            return []
+        return contents
 
     def _select_chunks(
         self, connection: sqlite3.Connection, sensor_id: str, condition: str, *parameters: int
-    ) -> list[bytes]:
+    ) -> Iterator[bytes]:
         """Return the contents that match the SQL `condition` and their checksum, oldest first."""
         rows = connection.execute(
             "SELECT checksum, content FROM series JOIN chunks USING (series_id) "
             f"WHERE sensor_id = ? AND channels = ? AND {condition} ORDER BY day",
             (sensor_id, self._channels, *parameters),
         )
-        return [content for checksum, content in rows if zlib.crc32(content) == checksum]
+        return (content for checksum, content in rows if zlib.crc32(content) == checksum)
 
     def _write_readings(self, by_sensor: Mapping[str, Readings], may_evict: bool) -> None:
         with self._writer.begin_transaction() as connection:
