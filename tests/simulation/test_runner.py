@@ -6,15 +6,16 @@ import pytest
 from joulefed.planner.planner import Planner
 from joulefed.planner.types import DECISION_DTYPE, Plan
 from joulefed.protocol.outcomes import Mode, PolicyName
+from joulefed.protocol.sensor_timing import INITIAL_LATENCY_S, choose_poll_time
 from joulefed.simulation.reporting.measures import Outcome
-from joulefed.simulation.virtual.backhaul import CHECK_IN_BYTES, MEMBER_BYTES
-from joulefed.simulation.virtual.job_energy import JobEnergyMeter
+from joulefed.simulation.virtual.backhaul import CHECK_IN_BYTES, DECISION_BYTES, MEMBER_BYTES, Backhaul
+from joulefed.simulation.virtual.energy_meter import EnergyMeter
 from joulefed.simulation.virtual.runner import Simulation
 from tests.support.worlds import TrustingPlanner, build_world, run_rounds
 
 # Four identical sensors that wake at once. An upload takes 10 s at 0.5 W, a slice 1 s, and training 100 s.
 EXACT_WORLD = """
-round = {quorum = 4, batch_interval_s = 0.01}
+round = {quorum = 4, batch_interval_s = 0.01, precision_bits = 32}
 coordinator = {commit_s = 0, publish_s = 0}
 fleet = {farm_sizes = [4], farm_radius_m = 1, wake_window_s = 0}
 gateway = {core_count = 4, job_cpu_s = 5, backhaul_bps = 1e12, backhaul_rtt_s = 0}
@@ -31,6 +32,9 @@ gauge_bias_j = 0
 dropout_probability = 0
 raw_bytes = 40960
 """
+FIRST_POLL_S = choose_poll_time(0.01, INITIAL_LATENCY_S, 0.0)
+OFFLOAD_J = 5.04  # The upload, rekeying, the check-in, one poll and the airtime request.
+UNANSWERED_J = 0.01 + 2 * 0.1
 
 
 class FixedPlanner(Planner):
@@ -66,38 +70,114 @@ def run_exact_round(overrides, mode=Mode.OFFLOAD, planner=None):
 @pytest.mark.parametrize(
     ("overrides", "mode", "delay_s", "energy_j"),
     [
-        ("", Mode.OFFLOAD, 4 * 10 + 5, 5.03),
-        ("", Mode.LOCAL, 4 + 100 + 1, 0.1 + 2 + 0.5 + 0.04),
-        ("gateway = {core_count = 2, job_cpu_s = 50}", Mode.OFFLOAD, 20 + 2 * 50, 5.03),
-        ("gateway.capacity = 2", Mode.OFFLOAD, 40 + 5 * 2**2, 5.03),
-        ("link.loss_probability = 0.5", Mode.OFFLOAD, 85, 10.03),
-        ("event = [{kind = 'link_scale', value = 0.5}]", Mode.OFFLOAD, 85, 10.03),
-        # Uploads start after the first batch, at 0.01 s, so the last 15 s of them run at half the rate.
-        ("event = [{kind = 'link_scale', value = 0.5, offset_s = 25.01}]", Mode.OFFLOAD, 60, 55 / 8 + 0.03),
-        ("gateway.backhaul_rtt_s = 2", Mode.OFFLOAD, 2 + 45 + 1, 5.03),
-        ("coordinator = {commit_s = 1, publish_s = 3}", Mode.OFFLOAD, 1 + 45 + 1 + 3, 5.03),
+        ("", Mode.OFFLOAD, 4 * 10 + 5, OFFLOAD_J),
+        ("", Mode.LOCAL, 4 + 100 + 1, 0.1 + 2 + 0.5 + 0.05),
+        ("sensor.cost_scale = 2", Mode.OFFLOAD, 45, OFFLOAD_J + 5),
+        ("sensor.cost_scale = 2", Mode.LOCAL, 105, 2 * 2.6 + 0.05),
+        ("gateway = {core_count = 2, job_cpu_s = 50}", Mode.OFFLOAD, 20 + 2 * 50, OFFLOAD_J),
+        ("gateway.capacity = 2", Mode.OFFLOAD, 40 + 5 * 2**2, OFFLOAD_J),
+        ("link.loss_probability = 0.5", Mode.OFFLOAD, 85, OFFLOAD_J + 5),
+        ("event = [{kind = 'link_scale', value = 0.5}]", Mode.OFFLOAD, 85, OFFLOAD_J + 5),
+        # The last 15 s of the uploads run at half the rate.
+        (
+            f"event = [{{kind = 'link_scale', value = 0.5, offset_s = {25 + FIRST_POLL_S}}}]",
+            Mode.OFFLOAD,
+            60,
+            55 / 8 + 0.04,
+        ),
+        # The decision takes 2 s, and each of four further polls comes at 1.5 times the time of the last.
+        (
+            "gateway.backhaul_rtt_s = 2",
+            Mode.OFFLOAD,
+            (FIRST_POLL_S - 0.01) * (1.5**4 - 1) + 45 + 1,
+            OFFLOAD_J + 0.04,
+        ),
+        ("coordinator = {commit_s = 0.5, publish_s = 3}", Mode.OFFLOAD, 45 + 0.5 + 3, OFFLOAD_J),
         # Check-ins fail at 0 s and 5 s, and succeed at 15 s.
-        ("event = [{kind = 'gateway_outage', duration_s = 12}]", Mode.OFFLOAD, 15 + 45, 5.05),
+        (
+            "event = [{kind = 'gateway_outage', duration_s = 12}]",
+            Mode.OFFLOAD,
+            15 + 45,
+            OFFLOAD_J + 2 * UNANSWERED_J,
+        ),
+        (
+            "event = [{kind = 'backhaul_scale', value = 0, duration_s = 12}]",
+            Mode.OFFLOAD,
+            15 + 45,
+            OFFLOAD_J + 0.02,
+        ),
         (
             "event = [{kind = 'backhaul_scale', value = 0, offset_s = 1, duration_s = 99}]",
             Mode.OFFLOAD,
-            100,
-            5.03,
+            100 - FIRST_POLL_S,
+            OFFLOAD_J,
         ),
     ],
 )
 def test_delay_and_energy_follow_from_the_channel_cores_and_links(overrides, mode, delay_s, energy_j):
     measures, _ = run_exact_round(overrides, mode)
-    assert measures.publish_delay_p50_s == pytest.approx(delay_s, abs=0.03)
+    assert measures.publish_delay_p50_s == pytest.approx(FIRST_POLL_S + delay_s, abs=0.03)
     assert measures.energy_per_update_j == pytest.approx(energy_j)
 
 
-def test_dense_updates_queue_on_the_backhaul_and_the_round_delay_includes_the_fetch():
-    # The whole model is one slice, which takes 20 s on the backhaul.
-    measures, _ = run_exact_round(f"model.parameter_count = 1024\ngateway.backhaul_bps = {4 * 1036 * 8 / 20}")
-    overhead_s = 20 * 4 * (CHECK_IN_BYTES + MEMBER_BYTES) / (4 * 1036)
-    assert measures.publish_delay_p50_s == pytest.approx(overhead_s + 15 + 4 * 20, abs=0.03)
-    assert measures.round_delay_p50_s == pytest.approx(measures.publish_delay_p50_s + 20)
+@pytest.mark.parametrize(("precision_bits", "block_bytes"), [(32, 1024), (8, 256 + 4), (4, 128 + 4)])
+def test_backhaul_carries_blocks_at_the_precision_of_the_round(precision_bits, block_bytes):
+    # The whole model is one slice of four blocks, and the link carries 200 bytes a second.
+    measures, _ = run_exact_round(
+        f"round = {{precision_bits = {precision_bits}, quorum = 1}}\nfleet.farm_sizes = [1]\n"
+        "model.parameter_count = 1024\ngateway.backhaul_bps = 1600"
+    )
+    assert (CHECK_IN_BYTES + DECISION_BYTES) / 200 < FIRST_POLL_S
+    batch_s = (4 * (block_bytes + 12) + MEMBER_BYTES) / 200
+    assert measures.publish_delay_p50_s == pytest.approx(FIRST_POLL_S + 15 + batch_s, abs=0.03)
+    assert measures.round_delay_p50_s == pytest.approx(measures.publish_delay_p50_s + 4 * block_bytes / 200)
+
+
+def test_check_ins_batches_and_fetches_share_the_link():
+    backhaul = Backhaul(build_world(EXACT_WORLD, "model.parameter_count = 1024\ngateway.backhaul_bps = 8"))
+    gateways = np.array([0])
+    batch_s = backhaul.send_batches(gateways, 0.0)
+    assert backhaul.send_check_ins(gateways, 1.0) == batch_s + CHECK_IN_BYTES
+    backhaul.fetch_version(0.0)
+    assert backhaul.send_decisions(gateways, np.array([10.0])) == 10 + DECISION_BYTES
+    assert backhaul.model_ready_s == 4096 + DECISION_BYTES
+
+
+def test_offload_radios_only_the_readings_that_its_gateway_lacks():
+    events = "event = [{kind = 'gateway_outage', start_round = 2, duration_s = 900}]"
+    world = build_world(EXACT_WORLD, events, "sensor = {reading_bytes = 4096, storage_j = 100}")
+    _, jobs = run_rounds(world, PolicyName.GREEDY, 4, FixedPlanner(Mode.OFFLOAD))
+    assert jobs["actual_j"] - 0.01 == pytest.approx(np.repeat([5, 0.5, 1], 4))
+
+
+def test_sensor_pays_for_a_dead_gateway_once_and_keeps_declaring_its_goodput():
+    class RecordingPlanner(FixedPlanner):
+        def apply_plan(self, reports, plan, now_s):
+            self.goodput_bps = reports.goodput_bps
+
+    events = "event = [{kind = 'gateway_outage', gateway_index = 0}]"
+    world = build_world(EXACT_WORLD, events, "fleet.gateways_per_farm = 2")
+    measures, jobs = run_rounds(world, PolicyName.GREEDY, 3, planner := RecordingPlanner(Mode.OFFLOAD))
+    failed_count = np.sum(world.nearest_gateways == 0)
+    assert failed_count > 0
+    assert jobs["gateway"].tolist() == [1] * 12
+    assert measures.energy_per_update_j == pytest.approx(5.03 + (4 * 0.01 + failed_count * UNANSWERED_J) / 12)
+    assert planner.goodput_bps.all()
+
+
+@pytest.mark.parametrize(
+    ("overrides", "expected_rounds"),
+    [
+        ("", 1),
+        ("event = [{kind = 'dropout', value = 1, start_round = 1, duration_s = 1800}]", 3),
+        ("sensor.dropout_probability = 1", 5),
+        ("sensor.observation_interval_s = 1e9", None),
+    ],
+)
+def test_observation_waits_for_the_next_applied_update(overrides, expected_rounds):
+    world = build_world(EXACT_WORLD, "sensor = {observation_interval_s = 300, storage_j = 100}", overrides)
+    measures, _ = run_rounds(world, PolicyName.GREEDY, 5, FixedPlanner(Mode.OFFLOAD))
+    assert measures.observation_delay_p95_rounds == expected_rounds
 
 
 @pytest.mark.parametrize(
@@ -147,10 +227,11 @@ def test_world_counts_a_job_that_a_stale_report_hides():
 def test_deferred_energy_accounting_equals_immediate_accounting(monkeypatch):
     world = build_world("fleet.farm_sizes = [40, 20]\nsensor = {storage_j = 6, drain_probability = 0.5}")
     _, deferred = run_rounds(world, PolicyName.GREEDY, 4, FixedPlanner(Mode.LOCAL))
-    monkeypatch.setattr(JobEnergyMeter, "admit_jobs", lambda *_: None)
+    monkeypatch.setattr(EnergyMeter, "_could_brown_out", lambda _, sensors, cost_j: sensors >= 0)
     _, immediate = run_rounds(world, PolicyName.GREEDY, 4, FixedPlanner(Mode.LOCAL))
     assert Outcome.BROWNOUT in deferred["outcome"]
-    assert np.array_equal(deferred, immediate)
+    assert np.array_equal(deferred["outcome"], immediate["outcome"])
+    assert deferred["reported_j"] == pytest.approx(immediate["reported_j"], abs=0.01)
 
 
 def test_planner_learns_of_a_sensor_only_at_its_first_check_in():

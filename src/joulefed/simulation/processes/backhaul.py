@@ -24,7 +24,6 @@ class SimulatedBackhaul:
         self._clock = clock
         self._reporter = reporter
         self._scale = world.events.backhaul_scale
-        self._farm = world.gateways.farm.item(gateway)
         self._byte_s = 8 / world.gateways.backhaul_bps.item(gateway)
         self._latency_s = world.gateways.backhaul_rtt_s.item(gateway) / 2
         self._free_at_s: defaultdict[type, float] = defaultdict(float)
@@ -44,7 +43,9 @@ class SimulatedBackhaul:
         if (now_s := self._clock.get_time()) < 0:
             return
         start_s = max(now_s, self._free_at_s[type(message)])
-        end_s = self._scale.find_finish_time(self._farm, start_s, len(encode_message(message)) * self._byte_s)
+        end_s = self._scale.find_finish_time(
+            self._gateway, start_s, len(encode_message(message)) * self._byte_s
+        )
         self._free_at_s[type(message)] = end_s
         await self._clock.sleep_until(end_s + self._latency_s)
 

@@ -121,7 +121,7 @@ class Collector:
             return []
         world, clock = self._world, self._clock
         published_s = clock.convert_unix_time(summary.opened_unix_s) + summary.publish_delay_s
-        is_up = world.events.gateway_power.get_values(world.gateways.farm, published_s)
+        is_up = world.events.gateway_power.get_values(np.arange(len(world.gateways.ids)), published_s)
         held_unix_s = self._held_unix_s[summary.version]
         return [
             (held_unix_s.get(gateway, math.inf) - summary.opened_unix_s) * clock.time_scale

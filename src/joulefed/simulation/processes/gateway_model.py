@@ -59,7 +59,7 @@ class SimulatedGateway(GatewayHooks):
         await self._clock.is_started.wait()
         now_s = self._clock.get_time()
         times_s = [now_s, *power.list_changes(now_s, math.inf)]
-        matches_s = (time_s for time_s in times_s if power.get_value(self._farm, time_s) == is_on)
+        matches_s = (time_s for time_s in times_s if power.get_value(self._gateway, time_s) == is_on)
         await self._clock.sleep_until(next(matches_s, math.inf))
 
     async def _follow_capacity(self, daemon: Gateway) -> None:

@@ -11,6 +11,7 @@ import numpy as np
 
 from joulefed.planner.types import Floats, Indexes, Records
 from joulefed.protocol.outcomes import Mode
+from joulefed.simulation.reporting.observations import ObservationDelays
 from joulefed.simulation.reporting.statistics import compute_percentile, rank_within_groups
 from joulefed.simulation.world.model import World
 from joulefed.simulation.world.scenario import get_bounds
@@ -52,7 +53,7 @@ class RoundResult:
     quorum: int
     publish_delay_s: float | None  # None if the round was abandoned.
     round_delay_s: float | None
-    message_energy_j: float  # Sensor energy that no job's `actual_j` includes: check-ins and polls.
+    message_energy_j: float  # Sensor energy that no job's `actual_j` includes: check-ins, polls, listening.
     jobs: Records  # JOB_DTYPE, in order of assignment.
 
 
@@ -89,6 +90,7 @@ class Measures(msgspec.Struct, frozen=True):
     job_brownout_count: int
     daily_coverage: float | None
     daily_farm_coverage: float | None  # The same as `daily_coverage`, for farms with an eligible sensor.
+    observation_delay_p95_rounds: float | None
     budget_violation_count: int
     capacity_violation_count: int
     max_gateway_job_count: int
@@ -114,10 +116,11 @@ class MeasureRecorder:
         self._coverages: list[tuple[float, float]] = []
         self._job_counts: Indexes | None = None
         self._oscillations: list[float] = []
+        self._observation_delays = ObservationDelays(world)
 
     def add_round(self, result: RoundResult) -> None:
         jobs = result.jobs
-        applied = jobs["sensor"][jobs["outcome"] == Outcome.APPLIED]
+        applied = jobs[jobs["outcome"] == Outcome.APPLIED]
         offloads = jobs[jobs["mode"] == Mode.OFFLOAD]
         job_counts = np.bincount(offloads["gateway"], minlength=len(self._world.gateways.ids))
         if self._job_counts is not None:
@@ -143,7 +146,8 @@ class MeasureRecorder:
             )
         )
         self._recent_jobs.append(jobs)
-        self._has_applied[applied] = True
+        self._has_applied[applied["sensor"]] = True
+        self._observation_delays.record_updates(applied["sensor"], applied["reported_s"], result.round_index)
         if len(self.rounds) % ROUNDS_PER_DAY == 0:
             self._coverages += self._compute_coverage(ROUNDS_PER_DAY)
             self._has_applied[:] = False
@@ -175,6 +179,7 @@ class MeasureRecorder:
             job_brownout_count=sum(entry.job_brownout_count for entry in rounds),
             daily_coverage=coverage,
             daily_farm_coverage=farm_coverage,
+            observation_delay_p95_rounds=self._observation_delays.compute_percentile(95, len(rounds)),
             budget_violation_count=sum(entry.budget_violation_count for entry in rounds),
             capacity_violation_count=sum(entry.capacity_violation_count for entry in rounds),
             max_gateway_job_count=max((entry.max_gateway_job_count for entry in rounds), default=0),

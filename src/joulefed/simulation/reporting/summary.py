@@ -19,6 +19,7 @@ MEASURE_FORMATS = {
     "job_brownout_count": ("brown-outs during a job", ","),
     "daily_coverage": ("daily coverage of sensors", ".1%"),
     "daily_farm_coverage": ("daily coverage of farms", ".1%"),
+    "observation_delay_p95_rounds": ("observation delay p95 (rounds)", ".0f"),
     "budget_violation_count": ("budget violations", ","),
     "capacity_violation_count": ("capacity violations", ","),
     "max_gateway_job_count": ("most jobs on one gateway", ","),

@@ -3,62 +3,96 @@
 import numpy as np
 
 from joulefed.planner.types import Floats, Indexes
+from joulefed.protocol.sensor_timing import INITIAL_LATENCY_S
 from joulefed.simulation.world.model import World
 
-CHECK_IN_BYTES = 60  # Of one check-in, and of its decision.
+CHECK_IN_BYTES = 60
+DECISION_BYTES = 36
+LOST_JOB_BYTES = 16
 MEMBER_BYTES = 24  # Of one member of a batch.
-BLOCK_HEADER_BYTES = 12  # Of a block's index and weight.
+BLOCK_HEADER_BYTES = 12  # Of a block's index and weight in a batch.
+BLOCK_SCALE_BYTES = 4  # Of a block with fewer than 32 bits per parameter.
 
 
 class Backhaul:
-    """Each gateway's link. Check-ins, batches and model fetches are separate streams, each FIFO."""
+    """Each gateway's link. Each direction is FIFO, except that decisions interrupt a fetch."""
 
     def __init__(self, world: World) -> None:
         self._world = world
+        self._byte_s = 8 / world.gateways.backhaul_bps
         self.latency_s: Floats = world.gateways.backhaul_rtt_s / 2
-        self.model_ready_s: Floats = np.zeros(len(self.latency_s))  # When each holds the newest version.
-        self._batches_sent_s = np.zeros(len(self.latency_s))
-        self._check_ins_sent_s = np.zeros(len(self.latency_s))
+        gateway_count, scenario = len(self.latency_s), world.scenario
+        self.decision_latency_s = np.full(gateway_count, INITIAL_LATENCY_S)  # Each gateway's own estimate.
+        self.model_ready_s: Floats = np.zeros(gateway_count)  # When each holds the newest version.
+        self._uplink_free_s = np.zeros(gateway_count)
+        self._downlink_free_s = np.zeros(gateway_count)
+        bits = scenario.round.precision_bits
+        self._block_bytes = scenario.model.block_size * bits / 8 + BLOCK_SCALE_BYTES * (bits < 32)
+
+    def send_check_ins(self, gateways: Indexes, now_s: float) -> Floats:
+        """Return when check-ins reach the coordinator if `gateways`, one per check-in, send them now."""
+        return self._send_messages(
+            self._uplink_free_s, gateways, CHECK_IN_BYTES * _count_equal(gateways), now_s
+        )
+
+    def send_lost_jobs(self, gateways: Indexes, now_s: float) -> Floats:
+        return self._send_messages(
+            self._uplink_free_s, gateways, LOST_JOB_BYTES * _count_equal(gateways), now_s
+        )
 
     def send_batches(self, gateways: Indexes, now_s: float) -> Floats:
         """Return when updates reach the coordinator if `gateways`, one per update, seal them at `now_s`."""
-        member_counts = np.bincount(gateways)[gateways]
-        byte_counts = self._compute_block_bytes(member_counts) + MEMBER_BYTES * member_counts
-        return self._send_on_stream(self._batches_sent_s, gateways, byte_counts, now_s)
-
-    def send_decisions(self, gateways: Indexes, now_s: float) -> Floats:
-        """Return when the decisions that are committed at `now_s` reach `gateways`, one per check-in."""
-        byte_counts = CHECK_IN_BYTES * np.bincount(gateways)[gateways].astype(np.float64)
-        return self._send_on_stream(self._check_ins_sent_s, gateways, byte_counts, now_s)
-
-    def discard_check_ins(self) -> None:
-        """Drop the check-ins that are still queued, as their senders have timed out."""
-        self._check_ins_sent_s[:] = 0
-
-    def fetch_version(self, published_s: float) -> None:
-        """Set `model_ready_s` for a new version: a notification, a request, then the farm's blocks."""
-        world = self._world
-        byte_counts = self._compute_block_bytes(world.farms.sensor_count[world.gateways.farm])
-        requested_s = published_s + 2 * self.latency_s
-        self.model_ready_s = self._send_on_stream(
-            requested_s, np.arange(len(byte_counts)), byte_counts, published_s
+        member_counts = _count_equal(gateways)
+        byte_counts = (self._block_bytes + BLOCK_HEADER_BYTES) * self._count_blocks(member_counts)
+        return self._send_messages(
+            self._uplink_free_s, gateways, byte_counts + MEMBER_BYTES * member_counts, now_s
         )
 
-    def _compute_block_bytes(self, slice_counts: Indexes) -> Floats:
-        """Return the expected bytes of the distinct blocks of so many slices."""
+    def send_decisions(self, gateways: Indexes, committed_s: Floats) -> Floats:
+        """Return when the decisions that are committed at `committed_s` reach `gateways`."""
+        byte_counts = DECISION_BYTES * _count_equal(gateways)
+        if len(rows := np.flatnonzero(self.model_ready_s[gateways] > committed_s + self.latency_s[gateways])):
+            self._send_messages(self.model_ready_s, gateways[rows], byte_counts[rows], 0.0)
+        return self._send_messages(self._downlink_free_s, gateways, byte_counts, committed_s)
+
+    def discard_messages(self) -> None:
+        """Drop the check-ins, decisions and batches of the last round that are still queued."""
+        self._uplink_free_s[:] = self._downlink_free_s[:] = 0
+
+    def fetch_version(self, published_s: float) -> None:
+        """Set `model_ready_s` for a new version: a notification, a request, then the farm's blocks.
+
+        A gateway that is behind fetches the step after the earlier ones, or a full copy if that is faster.
+        """
+        world = self._world
+        block_counts = self._count_blocks(world.farms.sensor_count[world.gateways.farm].astype(np.float64))
+        gateways = np.arange(len(block_counts))
+        requested_s = np.maximum(published_s + 2 * self.latency_s, self._downlink_free_s)
+        step_s = self._send_messages(
+            self.model_ready_s - self.latency_s, gateways, self._block_bytes * block_counts, requested_s
+        )
+        copy_s = self._send_messages(requested_s, gateways, world.scenario.block_bytes * block_counts, 0.0)
+        self.model_ready_s[:] = np.minimum(step_s, copy_s)
+
+    def _count_blocks(self, slice_counts: Floats) -> Floats:
+        """Return the expected number of distinct blocks in so many slices."""
         scenario = self._world.scenario
         pool_size = scenario.model.layout.block_count - 1
         miss_probability = 1 - (scenario.slice_block_count - 1) / max(pool_size, 1)
         block_counts: Floats = 1 + pool_size * (1 - miss_probability**slice_counts)
-        return (scenario.block_bytes + BLOCK_HEADER_BYTES) * block_counts
+        return block_counts
 
-    def _send_on_stream(self, free_s: Floats, gateways: Indexes, byte_counts: Floats, now_s: float) -> Floats:
-        """Return the arrival of one message per distinct gateway, and advance the stream's `free_s`."""
-        columns = self._world.gateways
+    def _send_messages(
+        self, free_s: Floats, gateways: Indexes, byte_counts: Floats, ready_s: Floats | float
+    ) -> Floats:
+        """Return the arrival of one message per distinct gateway, and advance the link's `free_s`."""
         sent_s = self._world.events.backhaul_scale.find_finish_times(
-            columns.farm[gateways],
-            np.maximum(free_s[gateways], now_s),
-            8 * byte_counts / columns.backhaul_bps[gateways],
+            gateways, np.maximum(free_s[gateways], ready_s), byte_counts * self._byte_s[gateways]
         )
         free_s[gateways] = sent_s
         return sent_s + self.latency_s[gateways]
+
+
+def _count_equal(gateways: Indexes) -> Floats:
+    """Return, for each element, how many elements name the same gateway."""
+    return np.bincount(gateways)[gateways].astype(np.float64)

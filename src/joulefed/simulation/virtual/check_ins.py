@@ -1,93 +1,130 @@
-"""The sensors' check-ins and polls during one round, in virtual time."""
+"""The gateways' side of check-ins and polls during one round, in virtual time.
+
+It is the array form of gateway/backhaul/decisions.py. Both take their times from protocol/sensor_timing.py.
+"""
 
 import numpy as np
 
-from joulefed.planner.types import REPORT_DTYPE, Floats, Indexes, Reports
+from joulefed.planner.types import REPORT_DTYPE, Floats, Indexes, Records, Reports
+from joulefed.protocol.outcomes import Mode
+from joulefed.protocol.sensor_timing import choose_poll_time, update_latency
+from joulefed.simulation.virtual.backhaul import Backhaul
 from joulefed.simulation.virtual.due_queue import DueQueue
-from joulefed.simulation.world.energy import EnergyLedger
+from joulefed.simulation.virtual.energy_meter import EnergyMeter
+from joulefed.simulation.virtual.sensor_messages import CheckInSender
+from joulefed.simulation.virtual.sensor_state import SensorState
 from joulefed.simulation.world.model import World
 
-MIN_RETRY_DELAY_S = 5.0
-MAX_RETRY_DELAY_S = 120.0
 
+class CheckInRelay:
+    """Answers each request at once, forwards the report, and keeps the decision until the sensor polls.
 
-class CheckInQueue:
-    """When each sensor next sends its report of the round. A poll repeats the report, with a higher age."""
+    A poll repeats the report, with a higher age. Every state array is indexed by sensor.
+    """
 
     def __init__(
-        self, world: World, ledger: EnergyLedger, round_index: int, keyed_boot_counts: Indexes
+        self, world: World, state: SensorState, meter: EnergyMeter, backhaul: Backhaul, round_index: int
     ) -> None:
-        """`keyed_boot_counts` holds the boot in which each sensor last rekeyed, and is updated in place."""
-        self._keyed_boot_counts = keyed_boot_counts
         self._world = world
-        self._ledger = ledger
+        self._state = state
+        self._backhaul = backhaul
+        self._round_index = round_index
+        self._interval_s = world.scenario.round.batch_interval_s
+        self._end_s = (round_index + 1) * world.period_s
         self.times = world.draw_report_times(round_index)
-        self._latency_s = world.gateways.backhaul_rtt_s[world.nearest_gateways] / 2
-        self._retry_delay_s = np.zeros(len(world.all_sensors))
-        self._has_reported = np.zeros(len(world.all_sensors), dtype=np.bool_)
-        self.has_browned_out = np.zeros(len(world.all_sensors), dtype=np.bool_)
-        self.message_energy_j = 0.0
-        self._polls = DueQueue()
-        self._arrival_s = np.full(len(world.all_sensors), np.inf)
-        self._goodput_bps = np.zeros(world.sensors.goodput_bps.shape)
-        # No decision affects a first check-in, so all of them are sent at once.
+        self.sender = CheckInSender(world, state, meter, round_index)
+        self._unsent, self._arrivals = DueQueue(), DueQueue()
+        sensor_count, ledger = len(world.all_sensors), meter.ledger
+        self._gateways = np.full(sensor_count, -1)  # The gateway that holds the sensor's report.
+        self._outage_s = np.full(sensor_count, np.inf)  # When it next loses power, and with it the report.
+        self._send_by_s = np.zeros(sensor_count)  # When it expects to send the report, at the latest.
+        self._sent_s = np.zeros(sensor_count)  # When it last sent the report.
+        self._decided_s = np.full(sensor_count, np.inf)  # When it receives the decision.
+        self._wake_s = np.zeros(sensor_count)  # The decision's time, by the gateway's clock.
+        self._has_job = np.zeros(sensor_count, dtype=np.bool_)
         ledger.advance_time(world.all_sensors, self.times.wake_s)
-        self._rows = np.zeros(len(world.all_sensors), dtype=REPORT_DTYPE)
-        self._rows["sensor"] = world.all_sensors
-        self._rows["gateway"] = world.nearest_gateways
-        self._rows["boot_count"] = ledger.boot_count
-        self._rows["sequence"] = round_index + 1
-        self._rows["energy_j"], self._rows["last_job_round_id"] = ledger.get_report(
-            world.all_sensors, round_index
-        )
-        self._rows["has_labels"] = 1
+        self.reported_j, self._last_job_round_ids = ledger.get_report(world.all_sensors, round_index)
+        self._boot_counts = ledger.boot_count.copy()
+        self._observation_tags = world.count_observations(world.all_sensors, self.times.wake_s)
         live = np.flatnonzero(ledger.is_live)
-        self._send_reports(live, self.times.wake_s[live], np.inf)
+        self.sender.requests.push_events(live, self.times.wake_s[live])
 
     def get_next_time(self) -> float:
-        """Return when the next check-in would reach the coordinator without a batching wait."""
-        return min(float(self._arrival_s.min()), self._polls.next_due_s)
+        arrival_s = self._arrivals.next_due_s - self._interval_s
+        return min(self.sender.requests.next_due_s, self._unsent.next_due_s, arrival_s)
 
-    def schedule_polls(self, sensors: Indexes, send_s: Floats) -> None:
-        """Have `sensors` send their reports again at `send_s`, where that is finite."""
-        is_scheduled = np.isfinite(send_s)
-        self._polls.push_events(sensors[is_scheduled], (send_s + self._latency_s[sensors])[is_scheduled])
+    def answer_requests(self, now_s: float, closed_s: float) -> tuple[Indexes, Floats]:
+        """Answer the requests that are due by `now_s`. Return the sensors that get a job, and its start."""
+        sensors, asked_s = self.sender.send_requests(now_s)
+        gateways = self._state.relay_gateways[sensors]
+        is_known = (self._gateways[sensors] == gateways) & (asked_s < self._outage_s[sensors])
+        is_open = asked_s < closed_s + self._backhaul.latency_s[gateways]
+        is_decided = is_known & (self._decided_s[sensors] <= asked_s)
+        wake_s = np.where(is_decided, np.maximum(self._wake_s[sensors], asked_s), asked_s)
+        gets_job = is_open & is_decided & self._has_job[sensors]
+        must_poll = is_open & ~gets_job & (wake_s < np.inf)
+        if len(rows := np.flatnonzero(~is_known | (must_poll & is_decided))):
+            self._hold_reports(sensors[rows], asked_s[rows], wake_s[rows], now_s)
+        polling = sensors[must_poll]
+        latency_s = self._backhaul.decision_latency_s[gateways[must_poll]]
+        self.sender.requests.push_events(
+            polling,
+            choose_poll_time(self._send_by_s[polling], latency_s, asked_s[must_poll]),
+        )
+        return sensors[gets_job], wake_s[gets_job]
 
-    def collect_reports(self, now_s: float, closed_s: float) -> Reports | None:
-        """Return the check-ins that reach the coordinator by `now_s`. The round closed at `closed_s`."""
-        if self._polls.next_due_s <= now_s:
-            sensors, arrival_s = self._polls.pop_due(now_s)
-            self._send_reports(sensors, arrival_s - self._latency_s[sensors], closed_s)
-        if not len(sensors := np.flatnonzero(self._arrival_s <= now_s)):
+    def forward_reports(self, now_s: float, closed_s: float) -> None:
+        """Send each gateway's due reports as one batch. After the close, it sends no report twice."""
+        if self._unsent.next_due_s <= now_s:
+            sensors, _ = self._unsent.pop_due(now_s)
+            is_open = now_s < closed_s + self._backhaul.latency_s[self._gateways[sensors]]
+            is_first = self._sent_s[sensors] == 0
+            sensors = sensors[(is_open | is_first) & (now_s < self._outage_s[sensors])]
+            self._sent_s[sensors] = now_s
+            arrival_s = self._backhaul.send_check_ins(self._gateways[sensors], now_s)
+            is_delivered = arrival_s < self._outage_s[sensors]
+            self._arrivals.push_events(sensors[is_delivered], arrival_s[is_delivered])
+
+    def collect_reports(self, now_s: float) -> tuple[Reports, Floats] | None:
+        """Return the reports that reach the coordinator before the next interval ends, and when each does."""
+        if self._arrivals.next_due_s > now_s + self._interval_s:
             return None
-        self._arrival_s[sensors] = np.inf
-        rows = self._rows.take(sensors)
-        rows["age_s"] = np.maximum(now_s - self._latency_s[sensors] - self.times.measured_s[sensors], 0)
-        return Reports(rows, self._goodput_bps.take(sensors, axis=0))
+        sensors, arrival_s = self._arrivals.pop_due(now_s + self._interval_s)
+        # A sensor that has changed its gateway can have two reports in transit.
+        sensors, first_rows = np.unique(sensors, return_index=True)
+        gateways = self._gateways[sensors]
+        missing_bytes = self._state.count_missing_bytes(sensors, gateways, self._round_index)
+        columns = {
+            "sensor": sensors,
+            "gateway": gateways,
+            "boot_count": self._boot_counts[sensors],
+            "sequence": self._round_index + 1,
+            "energy_j": self.reported_j[sensors],
+            "age_s": self._sent_s[sensors] - self.times.measured_s[sensors],
+            "last_job_round_id": self._last_job_round_ids[sensors],
+            "has_labels": 1,
+            "observation_tag": self._observation_tags[sensors],
+            "missing_bytes": np.maximum(missing_bytes, 1),  # 0 would mean all of `raw_bytes`.
+        }
+        rows = np.empty(len(sensors), dtype=REPORT_DTYPE)
+        for name in REPORT_DTYPE.names or ():
+            rows[name] = columns[name]
+        return Reports(rows, self._world.get_goodput(sensors, self._sent_s[sensors])), arrival_s[first_rows]
 
-    def _send_reports(self, sensors: Indexes, send_s: Floats, closed_s: float) -> None:
-        world, farms = self._world, self._world.sensors.farm[sensors]
-        self._goodput_bps[sensors] = goodput_bps = world.get_goodput(sensors, send_s)
-        # An outage also sets `backhaul_scale` to 0.
-        is_reachable = goodput_bps.any(axis=1) & (world.events.backhaul_scale.get_values(farms, send_s) > 0)
-        # A sensor that gets no answer tries each gateway of its farm.
-        message_counts = np.where(is_reachable, 1, (world.sensors.goodput_bps[sensors] > 0).sum(axis=1))
-        boot_counts = self._ledger.boot_count[sensors]
-        is_rekeying = is_reachable & (boot_counts != self._keyed_boot_counts[sensors])
-        self._keyed_boot_counts[sensors[is_rekeying]] = boot_counts[is_rekeying]
-        message_counts += is_rekeying
-        message_j = world.sensors.message_j[sensors] * message_counts
-        spent_j, lost_s = self._ledger.consume_energy(sensors, send_s, message_j=message_j)
-        self.message_energy_j += float(spent_j.sum())
-        is_live = np.isinf(lost_s)
-        self.has_browned_out[sensors] = ~is_live
-        if (must_retry := is_live & ~is_reachable).any():
-            retrying = sensors[must_retry]
-            delay_s = np.clip(2 * self._retry_delay_s[retrying], MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S)
-            self._retry_delay_s[retrying] = delay_s
-            self.schedule_polls(retrying, send_s[must_retry] + delay_s)
-        # After the close, a gateway answers a poll itself.
-        is_relayed = is_live & is_reachable & ~(self._has_reported[sensors] & (send_s > closed_s))
-        relayed = sensors[is_relayed]
-        self._has_reported[relayed] = True
-        self._arrival_s[relayed] = send_s[is_relayed] + self._latency_s[relayed]
+    def receive_decisions(self, decisions: Records, now_s: float, committed_s: Floats) -> None:
+        """Send to the gateways the `decisions` (DECISION_DTYPE) that were made at `now_s`."""
+        sensors = decisions["sensor"].copy()
+        gateways, latency_s = self._gateways[sensors], self._backhaul.decision_latency_s
+        self._decided_s[sensors] = received_s = self._backhaul.send_decisions(gateways, committed_s)
+        self._wake_s[sensors] = received_s + np.maximum(decisions["wake_at_s"] - now_s, 0)
+        self._has_job[sensors] = decisions["mode"] != Mode.SIT_OUT.value
+        latency_s[gateways] = update_latency(latency_s[gateways], received_s - self._sent_s[sensors])
+
+    def _hold_reports(self, sensors: Indexes, asked_s: Floats, due_s: Floats, now_s: float) -> None:
+        """Have each report enter a batch at `due_s`. The current batch leaves at `now_s`."""
+        power = self._world.events.gateway_power
+        self._gateways[sensors] = gateways = self._state.relay_gateways[sensors]
+        self._outage_s[sensors] = power.find_next_zero(gateways, asked_s, self._end_s)
+        self._send_by_s[sensors] = np.where(due_s <= now_s, now_s, due_s + self._interval_s)
+        self._decided_s[sensors] = np.inf
+        self._unsent.push_events(sensors, due_s)

@@ -38,11 +38,14 @@ class VirtualGateways:
         self._offload_counts = np.zeros(len(columns.ids), dtype=np.int64)
         self._queued_counts = np.zeros(len(columns.ids), dtype=np.int64)
         self._job_s = columns.job_cpu_s.copy()
-        self.unsealed = DueQueue()
+        self._unsealed, self._losses = DueQueue(), DueQueue()
         self.job_gateways: Indexes = np.zeros(sensor_count, dtype=np.int64)  # By sensor.
         # By sensor: unless the gateway learns of the close before this time, it stores the update.
         self._irrevocable_s = np.full(sensor_count, np.inf)
         self.model_ready_s = backhaul.model_ready_s
+
+    def get_next_time(self) -> float:
+        return min(self._unsealed.next_due_s, self._losses.next_due_s)
 
     def count_offloads(self, gateways: Indexes, capacities: Indexes) -> None:
         """Count newly assigned offloads, which slow a gateway's jobs once they exceed its capacity."""
@@ -73,19 +76,24 @@ class VirtualGateways:
         self, sensors: Indexes, stored_s: Floats, irrevocable_s: Floats | float = -np.inf
     ) -> None:
         self._irrevocable_s[sensors] = irrevocable_s
-        self.unsealed.push_events(sensors, stored_s)
+        self._unsealed.push_events(sensors, stored_s)
 
     def select_stored_updates(self, sensors: Indexes) -> Indexes:
         """Return those of `sensors` whose job yields an update, given that the close drops queued jobs."""
         return sensors[self._irrevocable_s[sensors] < self.get_close_times(self.job_gateways[sensors])]
 
     def report_lost_jobs(self, sensors: Indexes, detected_s: Floats) -> None:
-        self._round.receive_losses(sensors, detected_s + self._backhaul.latency_s[self.job_gateways[sensors]])
+        self._losses.push_events(sensors, detected_s)
 
     def send_batches(self, now_s: float) -> None:
-        """Seal each gateway's stored updates into one batch."""
-        if self.unsealed.next_due_s <= now_s:
-            sensors, _ = self.unsealed.pop_due(now_s)
+        """Seal each gateway's stored updates into one batch, and report its lost jobs."""
+        if self._losses.next_due_s <= now_s:
+            sensors, _ = self._losses.pop_due(now_s)
+            self._round.receive_losses(
+                sensors, self._backhaul.send_lost_jobs(self.job_gateways[sensors], now_s)
+            )
+        if self._unsealed.next_due_s <= now_s:
+            sensors, _ = self._unsealed.pop_due(now_s)
             sensors = self.select_stored_updates(sensors)
             self._round.receive_updates(
                 sensors, self._backhaul.send_batches(self.job_gateways[sensors], now_s)

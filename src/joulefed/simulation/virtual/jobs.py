@@ -4,27 +4,38 @@ import numpy as np
 
 from joulefed.planner.types import Floats, Indexes, Mask, Records
 from joulefed.protocol.outcomes import Mode
+from joulefed.protocol.sensor_timing import increase_retry_delay
 from joulefed.simulation.reporting.measures import Outcome
 from joulefed.simulation.virtual.due_queue import DueQueue
+from joulefed.simulation.virtual.energy_meter import EnergyMeter
 from joulefed.simulation.virtual.gateways import VirtualGateways
-from joulefed.simulation.virtual.job_energy import JobEnergyMeter
+from joulefed.simulation.virtual.sensor_state import SensorState
 from joulefed.simulation.world.model import DOWNLOAD, TRAINING, UPLOAD, World
 
 # A gateway reports an upload as lost this long, plus half its airtime, after it is due.
-LOSS_DETECTION_S = 2.0
+LOSS_DETECTION_S = 4.0
 
 
 class JobRunner:
     """Runs each job from the moment at which its sensor hears the decision, until `end_s` at the latest."""
 
     def __init__(
-        self, world: World, round_index: int, meter: JobEnergyMeter, gateways: VirtualGateways, end_s: float
+        self,
+        world: World,
+        round_index: int,
+        state: SensorState,
+        meter: EnergyMeter,
+        gateways: VirtualGateways,
+        end_s: float,
     ) -> None:
         self._world = world
         self._noise = world.draw_job_noise(round_index)
+        self._round_index = round_index
+        self._state = state
         self._meter = meter
         self._gateways = gateways
         self._end_s = end_s
+        self._deadline_s = round_index * world.period_s + world.scenario.round.deadline_s
         scales = world.events.link_scale.list_values(round_index * world.period_s, end_s)
         self._lowest_link_scale = scales.min(axis=0, where=scales > 0, initial=1.0)
         self._link_changes_s = world.events.link_scale.list_changes(round_index * world.period_s, end_s)
@@ -34,6 +45,7 @@ class JobRunner:
         self._next_transfer = np.zeros(sensor_count, dtype=np.int8)
         self._durations_s = np.zeros((sensor_count, 3))
         self._dropout_after_s = np.zeros(sensor_count)  # The remaining active time of a job that drops out.
+        self._retry_delay_s = np.zeros(sensor_count)
         self._link_cut_s = np.full(sensor_count, np.inf)
         self.outage_s = np.full(sensor_count, np.inf)  # The start of the next outage of the job's gateway.
         self.ended_s = np.full(sensor_count, -np.inf)  # The end of the last activity of a started job.
@@ -42,28 +54,39 @@ class JobRunner:
     def get_next_time(self) -> float:
         return min(self._airtime_requests.next_due_s, self._downloads.next_due_s)
 
-    def start_jobs(self, decisions: Records, start_s: Floats, now_s: float) -> None:
-        """Start the jobs of `decisions` (DECISION_DTYPE), whose sensors wake at `start_s`."""
-        world, noise = self._world, self._noise
-        sensors, gateways = decisions["sensor"].copy(), decisions["gateway"].copy()
-        farms = world.sensors.farm[sensors]
-        if (is_foreign := (world.gateways.farm[gateways] != farms) | (gateways < 0)).any():
+    def record_assignments(self, assignments: Records) -> None:
+        """Record the mode and gateway of `assignments` (DECISION_DTYPE), which start when collected."""
+        world, sensors, gateways = self._world, assignments["sensor"], assignments["gateway"]
+        if (
+            is_foreign := (world.gateways.farm[gateways] != world.sensors.farm[sensors]) | (gateways < 0)
+        ).any():
             raise ValueError(f"sensors {sensors[is_foreign]} were assigned gateways outside their farms")
         self._gateways.job_gateways[sensors] = gateways
-        self._is_local[sensors] = is_local = decisions["mode"] == Mode.LOCAL.value
+        self._is_local[sensors] = assignments["mode"] == Mode.LOCAL.value
+
+    def start_jobs(self, sensors: Indexes, start_s: Floats, now_s: float) -> None:
+        """Start the jobs of `sensors`, which wake at `start_s`."""
+        world, noise = self._world, self._noise
+        gateways, is_local = self._gateways.job_gateways[sensors], self._is_local[sensors]
+        farms = world.sensors.farm[sensors]
         self._next_transfer[sensors] = np.where(is_local, DOWNLOAD, UPLOAD)
         goodput_bps = world.sensors.goodput_bps[sensors, world.gateways.slot[gateways]]
-        durations_s = world.compute_phase_durations(sensors, is_local, goodput_bps)
+        missing_bytes = self._state.count_missing_bytes(sensors, gateways, self._round_index)
+        durations_s = world.compute_phase_durations(sensors, is_local, goodput_bps, missing_bytes)
         durations_s *= noise.cost_factor[sensors, None]
         self._durations_s[sensors] = durations_s
         cost_j = np.vecdot(durations_s, world.phase_power_w[sensors]) / self._lowest_link_scale[farms]
+        self.outage_s[sensors] = outage_s = world.events.gateway_power.find_next_zero(
+            gateways, now_s, self._end_s
+        )
+        cost_j[(outage_s < np.inf) | (is_local & (start_s < self._gateways.model_ready_s[gateways]))] = (
+            np.inf
+        )  # Retries.
         self._meter.admit_jobs(sensors, cost_j + 2 * world.sensors.message_j[sensors])
         is_dropped = noise.dropout_draw[sensors] < world.events.dropout_probability.get_values(farms, now_s)
         active_s = noise.dropout_point[sensors] * durations_s.sum(axis=1)
         self._dropout_after_s[sensors] = np.where(is_dropped, active_s, np.inf)
-        self.outage_s[sensors] = world.events.gateway_power.find_next_zero(farms, now_s, self._end_s)
         self.ended_s[sensors] = now_s
-        start_s = np.where(is_local, np.maximum(start_s, self._gateways.model_ready_s[gateways]), start_s)
         self._airtime_requests.push_events(sensors, start_s)
 
     def advance_time(self, now_s: float) -> None:
@@ -79,8 +102,16 @@ class JobRunner:
         scales = world.events.link_scale.get_values(world.sensors.farm[sensors], request_s)
         is_reachable = (scales > 0) & (request_s < self.outage_s[sensors])
         self.outcomes[sensors[~is_reachable]] = Outcome.DROPOUT.value
-        is_live = self._charge_activities(sensors, request_s, 0.0, 0.0, world.sensors.message_j[sensors])
+        is_off = world.events.gateway_power.get_values(gateways, request_s) == 0
+        request_j = world.sensors.message_j[sensors] + is_off * world.unanswered_request_j[sensors]
+        is_live = self._charge_activities(sensors, request_s, 0.0, 0.0, request_j)
         is_granted = is_live & is_reachable & (request_s < self._gateways.get_close_times(gateways))
+        lacks_model = (
+            is_granted & self._is_local[sensors] & (request_s < self._gateways.model_ready_s[gateways])
+        )
+        if (must_retry := lacks_model | (is_live & is_off)).any():
+            self._retry_requests(sensors[must_retry], request_s[must_retry])
+            is_granted &= ~must_retry
         order = np.lexsort((request_s, gateways))
         rows = order[is_granted[order]]
         sensors = sensors[rows]
@@ -96,6 +127,11 @@ class JobRunner:
         self._downloads.push_events(sensors[~is_upload], start_s[~is_upload])
         if is_upload.any():
             self._run_uploads(sensors[is_upload], start_s[is_upload])
+
+    def _retry_requests(self, sensors: Indexes, failed_s: Floats) -> None:
+        self._retry_delay_s[sensors] = delay_s = increase_retry_delay(self._retry_delay_s[sensors])
+        is_in_time = failed_s + delay_s < self._deadline_s
+        self._airtime_requests.push_events(sensors[is_in_time], (failed_s + delay_s)[is_in_time])
 
     def _reserve_varying_airtime(self, sensor: int, request_s: float) -> float:
         """Reserve one transfer at a goodput that changes during the round, and return its start."""
@@ -122,6 +158,7 @@ class JobRunner:
         if len(trained := sensors[is_complete & is_local]):
             self._gateways.store_updates(trained, self.ended_s[trained])
         if len(offloaded := sensors[is_complete & ~is_local]):
+            self._state.record_uploads(offloaded, self._gateways.job_gateways[offloaded], self._round_index)
             self._gateways.queue_offloads(offloaded, self.ended_s[offloaded], self.outage_s[offloaded])
         detected_s = start_s + 1.5 * self._durations_s[sensors, UPLOAD] + LOSS_DETECTION_S
         is_detected = ~(is_complete | is_local) & (detected_s < self.outage_s[sensors])

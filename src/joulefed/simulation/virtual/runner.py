@@ -5,16 +5,17 @@ import math
 import numpy as np
 
 from joulefed.planner.planner import Planner
-from joulefed.planner.types import Records, Reports
+from joulefed.planner.types import Floats, Records, Reports
 from joulefed.protocol.outcomes import Mode, PolicyName
 from joulefed.simulation.reporting.measures import JOB_DTYPE, Outcome, RoundResult, compute_round_delay
 from joulefed.simulation.virtual.backhaul import Backhaul
-from joulefed.simulation.virtual.check_ins import CheckInQueue
+from joulefed.simulation.virtual.check_ins import CheckInRelay
 from joulefed.simulation.virtual.coordinator import VirtualRound
+from joulefed.simulation.virtual.energy_meter import EnergyMeter
 from joulefed.simulation.virtual.gateways import VirtualGateways
-from joulefed.simulation.virtual.job_energy import JobEnergyMeter
 from joulefed.simulation.virtual.jobs import JobRunner
 from joulefed.simulation.virtual.registry import SensorRegistry
+from joulefed.simulation.virtual.sensor_state import SensorState
 from joulefed.simulation.world.energy import EnergyLedger
 from joulefed.simulation.world.model import World
 
@@ -43,18 +44,22 @@ class Simulation:
         self.registry = SensorRegistry(world.build_sensor_profiles())
         if planner:  # An injected planner gets the whole fleet at once, so that its indexes are the world's.
             self.registry.declare_new_sensors(planner, world.all_sensors)
-        self.keyed_boot_counts = np.full(len(world.all_sensors), -1)
+        self.sensor_state = SensorState(world)
+        self._was_up = np.ones(len(self.gateway_profiles), dtype=np.bool_)
 
     def run_round(self) -> RoundResult:
         result = RoundRunner(self).run_to_end()
         self.round_index += 1
         return result
 
-    def declare_capacities(self, now_s: float) -> None:
+    def declare_gateways(self, now_s: float) -> None:
+        """Declare each gateway that is up, and has restarted or changed its capacity."""
         profiles = self.world.build_gateway_profiles(now_s)
-        if len(changed := profiles[profiles != self.gateway_profiles]):
+        is_up = self.world.events.gateway_power.get_values(profiles["gateway"], now_s) > 0
+        if len(changed := profiles[is_up & ((profiles != self.gateway_profiles) | ~self._was_up)]):
+            self.gateway_profiles[changed["gateway"]] = changed
             self.planner.declare_gateways(changed)
-        self.gateway_profiles = profiles
+        self._was_up = is_up
 
 
 class RoundRunner:
@@ -67,8 +72,8 @@ class RoundRunner:
         self._end_s = (round_index + 1 - PERIOD_MARGIN) * world.period_s
         opened_s = round_index * world.period_s
         simulation.ledger.open_round(round_index)
-        simulation.backhaul.discard_check_ins()
-        simulation.declare_capacities(opened_s)
+        simulation.backhaul.discard_messages()
+        simulation.declare_gateways(opened_s)
         self._round = VirtualRound(
             simulation.planner,
             simulation.registry,
@@ -77,23 +82,31 @@ class RoundRunner:
             world.scenario.coordinator,
         )
         self._gateways = VirtualGateways(world, simulation.backhaul, self._round)
-        self._check_ins = CheckInQueue(world, simulation.ledger, round_index, simulation.keyed_boot_counts)
-        self._meter = JobEnergyMeter(world, simulation.ledger, round_index)
-        self._job_runner = JobRunner(world, round_index, self._meter, self._gateways, self._end_s)
+        state, self._meter = simulation.sensor_state, EnergyMeter(world, simulation.ledger, round_index)
+        self._check_ins = CheckInRelay(world, state, self._meter, simulation.backhaul, round_index)
+        self._job_runner = JobRunner(world, round_index, state, self._meter, self._gateways, self._end_s)
         self._job_batches = [np.zeros(0, dtype=JOB_DTYPE)]
 
     def run_to_end(self) -> RoundResult:
-        now_s = self._round.opened_s
+        now_s, events, check_ins = self._round.opened_s, self._world.events, self._check_ins
         while now_s < self._end_s:
             previous_s, now_s = now_s, self._find_next_batch_time(now_s)
-            if self._world.events.capacity_override.has_changed(previous_s, now_s):
-                self._simulation.declare_capacities(now_s)
+            if any(
+                function.has_changed(previous_s, now_s)
+                for function in (events.capacity_override, events.gateway_power)
+            ):
+                self._simulation.declare_gateways(now_s)
             # Nothing that happens within an interval reaches the coordinator before the interval's end.
             self._round.advance_time(now_s)
+            if check_ins.sender.requests.next_due_s <= now_s:
+                sensors, start_s = check_ins.answer_requests(now_s, self._round.closed_s)
+                if len(sensors):
+                    self._job_runner.start_jobs(sensors, start_s, now_s)
             self._job_runner.advance_time(now_s)
+            check_ins.forward_reports(now_s, self._round.closed_s)
             self._gateways.send_batches(now_s)
-            if reports := self._check_ins.collect_reports(now_s, self._round.closed_s):
-                self._answer_check_ins(reports, now_s)
+            if arrivals := check_ins.collect_reports(now_s):
+                self._decide_check_ins(*arrivals, now_s)
         self._round.end_round(now_s)
         self._meter.settle_activities()
         published_s = self._round.published_s
@@ -102,7 +115,7 @@ class RoundRunner:
             quorum=self._round.quorum,
             publish_delay_s=None if published_s is None else published_s - self._round.opened_s,
             round_delay_s=None if published_s is None else self._distribute_version(published_s),
-            message_energy_j=self._check_ins.message_energy_j,
+            message_energy_j=self._meter.message_energy_j,
             jobs=self._finish_jobs(),
         )
 
@@ -115,30 +128,26 @@ class RoundRunner:
         next_s = min(
             self._round.get_next_time(),
             self._job_runner.get_next_time(),
-            self._gateways.unsealed.next_due_s,
+            self._gateways.get_next_time(),
             self._check_ins.get_next_time(),
             self._end_s,
         )
         return min(now_s + max(math.ceil((next_s - now_s) / interval_s), 1) * interval_s, self._end_s)
 
-    def _answer_check_ins(self, reports: Reports, now_s: float) -> None:
+    def _decide_check_ins(self, reports: Reports, arrival_s: Floats, now_s: float) -> None:
         sensors = reports.rows["sensor"].copy()
         last_reports, times = self._simulation.last_reports, self._check_ins.times
         last_reports["reported_j"][sensors] = reports.rows["energy_j"]
         last_reports["measured_s"][sensors] = times.measured_s[sensors]
         last_reports["reported_s"][sensors] = times.wake_s[sensors]
-        commit_s = self._world.scenario.coordinator.commit_s
-        received_s = self._simulation.backhaul.send_decisions(reports.rows["gateway"], now_s + commit_s)
         # A new sensor's profile takes a commit of its own.
-        received_s += commit_s * (self._simulation.registry.planner_indexes[sensors] < 0)
+        commit_counts = 1 + (self._simulation.registry.planner_indexes[sensors] < 0)
+        committed_s = arrival_s + commit_counts * self._world.scenario.coordinator.commit_s
         plan = self._round.decide_check_ins(reports, now_s)
         if len(plan.assignments):
+            self._job_runner.record_assignments(plan.assignments)
             self._record_assignments(plan.assignments)
-        has_job = plan.decisions["mode"] != Mode.SIT_OUT.value
-        wake_s = received_s + np.maximum(plan.decisions["wake_at_s"] - now_s, 0)
-        self._check_ins.schedule_polls(sensors, np.where(has_job, np.inf, wake_s))
-        if (is_started := has_job & (received_s < self._end_s)).any():
-            self._job_runner.start_jobs(plan.decisions[is_started], wake_s[is_started], now_s)
+        self._check_ins.receive_decisions(plan.decisions, now_s, committed_s)
 
     def _record_assignments(self, assignments: Records) -> None:
         jobs = np.zeros(len(assignments), dtype=JOB_DTYPE)
@@ -156,7 +165,7 @@ class RoundRunner:
         outcomes, ended_s = self._job_runner.outcomes, self._job_runner.ended_s
         is_interrupted = self._job_runner.outage_s < self._round.closed_s
         outcomes[(outcomes == Outcome.CANCELLED) & is_interrupted] = Outcome.DROPOUT
-        outcomes[self._check_ins.has_browned_out] = Outcome.BROWNOUT
+        outcomes[self._check_ins.sender.has_browned_out] = Outcome.BROWNOUT
         outcomes[self._gateways.select_stored_updates(self._world.all_sensors)] = Outcome.LATE
         is_abandoned = self._round.published_s is None
         outcomes[self._round.accepted_sensors] = Outcome.ABANDONED if is_abandoned else Outcome.APPLIED
@@ -171,9 +180,9 @@ class RoundRunner:
         """Have the gateways fetch the new version, and return the round delay."""
         world, backhaul, opened_s = self._world, self._simulation.backhaul, self._round.opened_s
         backhaul.fetch_version(published_s)
-        ready_s = np.array(backhaul.model_ready_s)
+        ready_s = backhaul.model_ready_s
         is_up = ready_s <= world.events.gateway_power.find_next_zero(
-            world.gateways.farm, published_s, self._end_s
+            np.arange(len(ready_s)), published_s, self._end_s
         )
         return compute_round_delay(
             (ready_s[is_up] - opened_s).tolist(), published_s - opened_s, world.period_s

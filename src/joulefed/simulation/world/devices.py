@@ -9,6 +9,7 @@ from joulefed.planner.types import Floats, Indexes
 from joulefed.simulation.world.sampling import Sampler
 from joulefed.simulation.world.scenario import LinkTable, Scenario
 
+ALL_BYTES = 2**32  # The default `reading_bytes`, which no `raw_bytes` exceeds.
 # Keys of the `[sensor]` table that are drawn once per sensor, as floats.
 SENSOR_KEYS = (
     "harvest_j",
@@ -19,6 +20,8 @@ SENSOR_KEYS = (
     "train_j",
     "train_power_w",
     "gauge_bias_j",
+    "cost_scale",
+    "observation_interval_s",
 )
 
 
@@ -58,7 +61,10 @@ class Sensors:
     tx_power_w: Floats
     rx_power_w: Floats
     gauge_bias_j: Floats
+    cost_scale: Floats
+    observation_interval_s: Floats
     raw_bytes: Indexes
+    reading_bytes: Indexes  # New per round. An offload radios at most `raw_bytes`.
     slice_bytes: Indexes
     goodput_bps: Floats  # (n, slot_count), net of retries and before events; 0 for no link.
 
@@ -127,11 +133,15 @@ def draw_sensors(
         gateway_position = 0.5 * (farm_slot_counts > 1) * np.exp(2j * np.pi * slot / farm_slot_counts)
         distance_m = radius_m * np.abs(position - gateway_position[farms])
         goodput_bps[:, slot] = compute_goodput(scenario.link, distance_m) * (slot < slot_counts)
+    reading_bytes = scenario.sensor.reading_bytes
     return Sensors(
         ids=ids,
         fleet_index=fleet_indexes,
         farm=farms,
         raw_bytes=sampler.draw_integers("raw_bytes", scenario.sensor.raw_bytes),
+        reading_bytes=sampler.draw_integers(
+            "reading_bytes", ALL_BYTES if reading_bytes is None else reading_bytes
+        ),
         slice_bytes=np.full(len(farms), scenario.sensor.slice_bytes),
         goodput_bps=goodput_bps,
         tx_power_w=np.full(len(farms), float(scenario.link.tx_power_w)),

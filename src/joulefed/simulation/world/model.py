@@ -20,6 +20,7 @@ from joulefed.simulation.world.sampling import Sampler
 from joulefed.simulation.world.scenario import Scenario
 
 HOUR_S = 3600.0
+UNANSWERED_LISTENING_S = 2.0  # After a request to a gateway that is off.
 DOWNLOAD, TRAINING, UPLOAD = range(3)  # The phases of a sensor's part of a job. An offload has only the last.
 
 
@@ -47,7 +48,7 @@ class World:
         self.farms = devices.farms
         self.gateways = devices.gateways
         self.sensors = devices.sensors
-        self.events = EventSchedule(scenario, len(self.farms.ids))
+        self.events = EventSchedule(scenario, len(self.farms.ids), self.gateways)
         self.period_s = scenario.round.period_s
         self.all_sensors: Indexes = np.arange(len(self.sensors.ids))
         self._sampler = Sampler(scenario.seed, self.sensors.fleet_index)
@@ -108,23 +109,42 @@ class World:
         )
         return gateways
 
-    def compute_phase_durations(self, sensors: Indexes, is_local: Mask | bool, goodput_bps: Floats) -> Floats:
-        """Return the nominal seconds (n, 3) of the download, training and upload of each sensor's job."""
+    def compute_phase_durations(
+        self,
+        sensors: Indexes,
+        is_local: Mask | bool,
+        goodput_bps: Floats,
+        missing_bytes: Indexes | None = None,
+    ) -> Floats:
+        """Return the nominal seconds (n, 3) of the download, training and upload of each sensor's job.
+
+        An offload radios `missing_bytes`; by default, all of `raw_bytes`.
+        """
         columns = self.sensors
+        upload_bytes = columns.raw_bytes[sensors] if missing_bytes is None else missing_bytes
         slice_s = 8 * columns.slice_bytes[sensors] / goodput_bps
         durations_s = np.empty((len(sensors), 3))
         durations_s[:, DOWNLOAD] = is_local * slice_s
         durations_s[:, TRAINING] = is_local * columns.train_j[sensors] / columns.train_power_w[sensors]
-        durations_s[:, UPLOAD] = np.where(is_local, slice_s, 8 * columns.raw_bytes[sensors] / goodput_bps)
+        durations_s[:, UPLOAD] = np.where(is_local, slice_s, 8 * upload_bytes / goodput_bps)
         return durations_s
 
     @cached_property
     def phase_power_w(self) -> Floats:
-        """The watts (n, 3) that each sensor draws during its download, training and upload."""
-        return np.stack([self.sensors.rx_power_w, self.sensors.train_power_w, self.sensors.tx_power_w], 1)
+        """The watts (n, 3) that each sensor really draws during its download, training and upload."""
+        columns = self.sensors
+        return (
+            np.stack([columns.rx_power_w, columns.train_power_w, columns.tx_power_w], 1)
+            * columns.cost_scale[:, None]
+        )
+
+    @cached_property
+    def unanswered_request_j(self) -> Floats:
+        """The joules of listening after each sensor's request to a gateway that is off."""
+        return UNANSWERED_LISTENING_S * self.sensors.rx_power_w
 
     def compute_job_energy(self, is_local: bool) -> Floats:
-        """Return the nominal joules of each sensor's local or offloaded job over its best link."""
+        """Return the median joules of each sensor's local or offloaded job over its best link."""
         goodput_bps = self.sensors.goodput_bps.max(axis=1)
         linked = np.flatnonzero(goodput_bps)
         energy_j = np.full(len(goodput_bps), np.inf)
@@ -134,7 +154,7 @@ class World:
 
     @cached_property
     def cheapest_job_j(self) -> Floats:
-        """The nominal joules of each sensor's cheaper option."""
+        """The median joules of each sensor's cheaper option."""
         energy_j: Floats = np.minimum(self.compute_job_energy(True), self.compute_job_energy(False))
         return energy_j
 
@@ -165,6 +185,20 @@ class World:
         for left_s, right_s in pairwise([start_s, *self.list_harvest_changes(start_s, end_s), end_s]):
             harvest_j += self.get_harvest_power(self.all_sensors, left_s) * (right_s - left_s)
         return harvest_j
+
+    def get_observation_times(self, sensors: Indexes, indexes: Indexes) -> Floats:
+        """Return when the new observations with `indexes`, counted from time 0, arrive."""
+        return (self._observation_phases[sensors] + indexes) * self.sensors.observation_interval_s[sensors]
+
+    def count_observations(self, sensors: Indexes, times_s: Floats | float) -> Indexes:
+        """Return how many new observations the plots of `sensors` get from time 0 until `times_s`."""
+        interval_counts = times_s / self.sensors.observation_interval_s[sensors]
+        counts: Indexes = np.ceil(interval_counts - self._observation_phases[sensors]).astype(np.int64)
+        return counts
+
+    @cached_property
+    def _observation_phases(self) -> Floats:
+        return self._sampler.draw_uniform("observation_phase")
 
     def get_capacity(self, gateways: Indexes, times_s: Floats | float) -> Indexes:
         """Return the capacity that `gateways` declare at `times_s`."""

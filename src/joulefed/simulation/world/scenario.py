@@ -9,7 +9,7 @@ from msgspec import Meta
 from joulefed.protocol.fields import MAX_QUANTITY, Count, NonNegative, Positive, PositiveCount
 from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM
 from joulefed.protocol.outcomes import PolicyName
-from joulefed.protocol.settings import ModelSettings, RoundSettings, Settings
+from joulefed.protocol.settings import ModelSettings, PrecisionBits, RoundSettings, Settings
 
 MAX_SENSOR_COUNT = 4_000_000
 MAX_LINK_COUNT = 16_000_000
@@ -21,6 +21,7 @@ MAX_REPORT_AGE_PERIODS = 200
 
 Probability = Annotated[float, Meta(ge=0, le=1)]
 Signed = Annotated[float, Meta(ge=-MAX_QUANTITY, le=MAX_QUANTITY)]
+Interval = Annotated[float, Meta(ge=1, le=MAX_QUANTITY)]
 CoreCount = Annotated[int, Meta(ge=1, le=100_000)]
 NumberT = TypeVar("NumberT", bound=float)
 # Not `tuple[T, T]`: in a union with a constrained number, that crashes msgspec 0.23 in garbage collection.
@@ -51,6 +52,7 @@ class RoundTable(Settings, frozen=True):
     min_quorum: PositiveCount | None = None
     reserve_j: NonNegative = 2.0
     batch_interval_s: Annotated[float, Meta(ge=0.01, le=3600)] = 0.25
+    precision_bits: PrecisionBits = RoundSettings(quorum=1).precision_bits
 
 
 class FleetTable(RangeTable, frozen=True):
@@ -82,12 +84,15 @@ class SensorTable(RangeTable, frozen=True):
     train_j: NonNegativeRange = (1.0, 3.0)
     train_power_w: PositiveRange = (0.008, 0.016)
     cost_sigma: Annotated[float, Meta(ge=0, le=10)] = 0.1
+    cost_scale: PositiveRange = 1.0
     report_age_s: NonNegativeRange = (0.0, 900.0)
     gauge_bias_j: Signed | Pair[Signed] = (-0.3, 0.3)
     drain_probability: Probability = 0.0
     drain_j: NonNegativeRange = (1.0, 6.0)
     dropout_probability: Probability = 0.1
     raw_bytes: Count | Pair[Count] = 96_000
+    reading_bytes: Count | Pair[Count] | None = None  # Default: `raw_bytes`.
+    observation_interval_s: Interval | Pair[Interval] = 86400.0
     slice_bytes: PositiveCount = 4096
 
 
@@ -127,8 +132,11 @@ class Event(Settings, frozen=True):
     offset_s: NonNegative = 0.0
     duration_s: Positive | None = None  # Default: until the end of the run.
     farm_fraction: Probability = 1.0
+    gateway_index: Count | None = None  # Default: every gateway of an affected farm.
 
     def __post_init__(self) -> None:
+        if self.kind is not EventKind.GATEWAY_OUTAGE and self.gateway_index is not None:
+            raise ValueError(f"an event of kind '{self.kind}' takes no gateway_index")
         if self.kind is EventKind.DRAIN and self.duration_s is not None:
             raise ValueError(f"an event of kind '{self.kind}' takes no duration_s")
         if self.value is None:
@@ -172,6 +180,11 @@ class Scenario(Settings, frozen=True):
             f"{MAX_REPORT_AGE_PERIODS} * round.period_s",
             MAX_REPORT_AGE_PERIODS * self.round.period_s,
         )
+        for event in self.event:
+            if event.gateway_index is not None:
+                _check_at_most(
+                    "event.gateway_index", event.gateway_index, "fleet.gateways_per_farm - 1", slot_count - 1
+                )
         model_bytes = 4 * self.model.parameter_count
         if not self.block_bytes <= self.sensor.slice_bytes <= model_bytes:
             raise ValueError(

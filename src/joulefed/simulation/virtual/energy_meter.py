@@ -1,32 +1,43 @@
-"""Charges the activities of one round's jobs to the energy ledger."""
+"""Charges one round's messages and jobs to the energy ledger."""
 
 import numpy as np
 
-from joulefed.planner.types import Floats, Indexes
+from joulefed.planner.types import Floats, Indexes, Mask
 from joulefed.simulation.reporting.statistics import rank_within_groups
 from joulefed.simulation.world.energy import EnergyLedger
 from joulefed.simulation.world.model import World
 
 
-class JobEnergyMeter:
-    """Only jobs that could brown out are charged as they run, since each ledger call has a fixed cost.
+class EnergyMeter:
+    """Only sensors that could brown out are charged as they act, since each ledger call has a fixed cost.
 
     `settle_activities` charges the others together, with the same result.
     """
 
     def __init__(self, world: World, ledger: EnergyLedger, round_index: int) -> None:
-        self._ledger = ledger
+        self.ledger = ledger
         self._worst_loss_j = world.sensors.idle_j.copy()
         for sensors, _, drain_j in world.draw_drains(round_index):
             self._worst_loss_j[sensors] += drain_j
         self._is_at_risk = np.ones(len(world.all_sensors), dtype=np.bool_)
         self._activities: list[Floats] = [np.zeros((5, 0))]
-        self.spent_j = np.zeros(len(world.all_sensors))
+        self._unsettled_j = np.zeros(len(world.all_sensors))  # Of check-ins and polls.
+        self.spent_j = np.zeros(len(world.all_sensors))  # On jobs.
+        self.message_energy_j = 0.0  # On check-ins and polls, with listening.
+
+    def charge_messages(self, sensors: Indexes, sent_s: Floats, energy_j: Floats) -> Mask:
+        """Charge check-ins or polls, and return whether each sensor is still live."""
+        self._unsettled_j[sensors] += energy_j
+        is_live = np.ones(len(sensors), dtype=np.bool_)
+        if len(at_risk := self._could_brown_out(sensors, 0.0).nonzero()[0]):
+            is_live[at_risk] = np.isinf(self._settle_messages(sensors[at_risk], sent_s[at_risk]))
+        return is_live
 
     def admit_jobs(self, sensors: Indexes, cost_j: Floats) -> None:
         """Declare that `sensors` begin jobs that will spend at most `cost_j`."""
-        worst_loss_j = (cost_j + self._worst_loss_j[sensors]) * (1 + 1e-9)
-        self._is_at_risk[sensors] = self._ledger.energy_j[sensors] <= worst_loss_j
+        self._is_at_risk[sensors] = is_at_risk = self._could_brown_out(sensors, cost_j)
+        if is_at_risk.any():
+            self._settle_messages(sensors[is_at_risk], 0.0)
 
     def charge_activities(
         self,
@@ -43,16 +54,27 @@ class JobEnergyMeter:
         self._activities.append(activities)
         lost_s = np.full(len(sensors), np.inf)
         if len(at_risk := self._is_at_risk[sensors].nonzero()[0]):
-            spent_j, lost_s[at_risk] = self._ledger.consume_energy(sensors[at_risk], *activities[1:, at_risk])
+            spent_j, lost_s[at_risk] = self.ledger.consume_energy(sensors[at_risk], *activities[1:, at_risk])
             self.spent_j[sensors[at_risk]] += spent_j
         return lost_s
 
     def settle_activities(self) -> None:
+        self._settle_messages(np.flatnonzero(self._unsettled_j), 0.0)
         activities = np.concatenate(self._activities, axis=1)
         sensors = activities[0].astype(np.int64)
         ranks = np.where(self._is_at_risk[sensors], -1, rank_within_groups(sensors))
         for rank in range(ranks.max(initial=-1) + 1):
             columns = np.flatnonzero(ranks == rank)
-            self.spent_j[sensors[columns]] += self._ledger.consume_energy(
+            self.spent_j[sensors[columns]] += self.ledger.consume_energy(
                 sensors[columns], *activities[1:, columns]
             )[0]
+
+    def _could_brown_out(self, sensors: Indexes, cost_j: Floats | float) -> Mask:
+        worst_loss_j = cost_j + self._unsettled_j[sensors] + self._worst_loss_j[sensors]
+        return self.ledger.energy_j[sensors] <= worst_loss_j * (1 + 1e-9)
+
+    def _settle_messages(self, sensors: Indexes, time_s: Floats | float) -> Floats:
+        spent_j, lost_s = self.ledger.consume_energy(sensors, time_s, message_j=self._unsettled_j[sensors])
+        self._unsettled_j[sensors] = 0
+        self.message_energy_j += float(spent_j.sum())
+        return lost_s

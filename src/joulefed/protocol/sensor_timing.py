@@ -1,0 +1,41 @@
+"""When a sensor sends its next request. The real devices and the simulator share these rules.
+
+A gateway never holds a check-in until the coordinator answers, since the sensor would listen meanwhile. It
+names a time to poll. Each function takes floats, or arrays of them.
+"""
+
+from typing import TypeVar, cast
+
+import numpy as np
+from numpy.typing import NDArray
+
+SecondsT = TypeVar("SecondsT", float, NDArray[np.float64])
+
+INITIAL_LATENCY_S = 0.5
+LATENCY_DECAY = 0.25  # The weight of a sample below the estimate.
+LATENCY_MARGIN = 1.1
+MIN_POLL_DELAY_S = 0.1
+OVERDUE_POLL_FRACTION = 0.5  # Of the time for which a decision has been outstanding.
+MIN_RETRY_DELAY_S = 5.0
+MAX_RETRY_DELAY_S = 120.0
+
+
+def update_latency(latency_s: SecondsT, sample_s: SecondsT) -> SecondsT:
+    """Return the new estimate of the time from sending check-ins to receiving their decisions.
+
+    It follows the peaks, since an early poll costs a message and delays the job until the next poll. One
+    sample, such as that of a failover, can only double it.
+    """
+    decayed_s = (1 - LATENCY_DECAY) * latency_s + LATENCY_DECAY * sample_s
+    return cast(SecondsT, np.minimum(np.maximum(sample_s, decayed_s), 2 * latency_s + MIN_POLL_DELAY_S))
+
+
+def choose_poll_time(send_at_s: SecondsT, latency_s: SecondsT, now_s: SecondsT) -> SecondsT:
+    """Return when to poll for the decision on a report that the gateway sends by `send_at_s`."""
+    overdue_delay_s = np.maximum(OVERDUE_POLL_FRACTION * (now_s - send_at_s), MIN_POLL_DELAY_S)
+    return cast(SecondsT, np.maximum(send_at_s + LATENCY_MARGIN * latency_s, now_s + overdue_delay_s))
+
+
+def increase_retry_delay(delay_s: SecondsT) -> SecondsT:
+    """Return the delay before repeating a request that failed. `delay_s` is the last delay, or 0."""
+    return cast(SecondsT, np.clip(2 * delay_s, MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S))

@@ -1,0 +1,66 @@
+"""The sensors' side of check-ins and polls during one round, in virtual time."""
+
+import numpy as np
+
+from joulefed.planner.types import Floats, Indexes, Mask
+from joulefed.protocol.sensor_timing import increase_retry_delay
+from joulefed.simulation.virtual.due_queue import DueQueue
+from joulefed.simulation.virtual.energy_meter import EnergyMeter
+from joulefed.simulation.virtual.sensor_state import SensorState
+from joulefed.simulation.world.model import World
+
+
+class CheckInSender:
+    """Sends each check-in or poll to the first gateway that answers, and repeats it if none does."""
+
+    def __init__(self, world: World, state: SensorState, meter: EnergyMeter, round_index: int) -> None:
+        self._world = world
+        self._state = state
+        self._meter = meter
+        period = round_index * world.period_s, (round_index + 1) * world.period_s
+        scales = world.events.link_scale, world.events.backhaul_scale
+        self._has_failures = not all(scale.list_values(*period).all() for scale in scales)
+        self.requests = DueQueue()
+        self.has_browned_out = np.zeros(len(world.all_sensors), dtype=np.bool_)
+
+    def send_requests(self, now_s: float) -> tuple[Indexes, Floats]:
+        """Send the requests that are due by `now_s`. Return the sensors and times of the answered ones."""
+        state = self._state
+        sensors, sent_s = self.requests.pop_due(now_s)
+        message_j = self._world.sensors.message_j[sensors]
+        is_answered, energy_j = np.ones(len(sensors), dtype=np.bool_), message_j
+        if self._has_failures:
+            is_answered, energy_j = self._try_gateways(sensors, sent_s)
+        boot_counts = self._meter.ledger.boot_count[sensors]
+        is_rekeying = is_answered & (boot_counts != state.keyed_boot_counts[sensors])
+        state.keyed_boot_counts[sensors[is_rekeying]] = boot_counts[is_rekeying]
+        is_live = self._meter.charge_messages(sensors, sent_s, energy_j + message_j * is_rekeying)
+        self.has_browned_out[sensors] = ~is_live
+        if len(failed := np.flatnonzero(is_live & ~is_answered)):
+            delay_s = increase_retry_delay(state.retry_delay_s[sensors[failed]])
+            state.retry_delay_s[sensors[failed]] = delay_s
+            self.requests.push_events(sensors[failed], sent_s[failed] + delay_s)
+        is_answered &= is_live
+        state.retry_delay_s[sensors := sensors[is_answered]] = 0
+        return sensors, sent_s[is_answered]
+
+    def _try_gateways(self, sensors: Indexes, sent_s: Floats) -> tuple[Mask, Floats]:
+        """Try the gateway that last answered, then the others by goodput. Return who succeeds, and joules."""
+        world, relays = self._world, self._state.relay_gateways
+        goodput_bps = world.sensors.goodput_bps[sensors]
+        goodput_bps[np.arange(len(sensors)), world.gateways.slot[relays[sensors]]] += goodput_bps.max(axis=1)
+        slots = np.argsort(-goodput_bps, axis=1, kind="stable")
+        has_link = np.take_along_axis(goodput_bps, slots, axis=1) > 0
+        farms = world.sensors.farm[sensors]
+        gateways = world.farms.first_gateway[farms, None] + slots * has_link
+        has_radio = world.events.link_scale.get_values(farms, sent_s)[:, None] > 0
+        # A gateway without backhaul refuses at once. An outage also sets `backhaul_scale` to 0.
+        answers = (
+            has_link & has_radio & (world.events.backhaul_scale.get_values(gateways, sent_s[:, None]) > 0)
+        )
+        is_tried = has_link & (answers.cumsum(axis=1) == answers)
+        is_off = world.events.gateway_power.get_values(gateways, sent_s[:, None]) == 0
+        is_answered: Mask = np.any(answers, axis=1)
+        relays[sensors[is_answered]] = gateways[is_tried & answers]
+        listening_j = world.unanswered_request_j[sensors] * (is_tried & is_off).sum(axis=1)
+        return is_answered, world.sensors.message_j[sensors] * is_tried.sum(axis=1) + listening_j
