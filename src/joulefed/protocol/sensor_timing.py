@@ -18,6 +18,8 @@ MIN_POLL_DELAY_S = 0.1
 OVERDUE_POLL_FRACTION = 0.5  # Of the time for which a decision has been outstanding.
 MIN_RETRY_DELAY_S = 5.0
 MAX_RETRY_DELAY_S = 120.0
+# RFC 7252 retransmits a lost datagram after 2 to 3 s. Each block of an upload restarts this timeout.
+UPLOAD_IDLE_TIMEOUT_S = 4.0
 
 
 def update_latency(latency_s: SecondsT, sample_s: SecondsT) -> SecondsT:
@@ -39,3 +41,8 @@ def choose_poll_time(send_at_s: SecondsT, latency_s: SecondsT, now_s: SecondsT) 
 def increase_retry_delay(delay_s: SecondsT) -> SecondsT:
     """Return the delay before repeating a request that failed. `delay_s` is the last delay, or 0."""
     return cast(SecondsT, np.clip(2 * delay_s, MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S))
+
+
+def compute_upload_timeout(airtime_s: SecondsT) -> SecondsT:
+    """Return the time from the start of a reservation until its upload, if silent, counts as lost."""
+    return 1.5 * airtime_s + UPLOAD_IDLE_TIMEOUT_S

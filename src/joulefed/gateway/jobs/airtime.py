@@ -1,20 +1,8 @@
 """First-in, first-out reservation of a gateway's radio channel. No I/O: times are parameters."""
 
 import math
-from typing import TypeVar
 
-from joulefed.learning.blocks import Floats
 from joulefed.protocol.sensor_messages import AirtimeRequest, JobRefusedError, JobState, Transfer
-
-# RFC 7252 retransmits a lost datagram after 2 to 3 s. Each block of an upload restarts this timeout.
-UPLOAD_IDLE_TIMEOUT_S = 4.0
-
-DurationT = TypeVar("DurationT", float, Floats)
-
-
-def compute_upload_timeout(airtime_s: DurationT) -> DurationT:
-    """Return the time from the start of a reservation until its upload, if silent, counts as lost."""
-    return 1.5 * airtime_s + UPLOAD_IDLE_TIMEOUT_S
 
 
 class AirtimeSchedule:

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable
 
-from joulefed.gateway.jobs.airtime import UPLOAD_IDLE_TIMEOUT_S, compute_upload_timeout
+from joulefed.protocol.sensor_timing import UPLOAD_IDLE_TIMEOUT_S, compute_upload_timeout
 
 MIN_IDLE_TIMEOUT_REAL_S = 0.25  # Covers scheduling delays under a large `time_scale`.
 

@@ -4,16 +4,13 @@ import numpy as np
 
 from joulefed.planner.types import Floats, Indexes, Mask, Records
 from joulefed.protocol.outcomes import Mode
-from joulefed.protocol.sensor_timing import increase_retry_delay
+from joulefed.protocol.sensor_timing import compute_upload_timeout, increase_retry_delay
 from joulefed.simulation.reporting.measures import Outcome
 from joulefed.simulation.virtual.due_queue import DueQueue
 from joulefed.simulation.virtual.energy_meter import EnergyMeter
 from joulefed.simulation.virtual.gateways import VirtualGateways
 from joulefed.simulation.virtual.sensor_state import SensorState
 from joulefed.simulation.world.model import DOWNLOAD, TRAINING, UPLOAD, World
-
-# A gateway reports an upload as lost this long, plus half its airtime, after it is due.
-LOSS_DETECTION_S = 4.0
 
 
 class JobRunner:
@@ -160,7 +157,7 @@ class JobRunner:
         if len(offloaded := sensors[is_complete & ~is_local]):
             self._state.record_uploads(offloaded, self._gateways.job_gateways[offloaded], self._round_index)
             self._gateways.queue_offloads(offloaded, self.ended_s[offloaded], self.outage_s[offloaded])
-        detected_s = start_s + 1.5 * self._durations_s[sensors, UPLOAD] + LOSS_DETECTION_S
+        detected_s = start_s + compute_upload_timeout(self._durations_s[sensors, UPLOAD])
         is_detected = ~(is_complete | is_local) & (detected_s < self.outage_s[sensors])
         self._gateways.report_lost_jobs(sensors[is_detected], detected_s[is_detected])
 
