@@ -5,17 +5,20 @@ a group of sensors, such as a plot or a variety. docs/reference/disease-model.md
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from itertools import chain, count
 
 import numpy as np
 from blake3 import blake3
+from numpy.typing import NDArray
 
 from joulefed.learning.blocks import Blocks, Floats, ModelSlice, Values
+from joulefed.learning.corrections import Corrections, PlotExamples, SensorExamples
+from joulefed.learning.logistic import Group, compute_sigmoid, fit_groups
 from joulefed.learning.plausibility import ChannelRange
 from joulefed.learning.series import Observations, Readings, Times
 from joulefed.learning.trainer import Evaluation, TrainedSlice, Trainer
-from joulefed.learning.wetness import CHANNEL_NAMES, WINDOW_S, CosineBasis, compute_wetness
+from joulefed.learning.wetness import CHANNEL_NAMES, WINDOW_S, CosineBasis, Wetness, compute_wetness
 from joulefed.protocol.settings import ModelLayout
 
 # A wet hygrometer can read slightly above 100%, and a disconnected one reads 0%.
@@ -27,11 +30,10 @@ STEP_COUNT = 8
 LEARNING_RATE = 1.0  # Stable for any data: the loss's curvature is below 2 / LEARNING_RATE.
 CORRECTION_DECAY = 0.95  # Per step: an L2 penalty, without which a plot's block memorizes its few labels.
 MAX_FEATURE_COUNT = 4096  # Bounds a job's cost. Further parameters of a larger block are unused.
-
-
-def compute_sigmoid(logits: Floats) -> Floats:
-    """Return 1 / (1 + exp(-logits)), in a form that cannot overflow."""
-    return 0.5 + 0.5 * np.tanh(0.5 * logits)
+# The priors of the gateway's corrections: sigmas of the constant term and of each other coefficient.
+FARM_SIGMAS = (1.0, 1.0)
+PLOT_SIGMAS = (0.7, 0.5)
+MIN_CORRECTED_AMPLITUDE = 0.1  # Those priors leave the coefficient of a smaller feature near 0.
 
 
 class DiseaseTrainer:
@@ -41,6 +43,7 @@ class DiseaseTrainer:
     channel_ranges = CHANNEL_RANGES
     history_s = WINDOW_S
     observation_range = (0.0, 1.0)
+    accepts_randomized_labels = True  # The loss and its gradient are linear in the label.
 
     def __init__(self, layout: ModelLayout) -> None:
         self._layout = layout
@@ -104,6 +107,32 @@ class DiseaseTrainer:
         risks = np.full(len(times_s), np.nan)
         risks[wetness.is_covered] = compute_sigmoid(logits)
         return risks
+
+    def fit_corrections(self, plots: PlotExamples) -> Corrections:
+        """Fit the farm's and each plot's deviation from the shared model, on the smoothest features."""
+        amplitudes = self._basis.compute_features(Wetness(np.ones(1, bool), np.zeros(1), np.zeros(1)))[0]
+        columns = np.flatnonzero(amplitudes >= MIN_CORRECTED_AMPLITUDE)
+        corrections = np.zeros((len(plots), self._layout.block_size), np.float32)
+        corrections[:, columns] = fit_groups(
+            [self._build_group(sensors, columns) for sensors in plots.values()],
+            np.where(columns == 0, *FARM_SIGMAS),
+            np.where(columns == 0, *PLOT_SIGMAS),
+        )
+        return dict(zip(plots, corrections, strict=True))
+
+    def _build_group(self, sensors: Sequence[SensorExamples], columns: NDArray[np.intp]) -> Group:
+        """Return one plot's examples. The sensors that cover an observation share its weight of 1."""
+        tables = [np.empty((0, 3 + len(columns)))]
+        for model_slice, readings, observations in sensors:
+            wetness = compute_wetness(readings, observations.times_s)
+            features = self._basis.compute_features(wetness)
+            covered = np.column_stack(observations)[wetness.is_covered]
+            logits = self._compute_logits(model_slice, features)
+            tables.append(np.column_stack((covered, logits, features[:, columns])))
+        table = np.concatenate(tables)
+        times_s, labels, logits = table[:, :3].T
+        _, rows, sensor_counts = np.unique(times_s, return_inverse=True, return_counts=True)
+        return Group(table[:, 3:], logits, labels, 1 / sensor_counts[rows])
 
     def _build_examples(self, readings: Readings, observations: Observations) -> tuple[Floats, Values]:
         wetness = compute_wetness(readings, observations.times_s)

@@ -49,6 +49,19 @@ class RefusalReason(StrEnum):
     INVALID_UPDATE = "invalid_update"
 
 
+class LabelPolicy(StrEnum):
+    """Which labels a gateway gives to jobs."""
+
+    RANDOMIZED = "randomized"
+    OPTED_OUT = "opted_out"  # The true ones: the farm has set `label_epsilon = inf`.
+    UNSUPPORTED_TRAINER = "unsupported_trainer"  # None: the trainer does not accept randomized labels.
+    MISSING_KEY = "missing_key"  # None: another gateway of the farm would randomize them with another key.
+
+    @property
+    def has_labels(self) -> bool:
+        return self in (LabelPolicy.RANDOMIZED, LabelPolicy.OPTED_OUT)
+
+
 class RoundPhase(StrEnum):
     OPEN = "open"
     CLOSED = "closed"

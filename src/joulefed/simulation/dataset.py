@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from joulefed.learning.aggregation import Accumulator, clip_update, sum_updates
 from joulefed.learning.blocks import Blocks, Floats, ModelSlice, Values
-from joulefed.learning.disease import compute_sigmoid
+from joulefed.learning.logistic import compute_sigmoid
 from joulefed.learning.series import MAX_OBSERVATION_COUNT, Observations, Readings, encode_readings
 from joulefed.learning.trainer import Trainer, compute_update
 from joulefed.learning.wetness import MIN_SPAN_S, compute_wetness

@@ -1,0 +1,72 @@
+"""Randomized response: the labels from which everything that leaves a farm is computed.
+
+Every draw is a keyed function of an observation's plot and time, so each job, round and gateway sees the same
+label. No draw depends on the value, so a corrected value reveals that it changed, but not in which direction.
+"""
+
+import math
+from typing import Annotated
+
+import numpy as np
+from blake3 import blake3
+from msgspec import Meta
+
+from joulefed.learning.blocks import Floats
+from joulefed.learning.series import Observations, Times
+from joulefed.learning.trainer import Trainer
+from joulefed.protocol.outcomes import LabelPolicy
+
+LABEL_KEY_BYTES = 32
+DEFAULT_LABEL_EPSILON = 2.0
+MIN_LABEL_EPSILON = 0.1
+LabelEpsilon = Annotated[float, Meta(ge=MIN_LABEL_EPSILON)]  # Infinity selects the true labels.
+OPT_OUT_FIX = (
+    "set label_epsilon = inf in gateway.toml to train on the true labels, "
+    "or set accepts_randomized_labels = True in the trainer"
+)
+
+# One rounds the label, and the others are the gaps between arrivals. At MIN_LABEL_EPSILON, more arrivals than
+# that have a probability of 1e-10.
+_DRAW_COUNT = 16
+
+
+def choose_label_policy(trainer: Trainer, epsilon: float) -> LabelPolicy:
+    if math.isinf(epsilon):
+        return LabelPolicy.OPTED_OUT
+    is_accepted = getattr(trainer, "accepts_randomized_labels", False)
+    return LabelPolicy.RANDOMIZED if is_accepted else LabelPolicy.UNSUPPORTED_TRAINER
+
+
+def randomize_labels(
+    observations: Observations,
+    plot_id: str,
+    key: bytes,
+    epsilons: Floats | float,
+    value_range: tuple[float, float],
+) -> Observations:
+    """Return labels whose mean over all keys is the true value. An infinite epsilon keeps its label.
+
+    A label is rounded at random to an end of `value_range`, flipped with probability 1 / (1 + e^epsilon), and
+    then debiased, which puts it outside the range. It flips once per arrival of a Poisson process, which runs
+    longer for a lower epsilon. So the labels of several epsilons reveal no more than that of the highest.
+    """
+    low, high = value_range
+    draws = _draw_uniforms(key, plot_id, observations.times_s)
+    is_high = low + draws[:, 0] * (high - low) < observations.values
+    correlations = np.tanh(np.divide(epsilons, 2))  # 1 - 2 * flip probability.
+    arrival_times = -np.log(draws[:, 1:]).cumsum(axis=1)
+    flip_counts = (-np.log(correlations) / 2 > arrival_times.T).sum(axis=0)
+    signs = np.where(is_high ^ (flip_counts % 2 == 1), 1.0, -1.0)
+    debiased = (low + high) / 2 + signs * (high - low) / 2 / correlations
+    values = np.where(np.isinf(epsilons), observations.values, debiased)
+    return Observations(observations.times_s, values.astype(np.float32))
+
+
+def _draw_uniforms(key: bytes, plot_id: str, times_s: Times) -> Floats:
+    """Return float64 (len(times_s), _DRAW_COUNT) in (0, 1). Changing this would randomize labels twice."""
+    digests = b"".join(
+        blake3(f"{time_s}\0{plot_id}".encode(), key=key).digest(4 * _DRAW_COUNT)
+        for time_s in times_s.tolist()
+    )
+    uniforms: Floats = (np.frombuffer(digests, "<u4") + 0.5) / 2**32
+    return uniforms.reshape(-1, _DRAW_COUNT)
