@@ -187,7 +187,7 @@ async def test_rejected_layout_stops_the_gateway_with_the_reason(farm):
 async def test_newer_file_format_is_refused(farm):
     with closing(sqlite3.connect(farm.directory / "gateway" / "farm.sqlite")) as connection:
         connection.execute("PRAGMA user_version = 99")
-    with pytest.raises(InputError, match="has format version 99, expected 1"):
+    with pytest.raises(InputError, match="has format version 99; this release reads up to"):
         await farm.create_gateway().run()
 
 

@@ -13,6 +13,7 @@ from typing import Annotated, NoReturn
 
 import typer
 
+from joulefed import __version__
 from joulefed.cli import commands
 from joulefed.errors import InputError, JoulefedError
 
@@ -62,9 +63,7 @@ def _read_summary(module_name: str) -> str | None:
 
 def _print_version(is_requested: bool) -> None:
     if is_requested:
-        from importlib.metadata import version  # Slow to import, and no command needs it.
-
-        print(f"joulefed {version('joulefed')}")
+        print(f"joulefed {__version__}")
         raise typer.Exit
 
 

@@ -42,8 +42,8 @@ async def write_backup(client: OperatorClient, directory: Path) -> View:
 def restore_replica(config: ReplicaConfig, backup_directory: Path) -> View:
     """Fill the empty `config.data_directory` from a backup. The workers republish its newest version."""
     view = read_manifest(backup_directory)
-    if view.control.model.layout != config.model.layout:
-        raise InputError(f"the backup has {view.control.model.layout}, the replica {config.model.layout}")
+    if differences := config.model.list_differences(view.control.model):
+        raise InputError(f"the replica's {' and '.join(differences)} in the backup")
     if (skew_s := view.round.written_unix_s - time.time()) > MAX_CLOCK_SKEW_S:
         raise InputError(f"this machine's clock is {skew_s:.0f} s before the time of the backup: set it")
     view = replace(view, control=replace(view.control, partition_count=config.partition_count))

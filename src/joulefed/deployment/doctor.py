@@ -27,6 +27,7 @@ from joulefed.learning.trainer import load_trainer
 from joulefed.protocol.endpoints import HEALTH
 from joulefed.protocol.identity import Role
 from joulefed.protocol.operator import Parameters
+from joulefed.protocol.settings import ModelSettings
 from joulefed.runtime.addresses import is_loopback_literal, resolves_to_loopback
 from joulefed.supervisor.bootstrap import list_data_files
 from joulefed.supervisor.certificate_files import load_certificates
@@ -120,7 +121,9 @@ def _check_key_permissions(key: Path) -> Finding:
 
 async def _check_replicas(config: ClientConfig) -> list[Finding]:
     async with create_session(create_client_context(config.tls)) as session, GateClient(config.tls) as gates:
-        results = await asyncio.gather(*(_check_replica(session, gates, item) for item in config.replicas))
+        results = await asyncio.gather(
+            *(_check_replica(session, gates, config, item) for item in config.replicas)
+        )
     findings = [finding for result in results for finding in result]
     # A replica is checked before the cluster's first start, but a client needs a cluster that serves.
     if not isinstance(config, ReplicaConfig) and all(item[0].status is Severity.WARNING for item in results):
@@ -129,12 +132,15 @@ async def _check_replicas(config: ClientConfig) -> list[Finding]:
 
 
 async def _check_replica(
-    session: aiohttp.ClientSession, gates: GateClient, replica: ReplicaAddress
+    session: aiohttp.ClientSession, gates: GateClient, config: ClientConfig, replica: ReplicaAddress
 ) -> list[Finding]:
     check, url, sent_unix_s = f"replica {replica.name}", replica.get_worker_url(0), time.time()
     try:
         health = await call_endpoint(session, url, HEALTH, Parameters(), REQUEST_TIMEOUT_S)
         finding, unix_time_s = Finding(check, Severity.OK, f"serves at {url}"), health.unix_time_s
+        if differences := _list_model_differences(config, health.model):
+            detail = f"{' and '.join(differences)} in the cluster"
+            finding = Finding(check, Severity.FAILED, detail, "give [model] the cluster's values")
     except UnavailableError as error:
         try:
             gate = await gates.fetch_status(replica)
@@ -156,6 +162,12 @@ async def _check_replica(
 def _check_word_size() -> Iterator[Finding]:
     if sys.maxsize < 2**32:
         yield Finding("system", Severity.FAILED, "Python is a 32-bit build", "install a 64-bit system")
+
+
+def _list_model_differences(config: ClientConfig, expected: ModelSettings | None) -> list[str]:
+    if expected is None or not isinstance(config, ReplicaConfig | GatewayConfig):
+        return []
+    return config.model.list_differences(expected)
 
 
 def _check_disk(data_directory: Path) -> Finding:

@@ -46,7 +46,7 @@ class Gateway:
             config.data_directory, self.trainer.channel_names, config.readings_quota_bytes
         )
         rounds = RoundTracker(backhaul, clock)
-        declarer = Declarer(backhaul, rounds, layout, config.profile)
+        declarer = Declarer(backhaul, rounds, config.model, config.profile)
         models = ModelCache(config.data_directory, layout, backhaul, rounds, hooks)
         check_ins = CheckInBatcher(backhaul, rounds, declarer, clock)
         delivery = UpdateDelivery(backhaul, rounds, clock)

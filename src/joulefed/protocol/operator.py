@@ -142,6 +142,7 @@ class Health(Result, frozen=True):
     partition: int
     is_owner: bool
     unix_time_s: float
+    model: ModelSettings | None = None
 
 
 class GatewayLoad(Result, frozen=True):

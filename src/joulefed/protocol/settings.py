@@ -77,6 +77,14 @@ class ModelSettings(Settings, frozen=True, kw_only=True):
                 f"model.block_size={self.block_size}"
             )
 
+    def list_differences(self, expected: "ModelSettings") -> list[str]:
+        """Describe each setting that gives the weights another meaning than `expected` gives them."""
+        return [
+            f"model.{name}={getattr(self, name)} differs from {getattr(expected, name)}"
+            for name in ("trainer", "parameter_count", "block_size")
+            if getattr(self, name) != getattr(expected, name)
+        ]
+
     @property
     def layout(self) -> ModelLayout:
         return ModelLayout(self.parameter_count // self.block_size, self.block_size)

@@ -12,6 +12,7 @@ from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import (
     MAX_GATEWAYS_PER_FARM,
     MAX_SENSORS_PER_FARM,
+    PROTOCOL_VERSION,
     CheckIns,
     Connect,
     Connected,
@@ -21,15 +22,15 @@ from joulefed.protocol.messages import (
     RoundStatus,
 )
 from joulefed.protocol.outcomes import ErrorCode
-from joulefed.protocol.settings import ModelLayout
+from joulefed.protocol.settings import ModelSettings
 
 
 class Declarations:
     """The gateway entries of one segment. The registry itself changes when the segment is applied."""
 
-    def __init__(self, registry: Registry, layout: ModelLayout, status: RoundStatus) -> None:
+    def __init__(self, registry: Registry, model: ModelSettings, status: RoundStatus) -> None:
         self._registry = registry
-        self._layout = layout
+        self._model = model
         self._status = status
         self._new_gateway_counts: Counter[str] = Counter()
         self.gateways: dict[tuple[str, str], GatewayEntry] = {}
@@ -39,9 +40,8 @@ class Declarations:
         return self.gateways.get((sender.farm_id, sender.name), None if gateway is None else gateway.entry)
 
     def connect_gateway(self, sender: Identity, request: Connect) -> Connected | Rejected:
-        if request.layout != self._layout:
-            detail = f"layout={request.layout} differs from the cluster's {self._layout}"
-            return Rejected(ErrorCode.LAYOUT_MISMATCH, detail)
+        if rejection := _check_compatibility(request, self._model):
+            return rejection
         entry = self._find_entry(sender)
         if entry is None:
             farm = self._registry.farms.get(sender.farm_id)
@@ -69,6 +69,19 @@ class Declarations:
             entry = replace(entry, sequence=request.sequence, profile=request.profile)
             self.gateways[sender.farm_id, sender.name] = entry
         return Declared(self._status)
+
+
+def _check_compatibility(request: Connect, model: ModelSettings) -> Rejected | None:
+    if request.protocol_version > PROTOCOL_VERSION:
+        detail = f"protocol_version={request.protocol_version} exceeds the cluster's {PROTOCOL_VERSION}"
+        return Rejected(ErrorCode.MALFORMED, detail)
+    if request.layout != model.layout:
+        detail = f"layout={request.layout} differs from the cluster's {model.layout}"
+        return Rejected(ErrorCode.LAYOUT_MISMATCH, detail)
+    if request.trainer not in (None, model.trainer):
+        detail = f"model.trainer={request.trainer} differs from the cluster's {model.trainer}"
+        return Rejected(ErrorCode.TRAINER_MISMATCH, detail)
+    return None
 
 
 def declare_sensors(registry: Registry, requests: Iterable[tuple[Identity, CheckIns]]) -> list[SensorEntry]:

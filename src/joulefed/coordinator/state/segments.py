@@ -37,7 +37,7 @@ def build_segment(
     """
     registry = partition.registry
     status = build_round_status(view, now_s)
-    declarations = Declarations(registry, partition.layout, status)
+    declarations = Declarations(registry, view.control.model, status)
     replies: dict[int, Reply] = {}
     batches: dict[int, tuple[Identity, Batch]] = {}
     check_ins: dict[int, ResolvedCheckIns] = {}

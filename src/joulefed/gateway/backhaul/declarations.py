@@ -4,24 +4,25 @@ import asyncio
 import itertools
 from typing import cast
 
+from joulefed import __version__
 from joulefed.client.gateway import RequestRejectedError
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.hooks import Backhaul
 from joulefed.protocol.messages import PROTOCOL_VERSION, Connect, Connected, Declare, Declared, GatewayProfile
 from joulefed.protocol.outcomes import ErrorCode
-from joulefed.protocol.settings import ModelLayout
+from joulefed.protocol.settings import ModelSettings
 
 
 class Declarer:
     """Declares the newest profile, on a connection number that the coordinator issues at every start."""
 
     def __init__(
-        self, backhaul: Backhaul, rounds: RoundTracker, layout: ModelLayout, profile: GatewayProfile
+        self, backhaul: Backhaul, rounds: RoundTracker, model: ModelSettings, profile: GatewayProfile
     ) -> None:
         self.is_declared = asyncio.Event()
         self._backhaul = backhaul
         self._rounds = rounds
-        self._layout = layout
+        self._connect_request = Connect(model.layout, PROTOCOL_VERSION, model.trainer)
         self._profile = profile
         self._is_due = asyncio.Event()
         self._declared_capacity = profile.capacity
@@ -43,14 +44,22 @@ class Declarer:
 
     async def send_declarations(self) -> None:
         """Declare the profile now and after every change, forever."""
-        request = Connect(self._layout, PROTOCOL_VERSION)
         while True:
-            connected = cast(Connected, await self._backhaul.send_request(request))
+            connected = await self._open_connection()
             try:
                 await self._declare_on_connection(connected.connection_number)
             except RequestRejectedError as error:
                 if error.code is not ErrorCode.STALE_CONNECTION:
                     raise
+
+    async def _open_connection(self) -> Connected:
+        try:
+            return cast(Connected, await self._backhaul.send_request(self._connect_request))
+        except RequestRejectedError as error:
+            if error.code is not ErrorCode.MALFORMED:
+                raise
+            detail = f"{error.detail}; upgrade the replicas to this gateway's release {__version__} first"
+            raise RequestRejectedError(error.code, detail) from error
 
     async def _declare_on_connection(self, connection_number: int) -> None:
         for sequence in itertools.count(1):

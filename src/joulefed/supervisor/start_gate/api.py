@@ -5,11 +5,14 @@ import time
 import msgspec
 from aiohttp import web
 
+from joulefed import __version__
 from joulefed.protocol.endpoints import GATE_STATUS_PATH
 from joulefed.protocol.identity import Identity, Role
 from joulefed.supervisor.start_gate.client import (
+    FIRST_RELEASE,
     GRANT_PATH,
     POSITION_PATH,
+    RELEASE_HEADER,
     VOUCH_PATH,
     GateStatus,
     Grant,
@@ -36,7 +39,9 @@ class GateApi:
 
     async def _handle_status(self, request: web.Request) -> web.Response:
         self._authorize_request(request, Role.REPLICA, Role.OPERATOR, Role.READ_ONLY)
-        return _build_response(GateStatus(self._driver.state.phase, self._driver.detail, time.time()))
+        return _build_response(
+            GateStatus(self._driver.state.phase, self._driver.detail, time.time(), __version__)
+        )
 
     async def _handle_position(self, request: web.Request) -> web.Response:
         self._authorize_request(request, Role.REPLICA)
@@ -57,6 +62,8 @@ class GateApi:
         name = self._driver.config.name
         if self._authorize_request(request, Role.REPLICA).name != name:
             raise web.HTTPForbidden(text=f"only the certificate of {name} can vouch for its disk")
+        if releases := self._driver.other_releases:
+            raise web.HTTPConflict(text=self._driver.describe_mixed_releases(releases))
         self._submit_signal(Signal.VOUCHED, self._driver.state.generation)
         return await self._handle_status(request)
 
@@ -66,6 +73,9 @@ class GateApi:
             raise web.HTTPForbidden(text=f"the certificate with serial={identity.serial} is revoked")
         if identity.role not in roles:
             raise web.HTTPForbidden(text=f"role={identity.role} cannot call {request.path}")
+        release = request.headers.get(RELEASE_HEADER, FIRST_RELEASE)
+        if identity.role is Role.REPLICA and release != __version__:
+            raise web.HTTPConflict(text=self._driver.describe_mixed_releases({identity.name: release}))
         return identity
 
     def _submit_signal(self, signal: Signal, generation: int) -> None:

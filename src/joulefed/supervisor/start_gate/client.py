@@ -5,6 +5,7 @@ from typing import TypeVar
 import aiohttp
 import msgspec
 
+from joulefed import __version__
 from joulefed.config import ReplicaAddress, TlsFiles
 from joulefed.errors import UnavailableError
 from joulefed.protocol.endpoints import GATE_STATUS_PATH
@@ -15,6 +16,8 @@ from joulefed.tls import create_client_context
 POSITION_PATH = "/v1/gate/position"
 GRANT_PATH = "/v1/gate/grant"
 VOUCH_PATH = "/v1/gate/vouch"
+RELEASE_HEADER = "Joulefed-Release"
+FIRST_RELEASE = "0.1.0"  # It states no release.
 ReplyT = TypeVar("ReplyT")
 
 
@@ -22,6 +25,7 @@ class GateStatus(msgspec.Struct, frozen=True):
     state: Phase
     detail: str
     unix_time_s: float
+    release: str = FIRST_RELEASE
 
 
 class PositionReport(msgspec.Struct, frozen=True):
@@ -41,6 +45,7 @@ class GateClient(AsyncClosable):
     def __init__(self, tls: TlsFiles, timeout_s: float = 2.0) -> None:
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=create_client_context(tls)),
+            headers={RELEASE_HEADER: __version__},
             timeout=aiohttp.ClientTimeout(total=timeout_s),
         )
 

@@ -5,10 +5,12 @@ import contextlib
 import secrets
 import time
 from abc import ABC, abstractmethod
+from collections.abc import Mapping
 from typing import NoReturn
 
 import structlog
 
+from joulefed import __version__
 from joulefed.config import ReplicaConfig
 from joulefed.coordinator.log.records import CONTROL_KEY, Control, decode_stored
 from joulefed.errors import UnavailableError
@@ -34,6 +36,7 @@ class GateDriver(ABC):
         self.state = GateState(generation=secrets.randbits(52))
         self.detail = ""
         self.revoked_serials: frozenset[str] = frozenset()
+        self.other_releases: dict[str, str] = {}  # Of the reachable peers that do not run this release.
         self._state_changed = asyncio.Event()
         self._backoff_s = 0.0
         self._last_failure_s = -BACKOFF_RESET_S
@@ -62,6 +65,10 @@ class GateDriver(ABC):
         if detail != self.detail:
             self.detail = detail
             logger.info("gate_detail", state=self.state.phase.value, detail=detail)
+
+    def describe_mixed_releases(self, other_releases: Mapping[str, str]) -> str:
+        others = " and ".join(f"{name} runs {release}" for name, release in sorted(other_releases.items()))
+        return f"{self.config.name} runs release {__version__}, but {others}: upgrade all replicas"
 
     async def run_gate(self) -> None:
         """Run until cancelled, then stop every child process."""

@@ -8,6 +8,7 @@ from collections.abc import Callable, Coroutine
 from pathlib import Path
 from typing import Any, NoReturn
 
+from joulefed import __version__
 from joulefed.config import ReplicaAddress, ReplicaConfig
 from joulefed.errors import UnavailableError
 from joulefed.runtime.tasks import wait_for_first
@@ -122,6 +123,8 @@ class EtcdGateDriver(GateDriver):
         return names
 
     def _describe_wait(self, state: GateState, phases: list[Phase | None]) -> str:
+        if self.other_releases:
+            return self.describe_mixed_releases(self.other_releases)
         peers = " and ".join(
             f"{peer.name} ({phase or 'unreachable'})"
             for peer, phase in zip(self.config.peers, phases, strict=True)
@@ -182,7 +185,13 @@ class EtcdGateDriver(GateDriver):
         return await asyncio.gather(*map(self._fetch_phase, self.config.peers))
 
     async def _fetch_phase(self, peer: ReplicaAddress) -> Phase | None:
+        """Return None for an unreachable peer and for one of another release: no rule counts either."""
         try:
-            return (await self._client.fetch_status(peer)).state
+            status = await self._client.fetch_status(peer)
         except UnavailableError:
+            status = None
+        if status is not None and status.release != __version__:
+            self.other_releases[peer.name] = status.release
             return None
+        self.other_releases.pop(peer.name, None)
+        return None if status is None else status.state

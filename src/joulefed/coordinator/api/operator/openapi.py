@@ -1,10 +1,10 @@
 """The OpenAPI description of the operator API."""
 
-from importlib.metadata import version
 from typing import Any
 
 import msgspec
 
+from joulefed import __version__
 from joulefed.coordinator.api.operator.http import PUBLIC_OPERATIONS
 from joulefed.protocol.operator import ErrorBody
 
@@ -50,7 +50,7 @@ def build_openapi_description() -> dict[str, Any]:
         paths[endpoint.path] = {endpoint.method.lower(): operation}
     return {
         "openapi": "3.1.0",
-        "info": {"title": "joulefed operator API", "version": version("joulefed")},
+        "info": {"title": "joulefed operator API", "version": __version__},
         "paths": paths,
         "components": {"schemas": components, "securitySchemes": {"certificate": {"type": "mutualTLS"}}},
         "security": [{"certificate": []}],

@@ -33,8 +33,10 @@ class Queries:
     async def get_health(self, _: operator.Parameters) -> operator.Health:
         """Report whether this worker has caught up and reaches the metadata store; 503 if not."""
         worker = self._worker
-        await self._tracker.read_view(time.monotonic() - worker.config.failover_timeout_s)
-        return operator.Health(True, worker.config.name, worker.index, worker.owner is not None, time.time())
+        view = await self._tracker.read_view(time.monotonic() - worker.config.failover_timeout_s)
+        return operator.Health(
+            True, worker.config.name, worker.index, worker.owner is not None, time.time(), view.control.model
+        )
 
     async def get_metrics(self, _: operator.Parameters) -> bytes:
         """Return this worker's metrics in the Prometheus text format."""
