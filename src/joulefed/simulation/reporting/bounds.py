@@ -7,6 +7,7 @@ from dataclasses import dataclass
 import msgspec
 import numpy as np
 
+from joulefed.planner.fifo import FifoQueues
 from joulefed.planner.types import Floats, Indexes
 from joulefed.simulation.reporting.statistics import compute_percentile, rank_within_groups
 from joulefed.simulation.world.energy import EnergyLedger
@@ -63,17 +64,13 @@ def _compute_offload_times(
 ) -> Floats:
     """Return the finish times if each farm's pooled cores serve its sensors in order of wake time."""
     gateways = np.arange(len(world.gateways.ids))
+    first_gateways, sensor_counts = world.farms.first_gateway, world.farms.sensor_count
     times_s = [opened_s, *world.events.capacity_override.list_changes(opened_s, opened_s + world.period_s)]
     capacity = np.max([world.get_capacity(gateways, time_s) for time_s in times_s], axis=0)
-    core_counts = np.add.reduceat(world.gateways.core_count, world.farms.first_gateway)[farms]
-    ranks = rank_within_groups(farms)
-    admitted = np.flatnonzero(ranks < np.add.reduceat(capacity, world.farms.first_gateway)[farms])
-    depths = ranks[admitted] // core_counts[admitted]
+    cores = FifoQueues(np.minimum(np.add.reduceat(world.gateways.core_count, first_gateways), sensor_counts))
+    rows = np.flatnonzero(rank_within_groups(farms) < np.add.reduceat(capacity, first_gateways)[farms])
     finish_s = np.full(len(farms), np.inf)
-    for depth in range(depths.max(initial=-1) + 1):
-        rows = admitted[depths == depth]
-        core_free_s = finish_s[rows - core_counts[rows]] if depth else 0.0
-        finish_s[rows] = np.maximum(wake_s[rows], core_free_s) + cpu_s[rows]
+    _, finish_s[rows] = cores.schedule_jobs(farms[rows], wake_s[rows], cpu_s[rows])
     return finish_s
 
 

@@ -2,27 +2,12 @@
 
 import numpy as np
 
-from joulefed.planner.arrays import find_group_starts, simulate_fifo
+from joulefed.planner.fifo import FifoQueues
 from joulefed.planner.types import Floats, Indexes
 from joulefed.simulation.virtual.backhaul import Backhaul
 from joulefed.simulation.virtual.coordinator import VirtualRound
 from joulefed.simulation.virtual.due_queue import DueQueue
 from joulefed.simulation.world.model import World
-
-
-class FifoServers:
-    """Channels or cores. Each serves its jobs in order, and an outage empties its queue."""
-
-    def __init__(self, server_count: int, max_duration_s: float) -> None:
-        self.free_s = np.zeros(server_count)
-        self._max_duration_s = max_duration_s  # Keeps one huge duration from absorbing the others' digits.
-
-    def reserve_time(self, servers: Indexes, ready_s: Floats, duration_s: Floats, outage_s: Floats) -> Floats:
-        """Queue jobs on the sorted `servers`, and return their start times."""
-        duration_s = np.minimum(duration_s, self._max_duration_s)
-        end_s = simulate_fifo(servers, np.maximum(ready_s, self.free_s[servers]), duration_s)
-        np.maximum.at(self.free_s, servers, np.minimum(end_s, outage_s))
-        return end_s - duration_s
 
 
 class VirtualGateways:
@@ -31,12 +16,9 @@ class VirtualGateways:
         self._backhaul = backhaul
         self._round = round_
         columns, sensor_count = world.gateways, len(world.all_sensors)
-        self._core_counts = np.minimum(columns.core_count, world.farms.sensor_count[columns.farm])
-        self._first_cores = np.cumsum(self._core_counts) - self._core_counts
-        self._cores = FifoServers(int(self._core_counts.sum()), world.period_s)
-        self.channels = FifoServers(len(columns.ids), world.period_s)
+        self._cores = FifoQueues(np.minimum(columns.core_count, world.farms.sensor_count[columns.farm]))
+        self.channels = FifoQueues(np.ones_like(columns.core_count))
         self._offload_counts = np.zeros(len(columns.ids), dtype=np.int64)
-        self._queued_counts = np.zeros(len(columns.ids), dtype=np.int64)
         self._job_s = columns.job_cpu_s.copy()
         self._unsealed, self._losses = DueQueue(), DueQueue()
         self.job_gateways: Indexes = np.zeros(sensor_count, dtype=np.int64)  # By sensor.
@@ -57,17 +39,21 @@ class VirtualGateways:
         """Return when `gateways` learn that the round has closed; infinity while it is open."""
         return self._round.closed_s + self._backhaul.latency_s[gateways]
 
+    def reserve_time(
+        self, queues: FifoQueues, gateways: Indexes, ready_s: Floats, duration_s: Floats, outage_s: Floats
+    ) -> Floats:
+        """Queue jobs at the sorted `gateways`, and return their start times. An outage empties a queue."""
+        # The limit keeps one huge duration from absorbing the others' digits.
+        duration_s = np.minimum(duration_s, self._world.period_s)
+        servers, end_s = queues.schedule_jobs(gateways, ready_s, duration_s)
+        queues.add_jobs(gateways, servers, np.minimum(end_s, outage_s))
+        return end_s - duration_s
+
     def queue_offloads(self, sensors: Indexes, uploaded_s: Floats, outage_s: Floats) -> None:
         """Queue uploads, sorted by gateway and time, for the cores. A job must end before `outage_s`."""
         gateways = self.job_gateways[sensors]
-        # A gateway's jobs take equally long, so dealing them to its cores in turn is FIFO.
-        positions = self._queued_counts[gateways] + np.arange(len(sensors)) - find_group_starts(gateways)
-        np.add.at(self._queued_counts, gateways, 1)
-        cores = self._first_cores[gateways] + positions % self._core_counts[gateways]
-        order = cores.argsort(kind="stable")
-        sensors, outage_s, job_s = sensors[order], outage_s[order], self._job_s[gateways]
-        ready_s = np.maximum(uploaded_s[order], self.model_ready_s[gateways])
-        start_s = self._cores.reserve_time(cores[order], ready_s, job_s, outage_s)
+        ready_s, job_s = np.maximum(uploaded_s, self.model_ready_s[gateways]), self._job_s[gateways]
+        start_s = self.reserve_time(self._cores, gateways, ready_s, job_s, outage_s)
         finish_s = start_s + job_s
         is_finished = finish_s < outage_s
         self.store_updates(sensors[is_finished], finish_s[is_finished], start_s[is_finished])

@@ -117,8 +117,9 @@ class JobRunner:
             start_s = np.array(list(map(self._reserve_varying_airtime, sensors, request_s[rows])))
         else:
             self._durations_s[sensors, phases] /= scales[rows]
-            start_s = self._gateways.channels.reserve_time(
-                gateways[rows], request_s[rows], self._durations_s[sensors, phases], self.outage_s[sensors]
+            airtime_s, channels = self._durations_s[sensors, phases], self._gateways.channels
+            start_s = self._gateways.reserve_time(
+                channels, gateways[rows], request_s[rows], airtime_s, self.outage_s[sensors]
             )
         is_upload = phases == UPLOAD
         self._downloads.push_events(sensors[~is_upload], start_s[~is_upload])
@@ -133,7 +134,7 @@ class JobRunner:
     def _reserve_varying_airtime(self, sensor: int, request_s: float) -> float:
         """Reserve one transfer at a goodput that changes during the round, and return its start."""
         scale, farm = self._world.events.link_scale, self._world.sensors.farm[sensor]
-        free_s, gateway = self._gateways.channels.free_s, self._gateways.job_gateways[sensor]
+        free_s, gateway = self._gateways.channels.free_at_s, self._gateways.job_gateways[sensor]
         phase = self._next_transfer[sensor]
         start_s: float = max(request_s, free_s[gateway])
         finish_s = scale.find_finish_time(farm, start_s, self._durations_s[sensor, phase])
