@@ -1,7 +1,7 @@
 PYTHON ?= python3
 export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: demo test lint setup setup-test etcd
+.PHONY: demo test lint setup setup-test etcd mosquitto
 
 demo: setup
 	.venv/bin/joulefed demo $(DEMO_ARGS)
@@ -16,10 +16,13 @@ lint: setup-test
 
 setup: .venv/installed etcd
 
-setup-test: .venv/installed-test etcd
+setup-test: .venv/installed-test etcd mosquitto
 
 etcd:
 	@scripts/install_etcd.sh .tools
+
+mosquitto:
+	@scripts/install_mosquitto.sh .tools
 
 .venv/bin/pip:
 	$(PYTHON) -m venv .venv

@@ -1,5 +1,6 @@
 """TOML configuration of a gateway."""
 
+import re
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -8,12 +9,44 @@ from msgspec import Meta
 from joulefed.config import MAX_PORT, ClientConfig, format_url
 from joulefed.protocol.fields import Count, Name, NonNegative, Positive
 from joulefed.protocol.messages import GatewayProfile
-from joulefed.protocol.settings import ModelSettings
+from joulefed.protocol.settings import ModelSettings, Settings
 
 MAX_CORE_COUNT = 1024
 MAX_READINGS_BYTES = 2**24
 Port = Annotated[int, Meta(ge=0, le=MAX_PORT)]  # 0 selects a free port.
 Transport = Literal["udp", "tcp"]
+TopicFilter = Annotated[str, Meta(min_length=1, max_length=1024)]
+
+_HOST = re.compile(r"[\w-]{1,63}(?:\.[\w-]{1,63})*\.?|(?:[0-9a-f]*:){2,7}[0-9a-f]*", re.ASCII | re.IGNORECASE)
+_TOPIC_FILTER = re.compile(r"(?:(?:\+|[^+#/]*)/)*(?:[+#]|[^+#/]*)")
+
+
+class MqttSettings(Settings, frozen=True, kw_only=True):
+    """The farm's broker, to which a LoRaWAN network server publishes decoded uplinks."""
+
+    host: str = "127.0.0.1"
+    port: Annotated[int, Meta(ge=1, le=MAX_PORT)] | None = None
+    username: str | None = None
+    password: str | None = None
+    authority: Path | None = None  # The PEM file that verifies the broker. Setting it turns TLS on.
+    topics: Annotated[tuple[TopicFilter, ...], Meta(min_length=1)] = (
+        "application/+/device/+/event/up",
+        "v3/+/devices/+/up",
+    )
+    fields: tuple[str, ...] = ()  # CHANNEL=FIELD[:UNIT]
+
+    def __post_init__(self) -> None:
+        if not _HOST.fullmatch(self.host):
+            raise ValueError(
+                f"mqtt.host={self.host!r} is not a host name or IP address without scheme and port"
+            )
+        for topic in self.topics:
+            if not _TOPIC_FILTER.fullmatch(topic):
+                raise ValueError(f"mqtt.topics has {topic!r}: + must fill a level, and # the last level")
+
+    @property
+    def effective_port(self) -> int:
+        return self.port or (8883 if self.authority else 1883)
 
 
 class GatewayConfig(ClientConfig, frozen=True, kw_only=True):
@@ -39,6 +72,7 @@ class GatewayConfig(ClientConfig, frozen=True, kw_only=True):
     max_readings_bytes: Annotated[int, Meta(ge=1, le=MAX_READINGS_BYTES)] = 2**20
     readings_quota_bytes: Annotated[int, Meta(ge=MAX_READINGS_BYTES)] = 2**30
     time_scale: Positive = 1.0
+    mqtt: MqttSettings | None = None
 
     @property
     def profile(self) -> GatewayProfile:

@@ -19,6 +19,8 @@ from joulefed.gateway.config import GatewayConfig, Transport
 from joulefed.gateway.hooks import Backhaul, GatewayHooks
 from joulefed.gateway.jobs.job_pool import JobPool
 from joulefed.gateway.jobs.service import SensorService
+from joulefed.gateway.mqtt.sensors import MqttSensors
+from joulefed.gateway.mqtt.subscriber import UplinkSubscriber
 from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.farm_store import Farm, FarmStore, SensorRecord
 from joulefed.gateway.store.model_cache import CachedModel, ModelCache
@@ -55,6 +57,8 @@ class Gateway:
         self._service = SensorService(
             config, self.trainer, clock, self.readings, rounds, declarer, models, check_ins, jobs, delivery
         )
+        session_name = f"{config.farm_id}/{config.gateway_id}"
+        self._subscriber = UplinkSubscriber(config.mqtt, session_name, self.readings) if config.mqtt else None
         resources = SensorResources(self._service)
         self._protected_site = ProtectedSite(resources)
         self._unprotected_site = UnprotectedSite(resources)
@@ -80,8 +84,11 @@ class Gateway:
         """Serve `farm` until `farm.sqlite` next changes."""
         sensors = [sensor for sensor in farm.sensors if self._check_blocks(sensor)]
         self._service.farm = Farm(sensors, farm.observations)
-        self._protected_site.set_sensors(sensors)
-        self._unprotected_site.set_sensors(sensors)
+        coap_sensors = [sensor for sensor in sensors if not sensor.is_mqtt]
+        self._protected_site.set_sensors(coap_sensors)
+        self._unprotected_site.set_sensors(coap_sensors)
+        if self._subscriber:
+            self._subscriber.set_sensors(sensor.sensor_id for sensor in sensors if sensor.is_mqtt)
         blocks = np.frombuffer(b"".join({sensor.blocks for sensor in sensors}), BLOCK_DTYPE)
         self._service.models.require_blocks(np.unique(blocks))
 
@@ -125,6 +132,8 @@ class Gateway:
             tasks.create_task(service.check_ins.send_requests())
             tasks.create_task(self._reload_farm(store, data_version))
             tasks.create_task(self.readings.flush_periodically())
+            if self._subscriber:
+                tasks.create_task(self._subscriber.receive_uplinks())
             await self.is_declared.wait()  # The coordinator has now accepted the model layout.
             logger.info("declared", round_id=service.rounds.status.round_id)
             if service.rounds.status.version < service.rounds.min_version:
@@ -137,6 +146,7 @@ class Gateway:
             tasks.create_task(service.models.fetch_versions())
             tasks.create_task(service.delivery.deliver_batches(outbox))
             tasks.create_task(service.jobs.run_jobs(self._config.core_count))
+            tasks.create_task(MqttSensors(service).run_rounds())
 
     async def _reload_farm(self, store: FarmStore, loaded_version: int) -> None:
         while True:

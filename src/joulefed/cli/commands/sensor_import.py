@@ -37,6 +37,13 @@ def run_command(
     ] = None,
     readings: Annotated[Path | None, typer.Option(help="The CSV file that `sensor run` reads.")] = None,
     mappings: ColumnOption = None,
+    is_mqtt: Annotated[
+        bool | None,
+        typer.Option(
+            "--mqtt/--coap",
+            help="--mqtt: the gateway checks in and trains for these sensors. Default: as before.",
+        ),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Issue keys and model slices to the sensors of a gateway's farm. Repeating it keeps both."""
@@ -51,7 +58,7 @@ def run_command(
         rows = load_sensor_rows(file, gateway.farm_id, enrollment.known_ids, enrollment.plot_ids, notes)
         if mappings:
             rows = [row._replace(settings=row.settings | {"columns": tuple(mappings)}) for row in rows]
-        new_count = enrollment.import_sensors(rows, uri, key_generation, readings)
+        new_count = enrollment.import_sensors(rows, uri, key_generation, readings, is_mqtt)
     directory = enrollment.files.directory
     print_notes(notes)
     if as_json:

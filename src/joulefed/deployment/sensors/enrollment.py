@@ -49,6 +49,7 @@ class Enrollment:
         uri: str | None,
         key_generation: int | None,
         readings_file: Path | None,
+        is_mqtt: bool | None = None,
     ) -> int:
         """Enroll or update `rows`, and return how many are new to the gateway. Secrets are never replaced."""
         generations = [record.key_generation for record in self._records.values()]
@@ -63,7 +64,7 @@ class Enrollment:
         for config in configs:
             self.files.store_config(config)
         self._store.add_sensors(
-            self._build_record(config, key_generation, row.storage)
+            self._build_record(config, key_generation, row.storage, is_mqtt)
             for config, row in zip(configs, rows, strict=True)
         )
         return sum(row.sensor_id not in self._records for row in rows)
@@ -89,7 +90,7 @@ class Enrollment:
         if storage.installed_unix_s is not None:
             storage = replace(storage, installed_unix_s=now_s)
         self.files.store_config(config)
-        self._store.add_sensors([self._build_record(config, record.key_generation, storage)])
+        self._store.add_sensors([self._build_record(config, record.key_generation, storage, record.is_mqtt)])
         return self.retire_sensors([old_id])
 
     def retire_sensors(self, sensor_ids: Sequence[str]) -> list[str]:
@@ -176,8 +177,10 @@ class Enrollment:
         return derive_master_secret(config.secret, self._gateway.gateway_id, key_generation)
 
     def _build_record(
-        self, config: FileSensorConfig, key_generation: int, storage: EnergyStorage
+        self, config: FileSensorConfig, key_generation: int, storage: EnergyStorage, is_mqtt: bool | None
     ) -> SensorRecord:
+        if is_mqtt is None:
+            is_mqtt = config.sensor_id in self._records and self._records[config.sensor_id].is_mqtt
         assert config.plot_id is not None and config.blocks is not None
         return SensorRecord(
             sensor_id=config.sensor_id,
@@ -187,6 +190,7 @@ class Enrollment:
             key_generation=key_generation,
             algorithm=config.algorithm,
             energy=storage,
+            is_mqtt=is_mqtt,
         )
 
 

@@ -1,9 +1,13 @@
-"""Storing the readings in a sensor's requests, and completing an incremental upload from the store."""
+"""Storing the readings in a sensor's requests, and taking a job's readings from the store."""
 
 from dataclasses import dataclass
 
+import numpy as np
+
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.learning.series import (
+    MAX_TIME_S,
+    Observations,
     Readings,
     decode_readings,
     describe_readings,
@@ -20,6 +24,7 @@ UNKNOWN_MISSING_BYTES = 2**31 - 1  # The planner then budgets the sensor's `raw_
 class JobReadings:
     store: ReadingsStore
     max_bytes: int  # Of the stored rows in one job.
+    history_s: int
 
     def store_check_in(self, sensor_id: str, request: CheckInRequest) -> bool:
         """Store the recent readings, and return True if the store then holds `request.stored`."""
@@ -35,6 +40,19 @@ class JobReadings:
         if (stored := self._find_rows(sensor_id, request.stored)) is None:
             raise JobRefusedError(request.round_id, JobState.MISSING_READINGS, "the checksum differs")
         return encode_readings(merge_readings(stored, uploaded))
+
+    def select_covered(self, sensor_id: str, observations: Observations) -> Observations:
+        """Return those of `observations` that lie within the span of the sensor's stored readings."""
+        span_s, times_s = self.store.read_span(sensor_id), observations.times_s
+        is_covered = (times_s >= span_s.min(initial=MAX_TIME_S) + self.history_s) & (
+            times_s <= span_s.max(initial=0)
+        )
+        return Observations(times_s[is_covered], observations.values[is_covered])
+
+    def read_examples(self, sensor_id: str, observations: Observations) -> bytes:
+        """Return the stored readings behind `observations`, and the newest, which show any fault."""
+        times_s = np.append(observations.times_s, self.store.read_span(sensor_id)[-1:])
+        return encode_readings(self.store.read_windows(sensor_id, times_s, self.history_s), self.max_bytes)
 
     def _store_encoded(self, sensor_id: str, encoded: bytes) -> Readings:
         readings = decode_readings(encoded, len(self.store.channel_names))

@@ -75,7 +75,9 @@ class SensorService:
     def __post_init__(self) -> None:
         self.upload_timeouts = UploadTimeouts(self.clock.time_scale, self._report_missing_upload)
         self._health = SensorHealth(self.trainer, self.readings)
-        self._job_readings = JobReadings(self.readings, self.config.max_readings_bytes)
+        self._job_readings = JobReadings(
+            self.readings, self.config.max_readings_bytes, self.trainer.history_s
+        )
 
     def get_size_limit(self, sensor: SensorRecord, request_type: type[SensorRequest]) -> int:
         """Return the most payload bytes that `sensor` may send in a request of `request_type`."""
@@ -155,6 +157,9 @@ class SensorService:
     def _has_labels(self, sensor: SensorRecord, oldest_reading_unix_s: int) -> bool:
         """Return False also for a new sensor whose readings start after its plot's newest observation."""
         observations = self.farm.observations.get(sensor.plot_id)
+        if observations and sensor.is_mqtt:
+            covered = self._job_readings.select_covered(sensor.sensor_id, decode_observations(observations))
+            return len(covered.times_s) > 0
         if not observations or not oldest_reading_unix_s:
             return bool(observations)
         newest_unix_s = int(decode_observations(observations).times_s[-1])
@@ -220,7 +225,10 @@ class SensorService:
     def _queue_job(self, sensor: SensorRecord, request: ReadingsUpload, status: RoundStatus) -> None:
         observations = self._get_observations(sensor, request.round_id)
         self._check_capacity(request.round_id)
-        readings = self._job_readings.store_upload(sensor.sensor_id, request)
+        if sensor.is_mqtt:
+            readings = self._job_readings.read_examples(sensor.sensor_id, decode_observations(observations))
+        else:
+            readings = self._job_readings.store_upload(sensor.sensor_id, request)
         blocks = self._get_blocks(sensor)
         self.jobs.submit_job(OffloadedJob(status, sensor.sensor_id, blocks, readings, observations))
 

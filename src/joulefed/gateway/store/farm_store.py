@@ -38,6 +38,7 @@ class SensorRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     key_generation: Count = 0
     algorithm: Algorithm = Algorithm.CCM
     energy: EnergyStorage = EnergyStorage()
+    is_mqtt: bool = False  # The sensor speaks no CoAP: the gateway checks in for it and runs its jobs.
 
 
 _decode_record = msgspec.msgpack.Decoder(SensorRecord).decode

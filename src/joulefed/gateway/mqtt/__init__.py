@@ -1,0 +1,1 @@
+"""Sensors without joulefed firmware, whose readings arrive through an MQTT broker on the farm."""

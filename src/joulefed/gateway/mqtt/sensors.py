@@ -1,0 +1,111 @@
+"""The check-ins and jobs that a gateway performs on behalf of its MQTT sensors."""
+
+import asyncio
+from typing import cast
+
+import structlog
+
+from joulefed.errors import UnavailableError
+from joulefed.gateway.jobs.service import SensorService
+from joulefed.gateway.store.farm_store import SensorRecord
+from joulefed.learning.series import MAX_TIME_S
+from joulefed.protocol.messages import SensorProfile
+from joulefed.protocol.outcomes import DecisionReason, Mode
+from joulefed.protocol.sensor_energy import EnergyUnit
+from joulefed.protocol.sensor_messages import (
+    CheckInReply,
+    CheckInRequest,
+    JobRefusedError,
+    JobState,
+    ReadingsUpload,
+)
+
+# A job costs the sensor nothing, so its budget is a constant above any reserve. Local training exceeds it.
+BUDGET_J = 1e6
+PROFILE = SensorProfile(
+    train_j=2 * BUDGET_J,
+    train_s=86400.0,
+    tx_power_w=0.0,
+    rx_power_w=0.0,
+    idle_power_w=0.0,
+    message_j=0.0,
+    storage_j=BUDGET_J,
+    raw_bytes=0,
+    slice_bytes=0,
+)
+GOODPUT_BPS = 1e9
+RETRY_INTERVAL_S = 2.0  # Real seconds.
+
+logger = structlog.get_logger()
+
+
+class MqttSensors:
+    """Sends `service` the requests of a sensor that always offloads, so every rule for an offload applies."""
+
+    def __init__(self, service: SensorService) -> None:
+        self._service = service
+        self._declared_ids: set[str] = set()
+
+    async def run_rounds(self) -> None:
+        """Check in for each sensor now, and whenever a round opens."""
+        rounds = self._service.rounds
+        while True:
+            round_id = rounds.status.round_id
+            async with asyncio.TaskGroup() as group:
+                task = group.create_task(self._run_round(round_id))
+                await self._wait_for_round_after(round_id)
+                task.cancel()
+
+    async def _wait_for_round_after(self, round_id: int) -> None:
+        rounds = self._service.rounds
+        await rounds.changes.wait_until(lambda: rounds.status.round_id > round_id)
+
+    async def _run_round(self, round_id: int) -> None:
+        async with asyncio.TaskGroup() as group:
+            for sensor in self._service.farm.sensors:
+                if sensor.is_mqtt:
+                    group.create_task(self._run_sensor(sensor, round_id))
+                    await asyncio.sleep(0)  # A check-in reads the store, which must not delay other sensors.
+
+    async def _run_sensor(self, sensor: SensorRecord, round_id: int) -> None:
+        while True:
+            try:
+                reply = await self._check_in(sensor, round_id)
+                decision = reply.decision
+                if decision.mode is Mode.SIT_OUT and decision.wait_s is not None:
+                    await self._service.clock.sleep(decision.wait_s)
+                    continue
+                # With several subscribed gateways, the one that the decision names runs the job.
+                if decision.mode is Mode.OFFLOAD and decision.gateway_id == self._service.config.gateway_id:
+                    await self._service.handle_request(sensor, ReadingsUpload(reply.round_id, b""))
+                return
+            except UnavailableError:
+                await asyncio.sleep(RETRY_INTERVAL_S)
+            except JobRefusedError as error:
+                if error.status.state is not JobState.DUPLICATE:
+                    logger.info("job_failed", sensor_id=sensor.sensor_id, error=str(error))
+                    self._service.check_ins.report_lost_job(error.status.round_id, sensor.sensor_id)
+                return
+
+    async def _check_in(self, sensor: SensorRecord, round_id: int) -> CheckInReply:
+        config = self._service.config
+        request = CheckInRequest(
+            boot_count=0,
+            sequence=round_id,  # The same order on every gateway, and across restarts.
+            layout=(config.model.layout.block_count, config.model.block_size),
+            energy_level=BUDGET_J,
+            energy_unit=EnergyUnit.JOULES,
+            age_s=0.0,
+            last_job_round_id=0,
+            goodput_bps={config.gateway_id: GOODPUT_BPS},
+            profile=None if sensor.sensor_id in self._declared_ids else PROFILE,
+            oldest_reading_unix_s=int(
+                self._service.readings.read_span(sensor.sensor_id).min(initial=MAX_TIME_S)
+            ),
+        )
+        reply = cast(CheckInReply, await self._service.handle_request(sensor, request))
+        if reply.decision.reason is DecisionReason.UNREGISTERED:
+            self._declared_ids.discard(sensor.sensor_id)
+        else:
+            self._declared_ids.add(sensor.sensor_id)
+        return reply

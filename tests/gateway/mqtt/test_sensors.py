@@ -1,0 +1,47 @@
+"""The check-ins and jobs that a gateway performs for its MQTT sensors."""
+
+import pytest
+
+from joulefed.errors import UnavailableError
+from joulefed.protocol.messages import CheckIns, Connect, LostJob
+from joulefed.protocol.outcomes import Mode
+from joulefed.protocol.sensor_messages import CheckInReply
+from joulefed.sensor.requests import send_request
+from tests.support.gateway_farm import CHECK_IN, create_readings
+from tests.support.waiting import wait_until
+
+
+async def start_gateway(farm, hour_counts, **overrides):
+    """Start a gateway that holds, per MQTT sensor, the given hours of readings."""
+    farm.enroll_sensors(*hour_counts, is_mqtt=True)
+    farm.coordinator.set_outage(Connect)
+    gateway = await farm.start_gateway(**overrides)
+    gateway.readings.import_readings({name: create_readings(count) for name, count in hour_counts.items()})
+    farm.coordinator.set_outage()
+
+
+async def test_only_sensors_whose_readings_reach_an_observation_have_labels(farm):
+    await start_gateway(farm, {"covering": 240, "ended": 30, "silent": 0})
+    await wait_until(lambda: len({item.sensor_id for item in farm.coordinator.list_check_ins()}) == 3)
+    assert {item.sensor_id for item in farm.coordinator.list_check_ins() if item.has_labels} == {"covering"}
+    with pytest.raises(UnavailableError, match="not authenticated"):
+        await send_request(farm.open_channel("covering"), CHECK_IN, CheckInReply)
+
+
+async def test_job_runs_once_per_round_and_only_on_the_named_gateway(farm):
+    farm.coordinator.assign_job("elsewhere", Mode.OFFLOAD, "other")
+    farm.coordinator.assign_job("here", Mode.OFFLOAD)
+    await start_gateway(farm, {"elsewhere": 240, "here": 240})
+    await wait_until(farm.coordinator.list_saved_sensors)
+    farm.coordinator.update_status(round_id=2)
+    await wait_until(lambda: farm.coordinator.accepted_batches[-1].round_id == 2)
+    assert farm.coordinator.list_saved_sensors() == ["here", "here"]
+
+
+async def test_job_beyond_the_capacity_is_reported_as_lost(farm):
+    farm.coordinator.assign_job("s", Mode.OFFLOAD)
+    await start_gateway(farm, {"s": 240}, capacity=0)
+    await wait_until(
+        lambda: any(LostJob(1, "s") in item.lost_jobs for item in farm.coordinator.list_requests(CheckIns))
+    )
+    assert not farm.coordinator.accepted_batches
