@@ -7,11 +7,19 @@ import numpy as np
 import pytest
 
 from joulefed.audit.auditor import audit_cluster
+from joulefed.client.calls import create_session, send_http_request
 from joulefed.client.operator import OperatorClient
 from joulefed.deployment.backup import read_manifest, restore_replica, write_backup
+from joulefed.deployment.revocation import find_gateway_serials
 from joulefed.errors import InputError
-from joulefed.protocol.messages import Expired
-from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
+from joulefed.protocol.codec import decode_reply, encode_message
+from joulefed.protocol.endpoints import GATEWAY_PATH
+from joulefed.protocol.messages import Connect, Expired, Retry
+from joulefed.protocol.outcomes import ErrorCode, RoundPhase
+from joulefed.tls import create_client_context
+from tests.support.in_process_cli import run_for_json
+from tests.support.live_cluster import connect_gateway, create_cluster, publish_round, wait_for_phase
+from tests.support.messages import MODEL, build_check_ins
 
 
 async def run_round(cluster, backup_directory):
@@ -19,6 +27,7 @@ async def run_round(cluster, backup_directory):
     cluster.start()
     async with OperatorClient(cluster.client_config) as operator:
         await operator.wait_until_ready()
+        await operator.revoke_certificates([], is_complete=True)
         async with await connect_gateway(cluster) as gateway:
             batch, _ = await publish_round(operator, gateway)
         await write_backup(operator, backup_directory)
@@ -62,3 +71,44 @@ async def test_restores_never_reuse_numbers_and_refuse_damage(tmp_path):
                 await write_backup(operator, tmp_path / "backup-0")
             await write_backup(operator, backup_directory)
         assert read_manifest(backup_directory).round.version > manifest.round.version
+
+
+async def test_restore_keeps_a_quarantine_and_never_readmits_a_revoked_gateway(tmp_path):
+    with create_cluster(tmp_path / "cluster", replica_count=1) as cluster:
+        config, stolen = cluster.replica_configs["replica-1"], cluster.issue_gateway_config("farm", "stolen")
+
+        async def run_command(*arguments):
+            return await asyncio.to_thread(run_for_json, *arguments, "--config", cluster.client_config_path)
+
+        async def connect_stolen_gateway():
+            url, body = config.address.get_worker_url(0) + GATEWAY_PATH, encode_message(Connect(MODEL.layout))
+            async with create_session(create_client_context(stolen.tls)) as session:
+                return decode_reply((await send_http_request(session, url, 30.0, body))[1])
+
+        cluster.start()
+        async with OperatorClient(cluster.client_config) as operator:
+            await operator.wait_until_ready()
+            await (await connect_gateway(cluster)).close()
+            with pytest.raises(InputError, match="farm_id='Farm'"):
+                await run_command("farm", "quarantine", "Farm")
+            await run_command("farm", "quarantine", "farm")
+            await write_backup(operator, tmp_path / "backup")
+            cluster.authority.record_revocation(*find_gateway_serials(cluster.authority, "farm", "stolen"))
+            cluster.stop()
+            shutil.rmtree(config.data_directory)
+            await asyncio.to_thread(restore_replica, config, tmp_path / "backup")
+            cluster.start()
+            status = await operator.wait_until_ready()
+            assert status.quorum == (await operator.list_rounds(1))[0].quorum
+
+            assert isinstance(await connect_stolen_gateway(), Retry)
+            with pytest.raises(InputError, match="certificate revoke"):
+                await operator.resume()
+            assert (await run_command("resume", "--after=0"))["quarantined_farm_ids"] == ["farm"]
+            assert (await connect_stolen_gateway()).code is ErrorCode.FORBIDDEN
+
+            async with await connect_gateway(cluster) as gateway:
+                await wait_for_phase(gateway, RoundPhase.OPEN)
+                await gateway.send_request(build_check_ins(["s0"], sequence=1))
+            assert (await run_command("explain", "s0"))["reason"] == "quarantined"
+            assert (await run_command("farm", "release", "farm"))["quarantined_farm_ids"] == []

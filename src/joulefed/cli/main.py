@@ -22,6 +22,7 @@ GROUP_HELP = {
     "cluster": "Create, back up and restore a cluster.",
     "certificate": "Issue, renew and revoke certificates.",
     "coordinator": "Run a coordinator replica.",
+    "farm": "Exclude a farm from training, and admit it again.",
     "gateway": "Enroll and run gateways.",
     "model": "Export, apply and roll back the model.",
     "observations": "Manage the scouting results on a gateway.",

@@ -171,8 +171,15 @@ class OperatorClient(AsyncClosable):
     async def prune_models(self, before_version: int) -> ClusterStatus:
         return await self.call_endpoint(endpoints.PRUNE, operator.VersionChoice(before_version))
 
-    async def revoke_certificates(self, serials: Iterable[str]) -> ClusterStatus:
-        return await self.call_endpoint(endpoints.REVOKE, operator.Revocation(list(serials)))
+    async def revoke_certificates(self, serials: Iterable[str], is_complete: bool = False) -> ClusterStatus:
+        """`is_complete` states that the cluster now has every revocation, which a restored one waits for."""
+        return await self.call_endpoint(endpoints.REVOKE, operator.Revocation(list(serials), is_complete))
+
+    async def quarantine_farm(self, farm_id: str) -> ClusterStatus:
+        return await self.call_endpoint(endpoints.QUARANTINE, operator.FarmChoice(farm_id))
+
+    async def release_farm(self, farm_id: str) -> ClusterStatus:
+        return await self.call_endpoint(endpoints.RELEASE, operator.FarmChoice(farm_id))
 
     async def _wait_for_round_end(self) -> ClusterStatus:
         while not (status := await self.get_status(include_replicas=False)).phase.has_ended:

@@ -1,6 +1,7 @@
 """Revoking certificates, in the authority's record and on the cluster."""
 
 from collections.abc import Sequence
+from pathlib import Path
 
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig
@@ -10,6 +11,12 @@ from joulefed.protocol.identity import Role
 from joulefed.supervisor.certificate_files import load_certificates
 
 SERIALS_PER_REQUEST = 1000
+
+
+def find_authority(config_path: Path) -> Authority | None:
+    """Return the authority of the cluster directory that contains `config_path`, if one does."""
+    directories = (parent / "authority" for parent in config_path.resolve().parents)
+    return next((Authority(path) for path in directories if (path / "revoked").is_dir()), None)
 
 
 def find_gateway_serials(authority: Authority, farm_id: str, gateway_id: str) -> list[str]:
@@ -28,6 +35,8 @@ async def revoke_serials(authority: Authority, config: ClientConfig, serials: Se
     """Revoke `serials`, and send every earlier revocation again, since a restore can lose one. Return all."""
     roles = {identity.serial: identity.role for identity in map(get_identity, authority.list_certificates())}
     own_serial = get_identity(load_certificates(config.tls.certificate)[0]).serial
+    if own_serial not in roles:
+        raise InputError(f"{config.tls.certificate} was not issued by {authority.directory}")
     serials = [serial.lower().replace(":", "").lstrip("0") for serial in serials]
     for serial in serials:
         if serial not in roles:
@@ -43,6 +52,7 @@ async def revoke_serials(authority: Authority, config: ClientConfig, serials: Se
         authority.record_revocation(serial)
     revoked = list(filter(authority.is_revoked, roles))
     async with OperatorClient(config) as client:
-        for start in range(0, len(revoked), SERIALS_PER_REQUEST):
-            await client.revoke_certificates(revoked[start : start + SERIALS_PER_REQUEST])
+        for start in range(0, max(len(revoked), 1), SERIALS_PER_REQUEST):
+            end = start + SERIALS_PER_REQUEST
+            await client.revoke_certificates(revoked[start:end], is_complete=end >= len(revoked))
     return revoked

@@ -62,6 +62,11 @@ class Rollback(VersionChoice, frozen=True):
 
 class Revocation(Parameters, frozen=True):
     serials: Annotated[list[Annotated[str, Meta(pattern="^[0-9a-fA-F]{1,40}$")]], Meta(max_length=1000)]
+    is_complete: bool = False  # With this request, the cluster has every revocation of the authority.
+
+
+class FarmChoice(Parameters, frozen=True):
+    farm_id: Name
 
 
 class Result(msgspec.Struct, frozen=True):
@@ -134,6 +139,8 @@ class ClusterStatus(Result, frozen=True, kw_only=True):
     settings: RoundSettings  # Of the next round.
     model: ModelSettings
     replicas: tuple[ReplicaStatus, ...] = ()  # Filled by the client, which asks each replica.
+    awaits_revocations: bool = False  # After a restore: no gateway is served until they are resent.
+    quarantined_farm_ids: tuple[str, ...] = ()
 
 
 class Health(Result, frozen=True):

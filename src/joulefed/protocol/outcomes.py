@@ -37,6 +37,7 @@ class DecisionReason(IntEnum):
     ROUND_NOT_OPEN = 12
     UNREGISTERED = 13  # The coordinator has no profile of the sensor: resend the check-in with one.
     LAYOUT_MISMATCH = 14
+    QUARANTINED = 15  # Sensors, and gateways of protocol version 1, receive NOT_NEEDED instead.
 
 
 class RefusalReason(StrEnum):

@@ -4,8 +4,10 @@ from typing import Annotated
 
 import typer
 
-from joulefed.cli.connection import call_cluster, print_outcome
+from joulefed.cli.connection import call_cluster, load_client_config, print_outcome
 from joulefed.cli.output import ConfigOption, JsonOption
+from joulefed.client.operator import OperatorClient
+from joulefed.protocol.operator import ClusterStatus
 
 
 def run_command(
@@ -17,5 +19,14 @@ def run_command(
     as_json: JsonOption = False,
 ) -> None:
     """Open rounds again."""
-    status = call_cluster(config, lambda client: client.resume(after))
+
+    async def resume_rounds(client: OperatorClient) -> ClusterStatus:
+        if (await client.get_status(include_replicas=False)).awaits_revocations:
+            from joulefed.deployment import revocation  # Slow to import, and needed only after a restore.
+
+            if authority := revocation.find_authority(config):
+                await revocation.revoke_serials(authority, load_client_config(config), [])
+        return await client.resume(after)
+
+    status = call_cluster(config, resume_rounds)
     print_outcome(status, as_json, f"The next round opens in {status.next_round_after_s:.0f} s.")

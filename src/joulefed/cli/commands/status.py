@@ -28,6 +28,10 @@ def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
     print(f"version  {status.model_version}")
     print(f"round    {status.round_id}, {status.phase}, {status.update_count} of {status.quorum} updates")
     print(f"next     {schedule}")
+    if status.awaits_revocations:
+        print("restore  no gateway is served until `joulefed certificate revoke` has resent the revocations")
+    if status.quarantined_farm_ids:
+        print(f"farms    in quarantine: {', '.join(map(repr, status.quarantined_farm_ids))}")
     print(f"fleet    {status.sensor_count} sensors, {status.gateway_count} gateways\n")
     _print_replicas(status.replicas)
 

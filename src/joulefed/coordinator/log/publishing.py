@@ -60,6 +60,7 @@ class Publisher:
         entry = replace(
             view.round,
             round_id=view.round.round_id + 1,
+            quorum=0,
             opened_at_s=now_s,
             opened_unix_s=time.time(),
             closed_at_s=now_s,

@@ -90,6 +90,8 @@ class Control(Stored, frozen=True, kw_only=True):
     revoked_serials: frozenset[str] = frozenset()
     pruned_round_id: int = 0  # Models of earlier rounds are deleted.
     restored_round_id: int = 0  # A restore may have dropped receipts of earlier rounds.
+    awaits_revocations: bool = False  # After a restore, whose backup may predate a revocation.
+    quarantined_farm_ids: frozenset[str] = frozenset()
 
 
 class Counts(msgspec.Struct, frozen=True, array_like=True):

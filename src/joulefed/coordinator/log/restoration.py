@@ -50,11 +50,12 @@ async def store_restored_round(view: View, blobs: ReplicatedBlobStore, time_scal
     entry = replace(
         view.round,
         round_id=round_id,
+        quorum=summary.quorum,
         phase=RoundPhase.PUBLISHED,
         opened_unix_s=unix_s,
         version=version,
         model=model_ref,
         record=await blobs.write_to_majority(BlobKind.RECORD, round_id, encode_stored(record)),
     )
-    control = replace(view.control, is_paused=True, restored_round_id=round_id)
+    control = replace(view.control, is_paused=True, restored_round_id=round_id, awaits_revocations=True)
     return {ROUND_KEY: encode_stored(entry), CONTROL_KEY: encode_stored(control)}

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 import structlog
 
-from joulefed.coordinator.log.formats import PlanEntry
+from joulefed.coordinator.log.formats import GatewayEntry, PlanEntry
 from joulefed.coordinator.log.records import View
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import UNKNOWN_SENSOR, RegisteredFarm, Registry
@@ -36,6 +36,7 @@ class ResolvedCheckIns(msgspec.Struct, frozen=True, gc=False):
     message: CheckIns
     farm: RegisteredFarm
     gateway: int
+    entry: GatewayEntry
     sensors: list[int]  # By check-in; may be UNKNOWN_SENSOR.
 
 
@@ -62,7 +63,7 @@ def resolve_check_ins(registry: Registry, sender: Identity, request: CheckIns) -
     ):
         detail = f"farm {sender.farm_id!r} would have more than {MAX_SENSORS_PER_FARM} sensors"
         return Rejected(ErrorCode.LIMIT_EXCEEDED, detail)
-    return ResolvedCheckIns(request, farm, gateway.index, sensors)
+    return ResolvedCheckIns(request, farm, gateway.index, gateway.entry, sensors)
 
 
 def plan_check_ins(
@@ -72,7 +73,14 @@ def plan_check_ins(
     reports, report_rows = _merge_reports(received)
     if not len(reports.rows):
         return PlannedCheckIns(None, 0, [_UNREGISTERED] * len(report_rows))
+    farm_ids = view.control.quarantined_farm_ids
+    relays = [request.gateway for request in requests if request.entry.farm_id in farm_ids]
+    is_quarantined = np.isin(reports.rows["gateway"], relays)
+    # For the planner, a quarantined sensor has nothing to train on, so no forecast counts on it either.
+    reports.rows["has_labels"][is_quarantined] = False
     plan = _build_plan(partition, view, reports, now_s)
+    is_excluded = is_quarantined & (plan.decisions["reason"] == DecisionReason.NO_LABELS.value)
+    plan.decisions["reason"][is_excluded] = DecisionReason.QUARANTINED.value
     # While a failover delays the opening, sensors poll instead of sleeping through the round.
     default_wait_s = OVERDUE_POLL_S if is_opening_due(view, now_s) else None
     decisions = [*_build_decisions(plan.decisions, requests, now_s, default_wait_s), _UNREGISTERED]

@@ -115,5 +115,7 @@ def build_cluster_status(view: View, now_s: float) -> ClusterStatus:
         owners=[head.owner for head in view.heads],
         settings=view.control.settings,
         model=view.control.model,
+        awaits_revocations=view.control.awaits_revocations,
+        quarantined_farm_ids=tuple(sorted(view.control.quarantined_farm_ids)),
         **msgspec.structs.asdict(view.sum_counts()),
     )

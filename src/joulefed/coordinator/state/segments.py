@@ -12,6 +12,7 @@ from joulefed.coordinator.state.check_ins import ResolvedCheckIns, plan_check_in
 from joulefed.coordinator.state.declarations import Declarations, declare_sensors
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.rounds import build_round_status
+from joulefed.protocol.decision_reasons import restrict_to_version_1
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Batch, CheckIns, Connect, Decisions, Declare, Rejected, Reply
 from joulefed.protocol.outcomes import RoundPhase
@@ -58,7 +59,10 @@ def build_segment(
     planned = plan_check_ins(partition, view, list(check_ins.values()), now_s)
     decisions = iter(planned.decisions)
     for index, resolved in check_ins.items():
-        replies[index] = Decisions(list(islice(decisions, len(resolved.sensors))), status)
+        answers = list(islice(decisions, len(resolved.sensors)))
+        if resolved.entry.protocol_version < 2:
+            answers = list(map(restrict_to_version_1, answers))
+        replies[index] = Decisions(answers, status)
     validator = BatchValidator(partition, view.round, now_s)
     if batches:
         replies.update(zip(batches, validator.decide_batches(list(batches.values())), strict=True))

@@ -67,7 +67,7 @@ async def _store_initial_round(config: ReplicaConfig, blobs: ReplicatedBlobStore
     entry = RoundEntry(
         round_id=0,
         phase=RoundPhase.PUBLISHED,
-        quorum=config.round.quorum,
+        quorum=summary.quorum,
         settings=config.round,
         opened_at_s=0.0,
         opened_unix_s=summary.opened_unix_s,

@@ -14,6 +14,7 @@ from joulefed.errors import UnavailableError
 from joulefed.gateway.backhaul.declarations import Declarer
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.hooks import Backhaul
+from joulefed.protocol.decision_reasons import restrict_to_version_1
 from joulefed.protocol.fields import MAX_QUANTITY
 from joulefed.protocol.messages import (
     MAX_ITEMS_PER_REQUEST,
@@ -49,6 +50,7 @@ class CheckInBatcher:
         self._clock = clock
         self._waiters: dict[str, _Waiter] = {}
         self._lost_jobs: deque[LostJob] = deque(maxlen=MAX_ITEMS_PER_REQUEST)
+        self._quarantine_logged_round_id = 0
         self._has_items = asyncio.Event()
         self._is_backhaul_down = asyncio.Event()
         self._request_slots = asyncio.Semaphore(MAX_REQUESTS_IN_FLIGHT)
@@ -126,6 +128,10 @@ class CheckInBatcher:
         self._rounds.record_status(reply.status)
         if any(decision.reason is DecisionReason.UNREGISTERED for decision in reply.decisions):
             self._declarer.repeat_declaration()
+        is_quarantined = any(decision.reason is DecisionReason.QUARANTINED for decision in reply.decisions)
+        if is_quarantined and reply.status.round_id != self._quarantine_logged_round_id:
+            self._quarantine_logged_round_id = reply.status.round_id
+            logger.warning("farm_quarantined", round_id=reply.status.round_id)
         for waiter, decision in zip(waiters, reply.decisions, strict=True):
             if not waiter.answer.done():
-                waiter.answer.set_result((decision, reply.status))
+                waiter.answer.set_result((restrict_to_version_1(decision), reply.status))

@@ -18,7 +18,7 @@ DATA_ERROR_PATTERNS = (
     r"failed to open database.*(invalid database|file size too small|checksum error|version mismatch)",
     r"snap: snapshot file doesn't exist",  # The database is older than the log's snapshot.
     r"database file .* (of the backend is missing|does not match with snapshot)",
-    r"failed to (unmarshal|find a bucket|find revision pair)",
+    r"failed to (unmarshal|find a bucket|find revision pair|parse member id)",
     r"panic: (freepages:|assertion failed|invalid (page type|freelist page)|page \d+ already freed)",
     # Raft's checks of the log against its state, its snapshot and the leader.
     r"(commit|applied).{0,30} is out of range",

@@ -67,6 +67,8 @@ class GatewayService:
         finish_request = partial(self._finish_request, sender, send_reply)
         if sender.serial in self._tracker.view.control.revoked_serials:
             finish_request(Rejected(ErrorCode.FORBIDDEN, f"certificate {sender.serial} is revoked"))
+        elif self._tracker.view.control.awaits_revocations:
+            finish_request(UNAVAILABLE_REPLY)
         elif request_count > MAX_REQUESTS_PER_GATEWAY:
             finish_request(build_overload_reply())
         else:

@@ -6,13 +6,15 @@ from collections.abc import Callable, Mapping
 import msgspec
 from msgspec.structs import replace
 
+from joulefed.coordinator.api.operator.queries import OWNER_TIMEOUT_S
 from joulefed.coordinator.log.history import find_model, find_record
 from joulefed.coordinator.log.publishing import Publisher
 from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, Control, Stored, View
 from joulefed.coordinator.state.rounds import build_cluster_status, compute_wake_delay
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.errors import InputError, UnavailableError
-from joulefed.protocol import operator
+from joulefed.protocol import endpoints, operator
+from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.operator import ClusterStatus
 from joulefed.protocol.settings import RoundSettings, check_cluster_policy
 
@@ -30,6 +32,11 @@ class Controls:
         """Open rounds again, from the sensors' next wake time or after `open_after_s`."""
 
         def build_values(view: View) -> Mapping[str, Stored]:
+            if view.control.awaits_revocations:
+                raise InputError(
+                    "the restored backup may predate a revocation: first run "
+                    "`joulefed certificate revoke --cluster DIR`, which resends all of them"
+                )
             now_s = self._tracker.clock.get_time()
             values: dict[str, Stored] = {CONTROL_KEY: replace(view.control, is_paused=False)}
             delay_s = resumption.open_after_s
@@ -76,9 +83,42 @@ class Controls:
     async def revoke_certificates(self, revocation: operator.Revocation) -> ClusterStatus:
         """Refuse the certificates with these hexadecimal serial numbers, and end their connections."""
         serials = {f"{int(serial, 16):x}" for serial in revocation.serials}
-        status = await self._update_control(
-            lambda control: replace(control, revoked_serials=control.revoked_serials | serials)
+        return await self._update_all_workers(
+            lambda control: replace(
+                control,
+                revoked_serials=control.revoked_serials | serials,
+                awaits_revocations=control.awaits_revocations and not revocation.is_complete,
+            )
         )
+
+    async def quarantine_farm(self, choice: operator.FarmChoice) -> ClusterStatus:
+        """Assign no further job to the farm's sensors. Jobs that the open round has assigned still count."""
+        return await self._update_quarantine(choice.farm_id, lambda farm_ids: farm_ids | {choice.farm_id})
+
+    async def release_farm(self, choice: operator.FarmChoice) -> ClusterStatus:
+        """End the farm's quarantine."""
+        return await self._update_quarantine(choice.farm_id, lambda farm_ids: farm_ids - {choice.farm_id})
+
+    async def _update_quarantine(
+        self, farm_id: str, change: Callable[[frozenset[str]], frozenset[str]]
+    ) -> ClusterStatus:
+        if farm_id not in self._tracker.view.control.quarantined_farm_ids:
+            await self._require_known_farm(farm_id)
+        return await self._update_all_workers(
+            lambda control: replace(control, quarantined_farm_ids=change(control.quarantined_farm_ids))
+        )
+
+    async def _require_known_farm(self, farm_id: str) -> None:
+        """Refuse a misspelled id, which would leave the intended farm unchanged."""
+        partition = compute_partition(farm_id, self._worker.config.partition_count)
+        fleet = await self._worker.call_owner(
+            partition, endpoints.PARTITION_FLEET, operator.Parameters(), OWNER_TIMEOUT_S
+        )
+        if all(farm.farm_id != farm_id for farm in fleet.farms):
+            raise InputError(f"no gateway with farm_id={farm_id!r} has ever connected")
+
+    async def _update_all_workers(self, change: Callable[[Control], Control]) -> ClusterStatus:
+        status = await self._update_control(change)
         # Two poll intervals, after which every connected worker has seen the change.
         await asyncio.sleep(self._worker.config.failover_timeout_s / 2)
         return status

@@ -34,6 +34,8 @@ PUBLIC_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
     endpoints.ROLLBACK: Controls.roll_back_model,
     endpoints.PRUNE: Controls.prune_models,
     endpoints.REVOKE: Controls.revoke_certificates,
+    endpoints.QUARANTINE: Controls.quarantine_farm,
+    endpoints.RELEASE: Controls.release_farm,
 }
 PEER_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
     endpoints.PARTITION_FLEET: Queries.get_partition_fleet,

@@ -1,0 +1,21 @@
+"""`joulefed farm quarantine`."""
+
+from typing import Annotated
+
+import typer
+
+from joulefed.cli.connection import call_cluster, print_outcome
+from joulefed.cli.output import ConfigOption, JsonOption
+
+
+def run_command(
+    farm: Annotated[str, typer.Argument(help="The farm's id.")],
+    config: ConfigOption,
+    as_json: JsonOption = False,
+) -> None:
+    """Make a farm's sensors sit out. Its gateways keep their access and their forecast."""
+    status = call_cluster(config, lambda client: client.quarantine_farm(farm))
+    message = f"Farm {farm!r} gets no further jobs."
+    if not status.phase.has_ended:
+        message += f" Those that round {status.round_id} has assigned still count."
+    print_outcome(status, as_json, f"{message} `joulefed model rollback` removes its earlier updates.")

@@ -1,0 +1,49 @@
+import pytest
+from msgspec.structs import replace
+
+from joulefed.protocol.messages import Accepted, Connect, Declare
+from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
+from tests.support.memory_log import GATEWAY, MemoryLog, start_round
+from tests.support.messages import GATEWAY_PROFILE, MODEL, build_check_ins, build_constant_batch
+
+SUSPECT = replace(GATEWAY, farm_id="suspect", serial="2")
+
+
+def set_quarantine(log, *farm_ids):
+    log.control = replace(log.control, quarantined_farm_ids=frozenset(farm_ids))
+
+
+@pytest.mark.parametrize("sequence", [5, 6])
+@pytest.mark.parametrize(
+    ("protocol_version", "expected"), [(1, DecisionReason.NOT_NEEDED), (2, DecisionReason.QUARANTINED)]
+)
+async def test_quarantined_farm_sits_out_with_a_reason_that_its_gateway_decodes(
+    protocol_version, expected, sequence
+):
+    log = MemoryLog(quorum=2)
+    log.connect_gateway()
+    number = log.send_request(Connect(MODEL.layout, protocol_version), SUSPECT).connection_number
+    log.send_request(Declare(number, 0, GATEWAY_PROFILE), SUSPECT)
+    log.send_request(build_check_ins("xyz", sequence=5), SUSPECT)
+    set_quarantine(log, "suspect")
+    log.open_round()
+    decisions = log.send_request(build_check_ins("xyz", sequence=sequence), SUSPECT).decisions
+    assert {(decision.mode, decision.reason) for decision in decisions} == {(Mode.SIT_OUT, expected)}
+    log.assign_jobs("ab")
+    assert log.partition.position.counts.assigned_count == 2
+
+
+async def test_jobs_from_before_the_quarantine_are_published_and_a_release_restores_jobs():
+    log = start_round()
+    assert isinstance(log.send_request(build_constant_batch(1, 0, "ab")), Accepted)
+    set_quarantine(log, GATEWAY.farm_id)
+    assert isinstance(log.send_request(build_constant_batch(1, 0, "c")), Accepted)
+    summary = await log.end_round()
+    assert (summary.phase, summary.update_count) == (RoundPhase.PUBLISHED, 3)
+
+    log.open_round()
+    log.send_request(build_check_ins("abc", sequence=2))
+    assert (await log.end_round()).assigned_count == 0
+    set_quarantine(log)
+    log.open_round()
+    assert len(log.assign_jobs("abc")) == 3
