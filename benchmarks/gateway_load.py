@@ -50,7 +50,7 @@ class LoadHardware(FileHardware):
     """Pads its readings to `raw_bytes`, and records check-in latencies and job states."""
 
     def __init__(self, config):
-        super().__init__(config, TRAINER.channel_names)
+        super().__init__(config, TRAINER)
         self.latencies_s = []
         self.job_counts = Counter()
         self._check_in_started_at_s = 0.0
@@ -89,6 +89,7 @@ def enroll_farm(gateway, uri, sensor_count):
             gateways=(GatewayAddress(gateway.gateway_id, uri, random.uniform(150e3, 4e6)),),
             readings_file=directory / "readings.csv",
             state_file=directory / "states" / f"{index}.json",
+            incremental_uploads=False,  # Whole uploads are the higher load.
             train_s=60.0,  # Declared only: slower than an offload, so the planner fills the gateway's pool.
         )
         plot_id = f"plot-{index // SENSORS_PER_PLOT}"

@@ -1,0 +1,61 @@
+"""One replica and one gateway, set up and run through the command line alone."""
+
+import json
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterable, Sequence
+from contextlib import ExitStack
+from pathlib import Path
+
+import psutil
+
+from joulefed.deployment.ports import reserve_ports
+from joulefed.errors import JoulefedError
+
+HOST = "127.0.0.1"
+REPLICA = "cluster/replicas/replica-1/replica.toml"
+GATEWAY = "cluster/gateways/farm/shed/gateway.toml"
+OPERATOR = "cluster/clients/operator/client.toml"
+
+
+class Pilot(ExitStack):
+    """A `python` argument selects the installed release that runs a command."""
+
+    def __init__(self, cluster_options: str, python: str = sys.executable) -> None:
+        super().__init__()
+        self._python = python
+        self.directory = Path(self.enter_context(tempfile.TemporaryDirectory()))
+        port = self.enter_context(reserve_ports(HOST))
+        self.coap_port, self.forecast_port, self.spare_port = port + 10, port + 11, port + 12
+        self.run_command(f"cluster init cluster --replica {HOST}:{port} {cluster_options}")
+        self.run_command(f"cluster bootstrap --config {REPLICA}")
+
+    def enroll_gateway(self, options: str) -> None:
+        ports = f"--listen-port {self.coap_port} --forecast-port {self.forecast_port}"
+        self.run_command(f"gateway enroll --cluster cluster --farm farm --gateway shed {ports} {options}")
+
+    def write_rows(self, name: str, rows: Iterable[Sequence[object]]) -> None:
+        (self.directory / name).write_text("".join(",".join(map(str, row)) + "\n" for row in rows))
+
+    def import_rows(self, command: str, rows: Iterable[Sequence[object]]) -> None:
+        self.write_rows("rows.csv", rows)
+        self.run_command(f"{command} rows.csv --config {GATEWAY}")
+
+    def run_command(self, command: str) -> dict:
+        arguments = [self._python, "-m", "joulefed", *command.split(), "--json"]
+        result = subprocess.run(arguments, cwd=self.directory, capture_output=True, text=True)
+        if result.returncode:
+            raise JoulefedError(f"`{command}` failed: {result.stderr or result.stdout}")
+        return json.loads(result.stdout)
+
+    def start_daemon(self, role: str, config: str, python: str | None = None) -> psutil.Popen:
+        """Run `role` until exit, with its log in `role`.log."""
+        log = self.enter_context((self.directory / f"{role}.log").open("w"))
+        arguments = [python or self._python, "-m", "joulefed", role, "run", "--config", config]
+        process = self.enter_context(psutil.Popen(arguments, cwd=self.directory, stderr=log))
+        self.callback(lambda: process.poll() is None and process.terminate())
+        return process
+
+    def count_log_events(self, role: str, event: str) -> int:
+        return (self.directory / f"{role}.log").read_text().count(f'"{event}"')
