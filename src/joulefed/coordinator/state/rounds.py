@@ -8,10 +8,31 @@ from joulefed.planner.quorum import choose_quorum
 from joulefed.protocol.messages import RoundStatus
 from joulefed.protocol.operator import AbandonReason, ClusterStatus, RoundKind, RoundSummary
 from joulefed.protocol.outcomes import RoundPhase
+from joulefed.protocol.settings import RoundSettings
+from joulefed.storage.refs import BlobRef
 
 # An opening that is later than this fraction of the period shifts the schedule of the following rounds.
 MAX_LATENESS_FRACTION = 0.1
 OVERDUE_POLL_S = 2.0
+
+
+def build_initial_round(
+    settings: RoundSettings, model: BlobRef, record: BlobRef, unix_s: float
+) -> RoundEntry:
+    return RoundEntry(
+        round_id=0,
+        phase=RoundPhase.PUBLISHED,
+        quorum=0,
+        settings=settings,
+        opened_at_s=0.0,
+        opened_unix_s=unix_s,
+        closed_at_s=0.0,
+        next_open_at_s=0.0,
+        version=0,
+        model=model,
+        record=record,
+        written_unix_s=unix_s,
+    )
 
 
 def is_opening_due(view: View, now_s: float) -> bool:

@@ -12,13 +12,13 @@ from joulefed.coordinator.log.records import (
     CONTROL_KEY,
     ROUND_KEY,
     Control,
-    RoundEntry,
     View,
     decode_stored,
     encode_stored,
     parse_view,
 )
 from joulefed.coordinator.log.restoration import BACKUP_VIEW_FILE_NAME, store_restored_round
+from joulefed.coordinator.state.rounds import build_initial_round
 from joulefed.errors import InputError, UnavailableError
 from joulefed.modelfile import create_initial_weights, read_tensor_shapes
 from joulefed.protocol.operator import RoundKind, RoundSummary
@@ -64,20 +64,8 @@ async def _store_initial_round(config: ReplicaConfig, blobs: ReplicatedBlobStore
         round_id=0, kind=RoundKind.INITIAL, phase=RoundPhase.PUBLISHED, version=0, opened_unix_s=time.time()
     )
     record = RoundRecord(summary=summary, settings=config.round, model=model_ref)
-    entry = RoundEntry(
-        round_id=0,
-        phase=RoundPhase.PUBLISHED,
-        quorum=summary.quorum,
-        settings=config.round,
-        opened_at_s=0.0,
-        opened_unix_s=summary.opened_unix_s,
-        closed_at_s=0.0,
-        next_open_at_s=0.0,
-        version=0,
-        model=model_ref,
-        record=await blobs.write_to_majority(BlobKind.RECORD, 0, encode_stored(record)),
-        written_unix_s=time.time(),
-    )
+    record_ref = await blobs.write_to_majority(BlobKind.RECORD, 0, encode_stored(record))
+    entry = build_initial_round(config.round, model_ref, record_ref, summary.opened_unix_s)
     control = Control(
         partition_count=config.partition_count,
         model=replace(config.model, tensor_shapes=read_tensor_shapes(config.model)),

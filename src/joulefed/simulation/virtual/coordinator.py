@@ -3,42 +3,51 @@
 import math
 
 import numpy as np
+from msgspec.structs import replace
 
+from joulefed.coordinator.log.records import Control, Counts, Head, LogPosition, View
+from joulefed.coordinator.state import rounds
 from joulefed.planner.guard import check_plan
 from joulefed.planner.planner import Planner
-from joulefed.planner.quorum import choose_quorum
 from joulefed.planner.types import Floats, Indexes, Plan, Reports, RoundSpec
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.protocol.settings import RoundSettings
 from joulefed.simulation.virtual.due_queue import DueQueue
 from joulefed.simulation.virtual.registry import SensorRegistry, translate_sensors
-from joulefed.simulation.world.scenario import CoordinatorTable
+from joulefed.simulation.world.scenario import Scenario
+from joulefed.storage.refs import BlobKind, BlobRef
+
+_NO_BLOB = BlobRef(0, BlobKind.MODEL, 0, "")
 
 
 class VirtualRound:
-    """One round, which closes at its quorum, or in time for its deadline."""
+    """One round of the cluster's state machine, with one partition and no storage."""
 
     def __init__(
         self,
         planner: Planner,
         registry: SensorRegistry,
-        round_index: int,
+        index: int,
         settings: RoundSettings,
-        latencies: CoordinatorTable,
+        scenario: Scenario,
     ) -> None:
         self._planner = planner
         self._registry = registry
-        self._latencies = latencies
+        self._latencies = scenario.coordinator
         self._is_guarded = settings.policy is not PolicyName.GREEDY
         self._updates, self._losses = DueQueue(), DueQueue()
-        self.opened_s = round_index * settings.period_s
-        self._latest_close_s = self.opened_s + settings.close_after_s
-        self.quorum = choose_quorum(settings, [planner.get_outlook(self.opened_s)])
+        self.opened_s = index * settings.period_s
+        previous = replace(rounds.build_initial_round(settings, _NO_BLOB, _NO_BLOB, 0.0), round_id=index)
+        control = Control(partition_count=1, model=scenario.model, settings=settings, is_paused=False)
+        heads = [Head(outlook=planner.get_outlook(self.opened_s))]
+        view = View(revisions={}, round=previous, control=control, heads=heads)
+        self.entry = rounds.open_round(view, self.opened_s, 0.0)
+        self._view = replace(view, round=self.entry)
         self.closed_s = math.inf
         self.published_s: float | None = None
         self.has_ended = False
         self.accepted_sensors: list[int] = []
-        planner.open_round(RoundSpec(round_index + 1, self.opened_s, self.quorum, settings))
+        planner.open_round(RoundSpec(self.entry.round_id, self.opened_s, self.entry.quorum, settings))
 
     def receive_updates(self, sensors: Indexes, arrival_s: Floats) -> None:
         self._updates.push_events(sensors, arrival_s + self._latencies.commit_s)
@@ -48,13 +57,13 @@ class VirtualRound:
 
     def get_next_time(self) -> float:
         if self.closed_s == math.inf:
-            return min(self._updates.next_due_s, self._latest_close_s)
+            return min(self._updates.next_due_s, self.entry.close_by_s)
         return math.inf if self.has_ended else self.closed_s + self._latencies.publish_s
 
     def advance_time(self, now_s: float) -> None:
         """Commit what has arrived by `now_s`, and close or end the round if that is due."""
         if self.closed_s == math.inf:
-            self._commit_results(min(now_s, self._latest_close_s))
+            self._commit_results(min(now_s, self.entry.close_by_s))
         if self.closed_s + self._latencies.publish_s <= now_s:
             self.end_round(now_s)
 
@@ -75,20 +84,22 @@ class VirtualRound:
         """Publish or abandon the closed round, unless it has ended."""
         if not self.has_ended:
             self.has_ended = True
-            if len(self.accepted_sensors) >= self.quorum:
+            if rounds.has_quorum(self._view):
                 self.published_s = min(self.closed_s + self._latencies.publish_s, now_s)
             self._planner.end_round(self.published_s is not None, self.closed_s)
 
     def _commit_results(self, now_s: float) -> None:
-        if now_s == self._latest_close_s:
-            self.closed_s = now_s
         if self._updates.next_due_s <= now_s:
             sensors, committed_s = self._updates.pop_due(now_s)
-            if len(sensors) >= (missing_count := self.quorum - len(self.accepted_sensors)):
-                self.closed_s = now_s = float(np.sort(committed_s)[missing_count - 1])
+            if len(sensors) >= (missing_count := self.entry.quorum - len(self.accepted_sensors)):
+                now_s = float(np.sort(committed_s)[missing_count - 1])
                 sensors = sensors[committed_s <= now_s]
             self.accepted_sensors += sensors.tolist()
+            counts = Counts(update_count=len(self.accepted_sensors))
+            self._view.heads[0] = Head(position=LogPosition(round_id=self.entry.round_id, counts=counts))
             self._planner.record_updates(self._registry.planner_indexes[sensors], now_s)
         if self._losses.next_due_s <= now_s:
             sensors, _ = self._losses.pop_due(now_s)
             self._planner.record_lost_jobs(self._registry.planner_indexes[sensors], now_s)
+        if rounds.is_closing_due(self._view, now_s):
+            self.closed_s = now_s

@@ -23,7 +23,6 @@ from joulefed.simulation.world.model import World
 IDLE_BATCH_INTERVAL_S = 10.0
 # Jobs and polls stop this fraction of a period before the next opening, so no rounding carries them past it.
 PERIOD_MARGIN = 1e-6
-REPORT_FIELDS = ("reported_j", "measured_s", "reported_s")  # Of JOB_DTYPE.
 
 
 class Simulation:
@@ -37,7 +36,6 @@ class Simulation:
         self.planner = planner or Planner(seed=world.scenario.seed)
         self.ledger = EnergyLedger(world)
         self.backhaul = Backhaul(world)
-        self.last_reports = np.zeros(len(world.all_sensors), dtype=[(name, "<f8") for name in REPORT_FIELDS])
         self.round_index = 0
         self.gateway_profiles = world.build_gateway_profiles(0.0)
         self.planner.declare_gateways(self.gateway_profiles.copy())
@@ -75,11 +73,7 @@ class RoundRunner:
         simulation.backhaul.discard_messages()
         simulation.declare_gateways(opened_s)
         self._round = VirtualRound(
-            simulation.planner,
-            simulation.registry,
-            round_index,
-            simulation.settings,
-            world.scenario.coordinator,
+            simulation.planner, simulation.registry, round_index, simulation.settings, world.scenario
         )
         self._gateways = VirtualGateways(world, simulation.backhaul, self._round)
         state, self._meter = simulation.sensor_state, EnergyMeter(world, simulation.ledger, round_index)
@@ -112,7 +106,7 @@ class RoundRunner:
         published_s = self._round.published_s
         return RoundResult(
             round_index=self._simulation.round_index,
-            quorum=self._round.quorum,
+            quorum=self._round.entry.quorum,
             publish_delay_s=None if published_s is None else published_s - self._round.opened_s,
             round_delay_s=None if published_s is None else self._distribute_version(published_s),
             message_energy_j=self._meter.message_energy_j,
@@ -135,13 +129,8 @@ class RoundRunner:
         return min(now_s + max(math.ceil((next_s - now_s) / interval_s), 1) * interval_s, self._end_s)
 
     def _decide_check_ins(self, reports: Reports, arrival_s: Floats, now_s: float) -> None:
-        sensors = reports.rows["sensor"].copy()
-        last_reports, times = self._simulation.last_reports, self._check_ins.times
-        last_reports["reported_j"][sensors] = reports.rows["energy_j"]
-        last_reports["measured_s"][sensors] = times.measured_s[sensors]
-        last_reports["reported_s"][sensors] = times.wake_s[sensors]
         # A new sensor's profile takes a commit of its own.
-        commit_counts = 1 + (self._simulation.registry.planner_indexes[sensors] < 0)
+        commit_counts = 1 + (self._simulation.registry.planner_indexes[reports.rows["sensor"]] < 0)
         committed_s = arrival_s + commit_counts * self._world.scenario.coordinator.commit_s
         plan = self._round.decide_check_ins(reports, now_s)
         if len(plan.assignments):
@@ -153,8 +142,6 @@ class RoundRunner:
         jobs = np.zeros(len(assignments), dtype=JOB_DTYPE)
         for name in ("sensor", "gateway", "mode", "budget_j", "estimated_j"):
             jobs[name] = assignments[name]
-        for name in REPORT_FIELDS:
-            jobs[name] = self._simulation.last_reports[name][jobs["sensor"]]
         jobs["capacity"] = self._simulation.gateway_profiles["capacity"][jobs["gateway"]]
         is_offload = jobs["mode"] == Mode.OFFLOAD.value
         self._gateways.count_offloads(jobs["gateway"][is_offload], jobs["capacity"][is_offload])
@@ -172,6 +159,9 @@ class RoundRunner:
         self._simulation.ledger.last_job_round_id[np.isfinite(ended_s)] = self._simulation.round_index + 1
         jobs = np.concatenate(self._job_batches, dtype=JOB_DTYPE)
         jobs["outcome"] = outcomes[jobs["sensor"]]
+        jobs["reported_j"] = self._check_ins.reported_j[jobs["sensor"]]
+        jobs["measured_s"] = self._check_ins.times.measured_s[jobs["sensor"]]
+        jobs["reported_s"] = self._check_ins.times.wake_s[jobs["sensor"]]
         jobs["ended_s"] = ended_s[jobs["sensor"]]
         jobs["actual_j"] = self._meter.spent_j[jobs["sensor"]]
         return jobs
