@@ -1,9 +1,11 @@
 """Runs the commands of the how-to guides, with a directory and a loopback address for each machine.
 
 `scp` copies between the directories, `systemctl` runs a unit's ExecStart, and `sudo` and `chown` have no
-effect. Every other command runs as written.
+effect. `pip install` removes the machine from `source_directories`.
+Every other command runs as written.
 """
 
+import os
 import random
 import re
 import shlex
@@ -38,6 +40,7 @@ class GuideRunner:
         self._machines = {f"{network}.{number}": name for number, name in enumerate(GUIDE_HOSTS, start=1)}
         self._substitutions = dict(zip(GUIDE_HOSTS.values(), self._machines, strict=True)) | substitutions
         self._daemons = {}
+        self.source_directories = {}  # By machine: the source of an earlier release that it runs.
         for machine in (WORKSTATION, *GUIDE_HOSTS):
             self.reinstall_machine(machine)
 
@@ -75,6 +78,9 @@ class GuideRunner:
         match words := self._split_line(machine, line):
             case ["chown", *_]:
                 return ""
+            case [pip, "install", *_] if Path(pip).name == "pip":
+                self.source_directories.pop(machine, None)
+                return ""
             case ["scp", "-rp", source, destination]:
                 host, path = destination.split(":")
                 shutil.copytree(self.get_home(machine) / source, self.get_home(self._machines[host]) / path)
@@ -82,14 +88,16 @@ class GuideRunner:
             case ["systemctl", action, *_, unit]:
                 self._control_unit(machine, action, unit)
                 return ""
-        result = subprocess.run(words, cwd=self.get_home(machine), capture_output=True, text=True)
+        result = subprocess.run(words, **self._get_process_options(machine), capture_output=True, text=True)
         assert result.returncode == expected_exit_code, f"{machine}: {line}\n{result.stdout}{result.stderr}"
         return result.stdout
 
     def start_daemon(self, machine, name, line):
         with (self._directory / f"{name}.log").open("ab") as log:
             words = self._split_line(machine, line)
-            self._daemons[name] = subprocess.Popen(words, cwd=self.get_home(machine), stdout=log, stderr=log)
+            self._daemons[name] = subprocess.Popen(
+                words, **self._get_process_options(machine), stdout=log, stderr=log
+            )
 
     def _control_unit(self, machine, action, unit):
         text = (self._get_root(machine) / f"etc/systemd/system/{unit}.service").read_text()
@@ -101,6 +109,10 @@ class GuideRunner:
         if process := self._daemons.pop(name, None):
             process.terminate()
             process.wait()
+
+    def _get_process_options(self, machine):
+        environment = os.environ | {"PYTHONPATH": str(self.source_directories.get(machine, ""))}
+        return {"cwd": self.get_home(machine), "env": environment}
 
     def _get_root(self, machine):
         return self._directory / machine.removeprefix("the ")

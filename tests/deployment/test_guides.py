@@ -1,60 +1,25 @@
 """The deployment, access and recovery guides, followed on real processes."""
 
-import asyncio
-import contextlib
-import shutil
-import subprocess
-import sys
-from pathlib import Path
-
 import numpy as np
 import pytest
 
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig, load_config
 from joulefed.protocol.operator import RoundKind
-from tests.deployment.guide_runner import GATEWAY, WORKSTATION, GuideRunner, read_blocks
-
-OPERATOR_CONFIG = "hulda/clients/operator/client.toml"
-GENERATOR = Path(__file__).parents[2] / "examples/vineyard/generate_files.py"
-SUBSTITUTIONS = {
-    "--sensors 40000": "--sensors 8 --period-s 6 --deadline-s 6",
-    "--sensor-directory sensors": "--sensor-directory sensors --readings readings.csv",
-}
+from tests.deployment.guide_runner import GATEWAY, WORKSTATION, read_blocks
+from tests.deployment.guide_steps import (
+    OPERATOR_CONFIG,
+    deploy_cluster,
+    install_gateway,
+    open_guide_runner,
+    wait_for_new_version,
+)
 
 
 @pytest.fixture
 def guide(tmp_path):
-    with contextlib.closing(GuideRunner(tmp_path, SUBSTITUTIONS)) as runner:
-        home = runner.get_home(WORKSTATION)
-        subprocess.run([sys.executable, GENERATOR, home], check=True)
-        (table,) = read_blocks("deploy.md", "Add gateways", "csv")
-        (home / "gateways.csv").write_text(runner.substitute_text(table))
+    with open_guide_runner(tmp_path) as runner:
         yield runner
-
-
-async def wait_for_new_version(operator):
-    version = (await operator.get_status(include_replicas=False)).model_version
-    async with asyncio.timeout(120):
-        while (await operator.get_status(include_replicas=False)).model_version == version:
-            await asyncio.sleep(0.1)
-
-
-def install_gateway(guide):
-    shutil.copy(guide.get_home(WORKSTATION) / "observations.csv", guide.get_home(GATEWAY))
-    guide.run_blocks(read_blocks("deploy.md", "Add gateways")[1])
-
-
-async def deploy_cluster(guide, operator):
-    start_block, status_block = read_blocks("deploy.md", "Start the replicas")
-    guide.run_blocks(start_block)
-    await operator.wait_until_ready()
-    guide.run_blocks(status_block, read_blocks("deploy.md", "Add gateways")[0])
-    install_gateway(guide)
-    for name in ("s1", "s3"):
-        guide.start_daemon(WORKSTATION, name, f"joulefed sensor run --config sensors/hillside/{name}.toml")
-    await wait_for_new_version(operator)
-    guide.run_blocks(*read_blocks("deploy.md", "Check the result"))
 
 
 async def revoke_and_replace_gateway(guide, operator):

@@ -1,0 +1,88 @@
+"""The upgrade guide, followed on real processes of release 0.1.0."""
+
+import asyncio
+import os
+import subprocess
+
+import numpy as np
+import pytest
+
+from joulefed import __version__
+from joulefed.audit.auditor import audit_cluster
+from joulefed.client.operator import OperatorClient
+from joulefed.config import ClientConfig, load_config
+from tests.deployment.guide_runner import GATEWAY, GUIDE_HOSTS, WORKSTATION, read_blocks
+from tests.deployment.guide_steps import OPERATOR_CONFIG, SUBSTITUTIONS, deploy_cluster, open_guide_runner
+from tests.support.guide_shell import REPOSITORY
+
+RELEASE_COMMIT = "7053786"
+# With one offloaded job per round, the quorum needs s1 to train locally and s2 to offload.
+GATEWAY_OPTIONS = {"gateways.csv --cluster": "gateways.csv --capacity 1 --job-cpu-s 2 --cluster"}
+
+
+@pytest.fixture
+def release_directory(tmp_path):
+    command = ["git", "archive", "--prefix=release/", RELEASE_COMMIT, "src", "docs/how-to"]
+    archive = subprocess.run(command, cwd=REPOSITORY, capture_output=True)
+    if archive.returncode and not os.environ.get("CI"):
+        pytest.skip(f"this checkout lacks commit {RELEASE_COMMIT}")
+    assert archive.returncode == 0, archive.stderr
+    subprocess.run(["tar", "--extract"], cwd=tmp_path, input=archive.stdout, check=True)
+    return tmp_path / "release"
+
+
+async def wait_for_training_round(operator):
+    """Wait until a round that has not yet opened is published from both sensors' updates."""
+    round_id = (await operator.get_status(include_replicas=False)).round_id
+    async with asyncio.timeout(120):
+        while True:
+            (summary,) = await operator.list_rounds(1)
+            if summary.round_id > round_id and summary.update_count == 2:
+                return
+            await asyncio.sleep(0.2)
+
+
+async def check_mixed_releases_wait(guide, operator, replica_block):
+    guide.run_blocks(replica_block.replace("each replica", "replica-3"))
+    expected = f"replica-3 runs release {__version__}, but replica-1 runs 0.1.0 and replica-2 runs 0.1.0"
+    async with asyncio.timeout(60):
+        while expected not in (replica := (await operator.get_replicas())[2]).detail:
+            await asyncio.sleep(0.2)
+    assert replica.state == "waiting"
+    vouch_line = "joulefed cluster vouch --config /var/lib/joulefed/replica/replica.toml"
+    guide.run_line("replica-3", vouch_line, expected_exit_code=1)
+
+
+async def upgrade_replicas(guide, operator):
+    pause_block, replica_block, resume_block = read_blocks("upgrade.md", "Upgrade the replicas")
+    guide.run_blocks(pause_block)
+    rounds = await operator.list_rounds(100)
+    models = [await operator.fetch_model(version) for version in range(rounds[0].version + 1)]
+    await check_mixed_releases_wait(guide, operator, replica_block)
+    guide.run_blocks(replica_block)
+    assert (await operator.wait_until_ready()).sensor_count == 2
+    assert (await operator.list_rounds(100))[-len(rounds) :] == rounds
+    for version, weights in models:
+        np.testing.assert_array_equal((await operator.fetch_model(version))[1], weights)
+    guide.run_blocks(resume_block)
+
+
+@pytest.mark.timeout(600)
+async def test_release_is_upgraded_whole_while_its_gateway_and_sensors_train(tmp_path, release_directory):
+    page = release_directory / "docs/how-to/deploy.md"
+    with open_guide_runner(tmp_path, SUBSTITUTIONS | GATEWAY_OPTIONS) as guide:
+        guide.source_directories = dict.fromkeys([WORKSTATION, *GUIDE_HOSTS], release_directory / "src")
+        guide.run_blocks(*read_blocks(page, "Create the kits"))
+        config = load_config(guide.get_home(WORKSTATION) / OPERATOR_CONFIG, ClientConfig)
+        async with OperatorClient(config) as operator:
+            await deploy_cluster(guide, operator, page, sensor_ids=("s1", "s2"))
+            await upgrade_replicas(guide, operator)
+            assert list(guide.source_directories) == [GATEWAY]
+            await wait_for_training_round(operator)
+
+            guide.run_blocks(*read_blocks("upgrade.md", "Upgrade a gateway"))
+            await wait_for_training_round(operator)  # The sensors' processes are still the release's.
+            await operator.pause()
+            update_count = sum(summary.update_count for summary in await operator.list_rounds(100))
+            report = await audit_cluster(config)
+            assert (report.update_count, report.violations) == (update_count, [])
