@@ -66,7 +66,9 @@ async def measure_offloads(options):
             "payload_bytes": list(map(sum, sizes)),
             "datagram_counts": list(map(len, sizes)),
             "last_datagram_bytes": sizes[-1],
-            "published_count": pilot.run_command(f"status --config {OPERATOR}")["model_version"],
+            "published_count": pilot.run_command(f"status --config {OPERATOR}", options.replica_python)[
+                "model_version"
+            ],
         }
 
 

@@ -23,3 +23,22 @@ Of 62 variants of the template, 40 gave the expected plan, 20 were refused with 
 row, `45 m`, or a control character in an id), and one changed an id on purpose. None was misread. One crashed when it
 printed a non-ASCII id under an ASCII locale. A separate check of readings files added `99.2%` and `n/a`.
 Of 28 variants of a scenario file, none was misread.
+
+## Loggers' exports
+
+Seventeen small files were misread, or refused for the wrong cause. Fahrenheit gave a risk of 0.731 for 0.881, a fraction of humidity 0.166 for 0.915, and
+`25.06.14` became 2014. All now give the right value or name the cause.
+
+- **Units are never guessed.** A column is refused if another unit makes its implausible values plausible, and the error has the `--column` option to paste.
+  Fahrenheit below 60 passes unless the heading says so. Fifteen affine conversions are a table; Pint would be a large import for them.
+- **Codes such as -9999.** Leaving them to the check for faulty sensors excluded a sensor with two codes in five rows. Making all of them missing would hide a
+  broken sensor. So those before the last plausible value become missing, and those after it stay.
+- **Two-digit years.** `14/06/25` is as ambiguous as `25.06.14`, and refusing both would break files that worked. Year first is never chosen. It causes a refusal
+  only if it makes the dates lie closer together, or equally close and more recent.
+- **Ten digits** are `YYYYMMDDhh` if the whole column fits that form, and otherwise Unix seconds.
+- **Ids.** Lowercasing would change enrolled ids, from which keys derive. An id takes its enrolled spelling instead. `gateway enroll` refuses two spellings of a farm,
+  because a wrong merge would be in a certificate.
+
+Of 280 generated variants of the four kinds of file, none crashed. One change gave a wrong result in two kinds: the rows of farm `hillside.` were skipped as another farm's.
+A file without its id column showed that several stations' rows merged if their times differed. Both are fixed, and a no-break space is now a space.
+Spreadsheet date serials, totals rows and units inside cells are still refused, with their row.

@@ -42,8 +42,8 @@ class Pilot(ExitStack):
         self.write_rows("rows.csv", rows)
         self.run_command(f"{command} rows.csv --config {GATEWAY}")
 
-    def run_command(self, command: str) -> dict:
-        arguments = [self._python, "-m", "joulefed", *command.split(), "--json"]
+    def run_command(self, command: str, python: str | None = None) -> dict:
+        arguments = [python or self._python, "-m", "joulefed", *command.split(), "--json"]
         result = subprocess.run(arguments, cwd=self.directory, capture_output=True, text=True)
         if result.returncode:
             raise JoulefedError(f"`{command}` failed: {result.stderr or result.stdout}")

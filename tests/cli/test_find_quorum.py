@@ -22,3 +22,14 @@ def test_fleet_that_sustains_no_quorum_is_reported(tmp_path):
     )
     with pytest.raises(JoulefedError, match="not even quorum=1"):
         run_for_json("simulate", path, "--find-quorum")
+
+
+def test_scenario_may_have_a_quorum_above_the_size_of_the_inventory(tmp_path):
+    (path := tmp_path / "sensors.csv").write_text("sensor_id,farm_id,energy_j\na,f,9\nb,f,9\nc,f,9")
+    assert (
+        1
+        <= run_for_json("simulate", "solar", "--sensors", path, "--rounds", 1, "--find-quorum")[
+            "largest_quorum"
+        ]
+        <= 3
+    )

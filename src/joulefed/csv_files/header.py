@@ -14,6 +14,7 @@ from joulefed.errors import InputError
 DELIMITERS = ",;\t|"
 SPACES = " "  # The delimiter of aligned columns, in which a run of spaces counts as one.
 MAX_HEADER_ROW_NUMBER = 100
+MAX_HEADER_OFFSET = 2**18
 MAX_QUOTED_HEADER_LENGTH = 1200
 # A column under an alias is used only if none has the standard name.
 COLUMN_ALIASES = {"sensor_id": "dev_eui"}
@@ -58,7 +59,7 @@ def find_header(text: str, columns: Sequence[str], sources: Mapping[str, str]) -
     """
     best, best_rank = Header(",", [[]], [], {}), (0, False, 0)
     for delimiter in DELIMITERS + SPACES:
-        for rows, cells in _iterate_candidates(text[: 2**20], delimiter):
+        for rows, cells in _iterate_candidates(text[:MAX_HEADER_OFFSET], delimiter):
             positions = _match_columns(cells, columns, sources)
             # Any sentence splits at spaces, so there one known word is no evidence of a header.
             match_count = 0 if delimiter == SPACES and len(positions) < 2 else len(positions)

@@ -59,7 +59,7 @@ def run_command(
         raise InputError("--gateways requires --sensors")
     scenario = load_scenario(scenario_name, seed=seed, round_count=rounds)
     if sensors:
-        fleet = import_fleet(scenario, sensors, gateways, quorum)
+        fleet = import_fleet(scenario, sensors, gateways, 1 if find_quorum else quorum)
         print_notes(fleet.notes)
         world = fleet.world
     else:
