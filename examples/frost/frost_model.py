@@ -23,6 +23,8 @@ class FrostTrainer:
     channel_ranges = CHANNEL_RANGES
     history_s = 23 * HOUR_S + MAX_GAP_S
     observation_range = (-50.0, 50.0)
+    # A label that is rounded to -50 or 50 °C carries almost nothing, so farms set label_epsilon = inf.
+    accepts_randomized_labels = False
 
     def __init__(self, layout):
         if layout.block_size != BLOCK_SIZE:

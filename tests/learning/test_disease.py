@@ -46,22 +46,19 @@ def test_training_converges_where_the_curvature_is_highest():
     assert trainer.predict_values(model_slice, readings, observations.times_s) == pytest.approx(0.5, abs=1e-3)
 
 
-@pytest.mark.parametrize("max_block_count", [1, 2, 4, 100, 2047, 2048, 5000])
-def test_slice_has_block_zero_and_as_many_blocks_as_fit(max_block_count):
-    blocks = create_trainer(LAYOUT).choose_blocks({"sensor_id": "a"}, max_block_count)
-    assert len(parse_blocks(blocks.tobytes(), LAYOUT)) == min(max_block_count, LAYOUT.block_count)
+@pytest.mark.parametrize(("max_block_count", "expected_count"), [(1, 1), (2, 2), (2047, 2), (2048, 2048)])
+def test_slice_has_block_zero_and_the_variety_unless_it_is_dense(max_block_count, expected_count):
+    blocks = create_trainer(LAYOUT).choose_blocks({"variety": "Merlot"}, max_block_count)
+    assert len(parse_blocks(blocks.tobytes(), LAYOUT)) == expected_count
     assert blocks[0] == 0
 
 
-def test_sensors_share_one_block_per_common_attribute():
-    trainer = create_trainer(LAYOUT)
+def test_slice_depends_only_on_a_variety_that_several_farms_grow():
     attributes = {"sensor_id": "a", "farm_id": "f", "plot_id": "p", "variety": "Riesling"}
 
-    def count_shared_blocks(**changes):
-        slices = [trainer.choose_blocks(sensor, 4) for sensor in (attributes, attributes | changes)]
-        return len(np.intersect1d(*slices))
+    def choose_blocks(**changes):
+        return create_trainer(LAYOUT).choose_blocks(attributes | changes, 4).tolist()
 
-    assert count_shared_blocks(sensor_id="b") == 4
-    assert count_shared_blocks(plot_id="q") == 3
-    assert count_shared_blocks(farm_id="g", variety="riesling") == 2
-    assert count_shared_blocks(farm_id="g", variety="Merlot") == 1
+    assert choose_blocks(sensor_id="b", farm_id="g", plot_id="q", variety="riesling") == choose_blocks()
+    assert choose_blocks(variety="Merlot") != choose_blocks()
+    assert choose_blocks(variety="") == choose_blocks(variety_farm_count="1") == [0]

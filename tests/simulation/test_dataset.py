@@ -5,6 +5,8 @@ import pytest
 
 from joulefed.learning.blocks import ModelSlice
 from joulefed.learning.disease import create_trainer
+from joulefed.learning.history_sample import sample_history
+from joulefed.learning.labels import randomize_labels
 from joulefed.learning.series import decode_readings, encode_observations
 from joulefed.learning.trainer import run_job
 from joulefed.protocol.settings import ModelLayout, ModelSettings
@@ -18,7 +20,8 @@ def create_fleet(sensor_count=80, layout=DEFAULT_LAYOUT, slice_block_count=4, se
     trainer = create_trainer(layout)
 
     def get_blocks(sensor):
-        return trainer.choose_blocks({"sensor_id": str(sensor)}, slice_block_count)
+        others = np.random.default_rng(sensor).permutation(layout.block_count - 1)[: slice_block_count - 1]
+        return np.append(0, 1 + np.sort(others)).astype(np.uint32)
 
     return trainer, Dataset(seed, layout, np.arange(sensor_count) // 20, get_blocks), get_blocks
 
@@ -70,7 +73,10 @@ def test_encoded_job_equals_the_simulated_one():
     trainer, dataset, get_blocks = create_fleet()
     weights, blocks = trainer.initialize_weights(), get_blocks(5)
     model_slice = ModelSlice(blocks, weights[blocks])
-    observations = encode_observations(dataset.get_observations(5, 900.0))
+    true_labels = dataset.get_observations(5, 900.0)
+    observations = encode_observations(
+        sample_history(randomize_labels(true_labels, "5", dataset.label_key, 2.0, (0, 1)), "5", 900)
+    )
     for raw_bytes in (32, 300, 96_000):
         readings = dataset.encode_readings(5, 900.0, raw_bytes)
         assert len(readings) == raw_bytes

@@ -30,6 +30,7 @@ MODEL = ModelSettings(parameter_count=4096, block_size=256)
 FAULTY_MODEL = ModelSettings(trainer="tests.support.faulty_trainer:FaultyTrainer", parameter_count=4096)
 TRAINER = load_trainer(MODEL)
 BLOCKS = np.array([0, 3, 7, 12], "<u4").tobytes()
+LABEL_KEY = bytes(range(32))
 START_S = 1_750_000_000
 OBSERVATIONS = [("plot", START_S + day * 86400, float(day % 2)) for day in range(3, 8)]
 PROFILE = SensorProfile(2.0, 150.0, 0.66, 0.115, 0.0003, 0.005, 20.0, 96000, 4096)
@@ -82,6 +83,7 @@ class GatewayFarm:
 
     def enroll_sensors(self, *sensor_ids, gateway_id="gateway", key_generation=0, **fields):
         with FarmStore(self.directory / gateway_id) as store:
+            store.set_farm_key(LABEL_KEY)
             store.add_observations(OBSERVATIONS)
             store.add_sensors(
                 SensorRecord(

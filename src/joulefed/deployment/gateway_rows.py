@@ -5,9 +5,12 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from joulefed.config import MAX_PORT
 from joulefed.csv_files.spreadsheet import Spreadsheet, read_spreadsheet
 from joulefed.gateway.config import MAX_CORE_COUNT
+from joulefed.learning.labels import MIN_LABEL_EPSILON, LabelEpsilon
 from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM
 
 TEXT_COLUMNS = ("listen_host", "forecast_host")
@@ -21,7 +24,9 @@ NUMBER_COLUMNS = {  # Minimum, maximum and type.
 
 
 def read_gateway_spreadsheet(path: Path) -> Spreadsheet:
-    return read_spreadsheet(path, ["gateway_id", "farm_id"], [*TEXT_COLUMNS, *NUMBER_COLUMNS])
+    return read_spreadsheet(
+        path, ["gateway_id", "farm_id"], [*TEXT_COLUMNS, *NUMBER_COLUMNS, "label_epsilon"]
+    )
 
 
 def parse_gateway_rows(sheet: Spreadsheet) -> list[dict[str, Any]]:
@@ -51,4 +56,11 @@ def parse_gateway_rows(sheet: Spreadsheet) -> list[dict[str, Any]]:
         for row, value in zip(rows, values.tolist(), strict=True):
             if not math.isnan(value):
                 row[column] = number_type(value)
+    for index, text in enumerate(sheet.get_texts("label_epsilon")):
+        if text:
+            try:  # Not `parse_numbers`, which refuses infinity.
+                rows[index]["label_epsilon"] = msgspec.convert(float(text.replace(",", ".")), LabelEpsilon)
+            except (ValueError, msgspec.ValidationError) as error:
+                cause = f"is neither inf nor a number of at least {MIN_LABEL_EPSILON}"
+                raise sheet.build_cell_error("label_epsilon", index, cause) from error
     return rows

@@ -7,6 +7,7 @@ from typing import Annotated, Literal
 from msgspec import Meta
 
 from joulefed.config import MAX_PORT, ClientConfig, format_url
+from joulefed.learning.labels import DEFAULT_LABEL_EPSILON, LabelEpsilon
 from joulefed.protocol.fields import Count, Name, NonNegative, Positive
 from joulefed.protocol.messages import GatewayProfile
 from joulefed.protocol.settings import ModelSettings, Settings
@@ -56,6 +57,7 @@ class GatewayConfig(ClientConfig, frozen=True, kw_only=True):
     gateway_id: Name
     data_directory: Path
     model: ModelSettings = ModelSettings()
+    label_epsilon: LabelEpsilon = DEFAULT_LABEL_EPSILON  # Of later observations (docs/reference/privacy.md).
     listen_host: str = "127.0.0.1"  # The address of the interface that faces the sensors.
     listen_port: Port = 5683
     transports: Annotated[tuple[Transport, ...], Meta(min_length=1)] = ("udp", "tcp")

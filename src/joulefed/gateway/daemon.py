@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import AsyncExitStack, closing
+from dataclasses import replace
 
 import numpy as np
 import structlog
@@ -17,12 +18,13 @@ from joulefed.gateway.coap.listener import open_listener
 from joulefed.gateway.coap.resources import SensorResources
 from joulefed.gateway.config import GatewayConfig, Transport
 from joulefed.gateway.hooks import Backhaul, GatewayHooks
+from joulefed.gateway.jobs.job_labels import Farm, JobLabels
 from joulefed.gateway.jobs.job_pool import JobPool
 from joulefed.gateway.jobs.service import SensorService
 from joulefed.gateway.mqtt.sensors import MqttSensors
 from joulefed.gateway.mqtt.subscriber import UplinkSubscriber
 from joulefed.gateway.store.database import StorageError
-from joulefed.gateway.store.farm_store import Farm, FarmStore, SensorRecord
+from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
 from joulefed.gateway.store.model_cache import CachedModel, ModelCache
 from joulefed.gateway.store.outbox import Outbox
 from joulefed.gateway.store.readings import ReadingsStore
@@ -54,8 +56,19 @@ class Gateway:
         delivery = UpdateDelivery(backhaul, rounds, clock)
         jobs = JobPool(self.trainer, rounds, clock, models, delivery, check_ins, hooks)
         self._config = config
+        self._labels = JobLabels(config, self.trainer, declarer.set_label_policy)
         self._service = SensorService(
-            config, self.trainer, clock, self.readings, rounds, declarer, models, check_ins, jobs, delivery
+            config,
+            self.trainer,
+            clock,
+            self.readings,
+            rounds,
+            declarer,
+            models,
+            check_ins,
+            jobs,
+            delivery,
+            self._labels,
         )
         session_name = f"{config.farm_id}/{config.gateway_id}"
         self._subscriber = UplinkSubscriber(config.mqtt, session_name, self.readings) if config.mqtt else None
@@ -69,7 +82,7 @@ class Gateway:
 
     @property
     def farm(self) -> Farm:
-        return self._service.farm
+        return self._labels.farm
 
     @property
     def model(self) -> CachedModel | None:
@@ -83,7 +96,7 @@ class Gateway:
     def set_farm(self, farm: Farm) -> None:
         """Serve `farm` until `farm.sqlite` next changes."""
         sensors = [sensor for sensor in farm.sensors if self._check_blocks(sensor)]
-        self._service.farm = Farm(sensors, farm.observations)
+        self._labels.set_farm(replace(farm, sensors=sensors))
         coap_sensors = [sensor for sensor in sensors if not sensor.is_mqtt]
         self._protected_site.set_sensors(coap_sensors)
         self._unprotected_site.set_sensors(coap_sensors)
@@ -100,7 +113,8 @@ class Gateway:
             outbox = stack.enter_context(closing(await asyncio.to_thread(Outbox, config.data_directory)))
             stack.enter_context(self.readings)
             data_version = store.read_data_version()
-            self.set_farm(store.load_farm())
+            store.remove_plot_blocks(config.model)
+            self.set_farm(self._labels.load_farm(store))
             self._service.delivery.recover_state(outbox)
             await self._open_listeners(stack)
             try:
@@ -153,7 +167,7 @@ class Gateway:
             await asyncio.sleep(RELOAD_INTERVAL_S)
             try:
                 if (data_version := store.read_data_version()) != loaded_version:
-                    self.set_farm(await asyncio.to_thread(store.load_farm))
+                    self.set_farm(await asyncio.to_thread(self._labels.load_farm, store))
                     loaded_version = data_version
             except StorageError as error:
                 logger.error("farm_not_reloaded", error=str(error))

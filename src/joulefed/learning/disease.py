@@ -1,12 +1,11 @@
 """The built-in trainer: logistic regression of disease risk on leaf wetness and temperature.
 
-Block 0 holds the coefficients that all sensors share. Each other block of a slice holds a correction for
-a group of sensors, such as a plot or a variety. docs/reference/disease-model.md specifies the arithmetic.
+Block 0 holds the coefficients that all sensors share. Each other block of a slice holds a correction that
+several farms train, such as a variety's. docs/reference/disease-model.md specifies the arithmetic.
 """
 
 import math
 from collections.abc import Mapping, Sequence
-from itertools import chain, count
 
 import numpy as np
 from blake3 import blake3
@@ -17,9 +16,9 @@ from joulefed.learning.corrections import Corrections, PlotExamples, SensorExamp
 from joulefed.learning.logistic import Group, compute_sigmoid, fit_groups
 from joulefed.learning.plausibility import ChannelRange
 from joulefed.learning.series import Observations, Readings, Times
-from joulefed.learning.trainer import Evaluation, TrainedSlice, Trainer
+from joulefed.learning.trainer import Evaluation, TrainedSlice, Trainer, load_trainer
 from joulefed.learning.wetness import CHANNEL_NAMES, WINDOW_S, CosineBasis, Wetness, compute_wetness
-from joulefed.protocol.settings import ModelLayout
+from joulefed.protocol.settings import ModelLayout, ModelSettings
 
 # A wet hygrometer can read slightly above 100%, and a disconnected one reads 0%.
 CHANNEL_RANGES = {
@@ -28,7 +27,7 @@ CHANNEL_RANGES = {
 }
 STEP_COUNT = 8
 LEARNING_RATE = 1.0  # Stable for any data: the loss's curvature is below 2 / LEARNING_RATE.
-CORRECTION_DECAY = 0.95  # Per step: an L2 penalty, without which a plot's block memorizes its few labels.
+CORRECTION_DECAY = 0.95  # Per step: an L2 penalty, without which a block memorizes its few labels.
 MAX_FEATURE_COUNT = 4096  # Bounds a job's cost. Further parameters of a larger block are unused.
 # The priors of the gateway's corrections: sigmas of the constant term and of each other coefficient.
 FARM_SIGMAS = (1.0, 1.0)
@@ -53,21 +52,15 @@ class DiseaseTrainer:
         return np.zeros((self._layout.block_count, self._layout.block_size), np.float32)
 
     def choose_blocks(self, attributes: Mapping[str, str], max_block_count: int) -> Blocks:
-        """Return block 0 and the blocks that the sensor's plot, variety and farm hash to."""
+        """Return block 0, and the block that the sensor's variety hashes to if several farms grow it."""
         block_count = self._layout.block_count
         if max_block_count >= block_count:
             return np.arange(block_count, dtype=np.uint32)
-        farm_id = attributes.get("farm_id", "")
-        plot_key = f"plot\0{farm_id}\0{attributes.get('plot_id') or attributes.get('sensor_id', '')}"
-        keys = [plot_key, f"farm\0{farm_id}"]
-        if variety := attributes.get("variety"):
-            keys.insert(1, f"variety\0{variety.casefold()}")
-        blocks = {0}
-        for key in chain(keys, (f"{plot_key}\0{index}" for index in count())):
-            if len(blocks) >= max_block_count:
-                break
-            blocks.add(1 + int.from_bytes(blake3(key.encode()).digest(8), "little") % (block_count - 1))
-        return np.array(sorted(blocks), np.uint32)
+        variety = attributes.get("variety")
+        if not variety or attributes.get("variety_farm_count") == "1" or max_block_count < 2:
+            return np.zeros(1, np.uint32)
+        digest = blake3(f"variety\0{variety.casefold()}".encode()).digest(8)
+        return np.array([0, 1 + int.from_bytes(digest, "little") % (block_count - 1)], np.uint32)
 
     def train_slice(
         self, model_slice: ModelSlice, readings: Readings, observations: Observations
@@ -156,3 +149,8 @@ def _compute_correction_scale(model_slice: ModelSlice) -> float:
 
 def create_trainer(layout: ModelLayout) -> Trainer:
     return DiseaseTrainer(layout)
+
+
+def has_built_in_slices(settings: ModelSettings) -> bool:
+    """Return whether the trainer chooses slices as this one does, which had plot blocks in release 0.1.0."""
+    return getattr(load_trainer(settings).choose_blocks, "__func__", None) is DiseaseTrainer.choose_blocks

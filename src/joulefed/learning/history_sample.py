@@ -4,6 +4,7 @@ import math
 import zlib
 
 import numpy as np
+from numpy.typing import NDArray
 
 from joulefed.learning.series import MAX_OBSERVATION_COUNT, Observations
 
@@ -12,15 +13,19 @@ NEWEST_COUNT = 4
 _GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
 
 
-def sample_history(history: Observations, sensor_id: str, round_id: int) -> Observations:
-    """Return at most MAX_OBSERVATION_COUNT of `history`, which is sorted by time.
+def choose_sample(history_count: int, sensor_id: str, round_id: int) -> NDArray[np.int64]:
+    """Return at most MAX_OBSERVATION_COUNT increasing indexes of a history that is sorted by time.
 
-    The sample is evenly spaced, at an offset that differs by round and sensor. It does not depend on a value.
+    Those before the newest are evenly spaced, at an offset that differs by round and sensor.
     """
-    if len(history.times_s) <= MAX_OBSERVATION_COUNT:
-        return history
-    older_count, sample_count = len(history.times_s) - NEWEST_COUNT, MAX_OBSERVATION_COUNT - NEWEST_COUNT
+    if history_count <= MAX_OBSERVATION_COUNT:
+        return np.arange(history_count)
+    older_count, sample_count = history_count - NEWEST_COUNT, MAX_OBSERVATION_COUNT - NEWEST_COUNT
     offset = int((round_id + zlib.crc32(sensor_id.encode())) * _GOLDEN_RATIO % 1 * older_count)
     sampled = (offset + np.arange(sample_count) * older_count) // sample_count
-    rows = np.append(sampled, older_count + np.arange(NEWEST_COUNT))
+    return np.append(sampled, older_count + np.arange(NEWEST_COUNT))
+
+
+def sample_history(history: Observations, sensor_id: str, round_id: int) -> Observations:
+    rows = choose_sample(len(history.times_s), sensor_id, round_id)
     return Observations(history.times_s[rows], history.values[rows])

@@ -20,21 +20,27 @@ LABEL_KEY_BYTES = 32
 DEFAULT_LABEL_EPSILON = 2.0
 MIN_LABEL_EPSILON = 0.1
 LabelEpsilon = Annotated[float, Meta(ge=MIN_LABEL_EPSILON)]  # Infinity selects the true labels.
-OPT_OUT_FIX = (
-    "set label_epsilon = inf in gateway.toml to train on the true labels, "
-    "or set accepts_randomized_labels = True in the trainer"
-)
+POLICY_FIXES = {
+    LabelPolicy.UNSUPPORTED_TRAINER: (
+        "set label_epsilon = inf in gateway.toml to train on the true labels, "
+        "or accepts_randomized_labels = True in the trainer"
+    ),
+    LabelPolicy.MISSING_KEY: "repeat `joulefed sensor import` on each gateway, with one sensor directory",
+}
 
 # One rounds the label, and the others are the gaps between arrivals. At MIN_LABEL_EPSILON, more arrivals than
 # that have a probability of 1e-10.
 _DRAW_COUNT = 16
 
 
+def accepts_randomized_labels(trainer: Trainer) -> bool:
+    return bool(getattr(trainer, "accepts_randomized_labels", False))
+
+
 def choose_label_policy(trainer: Trainer, epsilon: float) -> LabelPolicy:
     if math.isinf(epsilon):
         return LabelPolicy.OPTED_OUT
-    is_accepted = getattr(trainer, "accepts_randomized_labels", False)
-    return LabelPolicy.RANDOMIZED if is_accepted else LabelPolicy.UNSUPPORTED_TRAINER
+    return LabelPolicy.RANDOMIZED if accepts_randomized_labels(trainer) else LabelPolicy.UNSUPPORTED_TRAINER
 
 
 def randomize_labels(

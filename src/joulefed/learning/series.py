@@ -22,7 +22,7 @@ from joulefed.protocol.sensor_readings import StoredReadings
 Times = NDArray[np.int64]
 
 READINGS_FORMAT_VERSION = 1
-MAX_OBSERVATION_COUNT = 32  # Per job: the newest ones of the sensor's plot.
+MAX_OBSERVATION_COUNT = 32  # Per job.
 MAX_TIME_S = 2**32 - 1
 
 _HEADER = struct.Struct("<HHI")
@@ -46,6 +46,14 @@ class Observations(NamedTuple):
 
     times_s: Times  # (m,): when the plot was inspected, not when the result arrived.
     values: Values  # (m,)
+
+    def select_range(self, after_s: int, until_s: int = MAX_TIME_S) -> "Observations":
+        """Return the rows with `after_s` < time <= `until_s`. The times must be sorted."""
+        start, stop = self.times_s.searchsorted((after_s, until_s), side="right")
+        return Observations(self.times_s[start:stop], self.values[start:stop])
+
+
+NO_OBSERVATIONS = Observations(np.zeros(0, np.int64), np.zeros(0, np.float32))
 
 
 def merge_readings(*parts: Readings) -> Readings:

@@ -32,6 +32,8 @@ class Trainer(Protocol):
     """A model. Gateways and sensors call its methods in child processes, each with its own instance.
 
     The optional attribute `channel_ranges` maps channel names to a `ChannelRange` of plausible values.
+    With `accepts_randomized_labels = True`, it takes the labels of `labels.randomize_labels`.
+    The optional method `fit_corrections` maps `corrections.PlotExamples` to `corrections.Corrections`.
     """
 
     @property

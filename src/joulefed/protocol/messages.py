@@ -12,8 +12,16 @@ from typing import Annotated, ClassVar
 import msgspec
 from msgspec import Meta
 
-from joulefed.protocol.fields import Count, Counter, Name, NonNegative, Positive, PositiveCount
-from joulefed.protocol.outcomes import DecisionReason, ErrorCode, Mode, RefusalReason, RetryCause, RoundPhase
+from joulefed.protocol.fields import MAX_QUANTITY, Count, Counter, Name, NonNegative, Positive, PositiveCount
+from joulefed.protocol.outcomes import (
+    DecisionReason,
+    ErrorCode,
+    LabelPolicy,
+    Mode,
+    RefusalReason,
+    RetryCause,
+    RoundPhase,
+)
 from joulefed.protocol.settings import ModelLayout
 
 # A gateway of version 1 fails on any unknown field. From version 2 on, it ignores unknown fields.
@@ -21,6 +29,7 @@ PROTOCOL_VERSION = 2
 MAX_GATEWAYS_PER_FARM = 16
 MAX_SENSORS_PER_FARM = 100_000
 MAX_ITEMS_PER_REQUEST = 4096
+MAX_SCORED_COUNT = 1024
 MAX_WATCH_TIMEOUT_S = 60.0
 
 
@@ -40,6 +49,22 @@ class GatewayProfile(Row, frozen=True):
     capacity: Count
     core_count: PositiveCount
     job_cpu_s: NonNegative
+
+
+class LossSums(Row, frozen=True):
+    """Sums over observations, each scored with the shared model before any job trained on it.
+
+    They use the labels that jobs get, so one observation's loss can be negative.
+    """
+
+    observation_count: Annotated[int, Meta(ge=1, le=MAX_SCORED_COUNT)]
+    loss_sum: Annotated[float, Meta(ge=-MAX_QUANTITY, le=MAX_QUANTITY)]
+    squared_loss_sum: Annotated[float, Meta(ge=0, le=MAX_QUANTITY**2)]
+
+
+class Scores(Row, frozen=True):
+    week: LossSums  # Of the last week in which the gateway scored observations.
+    newest: LossSums  # Of the last few dozen observations, so that a change shows soon.
 
 
 class SensorProfile(Row, frozen=True):
@@ -147,6 +172,9 @@ class Declare(Message, frozen=True):
     connection_number: Counter
     sequence: Counter
     profile: GatewayProfile
+    # None stands for release 0.1.0, which trains on the true labels and sends plot and farm blocks.
+    label_policy: LabelPolicy | None = None
+    scores: Scores | None = None
 
 
 class Declared(Message, frozen=True):

@@ -4,6 +4,7 @@ Everything is a function of the seed, the sensor and the day, so every process a
 data. `time_s` counts scenario seconds from the opening of round 0.
 """
 
+import math
 from collections.abc import Callable, Iterable
 from functools import cached_property
 
@@ -12,8 +13,15 @@ from numpy.typing import NDArray
 
 from joulefed.learning.aggregation import Accumulator, clip_update, sum_updates
 from joulefed.learning.blocks import Blocks, Floats, ModelSlice, Values
+from joulefed.learning.history_sample import choose_sample
+from joulefed.learning.labels import (
+    DEFAULT_LABEL_EPSILON,
+    LABEL_KEY_BYTES,
+    accepts_randomized_labels,
+    randomize_labels,
+)
 from joulefed.learning.logistic import compute_sigmoid
-from joulefed.learning.series import MAX_OBSERVATION_COUNT, Observations, Readings, encode_readings
+from joulefed.learning.series import Observations, Readings, encode_readings
 from joulefed.learning.trainer import Trainer, compute_update
 from joulefed.learning.wetness import MIN_SPAN_S, compute_wetness
 from joulefed.protocol.settings import ModelLayout
@@ -25,6 +33,7 @@ HOUR_S = 3600
 DAY_S = 24 * HOUR_S
 YEAR_START_UNIX_S = 1_735_689_600  # 2025-01-01, an arbitrary year of 365 days.
 HELD_OUT_INTERVAL_DAYS = 4  # Every fourth day is never scouted for training.
+HISTORY_DAYS = 43  # Before round 0, which gives each plot a full job of observations.
 HELD_OUT_SENSOR_COUNT = 256
 BLOCK_EFFECT_SIGMA = 1.0  # Of the logit, over all blocks of a slice.
 
@@ -40,6 +49,11 @@ def compute_broome_index(wet_hours: Floats, temperature_c: Floats) -> Floats:
     clipped_c = temperature_c.clip(12.0, 30.0)
     logits: Floats = -2.647866 + wet_hours * (-0.374927 + 0.061601 * clipped_c - 0.001511 * clipped_c**2)
     return logits
+
+
+def choose_epsilon(trainer: Trainer, label_epsilon: float = DEFAULT_LABEL_EPSILON) -> float:
+    """Return the setting of a simulated farm, which opts out if `trainer` requires that."""
+    return label_epsilon if accepts_randomized_labels(trainer) else math.inf
 
 
 class Dataset:
@@ -74,12 +88,13 @@ class Dataset:
         self._label_delays = random.integers(2, 6, sensor_count)
         self._block_effects = random.normal(0.0, BLOCK_EFFECT_SIGMA, layout.block_count)
         self._held_out_sensors: list[int] = random.permutation(sensor_count)[:HELD_OUT_SENSOR_COUNT].tolist()
+        self.label_key = random.bytes(LABEL_KEY_BYTES)  # Of every farm: no two have a plot id in common.
 
     def get_unix_time(self, time_s: float = 0.0) -> int:
         return YEAR_START_UNIX_S + self._first_day * DAY_S + int(time_s)
 
     def get_observations(self, sensor: int, time_s: float = 0.0) -> Observations:
-        """Return the newest scouting results of the sensor's plot that have arrived by `time_s`."""
+        """Return the true scouting results of the sensor's plot that have arrived by `time_s`."""
         return self._generate_examples(sensor, self._list_scouted_days(sensor, time_s))[1]
 
     def encode_readings(self, sensor: int, time_s: float, raw_bytes: int) -> bytes:
@@ -105,12 +120,19 @@ class Dataset:
         time_s: float,
         clip_norm: float,
         max_weight: float,
+        label_epsilon: float = DEFAULT_LABEL_EPSILON,
     ) -> Values:
         """Return the version that one update from each of `sensors` makes of `weights`."""
         accumulator = Accumulator(self._layout)
+        epsilon = choose_epsilon(trainer, label_epsilon)
         for sensor in sensors:
-            examples = self._generate_examples(sensor, self._list_scouted_days(sensor, time_s))
-            update = compute_update(trainer, self._select_slice(sensor, weights), *examples)
+            days = self._list_scouted_days(sensor, time_s)
+            sampled_days = days[choose_sample(len(days), str(sensor), int(time_s))]
+            readings, observations = self._generate_examples(sensor, sampled_days)
+            labels = randomize_labels(
+                observations, str(sensor), self.label_key, epsilon, trainer.observation_range
+            )
+            update = compute_update(trainer, self._select_slice(sensor, weights), readings, labels)
             accumulator.add_sums(sum_updates([clip_update(update, clip_norm, max_weight)]))
         return accumulator.compute_version(weights)
 
@@ -137,9 +159,8 @@ class Dataset:
         return self._first_day + int(time_s // DAY_S)
 
     def _list_scouted_days(self, sensor: int, time_s: float) -> Days:
-        stop = self._get_day(time_s) - int(self._label_delays[sensor])
-        days = np.arange(stop - 2 * MAX_OBSERVATION_COUNT, stop)
-        scouted_days: Days = days[days % HELD_OUT_INTERVAL_DAYS != 0][-MAX_OBSERVATION_COUNT:]
+        days = np.arange(self._first_day - HISTORY_DAYS, self._get_day(time_s)) - self._label_delays[sensor]
+        scouted_days: Days = days[days % HELD_OUT_INTERVAL_DAYS != 0]
         return scouted_days
 
     def _generate_readings(self, sensor: int, days: Days) -> Readings:

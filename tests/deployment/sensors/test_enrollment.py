@@ -40,14 +40,35 @@ def test_import_issues_private_secrets_that_the_gateway_does_not_hold(import_sen
     assert not any(secret in path.read_bytes() for path in Path("a").iterdir())
 
 
-def test_repeated_import_keeps_keys_and_changes_a_slice_only_with_its_plot(import_sensors):
+def test_repeated_import_keeps_keys(import_sensors):
     import_sensors()
     before = read_records()
     assert import_sensors(text=INVENTORY.replace("south", "east"))["new_count"] == 0
     after = read_records()
     assert after["007"] == before["007"]
     assert after["1E5"].master_secret == before["1E5"].master_secret
-    assert after["1E5"].blocks != before["1E5"].blocks
+    assert after["1E5"].plot_id == "east"
+
+
+def test_slice_has_a_variety_block_only_if_another_farm_grows_the_variety(import_sensors):
+    import_sensors(
+        text="sensor_id,farm_id,variety\na,farm,Merlot\nb,farm,Rondo\nc,farm,Rondo\nd,other,merlot\n"
+    )
+    assert [len(record.blocks) // 4 for record in read_records().values()] == [2, 1, 1]
+
+
+def test_first_gateways_label_key_becomes_that_of_every_gateway_and_replacement(import_sensors):
+    def read_label_key(gateway):
+        with FarmStore(Path(gateway)) as store:
+            return store.read_label_key()
+
+    own_key = read_label_key("a")
+    for gateway in ("a", "b", "spare"):
+        import_sensors(gateway=gateway)
+        assert read_label_key(gateway) == (own_key.secret, True)
+    (FILES.directory / "labels.key").write_text(f'label_key = "{"A" * 43}="')
+    with pytest.raises(InputError, match="is not the label key that this gateway has"):
+        import_sensors()
 
 
 def test_import_with_the_wrong_directory_locks_no_sensor_out(import_sensors):

@@ -22,7 +22,7 @@ from tests.faults.devices.recording_gateway import observe_nonces
 from tests.faults.devices.trainer import RecomputableTrainer
 from tests.faults.history import DeviceSensor, History
 from tests.faults.workload.fleet import ScriptedFleet
-from tests.support.gateway_farm import OBSERVATIONS, get_secret
+from tests.support.gateway_farm import LABEL_KEY, OBSERVATIONS, get_secret
 
 _FARM_ID = "device-farm"
 _SENSOR_COUNT = 16
@@ -89,6 +89,7 @@ class DeviceFarm:
             time_scale=self._history.time_scale,
         )
         with FarmStore(config.data_directory) as store:
+            store.set_farm_key(LABEL_KEY)
             store.add_observations(OBSERVATIONS)
             store.add_sensors(
                 SensorRecord(

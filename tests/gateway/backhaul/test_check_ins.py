@@ -76,7 +76,7 @@ async def test_running_gateway_reloads_observations_and_retired_sensors(farm):
     with FarmStore(farm.directory / "gateway") as store:
         assert store.remove_sensors(["a", "unknown"]) == 1
         store.add_observations([("unscouted", 1000, 1.0)])
-    await wait_until(lambda: gateway.farm.observations["unscouted"])
+    await wait_until(lambda: len(gateway.farm.observations["unscouted"].times_s))
 
     await send_check_in(farm, "d")
     assert [item.has_labels for item in farm.coordinator.list_check_ins()] == [False, True, True]

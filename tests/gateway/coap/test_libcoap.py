@@ -4,6 +4,7 @@ OSCORE needs libcoap 4.3.2 or later with a TLS library. COAP_CLIENT can name suc
 """
 
 import asyncio
+import math
 import os
 import shutil
 import subprocess
@@ -57,7 +58,9 @@ async def test_offload_by_coap_client_is_published_by_a_real_cluster(farm, tmp_p
         ):
             await operator.wait_until_ready()
             await operator.resume(0.0)
-            gateway = await farm.start_gateway(transports=("udp",), unprotected_port=0, **options)
+            gateway = await farm.start_gateway(
+                transports=("udp",), unprotected_port=0, label_epsilon=math.inf, **options
+            )
 
             async def post_vector(resource_name, rule):
                 uri = gateway.unprotected_uris["udp"]

@@ -2,16 +2,15 @@ import pytest
 
 from joulefed.errors import InputError
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
-from joulefed.learning.series import MAX_OBSERVATION_COUNT
 
 
-def test_newest_observations_are_returned_in_order_with_corrections(tmp_path):
+def test_observations_are_returned_in_order_with_corrections(tmp_path):
     plot_id = "north'; DROP TABLE observations; --"
     with FarmStore(tmp_path) as store:
         store.add_observations((plot_id, time_s, 0.0) for time_s in reversed(range(100)))
         store.add_observations([(plot_id, 99, 1.0), ("south", 500, 1.0)])
         observations = store.read_observations(plot_id)
-    assert observations.times_s.tolist() == list(range(100 - MAX_OBSERVATION_COUNT, 100))
+    assert observations.times_s.tolist() == list(range(100))
     assert observations.values[-2:].tolist() == [0.0, 1.0]
 
 

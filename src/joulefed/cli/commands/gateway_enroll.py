@@ -1,5 +1,6 @@
 """`joulefed gateway enroll`."""
 
+import math
 import sys
 from pathlib import Path
 from typing import Annotated
@@ -8,9 +9,15 @@ import typer
 
 from joulefed.cli.deployment_options import ClusterOption, select_given_options
 from joulefed.cli.output import JsonOption, print_json, print_table
-from joulefed.deployment.bundles import Deployment
+from joulefed.config import load_config
+from joulefed.deployment.bundles import Deployment, GatewayBundle
 from joulefed.deployment.gateway_rows import parse_gateway_rows, read_gateway_spreadsheet
 from joulefed.errors import InputError
+from joulefed.gateway.config import GatewayConfig
+from joulefed.learning.labels import POLICY_FIXES, accepts_randomized_labels
+from joulefed.learning.trainer import load_trainer
+from joulefed.protocol.outcomes import LabelPolicy
+from joulefed.protocol.settings import ModelSettings
 
 
 def run_command(
@@ -27,6 +34,9 @@ def run_command(
     job_cpu_s: Annotated[float | None, typer.Option(help="Duration of one job. Default: 4.")] = None,
     forecast_host: Annotated[str | None, typer.Option(help="Default: 127.0.0.1.")] = None,
     forecast_port: Annotated[int | None, typer.Option(help="Serve the forecast page on this port.")] = None,
+    label_epsilon: Annotated[
+        float | None, typer.Option(help="Lower hides scouting results better; inf not at all. Default: 2.")
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Write a kit for one gateway or for each row of a CSV file. Repeating it keeps valid certificates."""
@@ -47,8 +57,10 @@ def run_command(
         job_cpu_s=job_cpu_s,
         forecast_host=forecast_host,
         forecast_port=forecast_port,
+        label_epsilon=label_epsilon,
     )
     kits = deployment.enroll_gateways([defaults | row for row in rows])
+    _warn_of_withheld_labels(deployment.specification.model, kits)
     if as_json:
         print_json({"gateways": kits})
     else:
@@ -59,3 +71,21 @@ def run_command(
                 for kit in kits
             ],
         )
+
+
+def _warn_of_withheld_labels(model: ModelSettings, kits: list[GatewayBundle]) -> None:
+    farm_ids = [
+        kit.farm_id for kit in kits if math.isfinite(load_config(kit.config, GatewayConfig).label_epsilon)
+    ]
+    try:
+        if not farm_ids or accepts_randomized_labels(load_trainer(model)):
+            return
+        cause = f"Trainer {model.trainer} does not accept randomized labels, so"
+    except InputError:  # The operator's machine need not have the trainer.
+        cause = f"Unless trainer {model.trainer} accepts randomized labels,"
+    fix = POLICY_FIXES[LabelPolicy.UNSUPPORTED_TRAINER]
+    print(
+        f"{cause} the sensors of {len(farm_ids)} gateway(s), such as on farm {farm_ids[0]!r}, sit out: "
+        f"{fix}. --label-epsilon inf does the former.",
+        file=sys.stderr,
+    )

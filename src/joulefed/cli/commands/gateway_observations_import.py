@@ -30,10 +30,11 @@ def run_command(
         known_ids = {sensor.plot_id for sensor in store.list_sensors()}
         observations = load_observations(file, gateway.farm_id, value_range, time.time(), known_ids, notes)
         store.add_observations(observations)
-        sensor_plots = store.load_farm().observations
+        without_observations = sorted(
+            plot_id for plot_id in known_ids if not len(store.read_observations(plot_id).times_s)
+        )
     plot_ids = {observation.plot_id for observation in observations}
-    without_sensors = sorted(plot_ids - sensor_plots.keys())
-    without_observations = sorted(plot_id for plot_id, encoded in sensor_plots.items() if not encoded)
+    without_sensors = sorted(plot_ids - known_ids)
     print_notes(notes)
     if as_json:
         print_json(

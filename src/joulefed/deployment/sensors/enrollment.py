@@ -20,6 +20,7 @@ from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig, format_coap_uri
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
 from joulefed.learning.blocks import BLOCK_DTYPE, VALUE_DTYPE, count_slice_blocks, parse_blocks
+from joulefed.learning.disease import has_built_in_slices
 from joulefed.learning.trainer import Trainer, load_trainer
 from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM
 from joulefed.protocol.sensor_energy import EnergyStorage
@@ -34,6 +35,7 @@ class Enrollment:
         self.files = SensorFiles(sensor_directory, gateway.farm_id)
         self._gateway = gateway
         self._store = store
+        store.remove_plot_blocks(gateway.model)
         self._records = {record.sensor_id: record for record in store.list_sensors()}
         self.known_ids = {*self._records, *self.files.list_ids()}  # Also those of the farm's other gateways.
         self.plot_ids = {record.plot_id for record in self._records.values()}
@@ -58,9 +60,15 @@ class Enrollment:
         elif key_generation < max(generations, default=0):
             raise InputError(f"key_generation={key_generation} is below the gateway's {max(generations)}")
         trainer = load_trainer(self._gateway.model)
+        configs = [self._build_config(row, uri, readings_file) for row in rows]
+        if has_built_in_slices(
+            self._gateway.model
+        ):  # A stored slice may have plot blocks, or lack a variety.
+            configs = [replace(config, blocks=None) for config in configs]
         configs = [
-            self._assign_slice(self._build_config(row, uri, readings_file), row, trainer) for row in rows
+            self._assign_slice(config, row, trainer) for config, row in zip(configs, rows, strict=True)
         ]
+        self._store.set_farm_key(self.files.obtain_label_key(self._store.read_label_key()))
         for config in configs:
             self.files.store_config(config)
         self._store.add_sensors(

@@ -1,5 +1,6 @@
 """One farm's rows of a sensor inventory, as `sensor import` reads them."""
 
+from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -12,7 +13,7 @@ from joulefed.csv_files.energy import (
     parse_filled_numbers,
 )
 from joulefed.csv_files.observations import select_farm_rows
-from joulefed.csv_files.spreadsheet import read_spreadsheet
+from joulefed.csv_files.spreadsheet import Spreadsheet, read_spreadsheet
 from joulefed.protocol.sensor_energy import EnergyStorage
 
 _BYTE_COLUMNS = ("raw_bytes", "slice_bytes")
@@ -41,8 +42,11 @@ def load_sensor_rows(
 ) -> list[SensorRow]:
     optional = ("farm_id", "plot_id", "goodput_bps", *_SETTING_COLUMNS, *STORAGE_COLUMNS)
     sheet = read_spreadsheet(path, ("sensor_id",), optional, keep_unknown=True, notes=notes)
+    farm_counts = _count_farms_by_variety(sheet)
     sheet.keep_rows(select_farm_rows(sheet, farm_id))
     columns = {name: sheet.get_texts(name) for name in sheet.column_names}
+    if "variety" in sheet:
+        columns["variety_farm_count"] = [str(farm_counts[name.casefold()]) for name in columns["variety"]]
     sensor_ids = columns["sensor_id"] = sheet.parse_ids("sensor_id", is_unique=True, known_ids=known_ids)
     if "plot_id" in sheet:
         columns["plot_id"] = sheet.parse_ids("plot_id", known_ids=known_plot_ids)
@@ -65,3 +69,9 @@ def load_sensor_rows(
         )
         for row in range(sheet.row_count)
     ]
+
+
+def _count_farms_by_variety(sheet: Spreadsheet) -> Counter[str]:
+    farm_ids = sheet.parse_ids("farm_id") if "farm_id" in sheet else [""] * sheet.row_count
+    pairs = set(zip(map(str.casefold, sheet.get_texts("variety")), farm_ids, strict=True))
+    return Counter(variety for variety, _ in pairs)

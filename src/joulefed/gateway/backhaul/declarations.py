@@ -8,8 +8,16 @@ from joulefed import __version__
 from joulefed.client.gateway import RequestRejectedError
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.hooks import Backhaul
-from joulefed.protocol.messages import PROTOCOL_VERSION, Connect, Connected, Declare, Declared, GatewayProfile
-from joulefed.protocol.outcomes import ErrorCode
+from joulefed.protocol.messages import (
+    PROTOCOL_VERSION,
+    Connect,
+    Connected,
+    Declare,
+    Declared,
+    GatewayProfile,
+    Scores,
+)
+from joulefed.protocol.outcomes import ErrorCode, LabelPolicy
 from joulefed.protocol.settings import ModelSettings
 
 
@@ -24,12 +32,22 @@ class Declarer:
         self._rounds = rounds
         self._connect_request = Connect(model.layout, PROTOCOL_VERSION, model.trainer)
         self._profile = profile
+        self._label_policy: LabelPolicy | None = None
+        self._scores: Scores | None = None
         self._is_due = asyncio.Event()
         self._declared_capacity = profile.capacity
         self._peak = (0, 0)  # (round_id, the highest capacity that was replaced during that round)
 
     def set_profile(self, profile: GatewayProfile) -> None:
         self._profile = profile
+        self._is_due.set()
+
+    def set_label_policy(self, policy: LabelPolicy) -> None:
+        self._label_policy = policy
+        self._is_due.set()
+
+    def set_scores(self, scores: Scores) -> None:
+        self._scores = scores
         self._is_due.set()
 
     def repeat_declaration(self) -> None:
@@ -64,7 +82,7 @@ class Declarer:
     async def _declare_on_connection(self, connection_number: int) -> None:
         for sequence in itertools.count(1):
             self._is_due.clear()
-            request = Declare(connection_number, sequence, self._profile)
+            request = Declare(connection_number, sequence, self._profile, self._label_policy, self._scores)
             status = cast(Declared, await self._backhaul.send_request(request)).status
             self._peak = (status.round_id, self.get_job_limit(status.round_id))
             self._declared_capacity = request.profile.capacity

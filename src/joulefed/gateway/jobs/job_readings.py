@@ -1,14 +1,16 @@
 """Storing the readings in a sensor's requests, and taking a job's readings from the store."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
+from joulefed.gateway.store.farm_store import SensorRecord
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.learning.series import (
     MAX_TIME_S,
     Observations,
     Readings,
+    Times,
     decode_readings,
     describe_readings,
     encode_readings,
@@ -25,34 +27,52 @@ class JobReadings:
     store: ReadingsStore
     max_bytes: int  # Of the stored rows in one job.
     history_s: int
+    oldest_times_s: dict[str, int] = field(
+        default_factory=dict
+    )  # By sensor, from its check-in; 0 if unknown.
 
     def store_check_in(self, sensor_id: str, request: CheckInRequest) -> bool:
         """Store the recent readings, and return True if the store then holds `request.stored`."""
+        self.oldest_times_s[sensor_id] = request.oldest_reading_unix_s
         if request.recent_readings:
             self._store_encoded(sensor_id, request.recent_readings)
         return request.stored is not None and self._find_rows(sensor_id, request.stored) is not None
 
-    def store_upload(self, sensor_id: str, request: ReadingsUpload) -> bytes:
-        """Store the upload, and return the readings of its job. Raises JobRefusedError if some are lost."""
-        uploaded = self._store_encoded(sensor_id, request.readings)
-        if request.stored is None:
-            return request.readings
-        if (stored := self._find_rows(sensor_id, request.stored)) is None:
-            raise JobRefusedError(request.round_id, JobState.MISSING_READINGS, "the checksum differs")
-        return encode_readings(merge_readings(stored, uploaded))
+    def select_covered(self, sensor: SensorRecord, history: Observations, is_offload: bool) -> Observations:
+        """Return the part of `history` within the sensor's readings, and for an offload the stored ones."""
+        oldest_s, newest_s = self.oldest_times_s.get(sensor.sensor_id, 0), MAX_TIME_S
+        if sensor.is_mqtt:
+            span_s = self.store.read_span(sensor.sensor_id)
+            oldest_s, newest_s = int(span_s.min(initial=MAX_TIME_S)), int(span_s.max(initial=0))
+        elif not oldest_s:
+            return history
+        elif is_offload:
+            oldest_s = int(self.store.read_span(sensor.sensor_id).min(initial=oldest_s))
+        return history.select_range(oldest_s + self.history_s - 1, newest_s)
 
-    def select_covered(self, sensor_id: str, observations: Observations) -> Observations:
-        """Return those of `observations` that lie within the span of the sensor's stored readings."""
-        span_s, times_s = self.store.read_span(sensor_id), observations.times_s
-        is_covered = (times_s >= span_s.min(initial=MAX_TIME_S) + self.history_s) & (
-            times_s <= span_s.max(initial=0)
-        )
-        return Observations(times_s[is_covered], observations.values[is_covered])
+    def collect_readings(self, sensor: SensorRecord, request: ReadingsUpload, times_s: Times) -> bytes:
+        """Store the upload, and return the readings of its job, whose observations are at `times_s`.
 
-    def read_examples(self, sensor_id: str, observations: Observations) -> bytes:
-        """Return the stored readings behind `observations`, and the newest, which show any fault."""
-        times_s = np.append(observations.times_s, self.store.read_span(sensor_id)[-1:])
-        return encode_readings(self.store.read_windows(sensor_id, times_s, self.history_s), self.max_bytes)
+        Raises JobRefusedError if the store has lost readings that an incremental upload omits.
+        """
+        sensor_id = sensor.sensor_id
+        if sensor.is_mqtt:
+            # The newest readings show any fault.
+            times_s = np.append(times_s, self.store.read_span(sensor_id)[-1:])
+            return encode_readings(
+                self.store.read_windows(sensor_id, times_s, self.history_s), self.max_bytes
+            )
+        readings = self._store_encoded(sensor_id, request.readings)
+        if request.stored is not None:
+            if (stored := self._find_rows(sensor_id, request.stored)) is None:
+                raise JobRefusedError(request.round_id, JobState.MISSING_READINGS, "the checksum differs")
+            readings = merge_readings(stored, readings)
+        older_times_s = times_s[times_s - self.history_s < readings.times_s.min(initial=MAX_TIME_S)]
+        if len(older_times_s):
+            readings = merge_readings(
+                self.store.read_windows(sensor_id, older_times_s, self.history_s), readings
+            )
+        return encode_readings(readings)
 
     def _store_encoded(self, sensor_id: str, encoded: bytes) -> Readings:
         readings = decode_readings(encoded, len(self.store.channel_names))

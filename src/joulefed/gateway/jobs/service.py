@@ -14,16 +14,18 @@ from joulefed.gateway.backhaul.delivery import UpdateDelivery
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.jobs.airtime import AirtimeSchedule
+from joulefed.gateway.jobs.job_labels import JobLabels
 from joulefed.gateway.jobs.job_pool import JobPool, OffloadedJob
 from joulefed.gateway.jobs.job_readings import UNKNOWN_MISSING_BYTES, JobReadings
 from joulefed.gateway.jobs.sensor_health import SensorHealth
 from joulefed.gateway.jobs.upload_timeouts import UploadTimeouts
-from joulefed.gateway.store.farm_store import Farm, SensorRecord
+from joulefed.gateway.store.farm_store import SensorRecord
 from joulefed.gateway.store.model_cache import ModelCache
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.learning.aggregation import Update, clip_update
 from joulefed.learning.blocks import Blocks, parse_blocks, parse_values
-from joulefed.learning.series import decode_observations
+from joulefed.learning.history_sample import sample_history
+from joulefed.learning.series import Observations, encode_observations
 from joulefed.learning.trainer import Trainer
 from joulefed.protocol.messages import CheckIn, Decision, RoundStatus, Row
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
@@ -68,7 +70,7 @@ class SensorService:
     check_ins: CheckInBatcher
     jobs: JobPool
     delivery: UpdateDelivery
-    farm: Farm = field(default_factory=Farm)
+    labels: JobLabels
     airtime: AirtimeSchedule = field(default_factory=AirtimeSchedule)
     polled_round_ids: dict[str, int] = field(default_factory=dict)  # By sensor that was told to poll.
 
@@ -105,6 +107,7 @@ class SensorService:
             return self._build_sit_out(
                 sensor, DecisionReason.LAYOUT_MISMATCH, LAYOUT_MISMATCH_POLL_INTERVAL_S
             )
+        self.labels.record_gateways(request.goodput_bps)
         is_stored = self._job_readings.store_check_in(sensor.sensor_id, request)
         if request.stored and not is_stored:
             request = replace(request, missing_bytes=UNKNOWN_MISSING_BYTES)
@@ -149,21 +152,10 @@ class SensorService:
             age_s=request.age_s,
             last_job_round_id=request.last_job_round_id,
             goodput_bps=request.goodput_bps,
-            has_labels=not is_faulty and self._has_labels(sensor, request.oldest_reading_unix_s),
+            has_labels=not is_faulty and len(self._get_history(sensor).times_s) > 0,
             profile=request.profile,
             missing_bytes=request.missing_bytes,
         )
-
-    def _has_labels(self, sensor: SensorRecord, oldest_reading_unix_s: int) -> bool:
-        """Return False also for a new sensor whose readings start after its plot's newest observation."""
-        observations = self.farm.observations.get(sensor.plot_id)
-        if observations and sensor.is_mqtt:
-            covered = self._job_readings.select_covered(sensor.sensor_id, decode_observations(observations))
-            return len(covered.times_s) > 0
-        if not observations or not oldest_reading_unix_s:
-            return bool(observations)
-        newest_unix_s = int(decode_observations(observations).times_s[-1])
-        return newest_unix_s >= oldest_reading_unix_s + self.trainer.history_s
 
     async def _handle_job_request(self, sensor: SensorRecord, request: JobRequest) -> Row:
         round_id = request.round_id
@@ -193,7 +185,7 @@ class SensorService:
         now_s = self.clock.get_time()
         try:
             if request.transfer is not Transfer.UPDATE:
-                self._get_observations(sensor, request.round_id)
+                self._select_observations(sensor, request.round_id, is_offload)
             if is_offload:
                 self._check_capacity(request.round_id)
             deadline_s = now_s + self.rounds.get_time_to_deadline()
@@ -216,21 +208,20 @@ class SensorService:
         if status.version < request.min_version:
             detail = f"version {status.version} is below min_version={request.min_version}"
             raise JobRefusedError(request.round_id, JobState.STALE_MODEL, detail)
-        observations = self._get_observations(sensor, request.round_id)
+        observations = encode_observations(
+            self._select_observations(sensor, request.round_id, is_offload=False)
+        )
         model_slice = await self.models.wait_for_slice(request.round_id, self._get_blocks(sensor))
         if model_slice is None:
             raise _create_late_error(request.round_id)
         return SliceReply(status.version, sensor.blocks, model_slice.values.tobytes(), observations)
 
     def _queue_job(self, sensor: SensorRecord, request: ReadingsUpload, status: RoundStatus) -> None:
-        observations = self._get_observations(sensor, request.round_id)
+        observations = self._select_observations(sensor, request.round_id, is_offload=True)
         self._check_capacity(request.round_id)
-        if sensor.is_mqtt:
-            readings = self._job_readings.read_examples(sensor.sensor_id, decode_observations(observations))
-        else:
-            readings = self._job_readings.store_upload(sensor.sensor_id, request)
-        blocks = self._get_blocks(sensor)
-        self.jobs.submit_job(OffloadedJob(status, sensor.sensor_id, blocks, readings, observations))
+        readings = self._job_readings.collect_readings(sensor, request, observations.times_s)
+        blocks, labels = self._get_blocks(sensor), encode_observations(observations)
+        self.jobs.submit_job(OffloadedJob(status, sensor.sensor_id, blocks, readings, labels))
 
     def _queue_update(self, sensor: SensorRecord, request: UpdateUpload, status: RoundStatus) -> None:
         if request.base_version != status.version:
@@ -249,10 +240,15 @@ class SensorService:
     def _get_blocks(self, sensor: SensorRecord) -> Blocks:
         return parse_blocks(sensor.blocks, self.config.model.layout)
 
-    def _get_observations(self, sensor: SensorRecord, round_id: int) -> bytes:
-        if observations := self.farm.observations.get(sensor.plot_id):
-            return observations
-        raise JobRefusedError(round_id, JobState.NO_LABELS, f"plot_id={sensor.plot_id!r} has no observations")
+    def _get_history(self, sensor: SensorRecord, is_offload: bool = False) -> Observations:
+        return self._job_readings.select_covered(sensor, self.labels.get_history(sensor.plot_id), is_offload)
+
+    def _select_observations(self, sensor: SensorRecord, round_id: int, is_offload: bool) -> Observations:
+        history = self._get_history(sensor, is_offload)
+        if len(history.times_s):
+            return sample_history(history, sensor.sensor_id, round_id)
+        detail = f"plot_id={sensor.plot_id!r} has no observation for this sensor"
+        raise JobRefusedError(round_id, JobState.NO_LABELS, detail)
 
     def _check_capacity(self, round_id: int) -> None:
         job_limit = self.declarer.get_job_limit(round_id)

@@ -62,7 +62,7 @@ class MqttSensors:
 
     async def _run_round(self, round_id: int) -> None:
         async with asyncio.TaskGroup() as group:
-            for sensor in self._service.farm.sensors:
+            for sensor in self._service.labels.farm.sensors:
                 if sensor.is_mqtt:
                     group.create_task(self._run_sensor(sensor, round_id))
                     await asyncio.sleep(0)  # A check-in reads the store, which must not delay other sensors.

@@ -1,19 +1,24 @@
 """The enrolled sensors and the observations of one gateway. A running gateway reloads them on change."""
 
+import secrets
 from collections.abc import Iterable
-from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Self
+from typing import NamedTuple, Self
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from joulefed.errors import InputError
 from joulefed.gateway.store.database import Database
-from joulefed.learning.series import MAX_OBSERVATION_COUNT, MAX_TIME_S, Observations, encode_observations
+from joulefed.learning.blocks import BLOCK_DTYPE, Floats
+from joulefed.learning.disease import has_built_in_slices
+from joulefed.learning.labels import LABEL_KEY_BYTES
+from joulefed.learning.series import MAX_TIME_S, Observations
 from joulefed.protocol.fields import Count, Name
 from joulefed.protocol.sensor_energy import EnergyStorage
 from joulefed.protocol.sensor_keys import Algorithm, compute_key_id
+from joulefed.protocol.settings import ModelSettings
 
 _MAX_VALUE = float(np.finfo(np.float32).max)
 _MIGRATIONS = [
@@ -24,6 +29,11 @@ CREATE TABLE IF NOT EXISTS sensors (
 CREATE TABLE IF NOT EXISTS observations (
     plot_id TEXT NOT NULL, time_s INTEGER NOT NULL, value REAL NOT NULL, PRIMARY KEY (plot_id, time_s)
 ) WITHOUT ROWID;
+""",
+    """
+ALTER TABLE observations ADD COLUMN epsilon REAL;
+ALTER TABLE sensors ADD COLUMN may_have_plot_blocks INTEGER NOT NULL DEFAULT 1;
+CREATE TABLE label_key (id INTEGER PRIMARY KEY, secret BLOB NOT NULL, is_farm_key INTEGER NOT NULL);
 """,
 ]
 
@@ -44,12 +54,9 @@ class SensorRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
 _decode_record = msgspec.msgpack.Decoder(SensorRecord).decode
 
 
-@dataclass(frozen=True, slots=True)
-class Farm:
-    """A snapshot of the store."""
-
-    sensors: list[SensorRecord] = field(default_factory=list)
-    observations: dict[str, bytes] = field(default_factory=dict)  # By plot: the newest ones, encoded.
+class LabelKey(NamedTuple):
+    secret: bytes
+    is_farm_key: bool  # False for the gateway's own key, until `sensor import` shares or replaces it.
 
 
 class FarmStore:
@@ -76,8 +83,9 @@ class FarmStore:
             rows.append((sensor.sensor_id, compute_key_id(sensor.sensor_id), record))
         with self._database.begin_transaction() as connection:
             connection.executemany(
-                "INSERT INTO sensors VALUES (?, ?, ?) "
-                "ON CONFLICT (sensor_id) DO UPDATE SET record = excluded.record",
+                "INSERT INTO sensors VALUES (?, ?, ?, FALSE) "
+                "ON CONFLICT (sensor_id) "
+                "DO UPDATE SET record = excluded.record, may_have_plot_blocks = FALSE",
                 rows,
             )
 
@@ -98,22 +106,60 @@ class FarmStore:
             if not (0 <= time_s <= MAX_TIME_S and abs(value) <= _MAX_VALUE):
                 raise InputError(f"plot_id={plot_id!r}: time_s={time_s} or value={value} is out of range")
         with self._database.begin_transaction() as connection:
-            connection.executemany("INSERT OR REPLACE INTO observations VALUES (?, ?, ?)", rows)
+            connection.executemany(
+                "INSERT INTO observations VALUES (?, ?, ?, NULL) "
+                "ON CONFLICT (plot_id, time_s) DO UPDATE SET value = excluded.value",
+                rows,
+            )
 
     def read_observations(self, plot_id: str) -> Observations:
-        """Return the newest MAX_OBSERVATION_COUNT observations of `plot_id`, oldest first."""
+        """Return the true observations of `plot_id`, oldest first."""
+        return self._select_observations(plot_id, "TRUE")[0]
+
+    def assign_epsilon(self, epsilon: float) -> None:
+        """Give `epsilon` to each observation that has none yet."""
+        with self._database.begin_transaction() as connection:
+            connection.execute("UPDATE observations SET epsilon = ? WHERE epsilon IS NULL", (epsilon,))
+
+    def read_history(self, plot_id: str) -> tuple[Observations, Floats]:
+        """Return the true observations of `plot_id` that have an epsilon, oldest first, and each epsilon."""
+        return self._select_observations(plot_id, "epsilon IS NOT NULL")
+
+    def _select_observations(self, plot_id: str, condition: str) -> tuple[Observations, Floats]:
         with self._database.begin_transaction() as connection:
             rows = connection.execute(
-                "SELECT time_s, value FROM observations WHERE plot_id = ? ORDER BY time_s DESC LIMIT ?",
-                (plot_id, MAX_OBSERVATION_COUNT),
+                "SELECT time_s, value, epsilon FROM observations "
+                f"WHERE plot_id = ? AND {condition} ORDER BY time_s",
+                (plot_id,),
             ).fetchall()
-        table = np.array(rows[::-1]).reshape(-1, 2)
-        return Observations(table[:, 0].astype(np.int64), table[:, 1].astype(np.float32))
+        times_s, values, epsilons = np.array(rows, np.float64).reshape(-1, 3).T
+        return Observations(times_s.astype(np.int64), values.astype(np.float32)), epsilons
 
-    def load_farm(self) -> Farm:
-        sensors = self.list_sensors()
-        plot_ids = {sensor.plot_id for sensor in sensors}
-        return Farm(sensors, {plot: encode_observations(self.read_observations(plot)) for plot in plot_ids})
+    def read_label_key(self) -> LabelKey:
+        """Return the key that randomizes the labels. The first call creates one."""
+        with self._database.begin_transaction() as connection:
+            secret = secrets.token_bytes(LABEL_KEY_BYTES)
+            connection.execute("INSERT OR IGNORE INTO label_key VALUES (1, ?, FALSE)", (secret,))
+            secret, is_farm_key = connection.execute("SELECT secret, is_farm_key FROM label_key").fetchone()
+        return LabelKey(secret, bool(is_farm_key))
+
+    def set_farm_key(self, secret: bytes) -> None:
+        with self._database.begin_transaction() as connection:
+            connection.execute("INSERT OR REPLACE INTO label_key VALUES (1, ?, TRUE)", (secret,))
+
+    def remove_plot_blocks(self, model: ModelSettings) -> None:
+        """Reduce each sparse slice that the built-in trainer of release 0.1.0 chose to block 0."""
+        with self._database.begin_transaction() as connection:
+            connection.execute("BEGIN IMMEDIATE")
+            rows = connection.execute("SELECT record FROM sensors WHERE may_have_plot_blocks").fetchall()
+            if rows and has_built_in_slices(model):
+                for sensor in (_decode_record(record) for (record,) in rows):
+                    if len(sensor.blocks) < model.layout.block_count * BLOCK_DTYPE.itemsize:
+                        record = msgspec.msgpack.encode(replace(sensor, blocks=bytes(BLOCK_DTYPE.itemsize)))
+                        connection.execute(
+                            "UPDATE sensors SET record = ? WHERE sensor_id = ?", (record, sensor.sensor_id)
+                        )
+            connection.execute("UPDATE sensors SET may_have_plot_blocks = FALSE WHERE may_have_plot_blocks")
 
     def read_data_version(self) -> int:
         """Return a number that changes whenever another FarmStore commits to the same file."""

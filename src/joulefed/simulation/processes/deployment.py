@@ -11,9 +11,11 @@ from msgspec.structs import asdict
 from joulefed.deployment.local import LOOPBACK_HOST, LocalCluster
 from joulefed.gateway.config import GatewayConfig, format_coap_uri
 from joulefed.gateway.store.farm_store import SensorRecord
+from joulefed.learning.trainer import load_trainer
 from joulefed.planner.types import Indexes
 from joulefed.protocol.sensor_keys import SECRET_BYTES, Algorithm, derive_master_secret
 from joulefed.sensor.config import GatewayAddress, SensorConfig
+from joulefed.simulation.dataset import choose_epsilon
 from joulefed.simulation.training import build_dataset
 from joulefed.simulation.world.model import World
 
@@ -28,6 +30,7 @@ class FleetDeployment:
         self.world = world
         self.time_scale = time_scale
         self.dataset = build_dataset(world)
+        self._label_epsilon = choose_epsilon(load_trainer(world.scenario.model))
         self._fleet_key = secrets.token_bytes(32)
         self.gateway_configs = [
             self._build_gateway_config(gateway, cluster, _reserve_port(stack))
@@ -75,6 +78,7 @@ class FleetDeployment:
             gateway_id=gateway_id,
             data_directory=cluster.directory / "gateways" / gateway_id,
             model=world.scenario.model,
+            label_epsilon=self._label_epsilon,
             listen_host=LOOPBACK_HOST,
             listen_port=port,
             transports=("tcp",),

@@ -36,6 +36,7 @@ class SimulatedGateway(GatewayHooks):
     async def run(self) -> None:
         """Enroll the farm's sensors, then run the gateway whenever it has power, until cancelled."""
         with FarmStore(self._config.data_directory) as store:
+            store.set_farm_key(self._deployment.dataset.label_key)
             store.add_sensors(self._deployment.build_sensor_records(self._sensors, self._config.gateway_id))
         self._store_observations(0.0)
         async with GatewayClient(self._config, self._config.farm_id) as client:
