@@ -38,7 +38,11 @@ PURE_LIBRARIES = {
     *("blake3", "msgspec", "numpy", "zlib", "zstandard"),
 }
 # A log line about a defect, and the import of a user's trainer. No decision depends on either.
-EXEMPT_IMPORTS = {("coordinator/state/check_ins.py", "structlog"), ("learning/trainer.py", "pkgutil")}
+EXEMPT_IMPORTS = {
+    ("planner/forecast/errors.py", "structlog"),
+    ("coordinator/state/check_ins.py", "structlog"),
+    ("learning/trainer.py", "pkgutil"),
+}
 
 
 def find_module(name):

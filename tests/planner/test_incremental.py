@@ -80,7 +80,7 @@ def test_every_sensor_contributes_within_a_day():
 def test_learned_drains_prevent_most_brownouts(monkeypatch):
     keys = "round.reserve_j = 0.2\nsensor.storage_j = 10\nsensor.drain_probability = 0.3\nlink.max_bps = 1e6"
     brownout_count = simulate_rounds(20, keys).job_brownout_count
-    monkeypatch.setattr("joulefed.planner.forecast.drains.TOLERATED_RISK", 1e9)
+    monkeypatch.setattr("joulefed.planner.forecast.candidates.BROWNOUT_PRICE", 0.0)
     assert brownout_count < simulate_rounds(20, keys).job_brownout_count / 2
 
 

@@ -27,8 +27,8 @@ class PartitionedPlanner(Planner):
 
     def declare_gateways(self, gateways):
         super().declare_gateways(gateways)
-        for partition in self.partitions:
-            partition.declare_gateways(gateways)
+        for index, partition in enumerate(self.partitions):
+            partition.declare_gateways(gateways[gateways["farm"] % len(self.partitions) == index])
 
     def declare_sensors(self, sensors):
         super().declare_sensors(sensors)

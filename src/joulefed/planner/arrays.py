@@ -1,5 +1,7 @@
 """Vectorized operations over runs of equal keys, and a stateless hash."""
 
+import functools
+
 import numpy as np
 
 from joulefed.planner.types import Floats, Indexes
@@ -10,6 +12,27 @@ def find_group_starts(sorted_keys: Indexes) -> Indexes:
     starts = np.arange(len(sorted_keys))
     starts[1:] *= sorted_keys[1:] != sorted_keys[:-1]
     return np.maximum.accumulate(starts)
+
+
+def sort_within_groups(groups: Indexes, values: Floats) -> Indexes:
+    """Return the order by (group, value, index). Values that differ by rounding alone may count as equal."""
+    finite = values[values < np.inf]
+    low, high = finite.min(initial=np.inf), finite.max(initial=-np.inf)
+    fractions = np.minimum((values - low) / (4 * (high - low)), 0.5) if high > low else (values > low) / 2
+    return np.argsort(groups + fractions, kind="stable")
+
+
+def rank_within_groups(groups: Indexes, values: Floats) -> Indexes:
+    """Return, for each element, how many of its group precede it in the order of `sort_within_groups`."""
+    order, ranks = sort_within_groups(groups, values), np.empty(len(groups), np.int64)
+    ranks[order] = np.arange(len(order)) - find_group_starts(groups[order])
+    return ranks
+
+
+def find_row_minimums(values: Floats) -> Floats:
+    """Return `values.min(axis=1)`, which NumPy computes slowly for a few columns. It may be a view."""
+    minimums: Floats = functools.reduce(np.minimum, values.T)
+    return minimums
 
 
 def sum_preceding(values: Floats, group_starts: Indexes) -> Floats:

@@ -5,9 +5,10 @@ import statistics
 
 import numpy as np
 
-from joulefed.planner.types import Floats, Mask
+from joulefed.planner.types import Floats, Indexes, Mask
 
-WINDOW_HISTORY_LENGTH = 5
+HISTORY_ROUND_COUNT = 7  # A median over this many rounds ignores an event that shows in up to three.
+DEFAULT_WINDOW_S = 32.0
 MIN_SILENCE_S = 1.0
 SILENCE_GAP_COUNT = 5.0  # A Poisson stream has a gap of five mean gaps with probability 0.7%.
 COMPLETE_FRACTION = 0.98
@@ -28,6 +29,14 @@ class Arrivals:
     @property
     def arrived_count(self) -> int:
         return self.known_count - self.missing_count + self.unknown_count
+
+    @property
+    def window_s(self) -> float:
+        return DEFAULT_WINDOW_S if self.learned_window_s is None else self.learned_window_s
+
+    def may_lack_farms(self, elapsed_s: float) -> bool:
+        """Return whether whole farms may have yet to wake, of which no sensor is known."""
+        return not self.known_count and elapsed_s < self.window_s
 
     def record_arrivals(self, is_known: Mask, elapsed_s: float) -> None:
         known_count = int(np.count_nonzero(is_known))
@@ -66,13 +75,19 @@ class Arrivals:
         return elapsed_s * self.missing_count / max(self.known_count - self.missing_count, 1)
 
 
-def extend_window_history(past_windows_s: list[float], arrival_times_s: Floats) -> list[float]:
+def extend_window_history(
+    past_windows_s: list[float], arrival_times_s: Floats, farms: Indexes
+) -> list[float]:
     """Return `past_windows_s` followed by the window of the round with `arrival_times_s`."""
     if not len(arrival_times_s):
         return past_windows_s
-    # The unbiased estimate for uniform arrivals, capped so that a few stragglers do not stretch it.
-    window_s = min(arrival_times_s.max(), 1.3 * np.quantile(arrival_times_s, 0.8, method="higher"))
-    return [*past_windows_s, float(window_s) * (1 + 1 / len(arrival_times_s))][-WINDOW_HISTORY_LENGTH:]
+    # The unbiased estimate for uniform arrivals, capped so that a few stragglers do not stretch it. The cap
+    # is the median of the farms' own estimates, so that one large farm cannot shorten it.
+    counts = np.bincount(farms)
+    mean_times_s = np.bincount(farms, arrival_times_s)[counts > 0] / counts[counts > 0]
+    quantile_s = max(np.quantile(arrival_times_s, 0.8, method="higher"), 1.6 * np.median(mean_times_s))
+    window_s = min(arrival_times_s.max(), 1.3 * quantile_s)
+    return [*past_windows_s, float(window_s) * (1 + 1 / len(arrival_times_s))][-HISTORY_ROUND_COUNT:]
 
 
 def _is_silent(last_arrival_s: float, arrival_count: int, elapsed_s: float) -> bool:

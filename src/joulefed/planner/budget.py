@@ -4,15 +4,18 @@ from typing import ClassVar, NamedTuple
 
 import numpy as np
 
+from joulefed.planner.energy import EnergyTable
 from joulefed.planner.fleet import DeclaredFleet
 from joulefed.planner.table import Table
-from joulefed.planner.types import Floats, Indexes, Mask, Reports, RoundSpec
+from joulefed.planner.types import Floats, Indexes, Mask, Records, Reports, RoundSpec
 
 JOB_HISTORY_LENGTH = 6
 ROUND_HISTORY_LENGTH = 256
 # A round has expired for a measurement only if the clock says so, and this many rounds plus twice the
 # measurement's age in periods have opened since. A clock jump alone therefore expires nothing.
 EXPIRY_ROUND_COUNT = 24
+
+_ONES = np.ones(JOB_HISTORY_LENGTH)
 
 
 class Balances(NamedTuple):
@@ -25,22 +28,33 @@ class Balances(NamedTuple):
     has_labels: Mask
     relays: Indexes  # The gateway that relayed the report; -1 if unknown.
     missing_bytes: Indexes
+    cost_scales: Floats  # Multiplies the declared cost of a job.
+
+
+class Budgets(NamedTuple):
+    """One row per report. Each value is from the report if that is newer, and otherwise from the ledger."""
+
+    sensors: Indexes
+    budget_j: Floats
+    energy_j: Floats
+    pending_j: Floats
+    measured_at_s: Floats
+    is_newer: Mask
+    is_current: Mask  # Newer, or a repetition of the recorded report.
 
 
 class LedgerUpdate(NamedTuple):
     """The effect of a batch of reports, which `Ledger.apply_update` stores."""
 
     reports: Reports
-    previous_balances: Balances
+    budgets: Budgets
     balances: Balances
-    is_newer: Mask
-    pending_j: Floats
 
 
 class ReportTable(Table):
     COLUMNS: ClassVar = {
-        "boot_count": ("i8", -1),
-        "sequence": ("i8", -1),
+        "boot_count": ("i4", -1),
+        "sequence": ("i4", -1),
         "recorded_round_id": ("i8", 0),
         "energy_j": ("f8", np.nan),
         "measured_at_s": ("f8", np.nan),
@@ -83,7 +97,13 @@ class Ledger:
     def __init__(self, fleet: DeclaredFleet) -> None:
         self._fleet = fleet
         self.reports = ReportTable()
+        self.energy = EnergyTable()
         self.expiries = ExpiryTable(ROUND_HISTORY_LENGTH)
+
+    def load_declarations(self) -> None:
+        self.reports.ensure_width("goodput_bps", self._fleet.farms.gateways.shape[1])
+        self.reports.ensure_rows(self._fleet.sensors.row_count)
+        self.energy.ensure_rows(self._fleet.sensors.row_count)
 
     def record_round(self, spec: RoundSpec) -> None:
         """Bound how long a job of `spec` is charged: a sensor never reports a job that it did not receive."""
@@ -95,62 +115,85 @@ class Ledger:
 
     def get_balances(self, sensors: Indexes, now_s: float) -> Balances:
         table = self.reports
-        table.ensure_width("goodput_bps", self._fleet.farms.gateways.shape[1])
         measured_at_s = table.measured_at_s[sensors]
         idle_j = self._compute_idle_energy(sensors, now_s - measured_at_s)
         budget_j = table.energy_j[sensors] - table.pending_j[sensors] - idle_j
         goodput_bps = table.goodput_bps.take(sensors, axis=0)
         has_labels, relays = table.has_labels[sensors], table.relay[sensors]
         missing_bytes = table.missing_bytes[sensors]
-        return Balances(sensors, budget_j, measured_at_s, goodput_bps, has_labels, relays, missing_bytes)
+        scales = self.energy.estimate_cost_scales(sensors, table.boot_count[sensors])
+        return Balances(
+            sensors, budget_j, measured_at_s, goodput_bps, has_labels, relays, missing_bytes, scales
+        )
 
-    def build_update(self, reports: Reports, now_s: float) -> LedgerUpdate:
-        """Return the balances that hold once `reports` are recorded, without recording them."""
-        table, rows = self.reports, reports.rows
-        slot_count = reports.goodput_bps.shape[1]
-        table.ensure_width("goodput_bps", slot_count)
-        sensors = np.ascontiguousarray(rows["sensor"])
-        balances = self.get_balances(sensors, now_s)
-        measured_at_s = now_s - rows["age_s"]
+    def compute_budgets(self, rows: Records, now_s: float) -> Budgets:
+        """Return the budgets that hold once `rows` (REPORT_DTYPE) are recorded."""
+        table, sensors, age_s = self.reports, rows["sensor"].copy(), rows["age_s"].copy()
+        measured_at_s = now_s - age_s
         boot_step = rows["boot_count"] - table.boot_count[sensors]
         step = np.where(boot_step, boot_step, rows["sequence"] - table.sequence[sensors])
-        expired_round_id = self._find_expired_rounds(measured_at_s, rows["age_s"])
-        # A device whose counters were erased registers again once its recorded report has expired.
-        is_newer = (step > 0) | ((step < 0) & (table.recorded_round_id[sensors] < expired_round_id))
-        previous = balances._replace(
-            budget_j=balances.budget_j.copy(), measured_at_s=balances.measured_at_s.copy()
-        )
+        expired_round_id = self._find_expired_rounds(measured_at_s, age_s)
+        is_newer, is_current = step > 0, step >= 0
+        if not is_current.all():
+            # A device whose counters were erased registers again once its recorded report has expired.
+            is_newer |= ~is_current & (table.recorded_round_id[sensors] < expired_round_id)
+            is_current |= is_newer
 
         settled_round_id = np.maximum(rows["last_job_round_id"], expired_round_id)
         is_pending = table.job_round_ids.take(sensors, axis=0) > settled_round_id[:, None]
-        pending_j = np.einsum("ij,ij->i", table.job_costs_j.take(sensors, axis=0), is_pending)
-        budget_j = rows["energy_j"] - pending_j - self._compute_idle_energy(sensors, rows["age_s"])
-        np.copyto(balances.budget_j, budget_j, where=is_newer)
-        np.copyto(balances.measured_at_s, measured_at_s, where=is_newer)
+        pending_j = (table.job_costs_j.take(sensors, axis=0) * is_pending) @ _ONES
+        pending_j = np.where(is_newer, pending_j, table.pending_j[sensors])
+        energy_j = np.where(is_newer, rows["energy_j"], table.energy_j[sensors])
+        measured_at_s = np.where(is_newer, measured_at_s, table.measured_at_s[sensors])
+        idle_j = self._compute_idle_energy(sensors, np.where(is_newer, age_s, now_s - measured_at_s))
+        return Budgets(
+            sensors, energy_j - pending_j - idle_j, energy_j, pending_j, measured_at_s, is_newer, is_current
+        )
 
+    def build_update(self, reports: Reports, now_s: float) -> LedgerUpdate:
+        """Return the balances that hold once `reports` are recorded, without recording them."""
+        table, rows, budgets = self.reports, reports.rows, self.compute_budgets(reports.rows, now_s)
+        goodput_bps = np.zeros((len(rows), table.goodput_bps.shape[1]))
+        slot_count = min(goodput_bps.shape[1], reports.goodput_bps.shape[1])
+        goodput_bps[:, :slot_count] = reports.goodput_bps[:, :slot_count]
         # A poll may repeat the measurement while its links and labels have changed.
-        is_current = is_newer | (step == 0)
-        np.copyto(balances.has_labels, rows["has_labels"] != 0, where=is_current)
-        np.copyto(balances.relays, rows["gateway"], where=is_current)
-        np.copyto(balances.missing_bytes, rows["missing_bytes"], where=is_current)
-        np.copyto(balances.goodput_bps[:, :slot_count], reports.goodput_bps, where=is_current[:, None])
-        np.copyto(balances.goodput_bps[:, slot_count:], 0.0, where=is_current[:, None])
-        return LedgerUpdate(reports, previous, balances, is_newer, pending_j)
+        balances = Balances(
+            budgets.sensors,
+            budgets.budget_j,
+            budgets.measured_at_s,
+            goodput_bps,
+            rows["has_labels"] != 0,
+            rows["gateway"].copy(),
+            rows["missing_bytes"].copy(),
+            self.energy.estimate_cost_scales(budgets.sensors, rows["boot_count"]),
+        )
+        if len(outdated := (~budgets.is_current).nonzero()[0]):
+            for column, stored in zip(
+                balances, self.get_balances(budgets.sensors[outdated], now_s), strict=True
+            ):
+                column[outdated] = stored
+            balances.has_labels[:] &= rows["has_labels"] != 0  # The coordinator clears it for a quarantine.
+        return LedgerUpdate(reports, budgets, balances)
 
     def apply_update(self, update: LedgerUpdate) -> None:
-        table, balances = self.reports, update.balances
-        table.goodput_bps[balances.sensors, : balances.goodput_bps.shape[1]] = balances.goodput_bps
-        table.has_labels[balances.sensors] = balances.has_labels
-        table.relay[balances.sensors] = balances.relays
-        table.missing_bytes[balances.sensors] = balances.missing_bytes
-        table.measured_at_s[balances.sensors] = balances.measured_at_s
-        rows = update.reports.rows.compress(update.is_newer)
-        sensors = balances.sensors[update.is_newer]
-        table.boot_count[sensors] = rows["boot_count"]
-        table.sequence[sensors] = rows["sequence"]
+        table, budgets, balances, sensors = (
+            self.reports,
+            update.budgets,
+            update.balances,
+            update.budgets.sensors,
+        )
+        table.goodput_bps[sensors] = balances.goodput_bps
+        table.has_labels[sensors] = balances.has_labels
+        table.relay[sensors] = balances.relays
+        table.missing_bytes[sensors] = balances.missing_bytes
+        table.measured_at_s[sensors] = budgets.measured_at_s
+        table.energy_j[sensors] = budgets.energy_j
+        table.pending_j[sensors] = budgets.pending_j
+        newer = budgets.is_newer.nonzero()[0]
+        sensors = sensors[newer]
+        table.boot_count[sensors] = update.reports.rows["boot_count"][newer]
+        table.sequence[sensors] = update.reports.rows["sequence"][newer]
         table.recorded_round_id[sensors] = self.expiries.round_id[-1]
-        table.energy_j[sensors] = rows["energy_j"]
-        table.pending_j[sensors] = update.pending_j[update.is_newer]
 
     def charge_jobs(self, sensors: Indexes, costs_j: Floats, round_id: int) -> None:
         table = self.reports

@@ -48,14 +48,14 @@ def decode_checkpoint(data: bytes, tables: Mapping[str, Table]) -> Statistics:
         if version != FORMAT_VERSION:
             raise ValueError(f"format_version={version}, expected {FORMAT_VERSION}")
         checkpoint = msgspec.msgpack.decode(data, type=_Checkpoint)
-        for table_name, table in tables.items():
+        for table_name in tables.keys() & checkpoint.tables.keys():
             columns = {}
             for name, column in checkpoint.tables[table_name].items():
                 flat = np.frombuffer(zlib.decompress(column.data), column.dtype)
                 columns[name] = (
                     np.broadcast_to(flat, column.shape) if len(flat) == 1 else flat.reshape(column.shape)
                 )
-            table.load_columns(columns)
+            tables[table_name].load_columns(columns)
     except (msgspec.DecodeError, zlib.error, KeyError, TypeError, ValueError) as error:
         raise InputError(f"invalid planner checkpoint: {error}") from error
     return checkpoint.statistics

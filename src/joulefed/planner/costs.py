@@ -6,7 +6,7 @@ import numpy as np
 
 from joulefed.planner.budget import Balances
 from joulefed.planner.fleet import DeclaredFleet
-from joulefed.planner.types import Floats, Indexes
+from joulefed.planner.types import Floats, Indexes, Mask
 
 MIN_GOODPUT_BPS = 1e-3  # A slower link counts as no link, which keeps every quotient finite.
 
@@ -22,11 +22,12 @@ class Costs(NamedTuple):
     local_airtime_s: Floats  # Download and upload together.
 
 
-def compute_costs(fleet: DeclaredFleet, balances: Balances) -> Costs:
+def compute_costs(fleet: DeclaredFleet, balances: Balances, is_live: Mask) -> Costs:
+    """A gateway for which `is_live` is false counts as out of reach."""
     table, sensors = fleet.sensors, balances.sensors
     gateways = fleet.farms.gateways.take(table.farm[sensors], axis=0)
-    goodput_bps = balances.goodput_bps[:, : gateways.shape[1]]
-    no_link_j = np.where((gateways >= 0) & (goodput_bps >= MIN_GOODPUT_BPS), 0.0, np.inf)
+    goodput_bps = balances.goodput_bps
+    no_link_j = np.where((gateways >= 0) & is_live[gateways] & (goodput_bps >= MIN_GOODPUT_BPS), 0.0, np.inf)
     byte_s = 8.0 / np.maximum(goodput_bps, MIN_GOODPUT_BPS)
     column = sensors[:, None]
     tx_power_w = table.tx_power_w[column]
@@ -34,6 +35,7 @@ def compute_costs(fleet: DeclaredFleet, balances: Balances) -> Costs:
     is_incremental = (gateways == balances.relays[:, None]) & (missing_bytes > 0)
     offload_bytes = np.where(is_incremental, np.minimum(missing_bytes, raw_bytes), raw_bytes)
     raw_s, slice_s = offload_bytes * byte_s, table.slice_bytes[column] * byte_s
-    local_j = table.train_j[column] + (tx_power_w + table.rx_power_w[column]) * slice_s
-    offload_j = tx_power_w * raw_s + no_link_j
+    scales = balances.cost_scales[:, None]
+    local_j = (table.train_j[column] + (tx_power_w + table.rx_power_w[column]) * slice_s) * scales
+    offload_j = tx_power_w * raw_s * scales + no_link_j
     return Costs(gateways, offload_bytes, offload_j, raw_s, local_j + no_link_j, 2.0 * slice_s)

@@ -54,15 +54,15 @@ def concatenate_decisions(parts: Sequence[Records]) -> Records:
     return np.concatenate([part.view(_OPAQUE_ROW) for part in (NO_JOBS, *parts)]).view(DECISION_DTYPE)
 
 
-def overwrite_decisions(decisions: Records, rows: Indexes, replacements: Records) -> None:
+def overwrite_decisions(decisions: Records, rows: Indexes | slice, replacements: Records) -> None:
     decisions.view(_OPAQUE_ROW)[rows] = replacements.view(_OPAQUE_ROW)
 
 
-def keep_earliest_jobs(jobs: Records, job_count: int) -> Records:
-    """Return the `job_count` jobs that finish first, in their original order."""
+def keep_best_jobs(jobs: Records, priorities: Floats, job_count: int) -> Records:
+    """Return the `job_count` jobs with the lowest `priorities`, in their original order."""
     if len(jobs) <= job_count:
         return jobs
-    return jobs.take(np.sort(jobs["finish_at_s"].argsort(kind="stable")[:job_count]))
+    return jobs.take(np.sort(priorities.argsort(kind="stable")[:job_count]))
 
 
 def _build_records(sensors: Indexes, *columns: ArrayLike) -> Records:

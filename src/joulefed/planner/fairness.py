@@ -1,45 +1,55 @@
-"""Chooses the sensors that go first because they have waited longest."""
+"""Chooses the sensors that go first: those with new observations, and those that have waited longest."""
 
 import numpy as np
 
 from joulefed.planner.arrays import find_group_starts, hash_to_unit_interval, sum_preceding
-from joulefed.planner.forecast.option_table import OptionTable
+from joulefed.planner.options import Options
 from joulefed.planner.round_state import RoundState
-from joulefed.planner.types import Indexes, Mask
+from joulefed.planner.types import Indexes
 
-CYCLE_ROUND_COUNT = 90  # Every sensor should have an update applied within this many rounds.
-MIN_WAIT_ROUND_COUNT = 3  # A sensor that was served more recently is probably among the fastest.
-CATCH_UP_ROUND_COUNT = 3  # Overdue sensors are spread over this many rounds.
-MAX_SHARE = 0.5  # Of a gateway's airtime and capacity.
+CYCLE_ROUND_COUNT = 96  # Every sensor should have an update applied within this many rounds.
+# Overdue sensors are spread over this many rounds. One that was served more recently is among the fastest.
+CATCH_UP_ROUND_COUNT = 3
+MAX_OBSERVATION_FRACTION = 0.04  # Of the sensors: at most so many go first for a new observation.
+MAX_GATEWAY_FRACTION = 0.5  # Of a gateway's airtime and capacity.
 MAX_AIRTIME_S = 10.0  # A longer upload would stall the local jobs that share its channel.
 
 
-def choose_overdue_sensors(state: RoundState, options: OptionTable) -> Indexes:
-    """Return each gateway's longest-waiting sensors, at the lowest steady rate that serves all in time."""
-    table, statistics = state.fleet.gateways, state.statistics
-    if statistics.close_delay_s is None:
-        return np.empty(0, np.int64)
-    horizon_s = statistics.close_delay_s - table.job_cpu_s - table.latency_s
-    waits = statistics.round_number - state.history.served_round_number
-    is_waiting = (waits >= MIN_WAIT_ROUND_COUNT) & (
-        options.offload_airtime_s < np.minimum(horizon_s, MAX_AIRTIME_S)[options.gateway]
-    )
-    sensors = is_waiting.nonzero()[0]
-    tie_breaks = hash_to_unit_interval(sensors, state.salt + 3)
-    sensors = sensors[(options.gateway[sensors] + 1 / (waits[sensors] + tie_breaks)).argsort()]
-    gateways, airtime_s = options.gateway[sensors], options.offload_airtime_s[sensors]
-    starts = find_group_starts(gateways)
+def choose_overdue_sensors(state: RoundState, options: Options) -> Indexes:
+    """Return the sensors that go first, at the lowest steady rate that serves all within a cycle.
 
-    # Earliest deadline first: the k longest-waiting sensors need k jobs before the k-th one's cycle ends.
-    remaining_counts = np.maximum(CYCLE_ROUND_COUNT - waits[sensors], CATCH_UP_ROUND_COUNT)
-    rates = np.zeros(table.row_count)
-    np.maximum.at(rates, gateways, (np.arange(len(sensors)) - starts + 1) / remaining_counts)
-    rates = np.minimum(rates / statistics.survival.upload, MAX_SHARE * table.capacity)
+    `options` are those that the last reports allow. A job must finish by the time that the last round closed.
+    """
+    table, statistics, history = state.fleet.gateways, state.statistics, state.history
+    if (close_s := statistics.close_delay_s) is None:
+        return options.sensors[:0]
+    gateways, airtime_s, _ = options.get_home_offloads()
+    offload_s = np.where(airtime_s < MAX_AIRTIME_S, airtime_s + table.job_cpu_s[gateways], np.inf)
+    local_s = options.local_airtime_s + options.train_s
+    slack_s = close_s - table.latency_s[gateways] - np.minimum(offload_s, local_s)
+    waits = statistics.round_number - history.served_round_number[options.sensors]
+    is_new = np.not_equal(*history.merge_observation_tags(options.sensors, np.zeros(1, np.int64)))
+    rows = ((slack_s > 0) & (is_new | (waits >= CATCH_UP_ROUND_COUNT))).nonzero()[0]
 
+    # Earliest deadline first: the k longest-waiting sensors need k updates before the k-th one's cycle ends.
+    due_counts = np.bincount(np.maximum(CYCLE_ROUND_COUNT - waits[rows], CATCH_UP_ROUND_COUNT)).cumsum()
+    update_count = (due_counts[1:] / np.arange(1, len(due_counts))).max(initial=0.0)
+    job_count = update_count / max(statistics.offload_success_rate, MAX_GATEWAY_FRACTION)
+
+    priorities = waits[rows] + hash_to_unit_interval(options.sensors[rows], state.salt + 3)
+    rows = rows[(-priorities - CYCLE_ROUND_COUNT * is_new[rows]).argsort()]
     # A round that closes within the wake window reaches only the sensors that wake early enough.
-    window_s = max(state.arrivals.learned_window_s or 0.0, 1e-9)
-    probabilities = np.minimum((horizon_s[gateways] - airtime_s) / window_s, 1.0)
-    dither = hash_to_unit_interval(gateways, state.salt + 4) * probabilities
-    is_due: Mask = sum_preceding(probabilities, starts) + dither < rates[gateways]
-    is_due &= sum_preceding(probabilities * airtime_s, starts) < MAX_SHARE * horizon_s[gateways]
-    return sensors[is_due]
+    probabilities = np.minimum(slack_s[rows] / max(state.arrivals.window_s, 1e-9), 1.0)
+    new_count = min(probabilities @ is_new[rows], 1 + MAX_OBSERVATION_FRACTION * len(options.sensors))
+    dither = hash_to_unit_interval(np.zeros(1, np.int64), state.salt + 4)[0]
+    count = np.count_nonzero(probabilities.cumsum() - dither * probabilities < max(job_count, new_count))
+
+    order = gateways[rows[:count]].argsort(kind="stable")
+    rows, offload_counts = rows[order], probabilities[order]
+    offload_counts *= offload_s[rows] < local_s[rows]
+    starts = find_group_starts(gateways[rows])
+    airtime_s = offload_counts * np.minimum(airtime_s[rows], MAX_AIRTIME_S)
+    fits = sum_preceding(airtime_s, starts) <= MAX_GATEWAY_FRACTION * slack_s[rows]
+    fits &= sum_preceding(offload_counts, starts) <= MAX_GATEWAY_FRACTION * table.capacity[gateways[rows]]
+    sensors: Indexes = options.sensors[rows[fits | (offload_counts == 0)]]
+    return sensors

@@ -1,5 +1,7 @@
 """First-in, first-out service at the gateways' channels and cores, for the planner and the simulator."""
 
+import copy
+
 import numpy as np
 
 from joulefed.planner.arrays import find_group_starts, simulate_fifo
@@ -17,6 +19,11 @@ class FifoQueues:
         self._first_servers: Indexes = server_counts.cumsum() - server_counts
         self._job_counts = np.zeros(len(server_counts), np.int64)
         self.free_at_s = np.full(server_counts.sum(), -np.inf)  # By server.
+
+    def copy(self) -> "FifoQueues":
+        queues = copy.copy(self)
+        queues._job_counts, queues.free_at_s = self._job_counts.copy(), self.free_at_s.copy()
+        return queues
 
     def get_servers(self, queues: Indexes, offsets: Indexes | int) -> Indexes:
         """Return the server of each queue's job number `offsets` from now."""

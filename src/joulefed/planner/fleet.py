@@ -1,11 +1,12 @@
 """What gateways and sensors have declared."""
 
+from collections.abc import Sequence
 from typing import ClassVar
 
 import numpy as np
 
 from joulefed.planner.table import Table
-from joulefed.planner.types import Floats, Indexes, Records
+from joulefed.planner.types import Floats, Indexes, Mask, Records
 from joulefed.protocol.messages import SensorProfile
 
 DEFAULT_LATENCY_S = 0.5
@@ -37,6 +38,8 @@ class GatewayTable(Table):
         "latency_s": ("f8", DEFAULT_LATENCY_S),
         "send_s": ("f8", 0.0),
         "observed_send_s": ("f8", 0.0),
+        "down_at_s": ("f8", np.inf),
+        "contact_at_s": ("f8", -np.inf),
     }
     farm: Indexes
     slot: Indexes
@@ -48,16 +51,23 @@ class GatewayTable(Table):
     latency_s: Floats  # Learned delay that batching, the backhaul and commits add to a job.
     send_s: Floats  # Learned backhaul time per update, where the backhaul is the bottleneck; otherwise 0.
     observed_send_s: Floats  # The last round's sample of `send_s`.
+    down_at_s: Floats  # See liveness.py.
+    contact_at_s: Floats  # Of the last check-in, update or loss since the newest opening.
 
-    def count_free_slots(self, gateways: Indexes) -> Indexes:
-        """Return how many more offloads each of `gateways` may be assigned in this round."""
-        counts: Indexes = np.maximum(self.capacity[gateways] - self.job_count[gateways], 0)
+    def count_free_slots(self) -> Indexes:
+        """Return how many more offloads each gateway may be assigned in this round."""
+        counts: Indexes = np.maximum(self.capacity - self.job_count, 0)
         return counts
 
     def copy_without_jobs(self) -> "GatewayTable":
+        return self._copy_with_zeros("job_count")
+
+    def copy_without_latencies(self) -> "GatewayTable":
+        return self._copy_with_zeros("latency_s", "send_s")
+
+    def _copy_with_zeros(self, *names: str) -> "GatewayTable":
         table = GatewayTable()
-        table.load_columns(self.get_columns())
-        table.job_count[:] = 0
+        table.load_columns(self.get_columns() | dict.fromkeys(names, np.zeros(self.row_count)))
         return table
 
 
@@ -72,29 +82,46 @@ class DeclaredFleet:
         # Row 0 exists from the start, so that masked lookups of gateway -1 are always in range.
         self.gateways = GatewayTable(1)
         self.farms = FarmTable()
-        self.gateway_revision = 0  # Counts the calls of `declare_gateways`.
+        self.gateway_revision = 0  # Counts the declarations that changed a gateway's profile.
 
-    def declare_gateways(self, gateways: Records) -> None:
-        self.gateway_revision += 1
-        self._upsert_rows(self.gateways, gateways, "gateway")
+    @property
+    def farm_count(self) -> int:
+        return int(np.count_nonzero(self.farms.gateways[:, 0] >= 0))
+
+    def declare_gateways(self, gateways: Records) -> bool:
+        """Return whether a profile has changed."""
+        has_changed = len(self._upsert_rows(self.gateways, gateways, "gateway")) > 0
+        self.gateway_revision += has_changed
+        self.gateways.down_at_s[gateways["gateway"]] = np.inf
         self.farms.ensure_width("gateways", int(gateways["slot"].max(initial=0)) + 1)
         self.farms.gateways[gateways["farm"], gateways["slot"]] = gateways["gateway"]
+        return has_changed
 
-    def declare_sensors(self, sensors: Records) -> None:
-        self._upsert_rows(self.sensors, sensors, "sensor")
+    def declare_sensors(self, sensors: Records) -> Indexes:
+        """Return the sensors whose declared energy or powers have changed."""
+        return self._upsert_rows(self.sensors, sensors, "sensor", ("train_j", "tx_power_w", "rx_power_w"))
 
-    def count_possible_offloads(self, sensors: Indexes) -> int:
-        """Return how many of `sensors` fit into the free capacity of their farms."""
+    def count_possible_jobs(self, sensors: Indexes, can_train: Mask) -> Indexes:
+        """Return, by farm, how many of `sensors` can train or fit into the farm's free capacity."""
+        farms, farm_count = self.sensors.farm[sensors], self.farms.row_count
         declared = (self.gateways.farm >= 0).nonzero()[0]
         free_slot_counts = np.bincount(
-            self.gateways.farm[declared], self.gateways.count_free_slots(declared), self.farms.row_count
+            self.gateways.farm[declared], self.gateways.count_free_slots()[declared], farm_count
         )
-        sensor_counts = np.bincount(self.sensors.farm[sensors], minlength=self.farms.row_count)
-        return int(np.minimum(sensor_counts, free_slot_counts).sum())
+        max_counts = np.bincount(farms, can_train, farm_count) + free_slot_counts
+        counts: Indexes = np.minimum(np.bincount(farms, minlength=farm_count), max_counts.astype(np.int64))
+        return counts
 
-    def _upsert_rows(self, table: Table, rows: Records, key: str) -> None:
-        table.ensure_rows(int(rows[key].max(initial=-1)) + 1)
+    def _upsert_rows(self, table: Table, rows: Records, key: str, compared: Sequence[str] = ()) -> Indexes:
+        """Return the keys of the rows that change one of the columns `compared`; by default, any column."""
+        keys = rows[key].copy()
+        table.ensure_rows(int(keys.max(initial=-1)) + 1)
         self.farms.ensure_rows(int(rows["farm"].max(initial=-1)) + 1)
+        has_changed = np.zeros(len(rows), bool)
         for name in rows.dtype.names or ():
             if name != key:
-                getattr(table, name)[rows[key]] = rows[name]
+                if name in compared or not compared:
+                    has_changed |= getattr(table, name)[keys] != rows[name]
+                getattr(table, name)[keys] = rows[name]
+        changed: Indexes = keys[has_changed]
+        return changed

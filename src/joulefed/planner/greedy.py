@@ -8,6 +8,9 @@ from joulefed.planner.options import Options
 from joulefed.planner.queues import Queues
 from joulefed.planner.types import Floats, Indexes, Mask
 
+TOLERANCE_S = 2.0
+TOLERANCE_FRACTION = 0.02
+
 
 class Pool(NamedTuple):
     """Sensors that compete for jobs, one row each. The airtime of an infeasible option is infinite."""
@@ -16,8 +19,6 @@ class Pool(NamedTuple):
     offload_airtime_s: Floats
     local_airtime_s: Floats
     train_s: Floats
-    offload_release_at_s: Floats  # An option ranks as if it finished no earlier than this.
-    local_release_at_s: Floats
     ready_at_s: Floats
     priority_scales: Floats  # Multiplies the airtime in the order of service.
 
@@ -40,16 +41,21 @@ class _Classes(NamedTuple):
 def build_pool(options: Options, now_s: float) -> Pool:
     """Return the pool in which every sensor of `options` is at its home gateway and ready at `now_s`."""
     gateways, airtime_s, _ = options.get_home_offloads()
-    ready_at_s, scales = np.full(len(gateways), now_s), np.ones(len(gateways))
+    ready_at_s, scales = np.full(len(gateways), float(now_s)), np.ones(len(gateways))
     return Pool(
-        gateways,
-        airtime_s,
-        options.local_airtime_s,
-        options.train_s,
-        ready_at_s,
-        ready_at_s,
-        ready_at_s,
-        scales,
+        np.maximum(gateways, 0), airtime_s, options.local_airtime_s, options.train_s, ready_at_s, scales
+    )
+
+
+def compute_tolerance(delay_s: float) -> float:
+    """Return how much later than `delay_s` a round may end, and still count as ending equally soon."""
+    return max(TOLERANCE_S, TOLERANCE_FRACTION * delay_s)
+
+
+def choose_modes(local_at_s: Floats, offload_at_s: Floats, is_local_cheaper: Mask, end_at_s: float) -> Mask:
+    """Return who trains locally: the cheaper mode if both finish by `end_at_s`, and otherwise the faster."""
+    return np.where(
+        np.maximum(local_at_s, offload_at_s) <= end_at_s, is_local_cheaper, local_at_s < offload_at_s
     )
 
 
@@ -65,20 +71,20 @@ class Ranking:
     def __init__(
         self, pool: Pool, queues: Queues, now_s: float, target_at_s: float, upload_survival: float
     ) -> None:
-        table, gateways = queues.gateways, np.arange(queues.row_count)
+        table, gateways = queues.gateways, np.arange(queues.gateways.row_count)
         self.target_at_s = target_at_s
-        self._queues = queues.copy()
+        self._queues = queues
         self._upload_survival = upload_survival
         self._channel_at_s = np.maximum(queues.channel_free_at_s, now_s)
         self._slices_at_s = np.maximum(queues.slices_free_at_s, now_s)
-        self._free_slot_counts = table.count_free_slots(gateways)
-        self._offload_tail_s = queues.service_s + queues.delivery_s
+        self._free_slot_counts = table.count_free_slots()
+        self.offload_tail_s = queues.service_s + queues.delivery_s
         self._local_overhead_s = queues.estimate_local_overhead(gateways, now_s)
 
         classes = self._classify_sensors(pool)
         order = classes.keys.argsort()
         self._keys = classes.keys[order]
-        self._starts = self._keys.searchsorted(np.arange(queues.row_count + 1))
+        self._starts = self._keys.searchsorted(np.arange(queues.gateways.row_count + 1))
         self._counts = _accumulate_in_order(classes.is_offload, order)
         airtime_s = np.where(classes.is_offload, pool.offload_airtime_s, 0.0)
         np.copyto(airtime_s, pool.local_airtime_s, where=classes.is_local)
@@ -93,7 +99,7 @@ class Ranking:
         rows = classes.is_local.nonzero()[0]
         ahead_s = self._airtime_s[positions[rows]] - self._airtime_s[self._starts[pool.gateways[rows]]]
         airtime_s[rows] *= self._estimate_local_jobs(pool, rows, ahead_s) <= target_at_s
-        self._used_airtime_s = np.bincount(pool.gateways, airtime_s, queues.row_count)
+        self._used_airtime_s = np.bincount(pool.gateways, airtime_s, queues.gateways.row_count)
         self._used_counts = np.diff(self._counts[self._starts])
         self.finish_times = self._estimate_at_positions(pool, classes, positions)
 
@@ -102,12 +108,23 @@ class Ranking:
         classes = self._classify_sensors(pool)
         return self._estimate_at_positions(pool, classes, self._keys.searchsorted(classes.keys))
 
+    def count_jobs(self, pool: Pool, limit_at_s: float) -> int:
+        """Count the ranked sensors that finish by `limit_at_s`, or that repair could move to a free slot."""
+        table, is_in_time = self._queues.gateways, np.minimum(*self.finish_times) <= limit_at_s
+        count, farms = int(np.count_nonzero(is_in_time)), table.farm + 1
+        if np.bincount(farms)[1:].max(initial=0) <= 1:
+            return count
+        used_counts = np.bincount(pool.gateways, self.finish_times.offload_at_s < np.inf, table.row_count)
+        excess_counts = np.bincount(
+            pool.gateways, ~is_in_time & (pool.offload_airtime_s < np.inf), table.row_count
+        )
+        free_counts = np.bincount(farms, np.maximum(self._free_slot_counts - used_counts, 0))
+        return count + int(np.minimum(free_counts, np.bincount(farms, excess_counts)).sum())
+
     def _classify_sensors(self, pool: Pool) -> _Classes:
         gateways = pool.gateways
         local_at_s = pool.ready_at_s + pool.local_airtime_s + pool.train_s + self._local_overhead_s[gateways]
-        offload_at_s = pool.ready_at_s + pool.offload_airtime_s + self._offload_tail_s[gateways]
-        np.maximum(local_at_s, pool.local_release_at_s, out=local_at_s)
-        np.maximum(offload_at_s, pool.offload_release_at_s, out=offload_at_s)
+        offload_at_s = pool.ready_at_s + pool.offload_airtime_s + self.offload_tail_s[gateways]
         is_offload = offload_at_s <= self.target_at_s
         is_local = local_at_s <= self.target_at_s
         is_local &= ~is_offload | (pool.local_airtime_s < pool.offload_airtime_s)
@@ -155,10 +172,11 @@ class Ranking:
         channel_at_s = self._channel_at_s[gateways]
         first_input_at_s = channel_at_s + total_airtime_s * (offsets + 1) / (ranks + 1)
         core_at_s = np.maximum(
-            queues.get_core_free_times(gateways, offsets.astype(np.int64)), first_input_at_s
+            queues.cores.free_at_s[queues.cores.get_servers(gateways, offsets.astype(np.int64))],
+            first_input_at_s,
         )
         core_at_s += turns * queues.service_s[gateways]
-        finish_at_s = np.maximum(channel_at_s + total_airtime_s, core_at_s) + self._offload_tail_s[gateways]
+        finish_at_s = np.maximum(channel_at_s + total_airtime_s, core_at_s) + self.offload_tail_s[gateways]
         return np.where(count_ahead < self._free_slot_counts[gateways], finish_at_s, np.inf)
 
 

@@ -44,10 +44,11 @@ def check_plan(planner: Planner, reports: Reports, plan: Plan, now_s: float) -> 
         table.farm[gateways] == planner.fleet.sensors.farm[sensors], jobs, "leaves the sensor's farm"
     )
 
-    budget_j = planner.ledger.get_balances(sensors, now_s).budget_j
     job_rows, rows = match_keys(sensors, reports.rows["sensor"])
-    job_reports = Reports(reports.rows.take(rows), reports.goodput_bps[rows])
-    budget_j[job_rows] = planner.ledger.build_update(job_reports, now_s).balances.budget_j
+    budget_j = reported_j = planner.ledger.compute_budgets(reports.rows.take(rows), now_s).budget_j
+    if len(rows) < len(sensors):
+        budget_j = planner.ledger.get_balances(sensors, now_s).budget_j
+        budget_j[job_rows] = reported_j
     reserve_j = state.spec.settings.reserve_j
     is_affordable = (jobs["estimated_j"] >= 0) & (jobs["estimated_j"] <= budget_j - reserve_j)
     _require_all(is_affordable, jobs, f"exceeds the recorded budget minus reserve_j={reserve_j:g}")

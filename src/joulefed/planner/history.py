@@ -1,42 +1,85 @@
 """What the planner has learned from earlier rounds."""
 
-from typing import ClassVar, NamedTuple
+from typing import ClassVar
 
 import msgspec
 import numpy as np
 
 from joulefed.planner.table import Table
-from joulefed.planner.types import Floats, Indexes
+from joulefed.planner.types import Floats, Indexes, Mask, Records
 from joulefed.protocol.outcomes import DecisionReason
+
+KNOWN_ROUND_COUNT = 2  # A sensor is expected to check in if it was seen within this many rounds.
+DEFAULT_SUCCESS_RATE = 0.9  # The probability that a job yields an update.
+# Earlier rounds count as this many jobs, so a large fleet notices a jump in loss within seconds.
+PRIOR_JOB_COUNT = 60.0
 
 
 class SensorHistory(Table):
     """One row per sensor. A round number counts the rounds that this partition has opened."""
 
     COLUMNS: ClassVar = {
-        "seen_round_number": ("i8", 0),
+        "seen_round_number": ("i4", 0),
         "arrival_s": ("f4", np.inf),
-        "served_round_number": ("i8", 0),
+        "budget_j": ("f4", np.nan),
+        "observation_tag": ("i8", 0),
+        "served_observation_tag": ("i8", -1),
+        "served_round_number": ("i4", 0),
         "decided_round_id": ("i8", 0),
         "mode": ("i1", 0),
         "reason": ("i1", DecisionReason.ROUND_NOT_OPEN.value),
         "gateway": ("i4", -1),
+        "decided_budget_j": ("f4", np.nan),
+        "previous_round_id": ("i8", 0),
+        "previous_mode": ("i1", 0),
+        "previous_reason": ("i1", DecisionReason.ROUND_NOT_OPEN.value),
+        "previous_budget_j": ("f4", np.nan),
     }
     seen_round_number: Indexes  # Of the last check-in or declaration.
     arrival_s: Floats  # Of the first check-in since the newest opening, which may follow the round's end.
+    budget_j: Floats  # At that check-in.
+    observation_tag: Indexes  # The last one reported.
+    served_observation_tag: Indexes  # When the last applied job was assigned, or the first one reported.
     served_round_number: Indexes  # Of the last update in a published version, or the first declaration.
     decided_round_id: Indexes
     mode: Indexes
     reason: Indexes
     gateway: Indexes
+    decided_budget_j: Floats
+    # The last decision of the round before `decided_round_id` in which the sensor checked in.
+    previous_round_id: Indexes
+    previous_mode: Indexes
+    previous_reason: Indexes
+    previous_budget_j: Floats
 
+    def find_known_sensors(self, round_number: int) -> Mask:
+        return self.seen_round_number >= round_number - KNOWN_ROUND_COUNT
 
-class JobSuccessRates(NamedTuple):
-    """Probabilities that a job passes a stage."""
+    def record_decisions(self, decisions: Records, round_id: int) -> None:
+        """Of several decisions for one sensor, the last counts."""
+        sensors = decisions["sensor"].copy()
+        is_first = self.decided_round_id[sensors] != round_id
+        first = sensors[is_first]
+        self.previous_round_id[first], self.previous_mode[first] = (
+            self.decided_round_id[first],
+            self.mode[first],
+        )
+        self.previous_reason[first], self.previous_budget_j[first] = (
+            self.reason[first],
+            self.decided_budget_j[first],
+        )
+        # A poll after the round has closed does not replace that round's decision.
+        if not (is_kept := is_first | (decisions["reason"] != DecisionReason.ROUND_NOT_OPEN.value)).all():
+            decisions, sensors = decisions.compress(is_kept), sensors[is_kept]
+        self.decided_round_id[first] = round_id
+        self.mode[sensors], self.reason[sensors] = decisions["mode"], decisions["reason"]
+        self.gateway[sensors], self.decided_budget_j[sensors] = decisions["gateway"], decisions["budget_j"]
 
-    upload: float = 0.9  # The gateway does not report the offload as lost.
-    gateway: float = 0.99  # Such an offload yields an update.
-    local: float = 0.9
+    def merge_observation_tags(self, sensors: Indexes, reported_tags: Indexes) -> tuple[Indexes, Indexes]:
+        """Return `observation_tag` and `served_observation_tag` of `sensors` after `reported_tags`."""
+        tags = np.where(reported_tags, reported_tags, self.observation_tag[sensors])
+        served_tags = self.served_observation_tag[sensors]
+        return tags, np.where(served_tags == -1, tags, served_tags)
 
 
 class Statistics(msgspec.Struct):
@@ -46,9 +89,21 @@ class Statistics(msgspec.Struct):
     round_number: int = 0
     round_id: int = 0
     opened_at_s: float | None = None
-    drain_rates: list[list[float]] = []  # Of the newest rounds; see forecast/drains.py.
+    reserve_j: float = 0.0
+    drain_rates: list[list[float]] = []  # Of the newest rounds; see energy.py.
     wake_windows_s: list[float] = []  # Of the newest rounds, oldest first.
     close_delay_s: float | None = None  # Of the last published round.
-    survival: JobSuccessRates = JobSuccessRates()
+    success_rate: float = 1.0  # See `Tally.success_rate`.
+    offload_success_rate: float = DEFAULT_SUCCESS_RATE
+    local_success_rate: float = DEFAULT_SUCCESS_RATE
+    scarce_round_number: int | None = None  # Of the last round that was short of energy.
+    ledger_fraction: float | None = None  # Of the known sensors, those whose budgets allow a job next round.
     reachable_count: float | None = None  # Forecast of the next round's updates.
     sustainable_count: float = 0.0  # The part of it that following rounds could reach as well.
+    known_count: int = 0  # The sensors that this forecast covers.
+
+
+def update_rate(prior: float, is_success: Mask) -> float:
+    return float(
+        (np.count_nonzero(is_success) + PRIOR_JOB_COUNT * prior) / (len(is_success) + PRIOR_JOB_COUNT)
+    )

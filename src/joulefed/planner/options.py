@@ -5,7 +5,7 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from joulefed.planner.arrays import hash_to_unit_interval
+from joulefed.planner.arrays import find_row_minimums, hash_to_unit_interval
 from joulefed.planner.budget import Balances
 from joulefed.planner.costs import compute_costs
 from joulefed.planner.fleet import DeclaredFleet, GatewayTable
@@ -35,6 +35,7 @@ class Options(NamedTuple):
     local_j: Floats
     local_airtime_s: Floats
     train_s: Floats
+    duration_s: Floats  # Of the shortest feasible option on an idle gateway.
 
     @property
     def is_feasible(self) -> Mask:
@@ -43,6 +44,16 @@ class Options(NamedTuple):
 
     def select_rows(self, rows: Indexes) -> "Options":
         return Options._make(column.take(rows, axis=0) for column in self)
+
+    def limit_to_budget(self, reserve_j: float) -> "Options":
+        """Return the options without those that `budget_j` cannot pay for."""
+        spendable_j = self.budget_j - reserve_j
+        return self._replace(
+            offload_airtime_s=np.where(
+                self.offload_j <= spendable_j[:, None], self.offload_airtime_s, np.inf
+            ),
+            local_airtime_s=np.where(self.local_j <= spendable_j, self.local_airtime_s, np.inf),
+        )
 
     def get_home_offloads(self) -> tuple[Indexes, Floats, Floats]:
         """Return the gateway, airtime and energy of each sensor's offload to its home gateway."""
@@ -54,36 +65,45 @@ class Options(NamedTuple):
 
 
 def build_options(
-    fleet: DeclaredFleet, table: GatewayTable, balances: Balances, reserve_j: float, remaining_s: float
+    fleet: DeclaredFleet,
+    balances: Balances,
+    free_slot_counts: Indexes,
+    is_live: Mask,
+    is_heard: Mask,
+    reserve_j: float,
+    remaining_s: float,
 ) -> Options:
-    """Return the options that fit each budget and the capacity in `table`, and take at most `remaining_s`."""
-    costs = compute_costs(fleet, balances)
-    spendable_j = balances.budget_j - (reserve_j + ROUNDING_MARGIN_J)
-    train_s = fleet.sensors.train_s[balances.sensors]
-    slot_count = costs.gateways.shape[1]
-    local_slots = np.where(costs.local_j < np.inf, costs.local_airtime_s, np.inf).argmin(axis=1)
+    """Return the options that fit each budget and take at most `remaining_s`. The masks are by gateway.
+
+    The loss of a local job shows only after minutes, so it prefers a gateway that `is_heard` in this round.
+    """
+    costs, table = compute_costs(fleet, balances, is_live), fleet.gateways
+    spendable_j = np.where(balances.has_labels, balances.budget_j - (reserve_j + ROUNDING_MARGIN_J), -1.0)
+    train_s, slot_count = fleet.sensors.train_s[balances.sensors], costs.gateways.shape[1]
+    home_slots = local_slots = np.zeros(len(train_s), np.int64)
+    if slot_count > 1:
+        airtime_s = costs.local_airtime_s + np.where(is_heard, 0.0, max(remaining_s, 0.0))[costs.gateways]
+        local_slots = np.where(costs.local_j < np.inf, airtime_s, np.inf).argmin(axis=1)
     local_j = _select_slots(costs.local_j, local_slots)
     local_airtime_s = _select_slots(costs.local_airtime_s, local_slots)
 
-    affords_local = (local_j <= spendable_j) & balances.has_labels
-    affords_offload = (costs.offload_j <= spendable_j[:, None]) & balances.has_labels[:, None]
-    has_slot = affords_offload & (table.count_free_slots(costs.gateways) > 0)
-    can_offload = has_slot & (costs.offload_airtime_s + table.job_cpu_s[costs.gateways] <= remaining_s)
-    can_train = affords_local & (local_airtime_s + train_s <= remaining_s)
-    offload_airtime_s = np.where(can_offload, costs.offload_airtime_s, np.inf)
+    affords_offload = costs.offload_j <= spendable_j[:, None]
+    cpu_s = np.where(free_slot_counts > 0, table.job_cpu_s, np.inf)
+    offload_s = np.where(affords_offload, costs.offload_airtime_s + cpu_s[costs.gateways], np.inf)
+    local_s = np.where(local_j <= spendable_j, local_airtime_s + train_s, np.inf)
+    duration_s = np.minimum(find_row_minimums(offload_s), local_s)
+    offload_airtime_s = np.where(offload_s <= remaining_s, costs.offload_airtime_s, np.inf)
 
     # Each line overrides the lines before it.
     reasons = np.where(local_j < np.inf, DecisionReason.LOW_ENERGY.value, DecisionReason.NO_LINK.value)
     reasons[~balances.has_labels] = DecisionReason.NO_LABELS.value
-    reasons[affords_offload.any(axis=1)] = DecisionReason.NO_CAPACITY.value
-    reasons[affords_local | has_slot.any(axis=1)] = DecisionReason.DEADLINE.value
-    has_offload = can_offload.any(axis=1)
-    reasons[can_train | has_offload] = DecisionReason.NOT_NEEDED.value
+    reasons[find_row_minimums(costs.offload_j) <= spendable_j] = DecisionReason.NO_CAPACITY.value
+    reasons[duration_s < np.inf] = DecisionReason.DEADLINE.value
+    reasons[duration_s <= remaining_s] = DecisionReason.NOT_NEEDED.value
 
-    home_slots = local_slots
     if slot_count > 1:
         preferred = _choose_home_slots(table, balances.sensors, costs.gateways, offload_airtime_s)
-        home_slots = np.where(has_offload, preferred, local_slots)
+        home_slots = np.where(find_row_minimums(offload_airtime_s) < np.inf, preferred, local_slots)
     return Options(
         sensors=balances.sensors,
         budget_j=balances.budget_j,
@@ -96,8 +116,9 @@ def build_options(
         home_slots=home_slots,
         local_gateways=_select_slots(costs.gateways, local_slots),
         local_j=local_j,
-        local_airtime_s=np.where(can_train, local_airtime_s, np.inf),
+        local_airtime_s=np.where(local_s <= remaining_s, local_airtime_s, np.inf),
         train_s=train_s,
+        duration_s=duration_s,
     )
 
 

@@ -4,23 +4,27 @@ from collections.abc import Mapping, Sequence
 from typing import ClassVar, NamedTuple, Self
 
 import numpy as np
+from msgspec.structs import replace
 
 from joulefed.planner.arrays import match_keys
 from joulefed.planner.arrivals import extend_window_history
-from joulefed.planner.budget import Ledger, LedgerUpdate
+from joulefed.planner.budget import Balances, Ledger, LedgerUpdate
 from joulefed.planner.checkpoint import decode_checkpoint, encode_checkpoint
 from joulefed.planner.costs import compute_costs
-from joulefed.planner.decisions import NO_JOBS, build_sit_outs, overwrite_decisions
+from joulefed.planner.decisions import NO_JOBS, build_sit_outs, concatenate_decisions, overwrite_decisions
 from joulefed.planner.fleet import DeclaredFleet
-from joulefed.planner.history import SensorHistory, Statistics
-from joulefed.planner.options import Options
-from joulefed.planner.policies.base import Policy
+from joulefed.planner.history import KNOWN_ROUND_COUNT, SensorHistory, Statistics
+from joulefed.planner.liveness import Liveness, observe_relays
+from joulefed.planner.policies.base import Policy, Selection
 from joulefed.planner.policies.batch import BatchPolicy
 from joulefed.planner.policies.greedy import GreedyPolicy
 from joulefed.planner.policies.incremental import IncrementalPolicy
 from joulefed.planner.policies.local_only import FedCsPolicy, RandomPolicy
-from joulefed.planner.round_state import JobPhase, RoundState
+from joulefed.planner.round_end import learn_from_round
+from joulefed.planner.round_state import CheckInBatch, RoundState
+from joulefed.planner.schedule import JobPhase
 from joulefed.planner.table import Table
+from joulefed.planner.tally import Tally
 from joulefed.planner.types import (
     Explanation,
     Floats,
@@ -33,11 +37,20 @@ from joulefed.planner.types import (
 )
 from joulefed.protocol.outcomes import DecisionReason, PolicyName
 
+OUTLOOK_INTERVAL_S = (
+    4e-6  # Per sensor: counting takes a pass over all, so a large partition does it less often.
+)
 
-class _Observation(NamedTuple):
-    update: LedgerUpdate
-    options: Options | None  # None between rounds.
+
+class _Proposal(NamedTuple):
+    """The work of `build_plan`, which `apply_plan` reuses if it gets the same arguments."""
+
     now_s: float
+    update: LedgerUpdate
+    liveness: Liveness
+    batch: CheckInBatch | None  # None between rounds.
+    peers: Sequence[PartitionForecast] | None = None
+    selection: Selection | None = None
 
 
 class Planner:
@@ -57,77 +70,83 @@ class Planner:
         self._history = SensorHistory()
         self._statistics = Statistics(seed)
         self._policy: Policy | None = None
-        self._observation: _Observation | None = None  # Lets `apply_plan` reuse the work of `build_plan`.
+        self._proposal: _Proposal | None = None
+        self._peers: Sequence[PartitionForecast] = ()  # At the last plan that was built here and applied.
+        self._outlook: PartitionForecast | None = None
 
     @property
     def round_state(self) -> RoundState | None:
         return self._policy.state if self._policy else None
 
     def declare_gateways(self, gateways: Records) -> None:
-        """Insert or replace `gateways` (GATEWAY_DTYPE)."""
-        self._observation = None
-        self.fleet.declare_gateways(gateways)
-        if self.round_state:
-            self.round_state.load_declarations()
+        """Insert or replace `gateways` (GATEWAY_DTYPE), which are thereby known to be up."""
+        self._proposal = None
+        if self.fleet.declare_gateways(gateways):
+            self._outlook = None
+            self.ledger.load_declarations()
+            if self.round_state:
+                self.round_state.load_declarations(resets_queues=True)
 
     def declare_sensors(self, sensors: Records) -> None:
         """Insert or replace `sensors` (SENSOR_DTYPE). A sensor is declared before its first report."""
-        self._observation = None
+        self._proposal = None
         old_count = self.fleet.sensors.row_count
-        self.fleet.declare_sensors(sensors)
-        sensor_count = self.fleet.sensors.row_count
-        self.ledger.reports.ensure_rows(sensor_count)
-        self._history.ensure_rows(sensor_count)
+        changed = self.fleet.declare_sensors(sensors)
+        self.ledger.load_declarations()
+        self.ledger.energy.cost_scale[changed] = 1.0
+        self._history.ensure_rows(self.fleet.sensors.row_count)
         self._history.seen_round_number[old_count:] = self._statistics.round_number
         self._history.served_round_number[old_count:] = self._statistics.round_number
-        if self.round_state:
-            self.round_state.load_declarations()
+        if self._policy:
+            self._policy.state.load_declarations()
+            self._policy.load_declarations()
 
     def open_round(self, spec: RoundSpec) -> None:
-        self._observation = None
+        self._proposal = self._outlook = None
         statistics, arrival_s = self._statistics, self._history.arrival_s
-        arrival_times_s = arrival_s[arrival_s < spec.settings.period_s]
-        statistics.wake_windows_s = extend_window_history(statistics.wake_windows_s, arrival_times_s)
+        arrived = (arrival_s < spec.settings.period_s).nonzero()[0]
+        statistics.wake_windows_s = extend_window_history(
+            statistics.wake_windows_s, arrival_s[arrived], self.fleet.sensors.farm[arrived]
+        )
         arrival_s[:] = np.inf
         statistics.round_number += 1
         statistics.round_id, statistics.opened_at_s = spec.round_id, float(spec.opened_at_s)
+        statistics.reserve_j = spec.settings.reserve_j
         self.ledger.record_round(spec)
         gateways = self.fleet.gateways
         gateways.previous_job_count[:] = gateways.job_count
-        gateways.job_count[:] = 0
+        gateways.job_count[:], gateways.contact_at_s[:] = 0, -np.inf
         state = RoundState(spec, self.fleet, self.ledger, self._history, self._statistics)
         self._policy = self.POLICIES[spec.settings.policy](state)
 
     def end_round(self, is_published: bool, now_s: float) -> None:
         """Learn from the round, which closed at `now_s`. Does nothing between rounds."""
-        if self._policy is None:
-            return
-        state, history, jobs = self._policy.state, self._history, self._policy.state.jobs
-        self._policy.end_round(now_s)
-        if is_published:
-            self._statistics.close_delay_s = float(state.get_elapsed_time(now_s))
-            served = jobs.decisions["sensor"][jobs.status == JobPhase.ACCEPTED.value]
-            history.served_round_number[served] = self._statistics.round_number
-        for reason in (DecisionReason.STANDBY, DecisionReason.AWAITING_PLAN):
-            history.reason[history.reason == reason.value] = DecisionReason.NOT_NEEDED.value
-        self._policy = self._observation = None
+        if self._policy:
+            state = self._policy.state
+            tally = Tally(state, state.build_empty_batch(now_s), self._peers)
+            learn_from_round(tally, is_published, self._policy.allows_offload)
+        self._policy = self._proposal = None
 
     def build_plan(
         self, reports: Reports, now_s: float, peers: Sequence[PartitionForecast] = (), *, is_open: bool = True
     ) -> Plan:
-        """Decide on `reports`. No budget, job or capacity changes, so the plan may be discarded.
+        """Decide on `reports`. No later result depends on this call, so the plan may be discarded.
 
         `peers` holds the other partitions' latest outlooks. `is_open=False` assigns nothing.
         """
-        update, options, _ = self._observe_reports(reports, now_s)
-        sensors, budget_j = update.balances.sensors, update.balances.budget_j
-        if self._policy is None or options is None or not is_open:
+        self._proposal = proposal = self._observe_reports(reports, now_s)
+        sensors, budget_j = proposal.update.balances.sensors, proposal.update.balances.budget_j
+        if self._policy is None or proposal.batch is None or not is_open:
             return Plan(
                 NO_JOBS, build_sit_outs(sensors, budget_j, DecisionReason.ROUND_NOT_OPEN.value, np.inf)
             )
         state = self._policy.state
-        jobs, reasons, poll_at_s = self._policy.select_jobs(options, now_s, peers)
-        decisions = build_sit_outs(sensors, budget_j, reasons, poll_at_s)
+        selection = self._policy.select_jobs(Tally(state, proposal.batch, peers))
+        self._proposal = proposal._replace(peers=peers, selection=selection)
+        jobs, decisions = (
+            selection.jobs,
+            build_sit_outs(sensors, budget_j, selection.reasons, selection.poll_at_s),
+        )
         if len(jobs):
             rows, job_rows = match_keys(sensors, jobs["sensor"])
             overwrite_decisions(decisions, rows, jobs.take(job_rows))
@@ -137,33 +156,33 @@ class Planner:
         return Plan(jobs, decisions)
 
     def apply_plan(self, reports: Reports, plan: Plan, now_s: float) -> None:
-        update = self._observe_reports(reports, now_s).update
-        self._observation = None
-        self.ledger.apply_update(update)
-        history, sensors = self._history, update.balances.sensors
-        history.seen_round_number[sensors] = self._statistics.round_number
-        if self._statistics.opened_at_s is not None:
-            elapsed_s = max(now_s - self._statistics.opened_at_s, 0.0)
-            history.arrival_s[sensors] = np.minimum(history.arrival_s[sensors], elapsed_s)
-        # A poll after the round has closed does not replace the explanation of that round's decision.
-        is_repeated = history.decided_round_id[sensors] == self._statistics.round_id
-        is_closed = plan.decisions["reason"] == DecisionReason.ROUND_NOT_OPEN.value
-        self._record_explanations(plan.decisions.compress(~(is_repeated & is_closed)))
-        if self._policy:
-            if len(plan.assignments):
-                self._policy.state.record_jobs(plan.assignments, now_s)
-                self._record_explanations(plan.assignments)
-            self._policy.record_decisions(plan.decisions, plan.assignments)
+        proposal, self._proposal = self._proposal, None
+        if proposal is None or not _is_proposed(proposal, reports, plan, now_s):
+            proposal = self._observe_reports(reports, now_s)
+        balances, gateways, selection = proposal.update.balances, self.fleet.gateways, proposal.selection
+        if not self._policy:
+            self._count_returning_sensors(balances)
+        self.ledger.apply_update(proposal.update)
+        gateways.down_at_s[:], gateways.contact_at_s[:] = proposal.liveness
+        self._record_check_ins(balances, reports.rows["observation_tag"], now_s)
+        self._history.record_decisions(
+            concatenate_decisions((plan.decisions, plan.assignments)), self._statistics.round_id
+        )
+        if self._policy and proposal.batch:
+            self._policy.state.apply_batch(proposal.batch, plan, selection.queues if selection else None)
+            self._peers = self._peers if proposal.peers is None else proposal.peers
+            if selection and selection.commit:
+                selection.commit()
+            else:
+                self._policy.record_batch(proposal.batch)
 
     def record_updates(self, sensors: Indexes, now_s: float) -> None:
         """Record that the open round has accepted the updates of `sensors`."""
-        if self.round_state and len(sensors):
-            self.round_state.end_jobs(sensors, JobPhase.ACCEPTED, now_s)
+        self._end_jobs(sensors, JobPhase.ACCEPTED, now_s)
 
     def record_lost_jobs(self, sensors: Indexes, now_s: float) -> None:
         """Record that the jobs of `sensors` will yield no update. Their energy and slots stay charged."""
-        if self.round_state and len(sensors):
-            self.round_state.end_jobs(sensors, JobPhase.LOST, now_s)
+        self._end_jobs(sensors, JobPhase.LOST, now_s)
 
     def get_job_gateways(self, sensors: Indexes) -> Indexes:
         """Return the gateway of each sensor's job in the open round; -1 without a job."""
@@ -175,19 +194,21 @@ class Planner:
 
     def get_outlook(self, now_s: float) -> PartitionForecast:
         if self._policy:
-            return self._policy.get_outlook(now_s)
+            return self._get_round_outlook(self._policy, now_s)
         count = self._statistics.reachable_count
         return PartitionForecast(
             self._statistics.round_id,
             reachable_count=count or 0.0,
             has_forecast=count is not None,
             sustainable_count=self._statistics.sustainable_count,
+            arrived_count=self._statistics.known_count,
             sensor_count=self.fleet.sensors.row_count,
+            farm_count=self.fleet.farm_count,
         )
 
     def explain_sensor(self, sensor: int, now_s: float) -> Explanation:
         balances, history = self.ledger.get_balances(np.array([sensor]), now_s), self._history
-        costs = compute_costs(self.fleet, balances)
+        costs = compute_costs(self.fleet, balances, np.ones(self.fleet.gateways.row_count, bool))
         has_link = costs.local_j.min() < np.inf
         return Explanation(
             round_id=int(history.decided_round_id[sensor]),
@@ -199,6 +220,12 @@ class Planner:
             mode=int(history.mode[sensor]),
             reason=int(history.reason[sensor]),
             gateway=int(history.gateway[sensor]),
+            cost_scale=float(balances.cost_scales[0]),
+            decided_budget_j=float(history.decided_budget_j[sensor]),
+            previous_round_id=int(history.previous_round_id[sensor]),
+            previous_mode=int(history.previous_mode[sensor]),
+            previous_reason=int(history.previous_reason[sensor]),
+            previous_budget_j=float(history.previous_budget_j[sensor]),
         )
 
     def get_gateway_job_counts(self) -> Indexes:
@@ -218,6 +245,7 @@ class Planner:
     def import_state(cls, data: bytes) -> Self:
         planner = cls()
         planner._statistics = decode_checkpoint(data, planner._get_tables())
+        planner.ledger.load_declarations()
         return planner
 
     def _get_tables(self) -> dict[str, Table]:
@@ -226,33 +254,74 @@ class Planner:
             "gateways": self.fleet.gateways,
             "farms": self.fleet.farms,
             "reports": self.ledger.reports,
+            "energy": self.ledger.energy,
             "expiries": self.ledger.expiries,
             "history": self._history,
         }
 
-    def _observe_reports(self, reports: Reports, now_s: float) -> _Observation:
-        cached = self._observation
-        if cached and cached.now_s == now_s and _are_equal(cached.update.reports, reports):
-            return cached
-        update, options = self.ledger.build_update(reports, now_s), None
-        if self._policy:
-            state = self._policy.state
-            options = state.build_options(update.balances, now_s)
-            self._policy.observe_check_ins(
-                update, options, state.record_arrivals(options.sensors, now_s), now_s
+    def _get_round_outlook(self, policy: Policy, now_s: float) -> PartitionForecast:
+        state, outlook = policy.state, self._outlook
+        if not outlook or not 0 < now_s - outlook.created_at_s < OUTLOOK_INTERVAL_S * state.sensors.row_count:
+            outlook = self._outlook = policy.build_outlook(
+                Tally(state, state.build_empty_batch(now_s), self._peers)
             )
-        self._observation = _Observation(update, options, now_s)
-        return self._observation
+        pending_count = max(outlook.pending_count + outlook.accepted_count - state.accepted_count, 0)
+        return replace(
+            outlook, created_at_s=now_s, accepted_count=state.accepted_count, pending_count=pending_count
+        )
 
-    def _record_explanations(self, decisions: Records) -> None:
-        history, sensors = self._history, decisions["sensor"].copy()
-        history.decided_round_id[sensors] = self._statistics.round_id
-        history.mode[sensors] = decisions["mode"]
-        history.reason[sensors] = decisions["reason"]
-        history.gateway[sensors] = decisions["gateway"]
+    def _observe_reports(self, reports: Reports, now_s: float) -> _Proposal:
+        update = self.ledger.build_update(reports, now_s)
+        balances, sensors, batch = update.balances, update.balances.sensors, None
+        liveness = observe_relays(
+            self.fleet.gateways, self.ledger.reports.relay[sensors], balances.relays, now_s
+        )
+        if self._policy:
+            tags, served_tags = self._history.merge_observation_tags(sensors, reports.rows["observation_tag"])
+            batch = self._policy.state.build_batch(balances, tags != served_tags, liveness, now_s)
+        return _Proposal(now_s, update, liveness, batch)
+
+    def _end_jobs(self, sensors: Indexes, status: JobPhase, now_s: float) -> None:
+        if self._policy and len(sensors):
+            self._proposal = None
+            self._policy.state.end_jobs(sensors, status, now_s)
+
+    def _count_returning_sensors(self, balances: Balances) -> None:
+        """Add to the next round's forecast the sensors that it left out as silent, if they can have a job."""
+        statistics, sensors = self._statistics, balances.sensors
+        if statistics.reachable_count is None:
+            return
+        was_silent = self._history.seen_round_number[sensors] <= statistics.round_number - KNOWN_ROUND_COUNT
+        was_silent |= np.isnan(self.ledger.reports.energy_j[sensors])
+        costs = compute_costs(self.fleet, balances, np.ones(self.fleet.gateways.row_count, bool))
+        can_pay = (
+            np.minimum(costs.local_j, costs.offload_j).min(axis=1) <= balances.budget_j - statistics.reserve_j
+        )
+        update_count = statistics.local_success_rate * int(
+            np.count_nonzero(was_silent & can_pay & balances.has_labels)
+        )
+        statistics.reachable_count += update_count
+        statistics.sustainable_count += update_count
+        statistics.known_count += int(np.count_nonzero(was_silent))
+
+    def _record_check_ins(self, balances: Balances, reported_tags: Indexes, now_s: float) -> None:
+        history, sensors, statistics = self._history, balances.sensors, self._statistics
+        history.seen_round_number[sensors] = statistics.round_number
+        tags = history.merge_observation_tags(sensors, reported_tags)
+        history.observation_tag[sensors], history.served_observation_tag[sensors] = tags
+        if statistics.opened_at_s is not None:
+            rows = (history.arrival_s[sensors] == np.inf).nonzero()[0]
+            history.arrival_s[sensors[rows]] = max(now_s - statistics.opened_at_s, 0.0)
+            history.budget_j[sensors[rows]] = balances.budget_j[rows]
 
 
-def _are_equal(left: Reports, right: Reports) -> bool:
-    return left is right or (
-        left.rows.tobytes() == right.rows.tobytes() and np.array_equal(left.goodput_bps, right.goodput_bps)
+def _is_proposed(proposal: _Proposal, reports: Reports, plan: Plan, now_s: float) -> bool:
+    proposed, jobs = proposal.update.reports, proposal.selection.jobs if proposal.selection else NO_JOBS
+    pairs = (
+        (proposed.rows, reports.rows),
+        (proposed.goodput_bps, reports.goodput_bps),
+        (jobs, plan.assignments),
+    )
+    return proposal.now_s == now_s and all(
+        left is right or left.tobytes() == right.tobytes() for left, right in pairs
     )

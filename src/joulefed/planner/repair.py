@@ -11,23 +11,23 @@ from joulefed.planner.types import Indexes, Mask, Records
 
 def repair_jobs(
     options: Options, prefers_local: Mask, queues: Queues, now_s: float, limit_at_s: float
-) -> Records:
+) -> tuple[Records, Queues]:
     """Return a job for each sensor of `options` that can finish by `limit_at_s` within capacity.
 
     A sensor tries its preferred mode, then each other gateway of its farm, then the other mode. It tries
-    each option once, so the number of passes is bounded. `queues` is not modified.
+    each option once, so the number of passes is bounded. The returned copy of `queues` contains the jobs.
     """
     repair = _Repair(options, queues, now_s, limit_at_s)
     repair.admit_local_jobs(prefers_local)
     repair.admit_offloads()
     repair.admit_local_jobs(~prefers_local)
-    return concatenate_decisions(repair.jobs)
+    return concatenate_decisions(repair.jobs), repair.queues
 
 
 class _Repair:
     def __init__(self, options: Options, queues: Queues, now_s: float, limit_at_s: float) -> None:
         self._options, self._now_s, self._limit_at_s = options, now_s, limit_at_s
-        self._initial_queues, self._queues = queues, queues.copy()
+        self._initial_queues, self.queues = queues, queues.copy()
         self._is_unassigned = np.ones(len(options.sensors), bool)
         self.jobs: list[Records] = []
 
@@ -38,7 +38,7 @@ class _Repair:
             return
         rows = rows[options.local_airtime_s[rows] + options.train_s[rows] <= self._limit_at_s - self._now_s]
         rows = rows[np.lexsort((options.local_airtime_s[rows], options.local_gateways[rows]))]
-        is_admitted, finish_at_s = self._queues.admit_local_jobs(
+        is_admitted, finish_at_s = self.queues.admit_local_jobs(
             options.local_gateways[rows],
             options.local_airtime_s[rows],
             options.train_s[rows]
@@ -50,9 +50,9 @@ class _Repair:
         self.jobs.append(build_local_jobs(options, rows, self._now_s, finish_at_s).compress(is_admitted))
 
     def admit_offloads(self) -> None:
-        options, queues = self._options, self._queues
+        options, queues = self._options, self.queues
         untried_s = options.offload_airtime_s.copy()
-        free_slot_counts = queues.gateways.count_free_slots(np.arange(queues.row_count))
+        free_slot_counts = queues.gateways.count_free_slots()
         for attempt in range(untried_s.shape[1]):
             rows = self._is_unassigned.nonzero()[0]
             if attempt:
@@ -71,7 +71,7 @@ class _Repair:
         order = np.lexsort((airtime_s, gateways))
         ranks = np.arange(len(order)) - find_group_starts(gateways[order])
         order = order[ranks < free_slot_counts[gateways[order]]]
-        is_admitted, wake_at_s, finish_at_s = self._queues.admit_offloads(
+        is_admitted, wake_at_s, finish_at_s = self.queues.admit_offloads(
             gateways[order], airtime_s[order], self._now_s, self._limit_at_s
         )
         jobs = build_offloads(options, rows[order], slots[order], wake_at_s, finish_at_s)

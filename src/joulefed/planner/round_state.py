@@ -1,58 +1,61 @@
 """The state of the open round, which every policy shares."""
 
-from enum import IntEnum
-from typing import ClassVar
+import copy
+from typing import ClassVar, NamedTuple
 
 import numpy as np
 
 from joulefed.planner.arrivals import Arrivals
 from joulefed.planner.budget import Balances, Ledger
-from joulefed.planner.costs import compute_costs
 from joulefed.planner.decisions import overwrite_decisions
 from joulefed.planner.fleet import DeclaredFleet
 from joulefed.planner.history import SensorHistory, Statistics
+from joulefed.planner.liveness import Liveness, expect_contact, record_contact
 from joulefed.planner.options import Options, build_options
 from joulefed.planner.queues import Queues
+from joulefed.planner.schedule import JobPhase, JobTable, compute_overdue_times, simulate_jobs
 from joulefed.planner.stalls import StallDetector
 from joulefed.planner.table import Table
-from joulefed.planner.types import DECISION_DTYPE, Floats, Indexes, Mask, Records, RoundSpec
+from joulefed.planner.types import Floats, Indexes, Mask, Plan, Records, RoundSpec
 from joulefed.protocol.outcomes import Mode
-
-KNOWN_ROUND_COUNT = 2  # A sensor is expected to check in if it was seen within this many rounds.
-
-
-class JobPhase(IntEnum):
-    RUNNING = 0
-    ACCEPTED = 1
-    LOST = 2
-
-
-class JobTable(Table):
-    """The round's jobs, in order of assignment."""
-
-    COLUMNS: ClassVar = {
-        "decisions": (DECISION_DTYPE, 0),
-        "airtime_s": ("f8", 0.0),
-        "status": ("i1", 0),
-        "ended_at_s": ("f8", np.inf),
-    }
-    decisions: Records
-    airtime_s: Floats
-    status: Indexes
-    ended_at_s: Floats  # When the update or the loss was recorded.
 
 
 class RoundSensors(Table):
-    COLUMNS: ClassVar = {"job_index": ("i8", -1), "is_known": ("?", False), "has_arrived": ("?", False)}
+    COLUMNS: ClassVar = {
+        "job_index": ("i8", -1),
+        "is_known": ("?", False),
+        "has_arrived": ("?", False),
+        "can_train": ("?", False),
+        "poll_at_s": ("f8", np.inf),
+    }
     job_index: Indexes
-    is_known: Mask
+    is_known: Mask  # Expected to check in.
     has_arrived: Mask
+    can_train: Mask  # At the last check-in.
+    poll_at_s: Floats  # Infinite unless the sensor waits for a job.
 
 
-class RoundFarms(Table):
-    COLUMNS: ClassVar = {"known_count": ("i8", 0), "contact_at_s": ("f8", 0.0)}
-    known_count: Indexes
-    contact_at_s: Floats  # Of the last check-in, update or loss.
+class CheckInBatch(NamedTuple):
+    """A batch of check-ins, possibly empty, and what the round will know once it is committed."""
+
+    now_s: float
+    options: Options
+    is_first: Mask  # Excludes polls and retries.
+    has_new_observation: Mask
+    liveness: Liveness
+    arrivals: Arrivals
+    stalls: StallDetector
+    evidence_at_s: float  # Up to this time, a message that has not arrived counts as missing.
+    has_window_ended: bool
+    expects_unknown_sensors: bool
+
+
+class WaitingSensors(NamedTuple):
+    """The eligible sensors that have checked in and have no job."""
+
+    sensors: Indexes
+    can_train: Mask
+    poll_at_s: Floats
 
 
 class RoundState:
@@ -68,90 +71,145 @@ class RoundState:
         self.history, self.statistics = history, statistics
         self.limit_at_s = spec.opened_at_s + spec.settings.close_after_s
         self.salt = statistics.seed * 1_000_003 + spec.round_id
-        self.queues = Queues(fleet.gateways)
-        self.stalls = StallDetector(spec.opened_at_s, spec.settings.batch_interval_s)
         self.jobs = JobTable()
         self.accepted_count = 0
-        self.lost_count = 0
         self.sensors = RoundSensors(fleet.sensors.row_count)
-        self.sensors.is_known[:] = history.seen_round_number >= statistics.round_number - KNOWN_ROUND_COUNT
+        self.sensors.is_known[:] = history.find_known_sensors(statistics.round_number)
+        self.farm_job_counts: Indexes = np.zeros(fleet.farms.row_count, np.int64)
         self.arrivals = Arrivals(int(self.sensors.is_known.sum()), statistics.wake_windows_s)
-        self.farms = RoundFarms(fleet.farms.row_count)
-        self.farms.known_count[:] = self.count_missing_sensors()
-        self.farms.contact_at_s[:] = spec.opened_at_s
+        self._stalls = StallDetector(spec.opened_at_s, spec.settings.batch_interval_s)
+        self._queues: Queues | None = None
 
     def get_elapsed_time(self, now_s: float) -> float:
         return max(now_s - self.spec.opened_at_s, 0.0)
 
-    def has_window_ended(self, now_s: float) -> bool:
-        return self.arrivals.is_complete(self.get_elapsed_time(self.stalls.get_evidence_time(now_s)))
+    def get_queues(self) -> Queues:
+        return self._queues or simulate_jobs(self.jobs, self.fleet.gateways).queues
 
-    def expects_unknown_sensors(self, now_s: float) -> bool:
-        return self.arrivals.expects_unknown_sensors(
-            self.get_elapsed_time(self.stalls.get_evidence_time(now_s))
+    def build_options(self, balances: Balances, liveness: Liveness, now_s: float) -> Options:
+        return build_options(
+            self.fleet,
+            balances,
+            self.fleet.gateways.count_free_slots(),
+            liveness.find_live_gateways(self._stalls.get_evidence_time(now_s)),
+            liveness.contact_at_s > -np.inf,
+            self.spec.settings.reserve_j,
+            self.limit_at_s - now_s,
         )
-
-    def build_options(self, balances: Balances, now_s: float) -> Options:
-        reserve_j = self.spec.settings.reserve_j
-        return build_options(self.fleet, self.fleet.gateways, balances, reserve_j, self.limit_at_s - now_s)
 
     def build_opening_options(self, balances: Balances) -> Options:
         """Return the options at the opening of a round with the same settings."""
-        settings, gateways = self.spec.settings, self.fleet.gateways.copy_without_jobs()
-        return build_options(self.fleet, gateways, balances, settings.reserve_j, settings.close_after_s)
+        settings, table = self.spec.settings, self.fleet.gateways
+        is_live = table.down_at_s == np.inf
+        is_live[balances.relays[balances.relays >= 0]] = True  # Or the sensor would not check in.
+        return build_options(
+            self.fleet, balances, table.capacity, is_live, is_live, settings.reserve_j, settings.close_after_s
+        )
 
-    def load_declarations(self) -> None:
-        self.sensors.ensure_rows(self.fleet.sensors.row_count)
-        self.farms.ensure_rows(self.fleet.farms.row_count)
-        self.queues.load_declarations()
-
-    def count_missing_sensors(self) -> Indexes:
-        """Return each farm's number of known sensors that have not checked in."""
-        farms = self.fleet.sensors.farm[self.sensors.is_known & ~self.sensors.has_arrived]
-        return np.bincount(farms, minlength=self.farms.row_count)
-
-    def record_arrivals(self, sensors: Indexes, now_s: float) -> Mask:
-        """Return which of `sensors` check in for the first time in this round."""
+    def build_batch(
+        self, balances: Balances, has_new_observation: Mask, liveness: Liveness, now_s: float
+    ) -> CheckInBatch:
+        sensors, arrivals, stalls = balances.sensors, copy.copy(self.arrivals), copy.copy(self._stalls)
         is_first = ~self.sensors.has_arrived[sensors]
-        self.sensors.has_arrived[sensors] = True
-        self._record_contact(sensors, now_s)
-        self.arrivals.record_arrivals(self.sensors.is_known[sensors[is_first]], self.get_elapsed_time(now_s))
-        return is_first
+        if len(sensors):
+            arrivals.record_arrivals(self.sensors.is_known[sensors[is_first]], self.get_elapsed_time(now_s))
+            stalls.record_messages(len(sensors), now_s)
+        evidence_at_s = stalls.get_evidence_time(now_s)
+        return CheckInBatch(
+            now_s,
+            self.build_options(balances, liveness, now_s),
+            is_first,
+            has_new_observation,
+            liveness,
+            arrivals,
+            stalls,
+            evidence_at_s,
+            arrivals.is_complete(self.get_elapsed_time(evidence_at_s)),
+            arrivals.expects_unknown_sensors(self.get_elapsed_time(evidence_at_s)),
+        )
 
-    def record_jobs(self, assignments: Records, now_s: float) -> None:
-        """Charge `assignments` to budgets, capacity and queues."""
-        jobs = assignments.take(assignments["gateway"].argsort(kind="stable"))
-        sensors, gateways = jobs["sensor"].copy(), jobs["gateway"].copy()
-        is_offload = jobs["mode"] == Mode.OFFLOAD.value
-        self.ledger.charge_jobs(sensors, jobs["estimated_j"], self.spec.round_id)
-        np.add.at(self.fleet.gateways.job_count, gateways[is_offload], 1)
+    def build_empty_batch(self, now_s: float) -> CheckInBatch:
+        table, balances = self.fleet.gateways, self.ledger.get_balances(np.empty(0, np.int64), now_s)
+        return self.build_batch(
+            balances, np.empty(0, bool), Liveness(table.down_at_s, table.contact_at_s), now_s
+        )
 
-        costs = compute_costs(self.fleet, self.ledger.get_balances(sensors, now_s))
-        cells = np.arange(len(jobs)), self.fleet.gateways.slot[gateways]
-        airtime_s = np.where(is_offload, costs.offload_airtime_s[cells], costs.local_airtime_s[cells])
-        if not is_offload.all():
-            is_local = ~is_offload
-            train_s = self.fleet.sensors.train_s[sensors[is_local]]
-            self.queues.admit_local_jobs(gateways[is_local], airtime_s[is_local], train_s, now_s, np.inf)
-        self.queues.admit_offloads(gateways[is_offload], airtime_s[is_offload], now_s, np.inf)
+    def find_jobless_rows(self, options: Options) -> Indexes:
+        """Return the rows of `options` whose sensors can have a job, and have none."""
+        return (options.is_feasible & (self.sensors.job_index[options.sensors] < 0)).nonzero()[0]
 
-        indexes = np.arange(self.jobs.row_count, self.jobs.row_count + len(jobs))
-        self.jobs.ensure_rows(self.jobs.row_count + len(jobs))
-        overwrite_decisions(self.jobs.decisions, indexes, jobs)
-        self.jobs.airtime_s[indexes] = airtime_s
-        self.sensors.job_index[sensors] = indexes
+    def find_missing_sensors(self, batch: CheckInBatch) -> Indexes:
+        """Return the known sensors that are still expected to check in."""
+        if batch.has_window_ended:
+            return np.empty(0, np.int64)
+        is_missing = self.sensors.is_known & ~self.sensors.has_arrived
+        is_missing[batch.options.sensors] = False
+        return is_missing.nonzero()[0]
+
+    def find_waiting_sensors(self, batch: CheckInBatch) -> WaitingSensors:
+        """The sensors of `batch` come last, in the order of `find_jobless_rows`."""
+        table, options = self.sensors, batch.options
+        is_waiting = table.poll_at_s < np.inf
+        is_waiting[options.sensors] = False
+        others, rows = is_waiting.nonzero()[0], self.find_jobless_rows(options)
+        return WaitingSensors(
+            np.concatenate((others, options.sensors[rows])),
+            np.concatenate((table.can_train[others], options.local_airtime_s[rows] < np.inf)),
+            np.concatenate((table.poll_at_s[others], np.full(len(rows), batch.now_s))),
+        )
+
+    def load_declarations(self, *, resets_queues: bool = False) -> None:
+        self.sensors.ensure_rows(self.fleet.sensors.row_count)
+        if added_count := self.fleet.farms.row_count - len(self.farm_job_counts):
+            self.farm_job_counts = np.pad(self.farm_job_counts, (0, added_count))
+        if resets_queues:
+            self._queues = None
+
+    def apply_batch(self, batch: CheckInBatch, plan: Plan, queues: Queues | None) -> None:
+        """Commit `batch` and its `plan`. `queues`, if given, contain the plan's jobs."""
+        table, sensors = self.sensors, batch.options.sensors
+        self.arrivals, self._stalls = batch.arrivals, batch.stalls
+        table.has_arrived[sensors] = True
+        table.can_train[sensors] = batch.options.local_airtime_s < np.inf
+        is_sit_out = plan.decisions["mode"] == Mode.SIT_OUT.value
+        table.poll_at_s[sensors] = np.where(is_sit_out, plan.decisions["wake_at_s"], np.inf)
+        if len(plan.assignments):
+            self._record_jobs(plan.assignments)
+        if queues or len(plan.assignments):
+            self._queues = queues
 
     def end_jobs(self, sensors: Indexes, status: JobPhase, now_s: float) -> None:
-        """Set the status of the jobs of `sensors`. An update overrides a loss, and is final."""
-        self._record_contact(sensors, now_s)
+        """Set the status of the jobs of the distinct `sensors`. An update overrides a loss, and is final."""
         jobs, indexes = self.jobs, self.sensors.job_index[sensors]
         indexes = indexes[indexes >= 0]
+        self._stalls.record_messages(len(sensors), now_s)
+        record_contact(self.fleet.gateways, jobs.decisions["gateway"][indexes], now_s)
         previous = jobs.status[indexes]
         indexes = indexes[(previous != JobPhase.ACCEPTED.value) & (previous != status.value)]
         jobs.status[indexes], jobs.ended_at_s[indexes] = status.value, now_s
-        self.accepted_count = int(np.count_nonzero(jobs.status == JobPhase.ACCEPTED.value))
-        self.lost_count = int(np.count_nonzero(jobs.status)) - self.accepted_count
+        self.accepted_count += len(indexes) * (status is JobPhase.ACCEPTED)
 
-    def _record_contact(self, sensors: Indexes, now_s: float) -> None:
-        self.farms.contact_at_s[self.fleet.sensors.farm[sensors]] = now_s
-        self.stalls.record_messages(len(sensors), now_s)
+    def _record_jobs(self, jobs: Records) -> None:
+        """Charge `jobs` to budgets, capacity and the farms' shares."""
+        fleet, sensors, gateways = self.fleet, jobs["sensor"].copy(), jobs["gateway"].copy()
+        is_offload = jobs["mode"] == Mode.OFFLOAD.value
+        self.ledger.charge_jobs(sensors, jobs["estimated_j"], self.spec.round_id)
+        np.add.at(fleet.gateways.job_count, gateways[is_offload], 1)
+        np.add.at(self.farm_job_counts, fleet.sensors.farm[sensors], 1)
+        due_at_s = compute_overdue_times(jobs["wake_at_s"], jobs["finish_at_s"])
+        expect_contact(fleet.gateways, gateways[is_offload], due_at_s[is_offload])
+
+        start, end = self.jobs.row_count, self.jobs.row_count + len(jobs)
+        self.jobs.ensure_rows(end)
+        overwrite_decisions(self.jobs.decisions, slice(start, end), jobs)
+        # A release without incremental uploads logged no byte limit.
+        upload_bytes = np.where(
+            jobs["upload_limit_bytes"], jobs["upload_limit_bytes"], fleet.sensors.raw_bytes[sensors]
+        )
+        byte_counts = np.where(is_offload, upload_bytes, 2 * fleet.sensors.slice_bytes[sensors])
+        goodput_bps = self.ledger.reports.goodput_bps[sensors, fleet.gateways.slot[gateways]]
+        self.jobs.airtime_s[start:] = 8 * byte_counts / goodput_bps
+        self.jobs.train_s[start:] = fleet.sensors.train_s[sensors]
+        self.jobs.observation_tag[start:] = self.history.observation_tag[sensors]
+        self.sensors.job_index[sensors] = np.arange(start, end)
+        self.sensors.poll_at_s[sensors] = np.inf

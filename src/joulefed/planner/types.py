@@ -91,11 +91,17 @@ class PartitionForecast(msgspec.Struct, frozen=True, array_like=True):
     has_forecast: bool = False  # Whether `reachable_count` may be used to lower the next quorum.
     sustainable_count: float = 0.0  # Between rounds: the updates that several more rounds can each reach.
     created_at_s: float = 0.0
-    arrived_count: int = 0  # Sensors that have checked in.
+    arrived_count: int = 0  # Sensors that have checked in; between rounds, that the forecast covers.
     lossless_count: int = 0  # Updates by the deadline if no further job is lost.
     variance: float = 0.0  # Of the number of updates by the target time.
     supply_curve: bytes = b""  # See forecast/curve.py.
     sensor_count: int = 0  # Between rounds: the declared sensors.
+    farm_count: int = 0
+    committed_count: float = 0.0  # The part of `supply_curve` that assigned jobs supply by the target time.
+    # From `Tally`, which needs no forecast. The pair corresponds to (reachable_count, lossless_count).
+    pending_count: float = 0.0
+    shared_count: float = 0.0
+    tallied_counts: tuple[float, int] = (0.0, 0)
 
 
 class Explanation(msgspec.Struct, frozen=True):
@@ -110,3 +116,9 @@ class Explanation(msgspec.Struct, frozen=True):
     mode: int
     reason: int
     gateway: int
+    cost_scale: float  # Learned over declared cost, at least 1. `local_j` and `offload_j` include it.
+    decided_budget_j: float  # At the decision; NaN if unknown.
+    previous_round_id: int  # Of the last decision in an earlier round; 0 if there is none.
+    previous_mode: int
+    previous_reason: int
+    previous_budget_j: float

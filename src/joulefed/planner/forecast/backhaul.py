@@ -3,8 +3,8 @@
 import numpy as np
 
 from joulefed.planner.fleet import DEFAULT_LATENCY_S
-from joulefed.planner.forecast.progress import Progress
-from joulefed.planner.round_state import JobPhase, RoundState
+from joulefed.planner.round_state import RoundState
+from joulefed.planner.schedule import JobPhase, Schedule
 
 LATENCY_GAIN = 0.5
 DECAY = 0.1  # Per round without evidence, so that a gateway that was slow is tried again.
@@ -12,14 +12,14 @@ DECAY = 0.1  # Per round without evidence, so that a gateway that was slow is tr
 MIN_QUEUEING_FRACTION = 0.25
 
 
-def store_backhaul_estimates(state: RoundState, progress: Progress) -> None:
+def store_backhaul_estimates(state: RoundState, schedule: Schedule) -> None:
     table, jobs = state.fleet.gateways, state.jobs
-    rows = ((jobs.status == JobPhase.ACCEPTED.value) & ~progress.is_local).nonzero()[0]
-    rows = rows[np.lexsort((jobs.ended_at_s[rows], progress.gateways[rows]))]
-    gateways, first, counts = np.unique(progress.gateways[rows], return_index=True, return_counts=True)
+    rows = ((jobs.status == JobPhase.ACCEPTED.value) & ~schedule.is_local).nonzero()[0]
+    rows = rows[np.lexsort((jobs.ended_at_s[rows], schedule.gateways[rows]))]
+    gateways, first, counts = np.unique(schedule.gateways[rows], return_index=True, return_counts=True)
     last = first + counts - 1
     ended_at_s = jobs.ended_at_s[rows]
-    errors_s = ended_at_s - progress.finish_at_s[rows]
+    errors_s = ended_at_s - schedule.finish_at_s[rows]
 
     # A gateway's first update has queued behind no other, so its error is the error of the latency.
     steps_s = DECAY * (DEFAULT_LATENCY_S - table.latency_s)

@@ -17,7 +17,6 @@ class TimeGrid:
         self._opened_at_s = opened_at_s
         self._step = np.log1p((limit_at_s - opened_at_s) / GRID_SCALE_S) / (GRID_POINT_COUNT - 1) + 1e-300
         self.times_s: Floats = opened_at_s + GRID_SCALE_S * np.expm1(self._step * np.arange(GRID_POINT_COUNT))
-        self.fractions: Floats = (self.times_s - opened_at_s) / max(limit_at_s - opened_at_s, 1e-9)
 
     def find_indexes(self, times_s: Floats) -> Indexes:
         """Return the first grid point at or after each time; GRID_POINT_COUNT if there is none."""

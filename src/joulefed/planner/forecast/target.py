@@ -1,126 +1,105 @@
-"""The target time: the earliest at which all partitions together expect the quorum, with a margin."""
+"""The target: the time by which all partitions together expect the quorum, and this partition's part."""
 
 import math
-from collections.abc import Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
 
 from joulefed.planner.forecast.curve import GRID_POINT_COUNT, TimeGrid, decode_curve
-from joulefed.planner.forecast.supply import ExpectedUpdates
-from joulefed.planner.round_state import RoundState
-from joulefed.planner.types import Floats, PartitionForecast
+from joulefed.planner.greedy import compute_tolerance
+from joulefed.planner.standby import compute_min_interval
+from joulefed.planner.tally import FORECAST_FRACTION, PEER_TIMEOUT_S, Tally
+from joulefed.planner.types import Floats
 
 MARGIN_SIGMA_COUNT = 3.0
-# Near the deadline no top-up can follow, so the margin grows by up to this fraction of the missing updates.
-DEADLINE_MARGIN_FRACTION = 0.15
-LIKELY_SLACK = 1.15
-LIKELY_FRACTION = 0.99  # Of the whole supply, if that is less than the quorum.
-STANDBY_FACTOR = 4.0  # Sensors stay on standby until they could supply this multiple of the quorum.
-PEER_GRACE_S = 2.0  # An older outlook is taken as a stalled partition.
-STALL_DELAY_FACTOR = 2.0  # A stall is expected to last as long again.
-REACHABLE_TOLERANCE = 0.02
-FORECAST_ERROR_COUNT = 2
+# While energy is short or drains recur, a round may end this fraction of the wake window later, to choose
+# among more sensors.
+SAVING_WINDOW_FRACTION = 0.5
 
-_decode_cached_curve = lru_cache(maxsize=64)(decode_curve)
+_decode_cached_curve = lru_cache(decode_curve)
+
+
+class Curves(NamedTuple):
+    """This partition's expected updates by each time of the grid."""
+
+    committed: Floats  # From the jobs that are assigned.
+    supply: Floats  # If every candidate got a job as well.
+    variance: Floats  # Of `supply`.
 
 
 class Target(NamedTuple):
-    grid_index: int
-    at_s: float
-    likely_at_s: float  # Earlier than `at_s` if the margin is much slower to supply than the quorum.
-    quota: float  # Expected updates that this partition may still add.
-    standby_until_s: float
-    is_reachable: bool
+    end_at_s: float  # The quorum is expected by this time, which includes the tolerance.
+    limit_at_s: float  # A job must finish by this time. It is later if the margin is slow to supply.
+    grid_index: int  # Of `limit_at_s`.
+    quota: float  # Expected updates that this partition should add.
+    committed_count: float  # Expected updates from its jobs so far.
 
 
-class _Totals(NamedTuple):
-    """Sums over all partitions. A count is infinite if a partition cannot state it yet."""
+def find_target(tally: Tally, grid: TimeGrid, own: Curves, saves_energy: bool) -> Target:
+    state, spec = tally.state, tally.state.spec
+    peers = _list_peer_supplies(tally, grid, own)
+    total = sum((curve for curve, _ in peers), own.supply)
+    variance = own.variance + sum(peer.variance for peer in tally.current_peers)
+    needs = spec.quorum + MARGIN_SIGMA_COUNT * np.sqrt(np.maximum(variance, 0))
+    quorum_index = int(total.searchsorted(min(spec.quorum, total[-1]) - 1e-9))
 
-    curve: Floats
-    variance_curve: Floats
-    accepted_count: int
-    reachable_count: float
-    lossless_count: float
+    delay_s = float(grid.times_s[quorum_index]) - spec.opened_at_s
+    tolerance_s = compute_tolerance(delay_s)
+    if saves_energy:
+        tolerance_s = max(tolerance_s, SAVING_WINDOW_FRACTION * tally.batch.arrivals.window_s)
+    # The jobs that are assigned have used their part of the tolerance.
+    tolerance_s *= 1 - min(own.committed[-1] / max(own.supply[quorum_index], 1e-9), 1.0)
+    tolerance_s = min(tolerance_s, max(FORECAST_FRACTION * spec.settings.close_after_s - delay_s, 0.0))
+    end_index = int(grid.times_s.searchsorted(grid.times_s[quorum_index] + tolerance_s, "right")) - 1
 
-
-def find_target(
-    state: RoundState,
-    grid: TimeGrid,
-    supply: ExpectedUpdates,
-    peers: Sequence[PartitionForecast],
-    now_s: float,
-) -> Target:
-    own_curve, quorum = np.maximum(supply.curve, supply.committed_curve), state.spec.quorum
-    totals = _sum_partitions(state, grid, supply, own_curve, peers, now_s)
-    needs = quorum + MARGIN_SIGMA_COUNT * np.sqrt(np.maximum(totals.variance_curve, 0))
-    needs += DEADLINE_MARGIN_FRACTION * max(quorum - totals.accepted_count, 0) * grid.fractions**2
-    is_enough = totals.curve >= needs - 1e-9
-    index = int(is_enough.argmax())
-    if is_enough[index]:
-        # Partitions share the surplus in proportion to their supply within the last step of the grid.
-        own_step = own_curve[index] - own_curve[max(index - 1, 0)]
-        total_step = max(totals.curve[index] - totals.curve[max(index - 1, 0)], 1e-9)
-        surplus = (totals.curve[index] - needs[index]) * own_step / total_step
-        quota = float(own_curve[index] - surplus - supply.committed_curve[index])
-    else:
-        index, quota = GRID_POINT_COUNT - 1, math.inf
-
-    at_s = float(grid.times_s[index])
-    if is_recovering := state.stalls.is_recovering(now_s):
-        # The backlog has arrived only in part, so no job may end far beyond those already assigned.
-        at_s = min(
-            at_s, state.jobs.decisions["finish_at_s"].max(initial=now_s + state.get_elapsed_time(now_s))
+    is_enough = total >= needs - 1e-9
+    first_index = int(is_enough.argmax())
+    index, quota = GRID_POINT_COUNT - 1, math.inf
+    if is_enough[first_index]:
+        index = max(first_index, end_index)
+        need = spec.quorum + (needs[index] - spec.quorum) * math.sqrt(min(needs[index] / total[index], 1))
+        # Partitions share what is missing in proportion to their candidates. The peers' curves are older, so
+        # in the next seconds each partition would see only the others' candidates.
+        soon_s = tally.batch.now_s + 2 * compute_min_interval(state, tally.batch.now_s)
+        share_index = max(index, int(grid.times_s.searchsorted(soon_s)) - 1) if peers else index
+        supplies = [(own.supply[share_index], own.committed[index])]
+        supplies += [(curve[share_index], min(count, curve[share_index])) for curve, count in peers]
+        supply, committed = map(sum, zip(*supplies, strict=True))
+        fraction = (own.supply[share_index] - own.committed[index]) / max(supply - committed, 1e-9)
+        quota = float(fraction * (need - committed))
+        index = min(
+            max(index, int(own.supply.searchsorted(own.committed[index] + quota - 1e-6))), share_index
         )
-    is_uncertain = is_recovering or state.expects_unknown_sensors(now_s)
-    likely_index = int(totals.curve.searchsorted(min(quorum, LIKELY_FRACTION * totals.curve[-1])))
-    likely_s = LIKELY_SLACK * (grid.times_s[min(likely_index, index)] - grid.times_s[0])
-    standby_index = int(totals.curve.searchsorted(STANDBY_FACTOR * needs[index]))
-    needs_all = is_uncertain or standby_index == GRID_POINT_COUNT
-    tolerance = REACHABLE_TOLERANCE * quorum + math.sqrt(quorum) / 2
+    limit_at_s = float(grid.times_s[index])
+    if tally.batch.stalls.is_recovering(now_s := tally.batch.now_s):
+        # The backlog has arrived only in part, so no job may end far beyond those already assigned.
+        finish_at_s = state.jobs.decisions["finish_at_s"]
+        limit_at_s = min(limit_at_s, finish_at_s.max(initial=now_s + state.get_elapsed_time(now_s)))
     return Target(
-        grid_index=index,
-        at_s=at_s,
-        likely_at_s=float(min(grid.times_s[0] + likely_s, at_s)),
-        quota=quota,
-        standby_until_s=math.inf if needs_all else float(grid.times_s[standby_index]),
-        is_reachable=is_uncertain or min(totals.reachable_count + tolerance, totals.lossless_count) >= quorum,
+        min(float(grid.times_s[end_index]), limit_at_s), limit_at_s, index, quota, float(own.committed[index])
     )
 
 
-def _sum_partitions(
-    state: RoundState,
-    grid: TimeGrid,
-    supply: ExpectedUpdates,
-    own_curve: Floats,
-    peers: Sequence[PartitionForecast],
-    now_s: float,
-) -> _Totals:
-    current = [peer for peer in peers if peer.round_id == state.spec.round_id]
-    with_curve = [peer for peer in current if peer.supply_curve]
-    # For a moment, a peer without a curve is assumed to supply as much per sensor; then, to be empty.
-    is_starting = state.get_elapsed_time(now_s) < state.arrivals.first_arrival_s + PEER_GRACE_S
-    own_count = max(state.fleet.sensors.row_count, 1)
-    assumed_count = is_starting * sum(
-        (peer.sensor_count or own_count) / own_count
-        for peer in peers
-        if peer.round_id != state.spec.round_id or not peer.supply_curve
-    )
-    total_curve = own_curve * (1 + assumed_count)
-    for peer in with_curve:
-        curve = _decode_cached_curve(peer.supply_curve)
-        if (stall_s := now_s - peer.created_at_s - PEER_GRACE_S) > 0:
-            curve = np.interp(grid.times_s - STALL_DELAY_FACTOR * stall_s, grid.times_s, curve)
-        total_curve += curve
-    unknown_count = math.inf if assumed_count or len(current) < len(peers) else 0.0
-    error_count = (
-        0 if state.has_window_ended(now_s) else min(state.arrivals.missing_count, FORECAST_ERROR_COUNT)
-    )
-    return _Totals(
-        total_curve,
-        supply.variance_curve + sum(peer.variance for peer in current),
-        state.accepted_count + sum(peer.accepted_count for peer in current),
-        supply.reachable_count + sum(peer.reachable_count for peer in current) + unknown_count,
-        supply.lossless_count + sum(peer.lossless_count for peer in current) + unknown_count + error_count,
-    )
+def assumes_peers(tally: Tally) -> bool:
+    """For a moment, a peer without a curve is assumed to supply as much per sensor; then, to be empty."""
+    elapsed_s = tally.state.get_elapsed_time(tally.batch.now_s)
+    if elapsed_s >= tally.batch.arrivals.first_arrival_s + PEER_TIMEOUT_S:
+        return False
+    return sum(bool(peer.supply_curve) for peer in tally.current_peers) < len(tally.peers)
+
+
+def _list_peer_supplies(tally: Tally, grid: TimeGrid, own: Curves) -> list[tuple[Floats, float]]:
+    """Return each peer's supply curve, and the part of it that its assigned jobs supply."""
+    state, now_s, supplies = tally.state, tally.batch.now_s, []
+    for peer in tally.peers:
+        if peer.round_id == state.spec.round_id and peer.supply_curve:
+            curve = _decode_cached_curve(peer.supply_curve)
+            if (stall_s := now_s - peer.created_at_s - PEER_TIMEOUT_S) > 0:
+                # A stall is expected to last as long again.
+                curve = np.interp(grid.times_s - 2 * stall_s, grid.times_s, curve)
+            supplies.append((curve, peer.committed_count))
+        elif assumes_peers(tally):
+            ratio = peer.sensor_count / max(state.sensors.row_count, 1) or 1
+            supplies.append((ratio * own.supply, ratio * own.committed[-1]))
+    return supplies

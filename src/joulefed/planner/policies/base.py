@@ -1,13 +1,13 @@
 """The interface between the planner and a policy."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
+from collections.abc import Callable
 from typing import NamedTuple
 
-from joulefed.planner.budget import LedgerUpdate
-from joulefed.planner.options import Options
-from joulefed.planner.round_state import RoundState
-from joulefed.planner.types import Floats, Indexes, Mask, PartitionForecast, Records
+from joulefed.planner.queues import Queues
+from joulefed.planner.round_state import CheckInBatch, RoundState
+from joulefed.planner.tally import Tally
+from joulefed.planner.types import Floats, Indexes, PartitionForecast, Records
 
 
 class Selection(NamedTuple):
@@ -16,29 +16,29 @@ class Selection(NamedTuple):
     jobs: Records
     reasons: Indexes
     poll_at_s: Floats
+    queues: Queues | None = None  # With the new jobs. None has them rebuilt when they are next needed.
+    commit: Callable[[], None] | None = None  # Replaces `record_batch`, to reuse the work of the selection.
 
 
 class Policy(ABC):
     """Lives for one round. Its state is advisory: budgets and capacity never depend on it."""
 
+    allows_offload = True
+
     def __init__(self, state: RoundState) -> None:
         self.state = state
 
     @abstractmethod
-    def observe_check_ins(self, update: LedgerUpdate, options: Options, is_first: Mask, now_s: float) -> None:
-        """Learn from a batch before it is decided or replayed. `is_first` excludes polls and retries."""
+    def select_jobs(self, tally: Tally) -> Selection:
+        """Decide on `tally.batch`, without changing any state."""
 
     @abstractmethod
-    def select_jobs(self, options: Options, now_s: float, peers: Sequence[PartitionForecast]) -> Selection:
-        """Decide on the batch that was last observed. The result may be discarded."""
+    def record_batch(self, batch: CheckInBatch) -> None:
+        """Learn from a batch that `state` has just committed or replayed."""
 
     @abstractmethod
-    def record_decisions(self, decisions: Records, jobs: Records) -> None:
-        """Learn the committed answers to the batch that was last observed, and its new jobs."""
+    def load_declarations(self) -> None:
+        """Make room for the sensors that `state` has gained."""
 
     @abstractmethod
-    def get_outlook(self, now_s: float) -> PartitionForecast: ...
-
-    @abstractmethod
-    def end_round(self, now_s: float) -> None:
-        """Store what later rounds need in `state.statistics`."""
+    def build_outlook(self, tally: Tally) -> PartitionForecast: ...

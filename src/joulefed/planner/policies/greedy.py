@@ -4,7 +4,7 @@ from joulefed.planner.decisions import (
     build_local_jobs,
     build_offloads,
     concatenate_decisions,
-    keep_earliest_jobs,
+    keep_best_jobs,
 )
 from joulefed.planner.options import Options
 from joulefed.planner.policies.windowed import WindowedPolicy
@@ -21,8 +21,9 @@ class GreedyPolicy(WindowedPolicy):
         slots, best_at_s = offload_at_s.argmin(axis=1), offload_at_s.min(axis=1)
         local_at_s = now_s + options.local_airtime_s + options.train_s
         local, offload = (local_at_s < best_at_s).nonzero()[0], (local_at_s >= best_at_s).nonzero()[0]
-        jobs = [
+        parts = [
             build_local_jobs(options, local, now_s, local_at_s[local]),
             build_offloads(options, offload, slots[offload], now_s, best_at_s[offload]),
         ]
-        return keep_earliest_jobs(concatenate_decisions(jobs), job_count)
+        jobs = concatenate_decisions(parts)
+        return keep_best_jobs(jobs, jobs["finish_at_s"], job_count)

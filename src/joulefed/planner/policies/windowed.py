@@ -2,19 +2,17 @@
 
 import math
 from abc import abstractmethod
-from collections.abc import Sequence
-from typing import ClassVar
 
 import numpy as np
+from msgspec.structs import replace
 
-from joulefed.planner.budget import LedgerUpdate
-from joulefed.planner.decisions import NO_JOBS, keep_earliest_jobs
+from joulefed.planner.decisions import NO_JOBS, keep_best_jobs
 from joulefed.planner.options import Options
 from joulefed.planner.policies.base import Policy, Selection
 from joulefed.planner.repair import repair_jobs
-from joulefed.planner.round_state import RoundState
-from joulefed.planner.table import Table
-from joulefed.planner.types import Floats, Mask, PartitionForecast, Records
+from joulefed.planner.round_state import CheckInBatch, RoundState
+from joulefed.planner.tally import Tally
+from joulefed.planner.types import Floats, Indexes, Mask, PartitionForecast, Records
 from joulefed.protocol.outcomes import DecisionReason
 
 OVER_SELECTION = 1.3
@@ -24,14 +22,6 @@ POLL_SPREAD_S = 1.0
 MAX_WINDOW_FRACTION = 0.5  # Of the deadline: a longer wake window is not waited for.
 
 
-class Candidates(Table):
-    """Sensors that wait for the plan."""
-
-    COLUMNS: ClassVar = {"can_train": ("?", False), "is_waiting": ("?", False)}
-    can_train: Mask
-    is_waiting: Mask
-
-
 class WindowedPolicy(Policy):
     """Partitions share `OVER_SELECTION * quorum` jobs in proportion to their candidates.
 
@@ -39,13 +29,9 @@ class WindowedPolicy(Policy):
     get the jobs for which there was no candidate.
     """
 
-    allows_offload = True
-
     def __init__(self, state: RoundState) -> None:
         super().__init__(state)
-        self._candidates = Candidates()
-        self._dismissed_count = 0
-        self._waiting_job_count: int | None = 0
+        self._is_candidate: Mask = np.zeros(state.sensors.row_count, bool)  # With a job or without.
 
     @abstractmethod
     def choose_jobs(self, options: Options, job_count: int, now_s: float) -> Records:
@@ -55,99 +41,111 @@ class WindowedPolicy(Policy):
         self, options: Options, priorities: Floats, prefers_local: Mask, job_count: int, now_s: float
     ) -> Records:
         """Repair the `job_count` jobs with the lowest `priorities`, and replace those that are dropped."""
-        order, state = priorities.argsort(kind="stable"), self.state
+        order, queues = priorities.argsort(kind="stable"), self.state.get_queues()
         selected_count = job_count
         while True:
             rows = order[:selected_count]
-            jobs = repair_jobs(
-                options.select_rows(rows), prefers_local[rows], state.queues, now_s, state.limit_at_s
+            jobs, _ = repair_jobs(
+                options.select_rows(rows), prefers_local[rows], queues, now_s, self.state.limit_at_s
             )
             if len(jobs) >= job_count or selected_count >= len(order):
-                return keep_earliest_jobs(jobs, job_count)
+                return keep_best_jobs(jobs, jobs["finish_at_s"], job_count)
             selected_count += selected_count - len(jobs)  # The excess at least doubles.
 
-    def observe_check_ins(self, update: LedgerUpdate, options: Options, is_first: Mask, now_s: float) -> None:
-        candidates, can_train = self._candidates, options.local_airtime_s < np.inf
-        candidates.ensure_rows(self.state.sensors.row_count)
-        is_waiting = options.is_feasible if self.allows_offload else can_train
-        if self.state.jobs.row_count:
-            is_waiting = is_waiting & (is_first | candidates.is_waiting[options.sensors])
-        if (candidates.is_waiting[options.sensors] != is_waiting).any():
-            self._waiting_job_count = None
-        candidates.is_waiting[options.sensors] = is_waiting
-        candidates.can_train[options.sensors] = can_train
+    def load_declarations(self) -> None:
+        self._is_candidate = np.pad(
+            self._is_candidate, (0, self.state.sensors.row_count - len(self._is_candidate))
+        )
 
-    def select_jobs(self, options: Options, now_s: float, peers: Sequence[PartitionForecast]) -> Selection:
-        state, spec = self.state, self.state.spec
-        elapsed_s = state.get_elapsed_time(now_s)
-        is_due = state.arrivals.is_complete(elapsed_s) or elapsed_s >= self._get_max_window()
+    def record_batch(self, batch: CheckInBatch) -> None:
+        is_eligible, sensors = self._find_eligible_sensors(batch.options), batch.options.sensors
+        # The plan takes the gateways' capacity, which must not change the partitions' shares of it.
+        self._is_candidate[sensors] = is_eligible | (
+            self._is_candidate[sensors] & (self.state.jobs.row_count > 0)
+        )
+
+    def select_jobs(self, tally: Tally) -> Selection:
+        state, spec, batch = self.state, self.state.spec, tally.batch
+        elapsed_s = state.get_elapsed_time(batch.now_s)
+        is_due = batch.arrivals.is_complete(elapsed_s) or elapsed_s >= self._get_max_window()
         if not (is_due or state.jobs.row_count):
-            return self._postpone_plan(options, DecisionReason.AWAITING_PLAN, now_s)
-        own_count = self._count_reachable_jobs()
-        current_peers = [peer for peer in peers if peer.round_id == spec.round_id]
-        total_count = own_count + sum(peer.reachable_count for peer in current_peers)
-        if total_count < spec.quorum and len(current_peers) == len(peers) and not state.jobs.row_count:
-            return self._postpone_plan(options, DecisionReason.QUORUM_UNREACHABLE, now_s)
-        share = math.ceil(OVER_SELECTION * spec.quorum * own_count / max(total_count, 1) - 1e-9)
-        jobs = NO_JOBS
-        if share > state.jobs.row_count and self._waiting_job_count:
-            jobs = self.choose_jobs(self._gather_options(options, now_s), share - state.jobs.row_count, now_s)
-        return Selection(jobs, options.reasons, np.full(len(options.sensors), np.inf))
+            return self._postpone_plan(batch, DecisionReason.AWAITING_PLAN)
+        dismissal = Selection(NO_JOBS, batch.options.reasons, np.full(len(batch.is_first), np.inf))
+        if state.jobs.row_count >= OVER_SELECTION * spec.quorum:
+            return dismissal
+        own_count = self._count_reachable_jobs(batch)
+        total_count = own_count + sum(peer.reachable_count for peer in tally.current_peers)
+        if (
+            total_count < spec.quorum
+            and len(tally.current_peers) == len(tally.peers)
+            and not state.jobs.row_count
+        ):
+            return self._postpone_plan(batch, DecisionReason.QUORUM_UNREACHABLE)
+        job_count = math.ceil(OVER_SELECTION * spec.quorum * own_count / max(total_count, 1) - 1e-9)
+        if (job_count := job_count - state.jobs.row_count) <= 0:
+            return dismissal
+        jobs, is_limited = self._choose_within_shares(tally, job_count)
+        if is_limited and len(jobs) < job_count:  # A farm's share is lifted if no other farm wakes.
+            return self._postpone_plan(batch, DecisionReason.AWAITING_PLAN)._replace(jobs=jobs)
+        return dismissal._replace(jobs=jobs)
 
-    def record_decisions(self, decisions: Records, jobs: Records) -> None:
-        if self.state.jobs.row_count and self._waiting_job_count != 0:
-            self._candidates.is_waiting[jobs["sensor"]] = False
-            self._dismissed_count += self._count_waiting_jobs()
-            self._candidates.is_waiting[:] = False
-            self._waiting_job_count = 0
-
-    def get_outlook(self, now_s: float) -> PartitionForecast:
-        state = self.state
-        reachable_count = float(self._count_reachable_jobs())
-        return PartitionForecast(
-            state.spec.round_id, state.accepted_count, reachable_count, has_forecast=True
-        )
-
-    def end_round(self, now_s: float) -> None:
-        statistics = self.state.statistics
-        statistics.reachable_count = statistics.sustainable_count = (
-            self._count_reachable_jobs() / OVER_SELECTION
-        )
+    def build_outlook(self, tally: Tally) -> PartitionForecast:
+        return replace(tally.build_outlook(), reachable_count=self._count_reachable_jobs(tally.batch))
 
     def _get_max_window(self) -> float:
         return MAX_WINDOW_FRACTION * self.state.spec.settings.deadline_s
 
-    def _count_reachable_jobs(self) -> int:
-        if self._waiting_job_count is None:
-            self._waiting_job_count = self._count_waiting_jobs()
-        return self.state.jobs.row_count + self._dismissed_count + self._waiting_job_count
+    def _find_eligible_sensors(self, options: Options) -> Mask:
+        return options.is_feasible if self.allows_offload else options.local_airtime_s < np.inf
 
-    def _count_waiting_jobs(self) -> int:
-        """Return how many waiting sensors could have a job, given each farm's free capacity."""
-        candidates = self._candidates
-        offload_only = (candidates.is_waiting & ~candidates.can_train).nonzero()[0]
-        local_count = int(np.count_nonzero(candidates.is_waiting)) - len(offload_only)
-        return local_count + self.state.fleet.count_possible_offloads(offload_only)
+    def _count_reachable_jobs(self, batch: CheckInBatch) -> int:
+        """Return how many of the round's candidates could have a job, given each farm's capacity."""
+        is_candidate, can_train, options = (
+            self._is_candidate.copy(),
+            self.state.sensors.can_train.copy(),
+            batch.options,
+        )
+        is_candidate[options.sensors] |= self._find_eligible_sensors(options)
+        can_train[options.sensors] = options.local_airtime_s < np.inf
+        sensors = (is_candidate & (self.state.sensors.job_index < 0)).nonzero()[0]
+        return self.state.jobs.row_count + int(
+            self.state.fleet.count_possible_jobs(sensors, can_train[sensors]).sum()
+        )
 
-    def _gather_options(self, batch: Options, now_s: float) -> Options:
-        """Return the options of all waiting sensors. The ledger does not hold the reports of `batch` yet."""
-        is_other = self._candidates.is_waiting.copy()
-        is_other[batch.sensors] = False
-        others = self.state.build_options(self.state.ledger.get_balances(is_other.nonzero()[0], now_s), now_s)
-        options = Options._make(np.concatenate(pair) for pair in zip(batch, others, strict=True))
-        is_feasible = options.is_feasible if self.allows_offload else options.local_airtime_s < np.inf
-        return options.select_rows((is_feasible & self._candidates.is_waiting[options.sensors]).nonzero()[0])
+    def _choose_within_shares(self, tally: Tally, job_count: int) -> tuple[Records, bool]:
+        """Return the jobs, and whether a farm's share limited them."""
+        options, farms, is_limited = self._gather_options(tally), self.state.fleet.sensors.farm, False
+        while len(options.sensors):
+            jobs = self.choose_jobs(options, job_count, tally.batch.now_s)
+            if not len(excess := tally.find_excess_jobs(farms[jobs["sensor"]], jobs["finish_at_s"])):
+                return jobs, is_limited
+            is_kept = ~np.isin(farms[options.sensors], farms[jobs["sensor"][excess]])
+            is_kept |= np.isin(options.sensors, np.delete(jobs["sensor"], excess))
+            options, is_limited = options.select_rows(is_kept.nonzero()[0]), True
+        return NO_JOBS, is_limited
 
-    def _postpone_plan(self, options: Options, reason: DecisionReason, now_s: float) -> Selection:
-        state = self.state
+    def _gather_options(self, tally: Tally) -> Options:
+        """Return the options of the batch and, for the first plan, of all other waiting sensors."""
+        state, batch = self.state, tally.batch
+        options = batch.options.select_rows(state.find_jobless_rows(batch.options))
+        if not state.jobs.row_count:
+            sensors: Indexes = tally.waiting.sensors[: len(tally.waiting.sensors) - len(options.sensors)]
+            others = state.build_options(
+                state.ledger.get_balances(sensors, batch.now_s), batch.liveness, batch.now_s
+            )
+            options = Options._make(np.concatenate(pair) for pair in zip(options, others, strict=True))
+        return options.select_rows(self._find_eligible_sensors(options).nonzero()[0])
+
+    def _postpone_plan(self, batch: CheckInBatch, reason: DecisionReason) -> Selection:
+        state, options, now_s = self.state, batch.options, batch.now_s
         elapsed_s = state.get_elapsed_time(now_s)
-        wait_s = min(state.arrivals.learned_window_s or 0.0, self._get_max_window()) - elapsed_s
+        wait_s = min(batch.arrivals.learned_window_s or 0.0, self._get_max_window()) - elapsed_s
         if wait_s <= 0:
-            is_overdue = state.arrivals.learned_window_s is not None
+            is_overdue = batch.arrivals.learned_window_s is not None
             wait_s = max(MIN_POLL_INTERVAL_S, POLL_BACKOFF_FRACTION * (-wait_s if is_overdue else elapsed_s))
         # Short uploads are served first, so their sensors poll first.
         spread_s = np.minimum(options.offload_airtime_s.min(axis=1) / 4, POLL_SPREAD_S)
-        is_waiting = self._candidates.is_waiting[options.sensors]
+        is_waiting = self._find_eligible_sensors(options)
         polls_again = is_waiting & (now_s + wait_s < state.limit_at_s)
         poll_at_s = np.where(polls_again, now_s + wait_s + spread_s, np.inf)
         return Selection(NO_JOBS, np.where(is_waiting, reason.value, options.reasons), poll_at_s)

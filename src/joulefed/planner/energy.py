@@ -1,0 +1,143 @@
+"""Learns what jobs really cost, and how often stores lose energy, from consecutive reports."""
+
+from typing import ClassVar, NamedTuple
+
+import numpy as np
+
+from joulefed.planner.table import Table
+from joulefed.planner.types import Floats, Indexes, Mask
+
+GAUGE_ERROR_FRACTION = 0.05  # Of `storage_j`. A job that costs much less says little about its cost.
+GAIN = 0.5  # The weight of the newest sample.
+# One job changes an estimate by at most this factor. A reboot is a brown-out only if that empties the store.
+MAX_COST_RATIO = 3.0
+COST_DECAY = 0.001  # Per round, so that a job that seems unaffordable is measured again within weeks.
+COST_ERROR_PROBABILITY = 0.02  # That a job costs more than its estimate; weighed against the risk of a drain.
+SHORTFALL_GRID_J = np.geomspace(1e-3, 1e3, 61)
+
+
+class Measurements(NamedTuple):
+    """Every sensor's newest report, and its declarations, at the end of a round."""
+
+    energy_j: Floats
+    measured_at_s: Floats
+    boot_count: Indexes
+    pending_j: Floats  # Estimated cost of the jobs that had not ended at the measurement.
+    assigned_j: Floats  # Estimated cost of the round's job.
+    storage_j: Floats
+    idle_power_w: Floats
+
+
+class EnergyTable(Table):
+    """One row per sensor: what has been learned, and the last measurement that no job overlapped."""
+
+    COLUMNS: ClassVar = {
+        "cost_scale": ("f4", 1.0),
+        "income_w": ("f4", 0.0),
+        "energy_j": ("f4", np.nan),
+        "measured_at_s": ("f8", np.nan),
+        "boot_count": ("i4", 0),
+        "spent_j": ("f4", 0.0),
+        "spent_at_s": ("f8", 0.0),
+    }
+    cost_scale: Floats  # Real over declared cost.
+    income_w: Floats  # Harvest minus idle use and drains.
+    energy_j: Floats
+    measured_at_s: Floats
+    boot_count: Indexes
+    spent_j: Floats  # Estimated cost of the jobs of ended rounds since the measurement.
+    spent_at_s: Floats  # The opening of the first of those rounds.
+
+    def estimate_cost_scales(self, sensors: Indexes, boot_counts: Indexes) -> Floats:
+        """Return the factor, at least 1, on each declared cost. It covers a reboot not yet learned from."""
+        scales: Floats = np.maximum(self.cost_scale[sensors], 1.0, dtype=np.float64)
+        if len(rows := (boot_counts > self.boot_count[sensors]).nonzero()[0]):
+            stored_j, spent_j = self.energy_j[sensors[rows]], self.spent_j[sensors[rows]]
+            is_brownout = (spent_j < stored_j) & (stored_j <= MAX_COST_RATIO * spent_j)
+            scales[rows[is_brownout]] *= stored_j[is_brownout] / spent_j[is_brownout]
+        return scales
+
+    def learn_round(self, new: Measurements, opened_at_s: float, period_s: float) -> Floats | None:
+        """Learn from the reports since the last round's end. Return their drain rates, if they show any."""
+        has_rebooted = new.boot_count > self.boot_count
+        is_usable = has_rebooted | (new.pending_j <= new.assigned_j + 1e-9)
+        is_usable &= new.measured_at_s != self.measured_at_s
+        unmeasured_j = np.minimum(new.pending_j, new.assigned_j)
+        spent_j = self.spent_j + (new.assigned_j - unmeasured_j)
+        np.copyto(self.spent_at_s, opened_at_s, where=self.spent_j == 0)
+        has_interval = is_usable & (new.measured_at_s > self.measured_at_s)
+
+        drain_rates = self._learn_income(new, (has_interval & (spent_j == 0)).nonzero()[0], period_s)
+        self.cost_scale[:] += COST_DECAY * (1 - self.cost_scale)
+        sensors = (has_interval & (spent_j > 1e-9)).nonzero()[0]
+        self._learn_costs(new, sensors, spent_j[sensors], has_rebooted[sensors], drain_rates)
+
+        self.spent_j[:] = np.where(is_usable, unmeasured_j, self.spent_j + new.assigned_j)
+        np.copyto(self.spent_at_s, opened_at_s, where=is_usable)
+        for name in ("energy_j", "measured_at_s", "boot_count"):
+            np.copyto(getattr(self, name), getattr(new, name), where=is_usable)
+        return drain_rates
+
+    def _learn_income(self, new: Measurements, sensors: Indexes, period_s: float) -> Floats | None:
+        """Learn from `sensors`, which had no job. Return their rate per second of each grid shortfall."""
+        if not len(sensors):
+            return None
+        old_j, new_j = self.energy_j[sensors], new.energy_j[sensors]
+        interval_s = new.measured_at_s[sensors] - self.measured_at_s[sensors]
+        error_j = new_j - old_j - self.income_w[sensors] * interval_s
+        # A full store may have turned away any amount.
+        np.maximum(error_j, 0.0, out=error_j, where=new_j >= _compute_full_level(new.storage_j[sensors]))
+        self.income_w[sensors] += error_j / (interval_s + period_s)
+
+        budget_j = old_j - new.idle_power_w[sensors] * interval_s
+        shortfall_j = budget_j - new_j
+        counts = _sum_above_grid(shortfall_j[shortfall_j > SHORTFALL_GRID_J[0]], None)
+        if not counts[0]:
+            return counts
+        # Only a store that held more than a shortfall can show it.
+        rates: Floats = np.minimum.accumulate(counts / (_sum_above_grid(budget_j, interval_s) + period_s))
+        return rates
+
+    def _learn_costs(
+        self,
+        new: Measurements,
+        sensors: Indexes,
+        spent_j: Floats,
+        has_rebooted: Mask,
+        drain_rates: Floats | None,
+    ) -> None:
+        old_j, new_j, storage_j = self.energy_j[sensors], new.energy_j[sensors], new.storage_j[sensors]
+        old_at_s, new_at_s = self.measured_at_s[sensors], new.measured_at_s[sensors]
+        spent_at_s, full_j = (
+            np.clip(self.spent_at_s[sensors], old_at_s, new_at_s),
+            _compute_full_level(storage_j),
+        )
+        income_w = np.maximum(self.income_w[sensors], 0.0) - new.idle_power_w[sensors]
+        stored_j = np.minimum(old_j + income_w * (spent_at_s - old_at_s), np.maximum(old_j, full_j))
+        is_brownout = has_rebooted & (old_j <= MAX_COST_RATIO * spent_j)
+        real_j = np.where(is_brownout, stored_j, stored_j + income_w * (new_at_s - spent_at_s) - new_j)
+        ratios = np.clip(real_j / spent_j, 1 / MAX_COST_RATIO, MAX_COST_RATIO)
+
+        gains = GAIN * spent_j**2 / (spent_j**2 + (GAUGE_ERROR_FRACTION * storage_j) ** 2) * (new_j < full_j)
+        gains[is_brownout] = 1.0
+        if drain_rates is not None:
+            risks = estimate_drain_risks(drain_rates, real_j - spent_j, new_at_s - old_at_s)
+            gains /= 1 + risks * (ratios > 1) / COST_ERROR_PROBABILITY
+        scales = self.cost_scale[sensors]
+        self.cost_scale[sensors] = scales + gains * (ratios * np.maximum(scales, 1.0) - scales)
+
+
+def estimate_drain_risks(drain_rates: Floats, shortfall_j: Floats, exposure_s: Floats) -> Floats:
+    """Return the expected number of drains of over `shortfall_j` within `exposure_s`."""
+    risks: Floats = np.interp(shortfall_j, SHORTFALL_GRID_J, drain_rates) * exposure_s
+    return risks
+
+
+def _compute_full_level(storage_j: Floats) -> Floats:
+    """Return the reading from which a store may be full."""
+    return (1 - 2 * GAUGE_ERROR_FRACTION) * storage_j
+
+
+def _sum_above_grid(values_j: Floats, weights: Floats | None) -> Floats:
+    sums = np.bincount(SHORTFALL_GRID_J.searchsorted(values_j), weights, len(SHORTFALL_GRID_J) + 1)
+    return sums[:0:-1].cumsum(dtype=np.float64)[::-1]

@@ -1,0 +1,60 @@
+"""The plain rule that fills the quorum, whatever the forecast says or raises."""
+
+import numpy as np
+
+from joulefed.planner.decisions import NO_JOBS
+from joulefed.planner.history import DEFAULT_SUCCESS_RATE
+from joulefed.planner.options import Options
+from joulefed.planner.repair import repair_jobs
+from joulefed.planner.schedule import simulate_jobs
+from joulefed.planner.standby import compute_horizons
+from joulefed.planner.tally import FORECAST_FRACTION, PEER_TIMEOUT_S, Tally
+from joulefed.planner.types import Floats, Indexes, Mask, Records
+
+
+def compute_urgencies(tally: Tally, options: Options) -> Floats:
+    """Return the fraction of the quorum that jobs must cover before each sensor may be left without one.
+
+    It is 0 after a third of the time that the sensor has to start a job, and 1 after two thirds.
+    """
+    state, window_s = tally.state, tally.batch.arrivals.window_s
+    # A slow sensor gets no job merely because the faster ones have not woken yet.
+    min_horizon_s = min(window_s / FORECAST_FRACTION, state.spec.settings.close_after_s) + 1e-9
+    horizons_s = np.maximum(compute_horizons(state, options), min_horizon_s)
+    return np.minimum(state.get_elapsed_time(tally.batch.now_s) / FORECAST_FRACTION / horizons_s - 1, 1.0)
+
+
+def fill_quorum(tally: Tally, options: Options, urgencies: Floats) -> Records:
+    """Return the jobs for sensors of `options` that `urgencies` require, by declared speeds alone."""
+    if urgencies.max() <= 0:
+        return NO_JOBS
+    state, now_s, peers = tally.state, tally.batch.now_s, tally.current_peers
+    missing_count = state.spec.quorum - state.accepted_count - sum(peer.accepted_count for peer in peers)
+    pending_count = tally.pending_count + sum(
+        peer.pending_count for peer in peers if now_s - peer.created_at_s < PEER_TIMEOUT_S
+    )
+    # In the last third of the round no top-up may follow, so the margin for losses grows.
+    margin = max(
+        FORECAST_FRACTION * state.spec.settings.close_after_s / max(state.limit_at_s - now_s, 1e-9), 1
+    )
+    update_counts = margin * missing_count - (1 - urgencies) * state.spec.quorum
+    update_counts -= DEFAULT_SUCCESS_RATE * pending_count
+    if not len(rows := (update_counts > 0).nonzero()[0]):
+        return NO_JOBS
+    # The jobs of sensors that wake late could not make up for those withheld until then.
+    is_fleet_counted = len(peers) == len(tally.peers) and not tally.batch.expects_unknown_sensors
+    lossless_count = tally.lossless_count + len(tally.missing_sensors)
+    if is_fleet_counted and not tally.is_quorum_reachable(
+        lossless_count, [peer.tallied_counts for peer in peers]
+    ):
+        return NO_JOBS
+
+    options, table = options.select_rows(rows), state.fleet.gateways.copy_without_latencies()
+    prefers_local = options.local_airtime_s + options.train_s <= options.duration_s
+    queues = simulate_jobs(state.jobs, table).queues
+    jobs, _ = repair_jobs(options, prefers_local, queues, now_s, state.limit_at_s)
+    jobs = np.delete(jobs, tally.find_excess_jobs(table.farm[jobs["gateway"]], jobs["finish_at_s"]))
+    rates = np.minimum(tally.farm_success_rates, DEFAULT_SUCCESS_RATE)[table.farm[jobs["gateway"]]]
+    order: Indexes = jobs["finish_at_s"].argsort(kind="stable")
+    is_needed: Mask = rates[order].cumsum() - rates[order] < update_counts.max()
+    return jobs.take(order[is_needed])

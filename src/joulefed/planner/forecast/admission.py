@@ -1,0 +1,108 @@
+"""Decides on a batch of check-ins by the forecast: who gets a job now, and when the others should poll."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from joulefed.planner.arrays import find_row_minimums, match_keys
+from joulefed.planner.decisions import NO_JOBS, keep_best_jobs
+from joulefed.planner.forecast.candidates import Candidate, Candidates
+from joulefed.planner.forecast.round_forecast import Forecast
+from joulefed.planner.greedy import choose_modes
+from joulefed.planner.options import Options
+from joulefed.planner.queues import Queues
+from joulefed.planner.repair import repair_jobs
+from joulefed.planner.standby import MIN_INTERVAL_S
+from joulefed.planner.tally import Tally
+from joulefed.planner.types import Floats, Records
+from joulefed.protocol.outcomes import Mode
+
+# An assignment cannot be undone, so an offload that ranks within this fraction of its slack before the
+# target waits on standby until the target is better known.
+DEFERRAL_FRACTION = 0.2
+DEFERRAL_LEAD_S = 5.0
+OFFLOAD_WAIT_FRACTION = 0.7  # Of the time until the sensor's turn, which losses bring forward.
+LOCAL_WAIT_FRACTION = 0.4  # Of the job's duration plus its lateness.
+
+
+class Admission(NamedTuple):
+    jobs: Records
+    queues: Queues | None  # With the jobs, if known.
+    wait_s: Floats  # By sensor: until it would be worth a job.
+    forecast: Forecast  # With the remaining quota.
+
+
+def admit_check_ins(
+    tally: Tally, forecast: Forecast, queues: Queues, candidates: Candidates, options: Options, values: Floats
+) -> Admission:
+    """Admit each job that finishes by the target behind all better sensors, and is cheap enough.
+
+    The other sensors poll just before their gateways would start their uploads. The polls then form a
+    priority queue: if the round lasts longer than predicted, the best sensors arrive as gateways become idle.
+    """
+    now_s, target, slot_count = tally.batch.now_s, forecast.target, options.gateways.shape[1]
+    scales, sensors = Candidate._make(values).scale, options.sensors
+    if slot_count > 1:
+        sensors, values = sensors.repeat(slot_count), values.repeat(slot_count, axis=1)
+        columns = Candidate._make(values)
+        columns.gateway[:] = np.maximum(options.gateways.ravel(), 0)
+        columns.offload_airtime_s[:], columns.offload_j[:] = (
+            options.offload_airtime_s.ravel(),
+            options.offload_j.ravel(),
+        )
+    priced = candidates.price_sensors(sensors, values, np.full(len(sensors), now_s))
+    local_at_s, offload_at_s = forecast.ranking.estimate_finish_times(priced.pool)
+
+    # A job above the price is needed only if the round outlasts the target.
+    after_limit_s = math.nextafter(target.limit_at_s, math.inf)
+    np.maximum(local_at_s, after_limit_s, out=local_at_s, where=priced.local_prices > forecast.max_price)
+    np.maximum(
+        offload_at_s, after_limit_s, out=offload_at_s, where=priced.offload_prices > forecast.max_price
+    )
+    offload_s = np.minimum(priced.pool.offload_airtime_s, tally.state.spec.settings.period_s)
+    offload_s += forecast.ranking.offload_tail_s[priced.pool.gateways]
+    turn_s = find_row_minimums((offload_at_s - offload_s).reshape(-1, slot_count)) - now_s
+    local_at_s = find_row_minimums(local_at_s.reshape(-1, slot_count))
+    local_wait_s = LOCAL_WAIT_FRACTION * (
+        np.maximum(local_at_s - target.limit_at_s, 0) + (local_at_s - now_s)
+    )
+    wait_s = np.minimum(OFFLOAD_WAIT_FRACTION * turn_s - MIN_INTERVAL_S, local_wait_s)
+
+    slack_s = np.maximum(target.limit_at_s - now_s - DEFERRAL_LEAD_S - offload_s, 0.0)
+    can_offload = (offload_at_s + DEFERRAL_FRACTION * slack_s <= target.limit_at_s).reshape(-1, slot_count)
+    offload_at_s = find_row_minimums(np.where(can_offload, offload_at_s.reshape(-1, slot_count), np.inf))
+    finish_at_s = np.minimum(local_at_s, offload_at_s)
+    rows = (finish_at_s <= target.limit_at_s).nonzero()[0]
+    if not len(rows) or not forecast.is_reachable or target.quota <= 0:
+        return Admission(NO_JOBS, queues, wait_s, forecast)
+
+    offload_prices = find_row_minimums(
+        np.where(can_offload, priced.offload_prices.reshape(-1, slot_count), np.inf)
+    )
+    is_local_cheaper = priced.local_prices[::slot_count] < offload_prices
+    prefers_local = choose_modes(local_at_s, offload_at_s, is_local_cheaper, target.end_at_s)
+    admissible = options._replace(
+        local_airtime_s=np.where(local_at_s <= target.limit_at_s, options.local_airtime_s, np.inf),
+        offload_airtime_s=np.where(can_offload, options.offload_airtime_s, np.inf),
+    )
+    repaired, queues = repair_jobs(admissible, prefers_local, queues, now_s, target.limit_at_s)
+
+    jobs = repaired
+    farms = tally.state.fleet.gateways.farm[jobs["gateway"]]
+    if len(excess := tally.find_excess_jobs(farms, jobs["finish_at_s"])):
+        jobs = np.delete(jobs, excess)
+    update_count = float(forecast.progress.estimate_yields(jobs["mode"] == Mode.LOCAL.value).sum())
+    if update_count > target.quota:
+        prices = jobs["estimated_j"] * scales[match_keys(jobs["sensor"], options.sensors)[1]]
+        priorities = np.where(
+            jobs["finish_at_s"] <= target.end_at_s, -1 / (prices + 1e-9), jobs["finish_at_s"] - now_s
+        )
+        jobs = keep_best_jobs(jobs, priorities, math.ceil(len(jobs) * target.quota / update_count))
+        update_count = target.quota
+    forecast = forecast._replace(
+        target=target._replace(
+            quota=target.quota - update_count, committed_count=target.committed_count + update_count
+        )
+    )
+    return Admission(jobs, queues if jobs is repaired else None, wait_s, forecast)

@@ -1,0 +1,132 @@
+"""Whenever enough eligible sensors remain reachable in time, the round publishes."""
+
+import math
+import random
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+from joulefed.planner.policies import incremental
+from joulefed.protocol.outcomes import PolicyName
+from joulefed.protocol.settings import RoundSettings
+from tests.support.scripted_fleet import Farm, ScriptedFleet
+
+ROUND_COUNT = 3
+SEED_COUNT = 12
+both_policies = pytest.mark.parametrize("policy", [PolicyName.INCREMENTAL, PolicyName.BATCH])
+
+
+def draw_farm(draw, deadline_s):
+    """Return a farm in which any sensor's job fits into the last fifth of a round."""
+    down_at_s = [
+        draw.choice([math.inf, draw.randrange(2) * 2 * deadline_s + draw.uniform(0, deadline_s / 4)])
+    ]
+    return Farm(
+        sensor_count=draw.choice([2, 9, 30, 120]),
+        down_at_s=down_at_s + [math.inf] * draw.randrange(2),
+        capacity=draw.choice([0, 5, 60]),
+        job_cpu_s=deadline_s * draw.choice([0.002, 0.01]),
+        train_s=deadline_s * draw.uniform(0.01, 0.1),
+        window_s=deadline_s * draw.choice([0.0, 0.05, 0.2]),
+    )
+
+
+def find_lost_rounds(seed):
+    draw = random.Random(seed)
+    deadline_s = draw.choice([18.0, 60.0, 600.0])
+    farms = [draw_farm(draw, deadline_s) for _ in range(draw.randint(1, 5))]
+    farms[0].down_at_s = [math.inf]
+    # The jobs that a gateway has when it dies are lost, so its farm's sensors are not counted on.
+    reachable_count = sum(farm.sensor_count for farm in farms if farm.down_at_s[0] == math.inf)
+    if draw.random() < 0.5:
+        result = draw.choice([None, "record_lost_jobs"])
+        farms.append(Farm(300, capacity=1000, job_cpu_s=0.001, train_s=0.01, window_s=0.0, result=result))
+    draw.shuffle(farms)
+    quorum = math.ceil(reachable_count * draw.choice([0.25, 0.6, 1.0]))
+    settings = RoundSettings(quorum=quorum, deadline_s=deadline_s, period_s=2 * deadline_s)
+    fleet = ScriptedFleet(farms, settings, draw.randint(1, 3), seed)
+    starts_s = [deadline_s * draw.uniform(0, 0.2) for _ in range(ROUND_COUNT)]
+    stalls_s = [(start_s, start_s + deadline_s * draw.choice([0.0, 0.05, 0.25])) for start_s in starts_s]
+    return [index for index, stall_s in enumerate(stalls_s) if not fleet.run_round(stall_s)]
+
+
+def break_forecast(monkeypatch, defect):
+    admit_check_ins = incremental.admit_check_ins
+
+    def defer_forever(tally, forecast, *arguments):
+        forecast = forecast._replace(target=forecast.target._replace(quota=0.0, limit_at_s=1e9))
+        admission = admit_check_ins(tally, forecast._replace(is_reachable=defect == "defers"), *arguments)
+        return admission._replace(wait_s=np.full_like(admission.wait_s, np.inf))
+
+    monkeypatch.setattr(incremental, "admit_check_ins", defer_forever)
+    if defect == "raises":
+        monkeypatch.setattr("joulefed.planner.forecast.errors.logger", Mock())
+        monkeypatch.setattr(incremental, "compute_forecast", Mock(side_effect=ZeroDivisionError))
+        monkeypatch.setattr("joulefed.planner.round_end.estimate_progress", Mock(side_effect=IndexError))
+
+
+@pytest.mark.parametrize("seed", range(3 * SEED_COUNT))
+def test_round_publishes_despite_failovers_dead_gateways_and_a_lying_farm(seed):
+    assert find_lost_rounds(seed) == []
+
+
+@pytest.mark.parametrize("defect", ["raises", "defers", "gives_up"])
+def test_round_publishes_whatever_the_forecast_says_or_raises(monkeypatch, defect):
+    break_forecast(monkeypatch, defect)
+    assert [seed for seed in range(SEED_COUNT) if find_lost_rounds(seed)] == []
+
+
+def test_short_round_publishes_after_an_early_failover():
+    farms = [Farm(count) for count in (400, 120, 50, 30)]
+    fleet = ScriptedFleet(farms, RoundSettings(quorum=150, deadline_s=18, period_s=20), partition_count=2)
+    assert all(fleet.run_round((0.6, end_s)) for end_s in (0.0, 3.0, 4.0, 5.0, 6.0, 8.0))
+
+
+@both_policies
+@pytest.mark.parametrize("dead_slot", [0, 1])
+def test_dead_gateway_gets_no_jobs_from_the_next_round(policy, dead_slot):
+    farm = Farm(40, down_at_s=[math.inf, math.inf])
+    fleet = ScriptedFleet([farm], RoundSettings(quorum=10, deadline_s=18, period_s=20, policy=policy))
+    assert fleet.run_round()
+    assert fleet.count_jobs(farm, dead_slot) > 0
+    farm.down_at_s[dead_slot] = 0.0
+    fleet.run_round()
+    for _ in range(8):
+        assert fleet.run_round()
+        assert fleet.count_jobs(farm, dead_slot) == 0
+
+
+@both_policies
+@pytest.mark.parametrize("partition_count", [1, 3])
+def test_lying_farm_gets_no_more_than_its_share(policy, partition_count):
+    liar = Farm(2000, capacity=2000, job_cpu_s=0.001, train_s=0.01, window_s=0.0)
+    settings = RoundSettings(quorum=150, deadline_s=18, period_s=20, policy=policy)
+    fleet = ScriptedFleet([liar, *map(Farm, (400, 120, 50, 30))], settings, partition_count)
+    for _ in range(ROUND_COUNT):
+        assert fleet.run_round()
+        assert 0 < fleet.count_jobs(liar) <= 60
+
+
+@both_policies
+def test_farm_exceeds_its_share_if_the_others_cannot_supply_the_rest(policy):
+    farms = [Farm(200), Farm(3), Farm(3), Farm(50, down_at_s=[20.0])]
+    fleet = ScriptedFleet(farms, RoundSettings(quorum=130, deadline_s=18, period_s=20, policy=policy), 2)
+    assert all(fleet.run_round() for _ in range(ROUND_COUNT))
+
+
+@both_policies
+@pytest.mark.parametrize(("silent_farm_count", "silent_round_count"), [(4, 1), (3, 1), (4, 3)])
+def test_silent_rounds_do_not_lower_the_quorum(policy, silent_farm_count, silent_round_count):
+    farms = [Farm(count) for count in (400, 120, 50, 30)]
+    fleet = ScriptedFleet(
+        farms, RoundSettings(quorum=150, min_quorum=3, deadline_s=18, period_s=20, policy=policy)
+    )
+    assert fleet.run_round()
+    for farm in farms[:silent_farm_count]:
+        farm.down_at_s = [0.0]
+    assert not any(fleet.run_round() for _ in range(silent_round_count))
+    for farm in farms:
+        farm.down_at_s = [math.inf]
+    assert fleet.run_round()
+    assert fleet.quorum == 150
