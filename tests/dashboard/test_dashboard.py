@@ -2,13 +2,12 @@
 
 import asyncio
 import math
-import shutil
 import subprocess
 import sys
 
 import aiohttp
 import pytest
-from playwright.async_api import async_playwright, expect
+from playwright.async_api import expect
 
 from joulefed.client.operator import OperatorClient
 from joulefed.dashboard.losses import track_losses
@@ -20,27 +19,6 @@ from joulefed.protocol.settings import RoundSettings
 from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
 
 HOSTILE_FARM_ID = "<script>alert(1)</script><img src=x>&#"
-BROWSER = next(filter(None, map(shutil.which, ("chromium", "chromium-browser", "google-chrome"))), None)
-
-
-@pytest.fixture
-async def page():
-    if BROWSER is None:
-        pytest.skip("chromium is not on PATH")
-    expect.set_options(timeout=60_000)
-    async with async_playwright() as playwright:
-        browser = await playwright.chromium.launch(
-            executable_path=BROWSER, args=["--disable-gpu", "--disable-quic"]
-        )
-        page = await browser.new_page()
-        problems = []
-        page.on("pageerror", lambda error: problems.append(error))
-        page.on(
-            "request", lambda request: request.url.startswith("http://127.0.0.1:") or problems.append(request)
-        )
-        yield page
-        await browser.close()
-    assert not problems
 
 
 async def test_page_follows_the_cluster_and_shows_names_as_text(tmp_path, page, monkeypatch):

@@ -1,5 +1,6 @@
 """The forecast as one HTML page without scripts."""
 
+import time
 from html import escape
 
 from joulefed.gateway.forecast.risk import STALE_AGE_S, Forecast, PlotForecast
@@ -10,12 +11,41 @@ body { max-width: 44rem; margin: 1.5rem auto; padding: 0 1rem }
 h1 { font-size: 1.5rem }
 table { width: 100%; border-collapse: collapse; font-variant-numeric: tabular-nums }
 th, td { padding: .5rem .5rem .5rem 0; text-align: left; border-bottom: 1px solid #8885 }
-h1, td:first-child { overflow-wrap: anywhere }
+h1, p, td:first-child { overflow-wrap: anywhere }
+td:not(:first-child, [colspan]) { white-space: nowrap }
 meter { width: min(9rem, 16vw) }
 .stale, .fault { color: #c2570c; font-weight: 600 }
 tr:has(+ .fault) td { border-bottom: 0 }
 .fault td { padding-top: 0; font-size: .9rem }
+tr:has(.stale) meter { filter: grayscale(1) }
+dl { font-size: .9rem }
+dt { font-weight: 600 }
+dd { margin: 0 0 .5rem }
+/* The page reloads every minute. One that is still shown after this delay has missed its reload. */
+#outdated { position: fixed; inset: 0 0 auto; margin: 0; padding: .7rem 1rem; visibility: hidden;
+  color: white; background: #c2410c; animation: show 0s 90s forwards }
+@keyframes show { to { visibility: visible } }
+@media (max-width: 30rem) {
+  table, tbody { display: block }
+  tr { display: grid; grid-template-columns: 3fr 3fr 2fr }
+  tr > :first-child, td[colspan] { grid-column: 1 / -1 }
+  tr > :first-child:not([colspan]) { padding-bottom: 0; border: 0; font-weight: 600 }
+  th:first-child { display: none }
+}
 """
+_RISK_DEFINITION = (
+    "The model's probability that scouting would find the problem now, given the plot's recent readings. "
+    "It uses no weather forecast. The bar is green below 20%, and red above 50%."
+)
+_PREDICTION_DEFINITION = "What the model expects an observation to show now, given the recent readings."
+_DEFINITIONS = {
+    "Age": (
+        f"The time since the last readings. After {STALE_AGE_S // 3600} hours the value is stale: it "
+        "describes that earlier time, so check the plot's sensors."
+    ),
+    "Sensors": "The number of sensors in the plot's mean. Faulty and silent ones are left out.",
+    "Model version": "It rises each time that the farms have trained the model together.",
+}
 
 
 def render_forecast_page(farm_id: str, forecast: Forecast, is_probability: bool) -> str:
@@ -26,6 +56,10 @@ def render_forecast_page(farm_id: str, forecast: Forecast, is_probability: bool)
     if version == 0:
         summary += " No round has trained it yet."
     rows = "\n".join(_render_row(plot, is_probability) + _render_faults(plot) for plot in forecast.plots)
+    value_name = "Risk" if is_probability else "Prediction"
+    definitions = {value_name: _RISK_DEFINITION if is_probability else _PREDICTION_DEFINITION, **_DEFINITIONS}
+    terms = "\n".join(f"<dt>{term}<dd>{text}" for term, text in definitions.items())
+    computed_at = time.strftime("%Y-%m-%d %H:%M %Z", time.localtime(forecast.unix_time_s))
     return f"""<!doctype html>
 <html lang="en">
 <meta charset="utf-8">
@@ -33,12 +67,16 @@ def render_forecast_page(farm_id: str, forecast: Forecast, is_probability: bool)
 <meta http-equiv="refresh" content="60">
 <title>{title}</title>
 <style>{_STYLE}</style>
+<p id="outdated" role="alert">This page is out of date: the gateway does not answer.</p>
 <h1>{title}</h1>
-<p>{summary} <a href="forecast.json">JSON</a></p>
+<p>As of {computed_at}. {summary} <a href="forecast.json">JSON</a></p>
 <table>
-<tr><th>Plot<th>{"Risk" if is_probability else "Prediction"}<th>Age<th>Sensors</tr>
+<tr><th>Plot<th>{value_name}<th>Age<th>Sensors</tr>
 {rows or '<tr><td colspan="4">No sensor is enrolled.</tr>'}
 </table>
+<dl>
+{terms}
+</dl>
 </html>
 """
 

@@ -16,6 +16,7 @@ from joulefed.learning.blocks import BLOCK_DTYPE
 from joulefed.learning.plausibility import screen_readings
 from joulefed.learning.series import Readings
 from joulefed.learning.trainer import Trainer, TrainerError
+from joulefed.protocol.ordering import compute_natural_key
 
 STALE_AGE_S = 3 * 3600
 MAX_FAILURE_DURATION_S = (
@@ -81,7 +82,9 @@ def compute_forecast(
             failure_duration_s += time.monotonic() - start_s
             cause = str(error) if isinstance(error, TrainerError) else f"the trainer failed: {error!r}"
             plots.append(PlotForecast(plot_id, error=cause))
-    plots.sort(key=lambda plot: (math.inf if plot.risk is None else -plot.risk, plot.plot_id))
+    plots.sort(
+        key=lambda plot: (math.inf if plot.risk is None else -plot.risk, compute_natural_key(plot.plot_id))
+    )
     return Forecast(now_s, model.version if model else None, plots)
 
 

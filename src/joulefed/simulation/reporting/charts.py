@@ -9,12 +9,14 @@ TEXT_COLOR = "#1f2933"
 GRID_COLOR = "#e1e5ea"
 BAR_ROW_HEIGHT = 24
 TITLE_HEIGHT = 28
+LEGEND_ITEM_WIDTH, LEGEND_ROW_HEIGHT = 112, 18
 
 
 @dataclass(frozen=True, slots=True)
 class Line:
     name: str
     color: str
+    dash_array: str
     values: Sequence[float | None]  # None leaves a gap.
 
 
@@ -44,7 +46,9 @@ def draw_line_chart(
     title: str, x_label: str, first_x: int, lines: Sequence[Line], width: int, height: int
 ) -> str:
     """Draw `lines` against consecutive integers from `first_x`, with a legend."""
-    left, right, top, bottom = 40, width - 12, TITLE_HEIGHT + 6, height - 40
+    column_count = width // LEGEND_ITEM_WIDTH
+    top = TITLE_HEIGHT + LEGEND_ROW_HEIGHT * math.ceil(len(lines) / column_count) + 6
+    left, right, bottom = 40, width - 12, height - 40
     ticks = choose_ticks(max((value or 0.0 for line in lines for value in line.values), default=0.0))
     last_index = max(2, *(len(line.values) for line in lines)) - 1
     x_scale, y_scale = (right - left) / last_index, (bottom - top) / ticks[-1]
@@ -61,8 +65,9 @@ def draw_line_chart(
     for tick in choose_ticks(max(first_x + last_index, 6)):
         if 0 <= tick - first_x <= last_index:
             parts.append(draw_text(left + (tick - first_x) * x_scale, bottom + 16, f"{tick:g}", "middle"))
-    legend_x = right - sum(36 + 7 * len(line.name) for line in lines)
-    for line in lines:
+    for line_index, line in enumerate(lines):
+        row, column = divmod(line_index, column_count)
+        legend_x, legend_y = LEGEND_ITEM_WIDTH * column, TITLE_HEIGHT + LEGEND_ROW_HEIGHT * row + 2
         path, command = [], "M"
         for index, value in enumerate(line.values):
             if value is not None:
@@ -72,11 +77,10 @@ def draw_line_chart(
                     parts.append(f'<circle cx="{x:.1f}" cy="{y:.1f}" r="2.5" fill="{line.color}"/>')
             command = "M" if value is None else "L"
         parts += (
-            f'<path d="{"".join(path)}M{legend_x + 10} 10h14" fill="none" stroke="{line.color}" '
-            'stroke-width="2" stroke-linecap="round" stroke-linejoin="round"/>',
-            draw_text(legend_x + 30, 14, line.name),
+            f'<path d="{"".join(path)}M{legend_x} {legend_y}h24" fill="none" stroke="{line.color}" '
+            f'stroke-width="2" stroke-dasharray="{line.dash_array}" stroke-linejoin="round"/>',
+            draw_text(legend_x + 30, legend_y + 4, line.name),
         )
-        legend_x += 36 + 7 * len(line.name)
     return "".join(parts)
 
 

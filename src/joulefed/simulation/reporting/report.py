@@ -8,21 +8,31 @@ from joulefed.simulation.experiment import Run
 from joulefed.simulation.reporting import charts
 from joulefed.simulation.reporting.bounds import Bounds
 from joulefed.simulation.reporting.summary import MEASURE_FORMATS, format_measure, format_measure_rows
+from joulefed.simulation.reporting.terms import POLICY_DEFINITIONS, TERM_DEFINITIONS
 from joulefed.simulation.world.model import World
 
-# The Okabe-Ito palette, which stays distinguishable with colour-vision deficiency.
-POLICY_COLORS = dict(zip(PolicyName, ("#0072b2", "#e69f00", "#cc79a7", "#009e73", "#d55e00"), strict=True))
+# One hue each from the Okabe-Ito palette for colour-vision deficiency. Dashes keep coinciding lines visible.
+POLICY_COLORS = dict(zip(PolicyName, ("#0072b2", "#e69f00", "#cc79a7", "#009e73", "#333333"), strict=True))
+POLICY_DASH_ARRAYS = dict(zip(PolicyName, ("none", "8 3", "2 3", "8 3 2 3", "4 4"), strict=True))
 BAR_MEASURES = (
     ("round_delay_p99_s", "energy_per_update_j", "daily_coverage"),
     ("published_count", "job_brownout_count", "max_gateway_job_count"),
 )
-WIDTH, MARGIN, LINE_CHART_HEIGHT = 900, 16, 270
-STYLE = (
-    "body{font:15px system-ui,sans-serif;color:#1f2933;max-width:960px;margin:2rem auto;padding:0 1rem}"
-    "table{border-collapse:collapse;width:100%;font-variant-numeric:tabular-nums}"
-    "td,th{text-align:right;padding:.3rem .6rem;border-bottom:1px solid #e1e5ea}"
-    "td:first-child,th:first-child{text-align:left}"
-)
+WIDTH, NARROW_WIDTH, BAR_CHART_WIDTH, MARGIN, LINE_CHART_HEIGHT = 900, 350, 300, 16, 290
+STYLE = """
+body { font: 15px/1.4 system-ui, sans-serif; max-width: 960px; margin: 2rem auto; padding: 0 1rem }
+h1 { overflow-wrap: anywhere }
+svg { display: block; margin-bottom: 1rem }
+.bars { display: grid; grid-template-columns: repeat(auto-fit, minmax(270px, 1fr)) }
+.scroll { overflow-x: auto }
+table { border-collapse: collapse; width: 100%; font-variant-numeric: tabular-nums }
+td, th { text-align: right; padding: .3rem .6rem; border-bottom: 1px solid #e1e5ea }
+tr > :first-child { text-align: left; min-width: 8rem; position: sticky; left: 0; background: white }
+dt { font-weight: 600 }
+dd { margin: 0 0 .5rem }
+@media (width > 640px) { .narrow { display: none } }
+@media (width <= 640px) { .wide { display: none } }
+"""
 
 
 def describe_world(world: World) -> str:
@@ -52,38 +62,14 @@ def format_table(runs: Sequence[Run]) -> tuple[list[str], list[list[str]]]:
 
 def render_figure(runs: Sequence[Run]) -> str:
     """Return an SVG document with each round's delay, the loss if trained, and the main measures."""
-
-    def draw_lines(title: str, x_label: str, first_x: int, series: Sequence[Sequence[float | None]]) -> str:
-        lines = [
-            charts.Line(run.policy, POLICY_COLORS[run.policy], values)
-            for run, values in zip(runs, series, strict=True)
-        ]
-        return charts.draw_line_chart(title, x_label, first_x, lines, WIDTH, LINE_CHART_HEIGHT)
-
-    delays_s = [[entry.round_delay_s for entry in run.rounds] for run in runs]
-    line_charts = [draw_lines("round delay (s); a gap is an abandoned round", "round", 1, delays_s)]
-    if runs[0].losses:
-        line_charts.append(draw_lines("held-out loss", "version", 0, [run.losses for run in runs]))
     panels, y = [], MARGIN
-    for chart in line_charts:
+    for chart in _draw_line_charts(runs, WIDTH).values():
         panels.append((MARGIN, y, chart))
         y += LINE_CHART_HEIGHT + MARGIN
     for keys in BAR_MEASURES:
-        width = WIDTH // len(keys)
         for column, key in enumerate(keys):
-            bars = [
-                charts.Bar(
-                    run.policy,
-                    POLICY_COLORS[run.policy],
-                    getattr(run.measures, key),
-                    format_measure(run.measures, key),
-                )
-                for run in runs
-            ]
-            panels.append(
-                (MARGIN + column * width, y, charts.draw_bar_chart(MEASURE_FORMATS[key][0], bars, width))
-            )
-        y += charts.TITLE_HEIGHT + charts.BAR_ROW_HEIGHT * len(runs) + MARGIN
+            panels.append((MARGIN + column * BAR_CHART_WIDTH, y, _draw_measure(runs, key)))
+        y += _compute_bar_chart_height(runs) + MARGIN
     return charts.draw_figure("Simulated delay, energy and coverage by policy", panels, WIDTH + 2 * MARGIN, y)
 
 
@@ -91,13 +77,70 @@ def render_page(name: str, world: World, runs: Sequence[Run], bounds: Bounds) ->
     """Return an HTML document, with no external resources, about the `runs` of the scenario `name`."""
     header, rows = format_table(runs)
     table = _render_row("th", header) + "".join(_render_row("td", row) for row in rows)
+    definitions = TERM_DEFINITIONS | {run.policy.value: POLICY_DEFINITIONS[run.policy] for run in runs}
+    terms = "".join(f"<dt>{escape(term)}</dt><dd>{escape(text)}</dd>\n" for term, text in definitions.items())
     return (
         '<!doctype html>\n<html lang="en"><head><meta charset="utf-8">'
         '<meta name="viewport" content="width=device-width, initial-scale=1">'
         f"<title>joulefed: {escape(name)}</title><style>{STYLE}</style></head><body>\n"
-        f"<h1>{escape(name)}</h1><p>{escape(describe_world(world))}.</p>\n{render_figure(runs)}"
-        f"<table>{table}</table><p>{escape(describe_bounds(bounds))}</p></body></html>\n"
+        f"<h1>{escape(name)}</h1><p>{escape(describe_world(world))}. "
+        f'The <a href="#terms">terms</a> are explained below.</p>\n{_render_charts(runs)}'
+        f'<div class="scroll"><table>{table}</table></div><p>{escape(describe_bounds(bounds))}</p>\n'
+        f'<h2 id="terms">Terms</h2><dl>{terms}</dl></body></html>\n'
     )
+
+
+def _render_charts(runs: Sequence[Run]) -> str:
+    """Return each chart as its own image, so that a narrow screen can rearrange them."""
+    images = {
+        style: [
+            charts.draw_figure(title, [(0, 0, chart)], width, LINE_CHART_HEIGHT)
+            for title, chart in _draw_line_charts(runs, width).items()
+        ]
+        for style, width in (("wide", WIDTH), ("narrow", NARROW_WIDTH))
+    }
+    size = (BAR_CHART_WIDTH, _compute_bar_chart_height(runs))
+    images["bars"] = [
+        charts.draw_figure(MEASURE_FORMATS[key][0], [(0, 0, _draw_measure(runs, key))], *size)
+        for keys in BAR_MEASURES
+        for key in keys
+    ]
+    return "".join(f'<div class="{style}">{"".join(items)}</div>' for style, items in images.items())
+
+
+def _draw_line_charts(runs: Sequence[Run], width: int) -> dict[str, str]:
+    """Return the charts by title."""
+    drawn = {}
+
+    def draw_lines(title: str, x_label: str, first_x: int, series: Sequence[Sequence[float | None]]) -> None:
+        lines = [
+            charts.Line(run.policy, POLICY_COLORS[run.policy], POLICY_DASH_ARRAYS[run.policy], values)
+            for run, values in zip(runs, series, strict=True)
+        ]
+        drawn[title] = charts.draw_line_chart(title, x_label, first_x, lines, width, LINE_CHART_HEIGHT)
+
+    delays_s = [[entry.round_delay_s for entry in run.rounds] for run in runs]
+    draw_lines("round delay (s); a gap is an abandoned round", "round", 1, delays_s)
+    if runs[0].losses:
+        draw_lines("held-out loss", "version", 0, [run.losses for run in runs])
+    return drawn
+
+
+def _draw_measure(runs: Sequence[Run], key: str) -> str:
+    bars = [
+        charts.Bar(
+            run.policy,
+            POLICY_COLORS[run.policy],
+            getattr(run.measures, key),
+            format_measure(run.measures, key),
+        )
+        for run in runs
+    ]
+    return charts.draw_bar_chart(MEASURE_FORMATS[key][0], bars, BAR_CHART_WIDTH)
+
+
+def _compute_bar_chart_height(runs: Sequence[Run]) -> int:
+    return charts.TITLE_HEIGHT + charts.BAR_ROW_HEIGHT * len(runs)
 
 
 def _render_row(tag: str, cells: Sequence[str]) -> str:

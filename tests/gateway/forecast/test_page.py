@@ -1,0 +1,36 @@
+"""The forecast page in a real browser."""
+
+from playwright.async_api import expect
+
+from joulefed.gateway.forecast.page import render_forecast_page
+from joulefed.gateway.forecast.risk import Forecast, PlotForecast, SensorFault
+from tests.support.browser import check_page_fits_phone
+
+FAULT = SensorFault("70B3D57ED0000101", "temperature_c=-999 is outside -50 to 60", is_excluded=True)
+PLOTS = [
+    PlotForecast("Gewürztraminerterrassen", 0.62, 240, 5, (FAULT,)),
+    PlotForecast("dead sensor", 0.05, 5 * 86400, 1),
+    PlotForecast("x" * 64),
+]
+COUNT_LINES = """(cell) => {
+    const range = document.createRange();
+    range.selectNodeContents(cell);
+    return range.getClientRects().length;
+}"""
+
+
+async def test_page_fits_a_phone_defines_its_terms_and_marks_old_data(page, tmp_path):
+    await page.set_content(
+        render_forecast_page("hillside", Forecast(1751300000, 12, PLOTS), is_probability=True)
+    )
+    await check_page_fits_phone(page, tmp_path / "forecast.png")
+    assert await page.get_by_text(PLOTS[0].plot_id).evaluate(COUNT_LINES) == 1
+    await expect(page.locator("dt")).to_contain_text(["Risk", "Age", "Sensors"])
+    await expect(page.locator("tr", has_text="dead sensor").locator("meter")).to_have_css(
+        "filter", "grayscale(1)"
+    )
+
+    await expect(page.get_by_text("out of date")).to_be_hidden()
+    await page.evaluate("document.getAnimations().forEach((animation) => { animation.currentTime = 120000 })")
+    await expect(page.get_by_text("out of date")).to_be_in_viewport()
+    await expect(page.get_by_text("out of date")).to_be_visible()
