@@ -156,6 +156,10 @@ async def test_replica_finishes_the_round_that_the_release_opened(release_direct
         assert isinstance(await gateway.send_request(load_message("unsent_batch")), messages.Accepted)
         await wait_for_phase(gateway, RoundPhase.PUBLISHED)
         np.testing.assert_allclose((await operator.fetch_model(4))[1][0], 0.5, rtol=1e-6)
+        while (await operator.list_rounds(1))[0].kind != "cleanup":
+            await asyncio.sleep(0.02)
+        (_, old), (_, cleaned) = await operator.fetch_model(4), await operator.fetch_model(5)
+        assert (cleaned[0] == old[0]).all() and old[1:].any() and not cleaned[1:].any()
         report = await audit_cluster(cluster.client_config)
         assert (report.update_count, report.violations) == (6, [])
         assert (await write_backup(operator, release_directory / "backup")).round.version >= 4

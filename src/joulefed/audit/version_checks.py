@@ -7,6 +7,7 @@ from joulefed.coordinator.log.formats import BlobReader, RoundRecord
 from joulefed.coordinator.log.history import find_record, read_model
 from joulefed.coordinator.log.records import View
 from joulefed.coordinator.log.replay import sum_segments
+from joulefed.learning.disease import clear_correction_blocks
 from joulefed.protocol.operator import RoundKind
 from joulefed.protocol.outcomes import RoundPhase
 
@@ -50,6 +51,8 @@ async def _matches_recomputation(
         return True  # The operator has deleted the weights that the recomputation needs.
     accumulator = await sum_segments(read_blob, updates.segments, view.control.model.layout)
     expected = accumulator.compute_version((await read_model(read_blob, base.model)).get_weights())
+    if record.summary.has_cleared_blocks:
+        expected = clear_correction_blocks(expected)
     model = await read_model(read_blob, record.model)
     is_equal = np.allclose(model.get_weights(), expected, rtol=RELATIVE_TOLERANCE, atol=ABSOLUTE_TOLERANCE)
     return is_equal and model.version == record.summary.version

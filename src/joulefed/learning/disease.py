@@ -154,3 +154,10 @@ def create_trainer(layout: ModelLayout) -> Trainer:
 def has_built_in_slices(settings: ModelSettings) -> bool:
     """Return whether the trainer chooses slices as this one does, which had plot blocks in release 0.1.0."""
     return getattr(load_trainer(settings).choose_blocks, "__func__", None) is DiseaseTrainer.choose_blocks
+
+
+def clear_correction_blocks(weights: Values) -> Values:
+    """Return `weights` with only block 0. Hashes hide which others are a plot's; the rest train again."""
+    cleared = np.zeros_like(weights)
+    cleared[0] = weights[0]
+    return cleared

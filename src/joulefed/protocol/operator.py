@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Meta
 
 from joulefed.protocol.fields import Counter, Name, NonNegative
-from joulefed.protocol.outcomes import RoundPhase
+from joulefed.protocol.outcomes import LabelPolicy, RoundPhase
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 
 MAX_ROUNDS_PER_PAGE = 1000
@@ -78,6 +78,7 @@ class RoundKind(StrEnum):
     TRAINING = "training"
     ROLLBACK = "rollback"
     RESTORE = "restore"
+    CLEANUP = "cleanup"  # Removes the plot and farm blocks of release 0.1.0.
 
 
 class AbandonReason(StrEnum):
@@ -105,6 +106,7 @@ class RoundSummary(Result, frozen=True, kw_only=True):
     is_deadline_missed: bool = False
     abandon_reason: AbandonReason | None = None
     source_version: int | None = None  # The version that a rollback or a restore republished.
+    has_cleared_blocks: bool = False  # Only block 0 of `source_version` was republished.
 
 
 class RoundHistory(Result, frozen=True):
@@ -156,6 +158,8 @@ class GatewayLoad(Result, frozen=True):
     gateway_id: str
     capacity: int
     job_count: int  # Offloaded jobs of the current or last round.
+    label_policy: LabelPolicy | None = None
+    is_outdated: bool = False  # It runs release 0.1.0, whose updates reveal its scouting results.
 
 
 class FarmStatus(Result, frozen=True):

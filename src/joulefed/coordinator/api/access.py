@@ -7,6 +7,7 @@ from aiohttp import web
 
 from joulefed.protocol.endpoints import GATEWAY_PATH
 from joulefed.protocol.identity import Identity, Role
+from joulefed.storage.refs import LOG_KINDS
 from joulefed.tls import parse_identity
 
 PEER_PATH_PREFIX = "/v1/peer/"
@@ -43,6 +44,10 @@ class AccessControl:
             request.method, resource.canonical
         ):
             raise AccessDeniedError(f"role {identity.role} may not {request.method} {resource.canonical}")
+        if identity.role is Role.READ_ONLY and not LOG_KINDS.isdisjoint(request.query.getall("kind", ())):
+            raise AccessDeniedError(
+                f"role {identity.role} may not read the log, which has the farms' update sums"
+            )
         return identity
 
     def authorize_stream(self, transport: asyncio.Transport) -> Identity:

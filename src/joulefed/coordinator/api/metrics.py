@@ -1,4 +1,4 @@
-"""Prometheus metrics of one worker. No metric has a label per sensor, gateway or farm."""
+"""Prometheus metrics of one worker. The number of series does not grow with the fleet."""
 
 import shutil
 from collections.abc import Iterable, Iterator, Sequence
@@ -32,7 +32,10 @@ _RETRIES = _create_counter(
     "joulefed_retried_requests", "Gateway requests that were told to retry.", "cause", RetryCause
 )
 
-Sample = tuple[str, str, float]  # Name without the prefix, help text, value.
+MAX_SERIES_COUNT = 20  # Per metric that names farms or gateways.
+
+# Name without the prefix, help text, and either a value or the labels of each series whose value is 1.
+Sample = tuple[str, str, float | list[dict[str, str]]]
 
 
 def count_failure(reply: Retry | Rejected | Refused) -> None:
@@ -56,7 +59,14 @@ def sample_worker(
     gateways = [gateway for farm in farms or () for gateway in farm.gateways]
     silent_count = sum(farm.is_silent for farm in farms or ())
     full_count = sum(gateway.job_count >= gateway.capacity > 0 for gateway in gateways)
+    outdated = [
+        {"farm": farm.farm_id, "gateway": gateway.gateway_id}
+        for farm in farms or ()
+        for gateway in farm.gateways
+        if gateway.is_outdated
+    ]
     return [
+        ("outdated_gateway", "An owned gateway that sends plot blocks and trains on true labels.", outdated),
         ("partition_owned", "1 if this worker owns its partition.", farms is not None),
         ("metadata_age_seconds", "Time since this worker last reached the metadata store.", view_age_s),
         ("disk_free_ratio", "Free fraction of the data directory's file system.", disk.free / disk.total),
@@ -99,7 +109,13 @@ class _Gauges(Collector):
 
     def collect(self) -> Iterator[GaugeMetricFamily]:
         for name, documentation, value in self.samples:
-            yield GaugeMetricFamily(f"joulefed_{name}", documentation, value)
+            family = GaugeMetricFamily(f"joulefed_{name}", documentation)
+            if isinstance(value, list):
+                for labels in value[:MAX_SERIES_COUNT]:
+                    family.add_sample(family.name, labels, 1)
+            else:
+                family.add_metric([], value)
+            yield family
 
 
 def render_metrics(samples: Sequence[Sample]) -> bytes:

@@ -10,8 +10,9 @@ from numpy.typing import NDArray
 
 from joulefed.coordinator.log.records import LogPosition, Stored
 from joulefed.planner.types import DECISION_DTYPE, REPORT_DTYPE, Plan, Records, Reports, RoundSpec
-from joulefed.protocol.messages import Batch, GatewayProfile, Receipt, Row, SensorProfile
+from joulefed.protocol.messages import Batch, GatewayProfile, Receipt, Row, Scores, SensorProfile
 from joulefed.protocol.operator import RoundSummary
+from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.protocol.settings import ModelLayout, RoundSettings
 from joulefed.storage.refs import BlobRef
 
@@ -39,6 +40,13 @@ class GatewayEntry(Row, frozen=True):
     sequence: int  # Of the connection's newest declaration; -1 before its first.
     profile: GatewayProfile | None
     protocol_version: int = 1  # Of the newest `Connect`.
+    label_policy: LabelPolicy | None = None
+    scores: Scores | None = None
+
+    @property
+    def is_outdated(self) -> bool:
+        """Whether the gateway runs release 0.1.0, whose updates reveal its scouting results."""
+        return self.label_policy is None and self.profile is not None
 
 
 class SensorEntry(Row, frozen=True):

@@ -1,5 +1,6 @@
 """Ending a round: store its model and record on a majority, then swap `round`."""
 
+import asyncio
 import time
 from collections.abc import Sequence
 
@@ -11,6 +12,7 @@ from joulefed.coordinator.log.formats import Model
 from joulefed.coordinator.log.history import build_record, find_model, read_model
 from joulefed.coordinator.log.records import ROUND_KEY, RoundEntry, View, encode_stored
 from joulefed.coordinator.worker.views import ViewTracker
+from joulefed.learning.disease import clear_correction_blocks, has_built_in_slices
 from joulefed.protocol.operator import RoundKind, RoundSummary
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.storage.metadata import EPOCH_KEY
@@ -50,8 +52,22 @@ class Publisher:
         expected = view.select_revisions(ROUND_KEY, EPOCH_KEY)
         return await self._tracker.swap_values(expected, {ROUND_KEY: ended}) is not None
 
-    async def republish_version(self, view: View, version: int) -> bool:
-        """Publish the weights of `version` as the next version, in a round of its own without updates."""
+    async def publish_cleanup(self, view: View) -> None:
+        """Republish the newest version without the plot and farm blocks of release 0.1.0, if it has any."""
+        entry = replace(view.round, outdated_gateway_count=view.count_outdated_gateways())
+        if await asyncio.to_thread(has_built_in_slices, view.control.model):
+            entry = replace(entry, cleanup_round_id=entry.round_id + 1)
+            weights = (await read_model(self._blobs.read_blob, entry.model)).get_weights()
+            if not np.array_equal(weights, clear_correction_blocks(weights)):
+                await self.republish_version(replace(view, round=entry), entry.version, RoundKind.CLEANUP)
+                return
+        await self._tracker.swap_values(view.select_revisions(ROUND_KEY), {ROUND_KEY: entry})
+
+    async def republish_version(self, view: View, version: int, kind: RoundKind = RoundKind.ROLLBACK) -> bool:
+        """Publish the weights of `version` as the next version, in a round of its own without updates.
+
+        The blocks that a cleanup has removed stay removed.
+        """
         assert view.round.has_ended
         source = await read_model(
             self._blobs.read_blob, await find_model(self._blobs.read_blob, view, version)
@@ -67,11 +83,15 @@ class Publisher:
         )
         summary = RoundSummary(
             round_id=entry.round_id,
-            kind=RoundKind.ROLLBACK,
+            kind=kind,
             phase=RoundPhase.PUBLISHED,
             version=entry.version + 1,
             opened_unix_s=entry.opened_unix_s,
             source_version=version,
+            has_cleared_blocks=source.round_id < entry.cleanup_round_id,
         )
-        model = await self.store_model(view, entry.round_id, source.get_weights())
+        weights = source.get_weights()
+        if summary.has_cleared_blocks:
+            weights = clear_correction_blocks(weights)
+        model = await self.store_model(view, entry.round_id, weights)
         return await self.commit_outcome(view, entry, summary, model)

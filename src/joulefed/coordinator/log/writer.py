@@ -117,6 +117,7 @@ class LogWriter:
             outlook=partition.planner.get_outlook(self._tracker.clock.get_time()),
             sensor_count=partition.registry.sensor_count,
             gateway_count=partition.registry.gateway_count,
+            outdated_gateway_count=partition.registry.count_outdated_gateways(),
         )
         expected = {self._key: self._head_revision}
         if view is not None:

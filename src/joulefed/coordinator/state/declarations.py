@@ -66,7 +66,13 @@ class Declarations:
             detail = f"connection_number={request.connection_number} is not the gateway's newest"
             return Rejected(ErrorCode.STALE_CONNECTION, detail)
         if request.sequence > entry.sequence:
-            entry = replace(entry, sequence=request.sequence, profile=request.profile)
+            entry = replace(
+                entry,
+                sequence=request.sequence,
+                profile=request.profile,
+                label_policy=request.label_policy,
+                scores=request.scores,
+            )
             self.gateways[sender.farm_id, sender.name] = entry
         return Declared(self._status)
 

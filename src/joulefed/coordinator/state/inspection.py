@@ -33,7 +33,11 @@ def summarize_farms(partition: Partition, settings: RoundSettings, now_s: float)
         silent_s = max(now_s - max(times_s), 0.0) if times_s else None
         loads = [
             GatewayLoad(
-                name, item.entry.profile.capacity if item.entry.profile else 0, job_counts[item.index]
+                name,
+                item.entry.profile.capacity if item.entry.profile else 0,
+                job_counts[item.index],
+                item.entry.label_policy,
+                item.entry.is_outdated,
             )
             for name, item in farm.gateways.items()
         ]

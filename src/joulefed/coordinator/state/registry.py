@@ -47,6 +47,11 @@ class Registry(msgspec.Struct):
     def sensor_count(self) -> int:
         return len(self.profile_orders)
 
+    def count_outdated_gateways(self) -> int:
+        return sum(
+            gateway.entry.is_outdated for farm in self.farms.values() for gateway in farm.gateways.values()
+        )
+
     def find_gateway(self, farm_id: str, gateway_id: str) -> RegisteredGateway | None:
         farm = self.farms.get(farm_id)
         return None if farm is None else farm.gateways.get(gateway_id)

@@ -37,7 +37,9 @@ class Leader:
         tracker = self._tracker
         while True:
             view, now_s = tracker.view, tracker.clock.get_time()
-            if rounds.is_opening_due(view, now_s):
+            if rounds.is_cleanup_due(view):
+                await self._publisher.publish_cleanup(view)
+            elif rounds.is_opening_due(view, now_s):
                 # Comparing `control` makes a pause final as soon as its swap succeeds.
                 expected = view.select_revisions(ROUND_KEY, CONTROL_KEY)
                 await tracker.swap_values(expected, {ROUND_KEY: rounds.open_round(view, now_s, time.time())})

@@ -58,3 +58,10 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of replica {{ $labels.replica }} expires within 60 days."
+      - alert: JoulefedGatewayOutdated
+        expr: max by (farm, gateway) (joulefed_outdated_gateway) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Gateway {{ $labels.gateway }} of farm {{ $labels.farm }} still sends plot blocks and updates that
+            reveal its scouting results.
