@@ -21,7 +21,11 @@ class ModelSource(NamedTuple):
     settings: ModelSettings
     model: CachedModel
     sensors: tuple[SensorRecord, ...] = ()
-    farm_id: str | None = None
+    gateway: GatewayConfig | None = None
+
+    @property
+    def farm_id(self) -> str | None:
+        return self.gateway.farm_id if self.gateway else None
 
 
 def load_model_source(config_path: Path | None, model_path: Path | None, trainer: str | None) -> ModelSource:
@@ -50,7 +54,8 @@ def _load_gateway_source(config_path: Path, model_path: Path | None) -> ModelSou
     if model is None:
         raise InputError(f"{gateway.data_directory} holds no model yet: run the gateway, or pass --model")
     with FarmStore(gateway.data_directory) as store:
-        return ModelSource(gateway.model, model, tuple(store.list_sensors()), gateway.farm_id)
+        store.remove_plot_blocks(gateway.model)
+        return ModelSource(gateway.model, model, tuple(store.list_sensors()), gateway)
 
 
 def _load_cluster_source(config_path: Path, model_path: Path | None) -> ModelSource:

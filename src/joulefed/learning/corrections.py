@@ -18,7 +18,8 @@ class SensorExamples(NamedTuple):
     observations: Observations
 
 
-PlotExamples = Mapping[str, Sequence[SensorExamples]]  # By plot id. A plot can have none.
+UNSCOUTED_PLOT_ID = ""  # Stands for every plot without examples, which gets only the farm's correction.
+PlotExamples = Mapping[str, Sequence[SensorExamples]]  # By plot id.
 Corrections = Mapping[str, Values]  # By plot id: float32 (block_size,), which includes the farm's part.
 
 
@@ -34,8 +35,9 @@ def fit_corrections(trainer: Trainer, plots: PlotExamples, block_size: int) -> C
     return corrections
 
 
-def apply_correction(model_slice: ModelSlice, correction: Values | None) -> ModelSlice:
-    """Return `model_slice` with `correction` added to its first block."""
+def apply_correction(model_slice: ModelSlice, corrections: Corrections, plot_id: str) -> ModelSlice:
+    """Return `model_slice` with the correction of `plot_id` added to its first block."""
+    correction = corrections.get(plot_id, corrections.get(UNSCOUTED_PLOT_ID))
     if correction is None:
         return model_slice
     values = model_slice.values.copy()

@@ -13,14 +13,16 @@ NEWEST_COUNT = 4
 _GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
 
 
-def choose_sample(history_count: int, sensor_id: str, round_id: int) -> NDArray[np.int64]:
-    """Return at most MAX_OBSERVATION_COUNT increasing indexes of a history that is sorted by time.
+def choose_sample(
+    history_count: int, sensor_id: str, round_id: int, max_count: int = MAX_OBSERVATION_COUNT
+) -> NDArray[np.int64]:
+    """Return at most `max_count` increasing indexes of a history that is sorted by time.
 
     Those before the newest are evenly spaced, at an offset that differs by round and sensor.
     """
-    if history_count <= MAX_OBSERVATION_COUNT:
+    if history_count <= max_count:
         return np.arange(history_count)
-    older_count, sample_count = history_count - NEWEST_COUNT, MAX_OBSERVATION_COUNT - NEWEST_COUNT
+    older_count, sample_count = history_count - NEWEST_COUNT, max_count - NEWEST_COUNT
     offset = int((round_id + zlib.crc32(sensor_id.encode())) * _GOLDEN_RATIO % 1 * older_count)
     sampled = (offset + np.arange(sample_count) * older_count) // sample_count
     return np.append(sampled, older_count + np.arange(NEWEST_COUNT))

@@ -12,12 +12,13 @@ ARGUMENTS = ("model", "predict", "readings.csv")
 
 @pytest.fixture(autouse=True)
 def create_files(run_command):
-    """Create a model whose risk is 0.75 with block 0 alone, and 0.9 with any three other blocks."""
+    """Create a model whose risk is 0.75 with block 0 alone, and 0.9 with a variety's block."""
     weights = np.zeros((2048, 256), np.float32)
-    weights[:, 0] = math.log(3) / math.sqrt(3)
-    weights[0, 0] = math.log(3)
+    weights[:, 0] = math.log(3)
     save_model(Path("model.npz"), weights, 7)
-    Path("sensors.csv").write_text("sensor_id,plot_id\ns,north\nshort,south\n")
+    Path("sensors.csv").write_text(
+        "sensor_id,plot_id,farm_id,variety\ns,north,farm,Merlot\nshort,south,farm,\nx,north,other,Merlot\n"
+    )
     run_command("sensor", "import", "sensors.csv")
     rows = [f"{name},2025-06-30 {hour}:00,20,95" for name in ("s", "unknown") for hour in range(24)]
     header = "sensor_id,time,temperature_c,humidity_percent"
@@ -32,6 +33,14 @@ def test_gateway_supplies_plots_and_slices(run_command):
     result = run_command(*ARGUMENTS, "--model", "model.npz")
     assert get_risks(result) == pytest.approx({"north": 0.9, "unknown": 0.75, "south": None})
     assert (result["model_version"], result["unenrolled_sensors"]) == (7, ["unknown"])
+
+
+def test_gateways_observations_correct_their_plot_more_than_the_others(run_command):
+    Path("labels.csv").write_text("plot_id,time,value\nnorth,2025-06-30 20:00,0\nnorth,2025-06-30 21:00,0\n")
+    run_command("gateway", "observations", "import", "labels.csv")
+    risks = get_risks(run_command(*ARGUMENTS, "--model", "model.npz"))
+    odds = {plot_id: risks[plot_id] / (1 - risks[plot_id]) for plot_id in ("north", "unknown")}
+    assert odds["north"] / 9 < 0.8 * odds["unknown"] / 3 < 0.4
 
 
 def test_exported_model_needs_no_configuration(run_command):

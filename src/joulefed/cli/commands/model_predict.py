@@ -33,6 +33,8 @@ def run_command(
     """Predict each plot's risk at its newest readings in a file."""
     source = load_model_source(config, model, trainer)
     predictor = Predictor(source.settings, source.model, source.sensors, file, mappings or ())
+    if source.gateway:
+        predictor.adapt_to_farm(source.gateway, may_keep_older=model is None)
     forecast = predictor.compute_forecast()
     score = predictor.compute_score(observations, source.farm_id) if observations else None
     print_notes(predictor.notes)
@@ -40,6 +42,8 @@ def run_command(
         print_json({**asdict(forecast), "unenrolled_sensors": predictor.unenrolled_ids, "score": score})
         return
     print(f"Model version {forecast.model_version}")
+    if sentence := forecast.describe_held_version():
+        print(sentence)
     print_table(
         ("plot", "risk", "age_s", "sensors"),
         (

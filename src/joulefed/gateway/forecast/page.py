@@ -55,6 +55,8 @@ def render_forecast_page(farm_id: str, forecast: Forecast, is_probability: bool)
     summary = "The gateway has not fetched a model yet." if version is None else f"Model version {version}."
     if version == 0:
         summary += " No round has trained it yet."
+    if sentence := forecast.describe_held_version():
+        summary += f' <span class="stale">{sentence}</span>'
     rows = "\n".join(_render_row(plot, is_probability) + _render_faults(plot) for plot in forecast.plots)
     value_name = "Risk" if is_probability else "Prediction"
     definitions = {value_name: _RISK_DEFINITION if is_probability else _PREDICTION_DEFINITION, **_DEFINITIONS}

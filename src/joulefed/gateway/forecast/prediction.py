@@ -11,11 +11,16 @@ import numpy as np
 from joulefed.csv_files.observations import load_observations
 from joulefed.csv_files.readings import load_readings
 from joulefed.errors import InputError, JoulefedError
+from joulefed.gateway.config import GatewayConfig
+from joulefed.gateway.forecast.evidence import collect_evidence
+from joulefed.gateway.forecast.guard import choose_version, load_versions
 from joulefed.gateway.forecast.risk import Forecast, compute_forecast
-from joulefed.gateway.store.farm_store import SensorRecord
+from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
 from joulefed.gateway.store.model_cache import CachedModel
+from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.isolation.trainer import load_isolated_trainer
 from joulefed.learning.blocks import BLOCK_DTYPE, ModelSlice
+from joulefed.learning.corrections import Corrections, apply_correction
 from joulefed.learning.plausibility import screen_readings
 from joulefed.learning.series import Observations
 from joulefed.modelfile import create_initial_weights
@@ -44,6 +49,8 @@ class Predictor:
     ) -> None:
         self._settings = settings
         self._model = model
+        self._newest_version = model.version
+        self._corrections: Corrections = {}
         self._trainer = load_isolated_trainer(settings)
         self.notes: list[str] = []  # What was skipped or assumed in the files.
         records = {record.sensor_id: record for record in enrolled}
@@ -59,8 +66,25 @@ class Predictor:
             )
         self._sensors = [records[sensor_id] for sensor_id in sorted(self._readings)]
 
+    def adapt_to_farm(self, gateway: GatewayConfig, may_keep_older: bool) -> None:
+        """Fit the farm's corrections. With `may_keep_older`, choose the version as its forecast does."""
+        directory, trainer = gateway.data_directory, self._trainer
+        with (
+            FarmStore(directory) as farm_store,
+            ReadingsStore(directory, trainer.channel_names, gateway.readings_quota_bytes) as readings_store,
+        ):
+            sensors = farm_store.list_sensors()
+            evidence = collect_evidence(trainer, sensors, farm_store, readings_store, self._readings)
+        previous = load_versions(directory, self._settings.layout) if may_keep_older else None
+        (self._model, self._corrections, _), _ = choose_version(trainer, evidence, previous, self._model)
+
     def compute_forecast(self) -> Forecast:
-        return compute_forecast(self._trainer, self._model, self._sensors, self._readings, int(time.time()))
+        forecast = compute_forecast(
+            self._trainer, self._model, self._sensors, self._readings, int(time.time()), self._corrections
+        )
+        return msgspec.structs.replace(
+            forecast, newest_version=max(self._newest_version, self._model.version)
+        )
 
     def compute_score(self, observations_path: Path, farm_id: str | None) -> Score:
         plot_ids = {sensor.plot_id for sensor in self._sensors}
@@ -86,7 +110,7 @@ class Predictor:
                 totals += [
                     self._trainer.evaluate_slice(candidate, readings, observations)
                     for candidate in (
-                        model_slice,
+                        apply_correction(model_slice, self._corrections, sensor.plot_id),
                         ModelSlice(model_slice.blocks, untrained[model_slice.blocks]),
                     )
                 ]

@@ -13,6 +13,7 @@ import numpy as np
 from joulefed.gateway.store.farm_store import SensorRecord
 from joulefed.gateway.store.model_cache import CachedModel
 from joulefed.learning.blocks import BLOCK_DTYPE
+from joulefed.learning.corrections import Corrections, apply_correction
 from joulefed.learning.plausibility import screen_readings
 from joulefed.learning.series import Readings
 from joulefed.learning.trainer import Trainer, TrainerError
@@ -53,6 +54,16 @@ class Forecast(msgspec.Struct, frozen=True):
     unix_time_s: int
     model_version: int | None  # None until the gateway has fetched a model.
     plots: list[PlotForecast]  # The highest risk first.
+    newest_version: int | None = None  # Above `model_version` while it is clearly worse on this farm.
+
+    def describe_held_version(self) -> str:
+        """Return a sentence if the forecast avoids the newest version, or else an empty string."""
+        if (self.newest_version or 0) <= (self.model_version or 0):
+            return ""
+        return (
+            f"The newer version {self.newest_version} is clearly worse on this farm's own observations, "
+            f"so the forecast stays on version {self.model_version} until a good one arrives."
+        )
 
 
 class _Prediction(NamedTuple):
@@ -66,6 +77,7 @@ def compute_forecast(
     sensors: Iterable[SensorRecord],
     readings: Mapping[str, Readings],
     now_s: int,
+    corrections: Corrections | None = None,
 ) -> Forecast:
     """Return the forecast of every plot of `sensors`. `readings` are keyed by sensor id and not empty."""
     by_plot: dict[str, list[SensorRecord]] = defaultdict(list)
@@ -77,7 +89,7 @@ def compute_forecast(
         try:
             if failure_duration_s > MAX_FAILURE_DURATION_S:
                 raise TrainerError(f"skipped after {failure_duration_s:.0f} s of failures on other plots")
-            plots.append(_forecast_plot(trainer, model, plot_sensors, readings, now_s))
+            plots.append(_forecast_plot(trainer, model, corrections or {}, plot_sensors, readings, now_s))
         except Exception as error:  # A fault in the user's trainer costs one plot's forecast.
             failure_duration_s += time.monotonic() - start_s
             cause = str(error) if isinstance(error, TrainerError) else f"the trainer failed: {error!r}"
@@ -91,6 +103,7 @@ def compute_forecast(
 def _forecast_plot(
     trainer: Trainer,
     model: CachedModel | None,
+    corrections: Corrections,
     sensors: list[SensorRecord],
     readings: Mapping[str, Readings],
     now_s: int,
@@ -105,7 +118,8 @@ def _forecast_plot(
         model_slice = model.find_slice(np.frombuffer(sensor.blocks, BLOCK_DTYPE)) if model else None
         if model_slice is None or not is_usable:
             continue
-        value = float(trainer.predict_values(model_slice, rows, rows.times_s[-1:])[0])
+        corrected = apply_correction(model_slice, corrections, sensor.plot_id)
+        value = float(trainer.predict_values(corrected, rows, rows.times_s[-1:])[0])
         if math.isfinite(value):
             predictions.append(_Prediction(value, max(now_s - int(rows.times_s[-1]), 0)))
     plot = _combine_predictions(sensors[0].plot_id, predictions)

@@ -15,6 +15,7 @@ from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.daemon import Gateway
 from joulefed.gateway.forecast.page import render_forecast_page
 from joulefed.gateway.forecast.risk import Forecast, compute_forecast
+from joulefed.gateway.forecast.served_model import ServedModel
 from joulefed.isolation.trainer import DEFAULT_TIMEOUT_S, run_in_trainer_thread
 from joulefed.learning.plausibility import compute_screening_span
 from joulefed.learning.series import Readings
@@ -32,6 +33,7 @@ class ForecastServer:
     def __init__(self, config: GatewayConfig, gateway: Gateway) -> None:
         self._config = config
         self._gateway = gateway
+        self._model = ServedModel(config, gateway)
         self._lock = asyncio.Lock()  # Leaves the default executor's other threads to the outbox.
 
     @asynccontextmanager
@@ -43,10 +45,12 @@ class ForecastServer:
         )
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=1.0)
         await runner.setup()
+        follower = asyncio.create_task(self._model.follow_versions())
         try:
             await self._start_site(runner)
             yield
         finally:
+            follower.cancel()
             await runner.cleanup()
 
     async def _start_site(self, runner: web.AppRunner) -> None:
@@ -74,14 +78,16 @@ class ForecastServer:
         if not self._is_allowed_host(request):
             raise web.HTTPForbidden(text=f"Host {request.host!r} is not an IP address or a local name\n")
         gateway = self._gateway
-        await gateway.is_listening.wait()
+        newest = gateway.model  # Read first: a later version may not have been checked yet.
+        model, corrections, _ = await self._model.refresh_model() or (None, None, None)
         async with self._lock:
             readings, now_s = await asyncio.to_thread(self._read_newest_readings), int(time.time())
-            arguments = (gateway.trainer, gateway.model, gateway.farm.sensors, readings, now_s)
+            arguments = (gateway.trainer, model, gateway.farm.sensors, readings, now_s, corrections)
             forecast = await run_in_trainer_thread(DEFAULT_TIMEOUT_S, compute_forecast, *arguments)
         if errors := {plot.plot_id: plot.error for plot in forecast.plots if plot.error}:
             logger.warning("forecast_failed", errors=errors)
-        return forecast
+        versions = [item.version for item in (model, newest) if item]
+        return msgspec.structs.replace(forecast, newest_version=max(versions, default=None))
 
     def _read_newest_readings(self) -> dict[str, Readings]:
         store, span_s = self._gateway.readings, compute_screening_span(self._gateway.trainer)

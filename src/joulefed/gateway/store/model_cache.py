@@ -43,10 +43,12 @@ class _ModelFile(msgspec.Struct):
     values: bytes
 
 
-def load_cached_model(data_directory: Path, layout: ModelLayout) -> CachedModel | None:
+def load_cached_model(
+    data_directory: Path, layout: ModelLayout, file_name: str = MODEL_FILE_NAME
+) -> CachedModel | None:
     """Return the model that the gateway last stored; None if it is absent, damaged or of another layout."""
     try:
-        data = (data_directory / MODEL_FILE_NAME).read_bytes()
+        data = (data_directory / file_name).read_bytes()
         checksum, content = data[:_CHECKSUM_BYTES], data[_CHECKSUM_BYTES:]
         stored = msgspec.msgpack.decode(content, type=_ModelFile)
     except (OSError, ValueError, msgspec.DecodeError):
@@ -57,10 +59,12 @@ def load_cached_model(data_directory: Path, layout: ModelLayout) -> CachedModel 
     return CachedModel(stored.version, blocks, parse_values(stored.values, len(blocks), layout))
 
 
-def _save_cached_model(data_directory: Path, layout: ModelLayout, model: CachedModel) -> None:
+def save_cached_model(
+    data_directory: Path, layout: ModelLayout, model: CachedModel, file_name: str = MODEL_FILE_NAME
+) -> None:
     stored = _ModelFile(FORMAT_VERSION, layout, model.version, model.blocks.tobytes(), model.values.tobytes())
     content = msgspec.msgpack.encode(stored)
-    path = data_directory / MODEL_FILE_NAME
+    path = data_directory / file_name
     replace_file(path, blake3(content).digest() + content, path.with_suffix(".tmp"))
 
 
@@ -116,7 +120,7 @@ class ModelCache:
             self._rounds.record_version(reply.version)
             self._hooks.record_version(reply.version)
             try:
-                await asyncio.to_thread(_save_cached_model, self._data_directory, self._layout, self.model)
+                await asyncio.to_thread(save_cached_model, self._data_directory, self._layout, self.model)
             except OSError as error:
                 logger.warning("model_not_stored", version=reply.version, error=str(error))
 

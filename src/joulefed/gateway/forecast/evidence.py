@@ -1,0 +1,100 @@
+"""A version's corrections and its loss, from the farm's true observations. Neither leaves the gateway."""
+
+import math
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+import structlog
+
+from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
+from joulefed.gateway.store.model_cache import CachedModel
+from joulefed.gateway.store.readings import ReadingsStore
+from joulefed.learning.blocks import BLOCK_DTYPE, Floats
+from joulefed.learning.corrections import (
+    UNSCOUTED_PLOT_ID,
+    Corrections,
+    PlotExamples,
+    SensorExamples,
+    apply_correction,
+    fit_corrections,
+)
+from joulefed.learning.history_sample import choose_sample
+from joulefed.learning.plausibility import screen_readings
+from joulefed.learning.series import MAX_OBSERVATION_COUNT, Observations, Readings, merge_readings
+from joulefed.learning.trainer import Trainer
+
+MAX_EXAMPLE_COUNT = 16384  # Per farm, unless that leaves a sensor fewer observations than a job has.
+MIN_GROUP_COUNT = 32  # Of observations whose losses are summed separately, which gives their spread.
+
+logger = structlog.get_logger()
+
+
+class SensorEvidence(NamedTuple):
+    sensor: SensorRecord
+    readings: Readings
+    observations: Observations
+
+
+class FittedModel(NamedTuple):
+    model: CachedModel
+    corrections: Corrections
+    losses: Floats | None  # (group_count, 2): with and without the corrections. None if the trainer failed.
+
+
+def collect_evidence(
+    trainer: Trainer,
+    sensors: Sequence[SensorRecord],
+    farm_store: FarmStore,
+    readings_store: ReadingsStore,
+    extra_readings: Mapping[str, Readings],
+) -> list[SensorEvidence]:
+    """Return a sample of each plot's whole history, as far as the stored or the extra readings reach."""
+    max_count = max(MAX_EXAMPLE_COUNT // max(len(sensors), 1), MAX_OBSERVATION_COUNT)
+    evidence = []
+    for sensor in sensors:
+        extra = [extra_readings[sensor.sensor_id]] if sensor.sensor_id in extra_readings else []
+        span_s = np.concatenate(
+            [readings_store.read_span(sensor.sensor_id), *(rows.times_s for rows in extra)]
+        )
+        if not len(span_s):
+            continue
+        history = farm_store.read_observations(sensor.plot_id)
+        history = history.select_range(span_s.min() - 1, span_s.max() + trainer.history_s)
+        if len(rows := choose_sample(len(history.times_s), sensor.plot_id, 0, max_count)):
+            observations = Observations(history.times_s[rows], history.values[rows])
+            stored = readings_store.read_windows(sensor.sensor_id, observations.times_s, trainer.history_s)
+            readings = screen_readings(trainer, merge_readings(stored, *extra)).readings
+            evidence.append(SensorEvidence(sensor, readings, observations))
+    return evidence
+
+
+def fit_model(trainer: Trainer, model: CachedModel, evidence: Sequence[SensorEvidence]) -> FittedModel:
+    """Fit and evaluate the corrections of `model`."""
+    plots: dict[str, list[SensorExamples]] = {UNSCOUTED_PLOT_ID: []}
+    for sensor, readings, observations in evidence:
+        if model_slice := model.find_slice(np.frombuffer(sensor.blocks, BLOCK_DTYPE)):
+            plots.setdefault(sensor.plot_id, []).append(SensorExamples(model_slice, readings, observations))
+    try:
+        corrections = fit_corrections(trainer, plots, model.values.shape[1])
+        losses = _compute_group_losses(trainer, plots, corrections)
+    except Exception as error:  # A fault in the user's trainer must not stop the forecast.
+        logger.warning("version_not_evaluated", version=model.version, error=str(error))
+        return FittedModel(model, {}, None)
+    return FittedModel(model, corrections, losses if np.isfinite(losses).all() else None)
+
+
+def _compute_group_losses(trainer: Trainer, plots: PlotExamples, corrections: Corrections) -> Floats:
+    scouted = {plot_id: sensors for plot_id, sensors in plots.items() if sensors}
+    group_count = math.ceil(MIN_GROUP_COUNT / max(len(scouted), 1))
+    totals = np.zeros((len(scouted), group_count, 3))
+    for plot, (plot_id, sensors) in enumerate(scouted.items()):
+        for model_slice, readings, (times_s, values) in sensors:
+            corrected = apply_correction(model_slice, corrections, plot_id)
+            for group in range(min(group_count, len(times_s))):
+                observations = Observations(times_s[group::group_count], values[group::group_count])
+                loss_sum, example_count = trainer.evaluate_slice(corrected, readings, observations)
+                shared_loss_sum, _ = trainer.evaluate_slice(model_slice, readings, observations)
+                totals[plot, group] += loss_sum, shared_loss_sum, example_count
+    losses: Floats = totals[totals[..., 2] > 0, :2]
+    return losses

@@ -1,0 +1,105 @@
+import numpy as np
+import pytest
+
+from joulefed.gateway.forecast import served_model
+from joulefed.gateway.forecast.evidence import SensorEvidence, fit_model
+from joulefed.gateway.forecast.guard import choose_version
+from joulefed.gateway.forecast.page import render_forecast_page
+from joulefed.gateway.forecast.risk import Forecast
+from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
+from joulefed.gateway.store.model_cache import CachedModel
+from joulefed.learning.series import Observations
+from joulefed.protocol.outcomes import RoundPhase
+from tests.support.gateway_farm import START_S, TRAINER, create_readings
+from tests.support.waiting import wait_until
+
+READINGS = create_readings(24 * 41)
+TIMES_S = START_S + 86400 * np.arange(1, 41)
+
+
+def create_evidence(plot_id="plot", diseased_interval=5):
+    sensor = SensorRecord(sensor_id="s", plot_id=plot_id, blocks=bytes(4), master_secret=b"")
+    labels = (np.arange(len(TIMES_S)) % diseased_interval == 0).astype(np.float32)
+    return SensorEvidence(sensor, READINGS, Observations(TIMES_S, labels))
+
+
+def create_model(version, logit):
+    values = np.zeros((1, 256), np.float32)
+    values[0, 0] = logit
+    return CachedModel(version, np.zeros(1, np.uint32), values)
+
+
+def list_served_versions(logits, evidence):
+    versions, served = None, []
+    for version, logit in enumerate(logits, start=1):
+        fitted, versions = choose_version(TRAINER, evidence, versions, create_model(version, logit))
+        served.append(fitted.model.version)
+    return served
+
+
+@pytest.mark.parametrize("bad_logit", [12.0, np.nan])
+def test_forecast_skips_bad_versions_and_resumes_with_a_good_one(bad_logit):
+    assert list_served_versions([-1.4, -1.3, bad_logit, bad_logit, -1.2], [create_evidence()]) == [
+        1,
+        2,
+        2,
+        2,
+        5,
+    ]
+
+
+def test_slow_drift_is_stopped_although_each_step_is_accepted():
+    logits, evidence = np.linspace(-1.4, 9, 53), [create_evidence()]
+    last_version = list_served_versions(logits, evidence)[-1]
+    assert 1 < last_version < len(logits) - 1
+    assert list_served_versions(logits[last_version - 1 : last_version + 1], evidence) == [1, 2]
+
+
+def test_forecast_without_evidence_follows_the_newest_version():
+    assert list_served_versions([-1.4, 12.0], []) == [1, 2]
+
+
+def test_corrections_follow_each_plot_and_count_an_observation_once():
+    model, evidence = create_model(1, 0.0), [create_evidence("healthy", 40), create_evidence("diseased", 1)]
+    corrections = fit_model(TRAINER, model, evidence).corrections
+    assert corrections["healthy"][0] + 0.5 < corrections[""][0] < corrections["diseased"][0] - 0.5
+    with_second_sensors = fit_model(TRAINER, model, evidence * 2).corrections
+    np.testing.assert_allclose(with_second_sensors["healthy"], corrections["healthy"], atol=1e-4)
+
+
+async def publish_version(farm, version):
+    """Return the version that a restarted forecast serves. A higher one predicts more disease."""
+    gateway = farm.gateways["gateway"]
+    farm.coordinator.update_status(phase=RoundPhase.PUBLISHED, version=version)
+    await wait_until(lambda: gateway.model and gateway.model.version == version)
+    return (await served_model.ServedModel(gateway._config, gateway).refresh_model()).model.version
+
+
+async def test_served_version_survives_restarts_and_never_decreases(farm, monkeypatch):
+    with FarmStore(farm.directory / "gateway") as store:
+        store.add_observations(("plot", time_s, 0.0) for time_s in TIMES_S)
+    (await farm.start_gateway()).readings.import_readings({"a": READINGS})
+    assert [await publish_version(farm, version) for version in (1, 2, 4000, 4001)] == [1, 2, 2, 2]
+
+    await farm.stop_device()
+    await wait_until((farm.directory / "gateway" / "model.bin").exists)
+    (farm.directory / "gateway" / "model.bin").unlink()
+    farm.coordinator.update_status(version=1)
+    await farm.start_gateway()
+    assert await publish_version(farm, 1) == 2
+
+    def fail_to_save(*_):
+        raise OSError("No space left on device")
+
+    monkeypatch.setattr(served_model, "save_versions", fail_to_save)
+    assert await publish_version(farm, 3) == 2
+    monkeypatch.undo()
+    assert await publish_version(farm, 3) == 3
+
+
+def test_page_says_when_it_avoids_the_newest_version():
+    sentence = (
+        "version 9 is clearly worse on this farm's own observations, so the forecast stays on version 4"
+    )
+    assert sentence in render_forecast_page("farm", Forecast(0, 4, [], 9), is_probability=True)
+    assert "worse" not in render_forecast_page("farm", Forecast(0, 4, [], 4), is_probability=True)
