@@ -7,8 +7,11 @@ from array import array
 from dataclasses import dataclass, field
 from functools import partial
 
+from msgspec.structs import replace
+
 from joulefed.protocol.messages import CheckIns, LostJob, RoundStatus
 from joulefed.protocol.outcomes import Mode, RoundPhase
+from joulefed.protocol.sensor_timing import INITIAL_LATENCY_S, choose_poll_time, update_latency
 from load.batching import Arrival, Batcher
 from load.farms import FarmGateway
 from load.jobs import JobTimeline
@@ -28,6 +31,8 @@ class RoundRecord:
 
 
 class StormGateway(FarmGateway):
+    _decision_latency_s = INITIAL_LATENCY_S
+
     async def prepare_round(self) -> None:
         """Do the generator's own work before the round opens."""
         self.farm.start_period()
@@ -64,20 +69,31 @@ class StormGateway(FarmGateway):
         )
         lost_offloads.clear()
         check_ins = farm.build_check_ins([sensor for _, sensor in arrivals])
+        sent_s = time.monotonic()
         reply = await self.client.send_request(CheckIns(self.status.version, check_ins, lost_jobs))
         now_s = time.monotonic()
+        collection_delay_s = self._find_collection_time(sent_s, now_s) - now_s
         polls = []
         for (arrival_s, sensor), decision in zip(arrivals, reply.decisions, strict=True):
             self._record.check_in_times_s.extend((arrival_s, now_s))
             if decision.mode is Mode.SIT_OUT:
                 if decision.wait_s is not None:
-                    polls.append((now_s + decision.wait_s, sensor))
+                    polls.append((now_s + max(decision.wait_s, collection_delay_s), sensor))
             elif reply.status.phase is RoundPhase.OPEN:
                 self._open_status = reply.status
                 farm.charge_job(sensor, reply.status.round_id, decision.estimated_j)
-                self._jobs.start_job(sensor, decision)
+                wait_s = max(decision.wait_s or 0.0, collection_delay_s)
+                self._jobs.start_job(sensor, replace(decision, wait_s=wait_s))
         if polls and not self._jobs.is_cancelled:
             self._check_ins.add_arrivals(polls)
+
+    def _find_collection_time(self, sent_s: float, decided_s: float) -> float:
+        """Return the time of the sensors' first poll that finds the decisions."""
+        poll_s = sent_s
+        while poll_s < decided_s:
+            poll_s = float(choose_poll_time(sent_s, self._decision_latency_s, poll_s))
+        self._decision_latency_s = float(update_latency(self._decision_latency_s, decided_s - sent_s))
+        return poll_s
 
     async def _send_batch(self, arrivals: list[Arrival]) -> None:
         sensors = [sensor for _, sensor in arrivals]

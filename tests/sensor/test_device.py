@@ -49,10 +49,8 @@ async def test_dense_slice_of_two_mebibytes_is_trained_locally(farm, algorithm):
     assert len(farm.coordinator.accepted_batches[0].sums) == 2**21
 
 
-@pytest.mark.parametrize(("mode", "expected_message_count"), [(Mode.OFFLOAD, 2), (Mode.LOCAL, 3)])
-async def test_later_round_has_no_overhead_messages_and_reports_the_last_job(
-    farm, mode, expected_message_count
-):
+@pytest.mark.parametrize(("mode", "transfer_count"), [(Mode.OFFLOAD, 1), (Mode.LOCAL, 2)])
+async def test_later_round_has_no_overhead_messages_and_reports_the_last_job(farm, mode, transfer_count):
     farm.coordinator.assign_job("a", mode)
     await farm.start_gateway()
     hardware = await run_first_round(farm, "a")
@@ -61,7 +59,7 @@ async def test_later_round_has_no_overhead_messages_and_reports_the_last_job(
     hardware.calls.clear()
     await hardware.run_round()
 
-    assert hardware.calls.count("send_message") == expected_message_count
+    assert hardware.calls.count("send_message") == hardware.calls.count("record_reply") + transfer_count
     assert hardware.replies[-1].last_job == JobStatus(1, JobState.SAVED)
     assert [item.profile is None for item in farm.coordinator.list_check_ins()] == [False, True]
 
@@ -128,6 +126,17 @@ async def test_sensor_uses_the_assigned_gateway_and_checks_in_through_any(farm):
     assert hardware.ended_jobs == [(1, JobState.RECEIVED), (2, JobState.RECEIVED)]
 
 
+async def test_sensor_tries_first_the_gateway_that_last_answered(farm):
+    farm.enroll_sensors("a", gateway_id="second")
+    await farm.start_gateway()
+    await farm.start_gateway("second")
+    await farm.stop_device("gateway")
+    hardware = await run_first_round(farm, "a", ScriptedHardware(goodput_bps={"gateway": 2e9, "second": 1e9}))
+    hardware.calls.clear()
+    await hardware.run_round()
+    assert hardware.calls.count("send_message") == hardware.calls.count("record_reply") > 0
+
+
 async def test_standby_sensor_polls_until_it_gets_a_job(farm):
     farm.coordinator.decisions["a"] = Decision(Mode.SIT_OUT, DecisionReason.STANDBY, wait_s=1.0)
     await farm.start_gateway()
@@ -140,9 +149,12 @@ async def test_standby_sensor_polls_until_it_gets_a_job(farm):
 async def test_unregistered_sensor_resends_its_profile(farm):
     await farm.start_gateway()
     hardware = await run_first_round(farm, "a")
-    farm.coordinator.decisions["a"] = Decision(Mode.SIT_OUT, DecisionReason.UNREGISTERED)
-    await hardware.run_round()
-    assert [item.profile is None for item in farm.coordinator.list_check_ins()] == [False, True, False]
+    farm.coordinator.decisions["a"] = Decision(Mode.SIT_OUT, DecisionReason.UNREGISTERED, wait_s=0.0)
+    second_round = asyncio.create_task(hardware.run_round())
+    await wait_until(lambda: len(farm.coordinator.list_check_ins()) >= 3)
+    farm.coordinator.decisions.clear()
+    await second_round
+    assert [item.profile is None for item in farm.coordinator.list_check_ins()[:3]] == [False, True, False]
 
 
 async def test_sensor_adopts_a_replacement_gateway_and_then_refuses_the_stolen_one(farm, tmp_path):

@@ -124,7 +124,9 @@ async def test_differing_store_is_found_before_planning(offloads, cause):
         await offloads.erase_store("gateway")
     else:
         offloads.hardware.series.values[100, 0] += 1
-    assert await offloads.run_round() == (FULL_BYTES, PROFILE.raw_bytes)
+    # A restarted gateway asks for the profile, and the second check-in states the exact size.
+    limit_bytes = FULL_BYTES if cause == "lost store" else PROFILE.raw_bytes
+    assert await offloads.run_round() == (FULL_BYTES, limit_bytes)
     assert offloads.has_trained_on_whole_history()
 
 

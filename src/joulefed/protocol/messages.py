@@ -95,6 +95,7 @@ class CheckIn(Row, frozen=True):
     profile: SensorProfile | None = None  # Required on first contact and after a change.
     # The size of an offload to the sending gateway, which holds the other readings. 0 stands for `raw_bytes`.
     missing_bytes: Count = 0
+    observation_tag: Count = 0  # Changes when the plot gets an observation, whatever its value. 0 if unknown.
 
 
 class Decision(Row, frozen=True):
@@ -199,6 +200,7 @@ class Decisions(Message, frozen=True):
 
     decisions: list[Decision]
     status: RoundStatus
+    reserve_j: float | None = None  # The round's. From protocol version 2 on.
 
 
 class Batch(Message, frozen=True):

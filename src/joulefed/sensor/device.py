@@ -29,15 +29,13 @@ from joulefed.protocol.sensor_messages import (
     Transfer,
     UpdateUpload,
 )
+from joulefed.protocol.sensor_timing import increase_retry_delay
 from joulefed.sensor.config import SensorConfig
 from joulefed.sensor.hardware import IncrementalHardware, JobLostError, PowerLossError, SensorHardware
 from joulefed.sensor.requests import send_request
 from joulefed.sensor.secure_channel import SecureChannel
 from joulefed.sensor.transport import SensorTransport
 from joulefed.sensor.uploads import UploadCursors
-
-MIN_BACKOFF_S = 5.0
-MAX_BACKOFF_S = 120.0
 
 logger = structlog.get_logger()
 
@@ -71,6 +69,7 @@ class Sensor:
         self._hardware.save_state(self._state)
         self._channels: dict[str, SecureChannel] = {}
         self._sequence = 0
+        self._relay_gateway_id: str | None = None
         self._cursors = UploadCursors(len(self._trainer.channel_names))
         self._incremental_gateway_ids: set[str] = set()
         if self._config.incremental_uploads is not False and isinstance(self._hardware, IncrementalHardware):
@@ -92,13 +91,16 @@ class Sensor:
         await self._hardware.sleep_until_round(reply.round_id + 1, next_round_at_s - self._clock.get_time())
 
     async def _check_in(self, recent_readings: bytes = b"") -> CheckInReply:
-        """Try each gateway, the best link first, and back off until one answers."""
+        """Try the gateway that last answered, then the others by goodput, and back off until one answers."""
         delays_s = _generate_backoff_delays()
         while True:
             goodput_bps = self._hardware.measure_goodput()
-            for gateway_id in sorted(self._gateways, key=lambda name: -goodput_bps.get(name, 0.0)):
+            by_goodput = sorted(self._gateways, key=lambda name: -goodput_bps.get(name, 0.0))
+            for gateway_id in sorted(by_goodput, key=lambda name: name != self._relay_gateway_id):
                 try:
-                    return await self._send_check_in(gateway_id, goodput_bps, recent_readings)
+                    reply = await self._send_check_in(gateway_id, goodput_bps, recent_readings)
+                    self._relay_gateway_id = gateway_id
+                    return reply
                 except UnavailableError as error:
                     logger.info("check_in_failed", sensor_id=self._config.sensor_id, error=str(error))
             await self._hardware.sleep(next(delays_s))
@@ -123,7 +125,7 @@ class Sensor:
             recent_readings=recent_readings,
             oldest_reading_unix_s=self._hardware.get_oldest_reading_time(),
         )
-        self._declared_profile = None  # Unknown until the coordinator answers.
+        self._declared_profile = None  # Unknown until the gateway answers.
         reply = await self._exchange_check_in(gateway_id, request)
         if reply.decision.reason not in (DecisionReason.UNREGISTERED, DecisionReason.LAYOUT_MISMATCH):
             self._declared_profile = profile
@@ -267,7 +269,7 @@ class Sensor:
 
 
 def _generate_backoff_delays() -> Iterator[float]:
-    limit_s = MIN_BACKOFF_S
+    limit_s = 0.0
     while True:
+        limit_s = float(increase_retry_delay(limit_s))
         yield random.uniform(limit_s / 2, limit_s)
-        limit_s = min(2 * limit_s, MAX_BACKOFF_S)

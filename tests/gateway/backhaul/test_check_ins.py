@@ -10,44 +10,53 @@ from joulefed.gateway.backhaul import check_ins
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.learning.series import encode_readings
 from joulefed.protocol.codec import encode_message
-from joulefed.protocol.messages import CheckIns, Decision, Declare, Message
+from joulefed.protocol.messages import CheckIns, Decision, Declare, FetchModel, LostJob, Message
 from joulefed.protocol.outcomes import DecisionReason, ErrorCode, Mode, RoundPhase
 from joulefed.protocol.sensor_energy import DAY_S, EnergyStorage, EnergyUnit
-from joulefed.protocol.sensor_messages import CheckInReply
+from joulefed.protocol.sensor_messages import AirtimeReply, AirtimeRequest, CheckInReply, Transfer
 from joulefed.sensor.requests import send_request
 from tests.support.gateway_farm import CHECK_IN, START_S, create_readings
-from tests.support.waiting import wait_until
+from tests.support.waiting import TIMEOUT_S, wait_until
 
 RECENT_READINGS = encode_readings(create_readings(4))
 
 
 async def send_check_in(farm, sensor_id="a", **changes):
-    return await send_request(farm.open_channel(sensor_id), replace(CHECK_IN, **changes), CheckInReply)
+    """Check in, and poll until the gateway has the coordinator's decision."""
+    channel, request = farm.open_channel(sensor_id), replace(CHECK_IN, **changes)
+    async with asyncio.timeout(TIMEOUT_S):
+        while (
+            reply := await send_request(channel, request, CheckInReply)
+        ).decision.reason is DecisionReason.AWAITING_PLAN:
+            await asyncio.sleep(0.005)
+    return reply
 
 
 async def test_waiting_check_ins_share_one_request_and_get_their_own_decisions(farm):
     sensor_ids = [f"sensor-{index}" for index in range(50)]
     farm.enroll_sensors(*sensor_ids)
     for index, sensor_id in enumerate(sensor_ids):
-        farm.coordinator.decisions[sensor_id] = Decision(Mode.SIT_OUT, DecisionReason.STANDBY, wait_s=index)
+        farm.coordinator.decisions[sensor_id] = Decision(
+            Mode.SIT_OUT, DecisionReason.NOT_NEEDED, budget_j=index
+        )
     farm.coordinator.set_outage(CheckIns)
-    store = (await farm.start_gateway()).readings
-    replies = asyncio.gather(
-        *(send_check_in(farm, name, recent_readings=RECENT_READINGS) for name in sensor_ids)
-    )
-    await wait_until(lambda: all(len(store.read_range(name).times_s) for name in sensor_ids))
+    await farm.start_gateway()
+    for sensor_id in sensor_ids:
+        decision = (await send_request(farm.open_channel(sensor_id), CHECK_IN, CheckInReply)).decision
+        assert decision.reason is DecisionReason.AWAITING_PLAN
+        assert decision.wait_s > 0
     farm.coordinator.set_outage()
 
-    assert [reply.decision.wait_s for reply in await replies] == list(range(50))
+    assert [(await send_check_in(farm, name)).decision.budget_j for name in sensor_ids] == list(range(50))
     assert len(farm.coordinator.list_requests(CheckIns)) <= check_ins.MAX_REQUESTS_IN_FLIGHT + 1
     assert all(item.age_s > CHECK_IN.age_s for item in farm.coordinator.list_check_ins())
 
 
 async def test_outage_is_answered_without_the_backhaul_and_readings_stay_on_the_gateway(farm, monkeypatch):
     farm.coordinator.set_outage(Message)
+    monkeypatch.setattr(check_ins, "BACKHAUL_TIMEOUT_S", 0.5)
     store = (await farm.start_gateway()).readings
-    with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="did not answer"):
-        patch.setattr(check_ins, "BACKHAUL_TIMEOUT_S", 0.01)
+    with pytest.raises(UnavailableError, match="coordinator is unreachable"):
         await send_check_in(farm)
     with pytest.raises(UnavailableError, match="coordinator is unreachable"):
         await send_check_in(farm, "b", recent_readings=RECENT_READINGS)
@@ -108,7 +117,7 @@ async def test_poll_after_the_round_closed_is_answered_locally_once(farm):
 async def test_unregistered_sensor_makes_the_gateway_declare_again(farm):
     farm.coordinator.decisions["a"] = Decision(Mode.SIT_OUT, DecisionReason.UNREGISTERED)
     await farm.start_gateway()
-    await send_check_in(farm, profile=None)
+    await send_check_in(farm)
     await wait_until(lambda: len(farm.coordinator.list_requests(Declare)) == 2)
 
 
@@ -118,6 +127,41 @@ async def test_coordinator_that_forgot_the_gateway_makes_it_declare_again(farm):
     with pytest.raises(UnavailableError, match="stale_connection"):
         await send_check_in(farm)
     await wait_until(lambda: len(farm.coordinator.list_requests(Declare)) == 2)
+
+
+async def test_job_that_the_poll_cannot_afford_is_reported_as_lost(farm):
+    farm.coordinator.assign_job("a", Mode.OFFLOAD)
+    await farm.start_gateway()
+    await send_request(farm.open_channel("a"), CHECK_IN, CheckInReply)
+    await wait_until(farm.coordinator.list_check_ins)
+    assert (await send_check_in(farm, energy_level=0.5)).decision.reason is DecisionReason.LOW_ENERGY
+    await wait_until(lambda: farm.coordinator.list_requests(CheckIns)[-1].lost_jobs == (LostJob(1, "a"),))
+
+
+async def test_airtime_for_a_slice_is_refused_while_the_model_is_missing(farm):
+    farm.coordinator.set_outage(FetchModel)
+    await (await farm.start_gateway()).is_declared.wait()
+    with pytest.raises(UnavailableError, match="still fetching"):
+        await send_request(farm.open_channel("a"), AirtimeRequest(1, Transfer.SLICE, 1.0), AirtimeReply)
+
+
+async def test_observation_tag_follows_the_times_and_not_the_labels(farm):
+    gateway = await farm.start_gateway()
+    for row in [("plot", START_S, 0.0), ("plot", START_S, 1.0), ("plot", START_S + 1, 1.0)]:
+        with FarmStore(farm.directory / "gateway") as store:
+            store.add_observations([row])
+            gateway.set_farm(gateway._labels.load_farm(store))
+        await send_check_in(farm)
+    first, relabelled, extended = (item.observation_tag for item in farm.coordinator.list_check_ins())
+    assert first == relabelled != extended
+
+
+async def test_idle_gateway_declares_itself_when_a_round_opens(farm):
+    await farm.start_gateway()
+    await wait_until(lambda: farm.coordinator.list_requests(FetchModel))
+    declaration_count = len(farm.coordinator.list_requests(Declare))
+    farm.coordinator.update_status(round_id=2)
+    await wait_until(lambda: len(farm.coordinator.list_requests(Declare)) > declaration_count)
 
 
 async def test_gauge_is_converted_with_the_enrolled_storage(farm):

@@ -5,6 +5,7 @@ import pytest
 from aiocoap import Code, Message, oscore
 
 from joulefed.errors import UnavailableError
+from joulefed.gateway.jobs.service import SensorService
 from joulefed.protocol.sensor_keys import compute_key_id
 from joulefed.protocol.sensor_messages import CheckInReply, KeyGenerationHint, encode_payload
 from joulefed.sensor.requests import send_request
@@ -40,9 +41,21 @@ def key_nonce_pairs(monkeypatch):
     return pairs
 
 
+@pytest.fixture
+def executed_requests(monkeypatch):
+    requests, handle_request = [], SensorService.handle_request
+
+    def record_request(service, sensor, request):
+        requests.append(request)
+        return handle_request(service, sensor, request)
+
+    monkeypatch.setattr(SensorService, "handle_request", record_request)
+    return requests
+
+
 @pytest.mark.parametrize("transport_name", ["udp", "tcp"])
 async def test_restarts_old_disks_and_replays_reuse_no_nonce_and_lock_no_sensor_out(
-    farm, key_nonce_pairs, transport_name, tmp_path
+    farm, key_nonce_pairs, executed_requests, transport_name, tmp_path
 ):
     shutil.copytree(tmp_path / "gateway", tmp_path / "old")
     await farm.start_gateway(transports=(transport_name,))
@@ -62,7 +75,7 @@ async def test_restarts_old_disks_and_replays_reuse_no_nonce_and_lock_no_sensor_
         for request in recorder.requests[start : start + 3] + recorder.requests[-2:]:
             await farm.transport.exchange_message(farm.get_uri(), request.copy())
 
-    assert len(farm.coordinator.list_check_ins()) == 40
+    assert len(executed_requests) == 40
     assert len(set(key_nonce_pairs)) == len(key_nonce_pairs) > 80
 
 
@@ -78,14 +91,14 @@ async def test_replayed_handshake_does_not_replace_the_established_context(farm)
     assert len(recorder.requests) == 3
 
 
-async def test_requests_of_earlier_boots_are_never_executed_again(farm):
+async def test_requests_of_earlier_boots_are_never_executed_again(farm, executed_requests):
     await farm.start_gateway()
     recorder = RecordingTransport(farm.transport)
     for _ in range(2):
         await send_request(farm.open_channel("a", recorder), CHECK_IN, CheckInReply)
     for request in recorder.requests:
         await farm.transport.exchange_message(farm.get_uri(), request.copy())
-    assert len(farm.coordinator.list_check_ins()) == 2
+    assert len(executed_requests) == 2
 
 
 async def test_false_generation_hint_does_not_lock_the_sensor_out(farm):

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from joulefed.errors import UnavailableError
 from joulefed.gateway.hooks import GatewayHooks
 from joulefed.learning.series import encode_readings
 from joulefed.protocol.messages import Batch, CheckIns, Declare, FetchModel, GatewayProfile, LostJob
@@ -148,16 +149,16 @@ async def test_upload_that_never_arrives_is_reported_lost(farm):
     assert farm.coordinator.list_requests(CheckIns)[0].lost_jobs == (LostJob(1, "a"),)
 
 
-async def test_slice_waits_for_the_base_version_of_its_round(farm):
-    await farm.start_gateway()
+async def test_slice_is_served_only_from_the_base_version_of_its_round(farm):
+    gateway = await farm.start_gateway()
     channel = farm.open_channel("a")
     assert (await send_request(channel, SliceRequest(1, 0), SliceReply)).version == 0
     farm.coordinator.set_outage(FetchModel)
     farm.coordinator.update_status(round_id=2, version=1)
-    download = asyncio.create_task(send_request(channel, SliceRequest(2, 0), SliceReply))
-    await send_request(farm.open_channel("b"), AirtimeRequest(2, Transfer.SLICE, 0.0), AirtimeReply)
-    assert not download.done()
+    with pytest.raises(UnavailableError, match="round_id=2"):
+        await send_request(channel, SliceRequest(2, 0), SliceReply)
 
     farm.coordinator.set_outage()
-    reply = await download
+    await wait_until(lambda: gateway.model.version == 1)
+    reply = await send_request(channel, SliceRequest(2, 0), SliceReply)
     assert (reply.version, set(np.frombuffer(reply.values, "<f4"))) == (1, {1 / 1024})

@@ -4,11 +4,13 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from joulefed.errors import UnavailableError
 from joulefed.protocol.messages import Decision
 from joulefed.protocol.outcomes import DecisionReason, Mode
 from joulefed.protocol.sensor_messages import JobState
 from joulefed.sensor.config import GatewayAddress, SensorConfig
 from joulefed.sensor.hardware import JobLostError, PowerLossError
+from joulefed.simulation.processes.radio import SimulatedRadio
 from joulefed.simulation.processes.reports import Report, Stage
 from joulefed.simulation.processes.scenario_clock import ScenarioClock
 from joulefed.simulation.processes.sensor_group import SensorGroup
@@ -59,6 +61,29 @@ async def test_upload_takes_its_airtime_and_shows_in_the_next_report():
     assert report.processing_delays_s == [(Stage.JOB, pytest.approx(3))]
     await hardware.sleep_until_round(2, 900 - clock.now_s)
     assert hardware.measure_energy()[:3] == pytest.approx((10 - 4.005, 0, 1), abs=1e-9)
+
+
+async def test_second_offload_radios_only_new_readings_at_the_hidden_cost():
+    hardware, clock, report = await start_offload(reading_bytes=100, cost_scale=2)
+    for round_id in (1, 2):
+        await hardware.transmit_bytes(GATEWAY_ID, hardware.count_upload_bytes(GATEWAY_ID, 8))
+        hardware.end_job(round_id, JobState.RECEIVED)
+        await hardware.sleep_until_round(round_id + 1, 900 * round_id - clock.now_s)
+        hardware.start_job(round_id + 1, report.jobs[0].decision)
+    assert [job.actual_j for job in report.jobs] == pytest.approx([8, 0.8])
+    assert [job.ended_s - job.started_s for job in report.jobs] == pytest.approx([8, 0.8])
+
+
+async def test_unanswered_request_costs_two_seconds_of_listening():
+    async def refuse_message(uri, request):
+        raise UnavailableError("the gateway is off")
+
+    hardware, _, _ = await start_offload()
+    with pytest.raises(UnavailableError):
+        await SimulatedRadio(SimpleNamespace(exchange_message=refuse_message), hardware).exchange_message(
+            "", None
+        )
+    assert hardware.job.actual_j == pytest.approx(2 * 0.115)
 
 
 async def test_dropout_spends_part_of_the_energy():

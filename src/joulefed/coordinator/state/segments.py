@@ -61,8 +61,9 @@ def build_segment(
     for index, resolved in check_ins.items():
         answers = list(islice(decisions, len(resolved.sensors)))
         if resolved.entry.protocol_version < 2:
-            answers = list(map(restrict_to_version_1, answers))
-        replies[index] = Decisions(answers, status)
+            replies[index] = Decisions(list(map(restrict_to_version_1, answers)), status)
+        else:
+            replies[index] = Decisions(answers, status, view.round.settings.reserve_j)
     validator = BatchValidator(partition, view.round, now_s)
     if batches:
         replies.update(zip(batches, validator.decide_batches(list(batches.values())), strict=True))

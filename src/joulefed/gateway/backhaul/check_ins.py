@@ -1,21 +1,21 @@
 """Batching of check-ins and lost-job reports into coordinator requests."""
 
 import asyncio
-import itertools
+import math
 from collections import deque
-from typing import NamedTuple, cast
+from contextlib import suppress
+from typing import cast
 
 import structlog
-from msgspec.structs import replace
 
 from joulefed.client.gateway import RequestRejectedError
 from joulefed.clock import Clock
 from joulefed.errors import UnavailableError
+from joulefed.gateway.backhaul.decisions import DecisionRelay, Exchange
 from joulefed.gateway.backhaul.declarations import Declarer
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.hooks import Backhaul
 from joulefed.protocol.decision_reasons import restrict_to_version_1
-from joulefed.protocol.fields import MAX_QUANTITY
 from joulefed.protocol.messages import (
     MAX_ITEMS_PER_REQUEST,
     CheckIn,
@@ -27,17 +27,11 @@ from joulefed.protocol.messages import (
 )
 from joulefed.protocol.outcomes import DecisionReason, ErrorCode
 
-BACKHAUL_TIMEOUT_S = 15.0  # Real seconds: longer than a failover, and shorter than a sensor's timeout.
+BACKHAUL_TIMEOUT_S = 15.0  # Real seconds until sensors are sent to other gateways: longer than a failover.
+REQUEST_TIMEOUT_S = 60.0  # Real seconds. Resending sooner would only add to the queue of a congested link.
 MAX_REQUESTS_IN_FLIGHT = 4  # A slow coordinator gets larger requests, not more of them.
-MAX_AGE_S = MAX_QUANTITY / 2  # Retries add to it, and one age past the limit would reject a whole request.
 
 logger = structlog.get_logger()
-
-
-class _Waiter(NamedTuple):
-    check_in: CheckIn
-    received_at_s: float
-    answer: "asyncio.Future[tuple[Decision, RoundStatus]]"
 
 
 class CheckInBatcher:
@@ -48,31 +42,25 @@ class CheckInBatcher:
         self._rounds = rounds
         self._declarer = declarer
         self._clock = clock
-        self._waiters: dict[str, _Waiter] = {}
+        self._relay = DecisionRelay(BACKHAUL_TIMEOUT_S * clock.time_scale)
+        self._has_relayed = False  # Since the newest round opened.
         self._lost_jobs: deque[LostJob] = deque(maxlen=MAX_ITEMS_PER_REQUEST)
         self._quarantine_logged_round_id = 0
         self._has_items = asyncio.Event()
-        self._is_backhaul_down = asyncio.Event()
+        self._has_refused = asyncio.Event()
         self._request_slots = asyncio.Semaphore(MAX_REQUESTS_IN_FLIGHT)
 
-    async def request_decision(self, check_in: CheckIn) -> tuple[Decision, RoundStatus]:
-        """Return the coordinator's answer to `check_in`, or raise UnavailableError.
-
-        During an outage it raises at once, so that sensors do not wait with their radios on.
-        """
-        if self._is_backhaul_down.is_set():
-            raise UnavailableError("the coordinator is unreachable")
-        if (earlier := self._waiters.get(check_in.sensor_id)) and not earlier.answer.done():
-            earlier.answer.set_exception(UnavailableError("a later check-in replaced this one"))
-        waiter = _Waiter(check_in, self._clock.get_time(), asyncio.get_running_loop().create_future())
-        self._waiters[check_in.sensor_id] = waiter
-        self._has_items.set()
+    def answer_check_in(self, check_in: CheckIn, status: RoundStatus) -> Decision:
+        """Return the coordinator's decision or a time to poll for it, or raise UnavailableError."""
         try:
-            async with asyncio.timeout(BACKHAUL_TIMEOUT_S):
-                return await waiter.answer
-        except TimeoutError:
-            self._is_backhaul_down.set()
-            raise UnavailableError(f"the coordinator did not answer in {BACKHAUL_TIMEOUT_S:g} s") from None
+            answer = self._relay.answer_check_in(check_in, status, self._clock.get_time())
+        except UnavailableError:
+            self._has_refused.set()
+            raise
+        if answer.is_job_withheld:
+            self.report_lost_job(status.round_id, check_in.sensor_id)
+        self._has_items.set()
+        return restrict_to_version_1(answer.decision)
 
     def report_lost_job(self, round_id: int, sensor_id: str) -> None:
         if self._rounds.is_open(round_id):
@@ -84,44 +72,67 @@ class CheckInBatcher:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._detect_recovery())
             await self._declarer.is_declared.wait()
+            tasks.create_task(self._send_heartbeats())
             while True:
-                await self._has_items.wait()
+                await self._wait_for_due_items()
                 await self._request_slots.acquire()
-                sensor_ids = list(itertools.islice(self._waiters, MAX_ITEMS_PER_REQUEST))
-                waiters = [self._waiters.pop(sensor_id) for sensor_id in sensor_ids]
-                if not self._waiters:
-                    self._has_items.clear()
-                tasks.create_task(self._send_request([item for item in waiters if not item.answer.done()]))
-                await self._clock.sleep(self._rounds.status.batch_interval_s)
+                status = self._rounds.get_current_status()
+                exchanges = self._relay.take_due_exchanges(status, self._clock.get_time())
+                if exchanges or self._lost_jobs:
+                    tasks.create_task(self._send_request(exchanges))
+                    await self._clock.sleep(status.batch_interval_s)
+                else:
+                    self._request_slots.release()
+
+    async def _wait_for_due_items(self) -> None:
+        while not self._lost_jobs and (wait_s := self._relay.get_due_time() - self._clock.get_time()) > 0:
+            self._has_items.clear()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(wait_s / self._clock.time_scale if wait_s < math.inf else None):
+                    await self._has_items.wait()
+
+    async def _send_heartbeats(self) -> None:
+        """Declare again after a round without check-ins, since the planner gives a silent gateway no jobs."""
+        rounds, round_id = self._rounds, self._rounds.status.round_id
+
+        def has_round_opened() -> bool:
+            return rounds.status.round_id > round_id
+
+        while True:
+            await rounds.changes.wait_until(has_round_opened)
+            if not self._has_relayed:
+                self._declarer.repeat_declaration()
+            round_id, self._has_relayed = rounds.status.round_id, False
 
     async def _detect_recovery(self) -> None:
         while True:
-            await self._is_backhaul_down.wait()
-            logger.warning("backhaul_down")
-            await self._rounds.refresh_status()
-            logger.info("backhaul_restored")
-            self._is_backhaul_down.clear()
+            await self._has_refused.wait()
+            if self._relay.is_backhaul_down:
+                logger.warning("backhaul_down")
+                await self._rounds.refresh_status()
+                logger.info("backhaul_restored")
+                self._relay.is_backhaul_down = False
+            self._has_refused.clear()
 
-    async def _send_request(self, waiters: list[_Waiter]) -> None:
-        now_s = self._clock.get_time()
-        check_ins = [
-            replace(check_in, age_s=min(check_in.age_s + now_s - received_at_s, MAX_AGE_S))
-            for check_in, received_at_s, _ in waiters
-        ]
-        request = CheckIns(self._rounds.min_version, check_ins, tuple(self._lost_jobs))
+    async def _send_request(self, exchanges: list[Exchange]) -> None:
+        self._has_relayed = True
+        request = CheckIns(
+            self._rounds.min_version, [item.report for item in exchanges], tuple(self._lost_jobs)
+        )
         self._lost_jobs.clear()
         try:
-            async with asyncio.timeout(BACKHAUL_TIMEOUT_S):
+            async with asyncio.timeout(REQUEST_TIMEOUT_S):
                 reply = cast(Decisions, await self._backhaul.send_request(request))
         except TimeoutError:
-            return  # The timeout of each waiter started earlier.
+            self._relay.record_failure(
+                exchanges, f"the coordinator did not answer in {REQUEST_TIMEOUT_S:g} s"
+            )
+            return
         except RequestRejectedError as error:
             logger.error("check_ins_rejected", error=str(error))
             if error.code is ErrorCode.STALE_CONNECTION:
                 self._declarer.repeat_declaration()
-            for waiter in waiters:
-                if not waiter.answer.done():
-                    waiter.answer.set_exception(UnavailableError(str(error)))
+            self._relay.record_failure(exchanges, str(error))
             return
         finally:
             self._request_slots.release()
@@ -132,6 +143,4 @@ class CheckInBatcher:
         if is_quarantined and reply.status.round_id != self._quarantine_logged_round_id:
             self._quarantine_logged_round_id = reply.status.round_id
             logger.warning("farm_quarantined", round_id=reply.status.round_id)
-        for waiter, decision in zip(waiters, reply.decisions, strict=True):
-            if not waiter.answer.done():
-                waiter.answer.set_result((restrict_to_version_1(decision), reply.status))
+        self._relay.record_decisions(exchanges, reply, self._clock.get_time())

@@ -2,6 +2,8 @@
 
 from typing import cast
 
+from msgspec.structs import replace
+
 from joulefed.clock import Clock
 from joulefed.gateway.change_signal import ChangeSignal
 from joulefed.gateway.hooks import Backhaul
@@ -54,6 +56,15 @@ class RoundTracker:
 
     def get_time_to_next_round(self) -> float:
         return self._received_at_s + self.status.next_round_after_s - self._clock.get_time()
+
+    def get_current_status(self) -> RoundStatus:
+        """Return the status with its durations counted from now."""
+        return replace(
+            self.status,
+            round_id=max(self.status.round_id, 0),
+            deadline_after_s=max(self.get_time_to_deadline(), 0.0),
+            next_round_after_s=max(self.get_time_to_next_round(), 0.0),
+        )
 
     def is_open(self, round_id: int) -> bool:
         is_newest = self.status.round_id == round_id

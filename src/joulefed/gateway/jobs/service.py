@@ -2,13 +2,14 @@
 
 import asyncio
 import time
+import zlib
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from joulefed.clock import Clock
 from joulefed.errors import InputError, UnavailableError
-from joulefed.gateway.backhaul.check_ins import BACKHAUL_TIMEOUT_S, CheckInBatcher
+from joulefed.gateway.backhaul.check_ins import CheckInBatcher
 from joulefed.gateway.backhaul.declarations import Declarer
 from joulefed.gateway.backhaul.delivery import UpdateDelivery
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
@@ -23,12 +24,12 @@ from joulefed.gateway.store.farm_store import SensorRecord
 from joulefed.gateway.store.model_cache import ModelCache
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.learning.aggregation import Update, clip_update
-from joulefed.learning.blocks import Blocks, parse_blocks, parse_values
+from joulefed.learning.blocks import Blocks, ModelSlice, parse_blocks, parse_values
 from joulefed.learning.history_sample import sample_history
 from joulefed.learning.series import Observations, encode_observations
 from joulefed.learning.trainer import Trainer
 from joulefed.protocol.messages import CheckIn, Decision, RoundStatus, Row
-from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
+from joulefed.protocol.outcomes import DecisionReason, Mode
 from joulefed.protocol.sensor_messages import (
     MAX_SMALL_REQUEST_BYTES,
     AirtimeReply,
@@ -72,7 +73,6 @@ class SensorService:
     delivery: UpdateDelivery
     labels: JobLabels
     airtime: AirtimeSchedule = field(default_factory=AirtimeSchedule)
-    polled_round_ids: dict[str, int] = field(default_factory=dict)  # By sensor that was told to poll.
 
     def __post_init__(self) -> None:
         self.upload_timeouts = UploadTimeouts(self.clock.time_scale, self._report_missing_upload)
@@ -91,49 +91,28 @@ class SensorService:
 
     async def handle_request(self, sensor: SensorRecord, request: SensorRequest) -> Row:
         if isinstance(request, CheckInRequest):
-            return await self._handle_check_in(sensor, request)
+            return self._handle_check_in(sensor, request)
         if isinstance(request, StatusRequest):
             job = self.delivery.get_job_status(sensor.sensor_id)
             return job if job.round_id == request.round_id else JobStatus(request.round_id, JobState.UNKNOWN)
-        try:
-            async with asyncio.timeout(BACKHAUL_TIMEOUT_S):
-                return await self._handle_job_request(sensor, request)
-        except TimeoutError:
-            raise UnavailableError(f"the gateway lacks round {request.round_id} or its model") from None
+        return await self._handle_job_request(sensor, request)
 
-    async def _handle_check_in(self, sensor: SensorRecord, request: CheckInRequest) -> CheckInReply:
-        layout = self.config.model.layout
+    def _handle_check_in(self, sensor: SensorRecord, request: CheckInRequest) -> CheckInReply:
+        layout, status = self.config.model.layout, self.rounds.get_current_status()
         if request.layout != (layout.block_count, layout.block_size):
-            return self._build_sit_out(
-                sensor, DecisionReason.LAYOUT_MISMATCH, LAYOUT_MISMATCH_POLL_INTERVAL_S
-            )
+            status = replace(status, deadline_after_s=0.0, next_round_after_s=LAYOUT_MISMATCH_POLL_INTERVAL_S)
+            return self._build_reply(sensor, Decision(Mode.SIT_OUT, DecisionReason.LAYOUT_MISMATCH), status)
         self.labels.record_gateways(request.goodput_bps)
         is_stored = self._job_readings.store_check_in(sensor.sensor_id, request)
         if request.stored and not is_stored:
             request = replace(request, missing_bytes=UNKNOWN_MISSING_BYTES)
-        return replace(await self._relay_check_in(sensor, request), is_stored=is_stored)
+        decision = self.check_ins.answer_check_in(self._build_check_in(sensor, request), status)
+        return replace(self._build_reply(sensor, decision, status), is_stored=is_stored)
 
-    async def _relay_check_in(self, sensor: SensorRecord, request: CheckInRequest) -> CheckInReply:
-        check_in = self._build_check_in(sensor, request)
-        # Most standby polls come after the round has closed, and need not cross the backhaul.
-        is_poll = self.polled_round_ids.pop(sensor.sensor_id, None) == self.rounds.status.round_id
-        is_closed = self.rounds.status.phase is not RoundPhase.OPEN
-        next_round_after_s = self.rounds.get_time_to_next_round()
-        if is_poll and is_closed and next_round_after_s > 0 and request.profile is None:
-            return self._build_sit_out(sensor, DecisionReason.ROUND_NOT_OPEN, next_round_after_s)
-        decision, status = await self.check_ins.request_decision(check_in)
-        if decision.mode is Mode.SIT_OUT and decision.wait_s is not None:
-            self.polled_round_ids[sensor.sensor_id] = status.round_id
+    def _build_reply(self, sensor: SensorRecord, decision: Decision, status: RoundStatus) -> CheckInReply:
         last_job = self.delivery.get_job_status(sensor.sensor_id)
         delays_s = (status.deadline_after_s, status.next_round_after_s)
         return CheckInReply(status.round_id, decision, *delays_s, int(time.time()), last_job)
-
-    def _build_sit_out(self, sensor: SensorRecord, reason: DecisionReason, sleep_s: float) -> CheckInReply:
-        round_id = max(self.rounds.status.round_id, 0)
-        last_job = self.delivery.get_job_status(sensor.sensor_id)
-        return CheckInReply(
-            round_id, Decision(Mode.SIT_OUT, reason), 0.0, sleep_s, int(time.time()), last_job
-        )
 
     def _build_check_in(self, sensor: SensorRecord, request: CheckInRequest) -> CheckIn:
         try:
@@ -155,11 +134,13 @@ class SensorService:
             has_labels=not is_faulty and len(self._get_history(sensor).times_s) > 0,
             profile=request.profile,
             missing_bytes=request.missing_bytes,
+            observation_tag=_compute_observation_tag(self.labels.get_history(sensor.plot_id)),
         )
 
     async def _handle_job_request(self, sensor: SensorRecord, request: JobRequest) -> Row:
         round_id = request.round_id
-        await self.rounds.changes.wait_until(lambda: self.rounds.status.round_id >= round_id)
+        if self.rounds.status.round_id < round_id:
+            raise UnavailableError(f"the gateway has no status of round_id={round_id} yet")
         # An upload is checked and recorded without an await, so concurrent copies cannot both pass.
         if (job := self.delivery.get_job_status(sensor.sensor_id)).round_id == round_id > 0:
             detail = f"the state of the first upload is {job.state.name.lower()}"
@@ -169,6 +150,8 @@ class SensorService:
         status = self.rounds.status
         match request:
             case AirtimeRequest():
+                if request.transfer is Transfer.SLICE:
+                    await self._get_slice(sensor, round_id)
                 return self._reserve_airtime(sensor, request)
             case SliceRequest():
                 return await self._serve_slice(sensor, request, status)
@@ -211,10 +194,20 @@ class SensorService:
         observations = encode_observations(
             self._select_observations(sensor, request.round_id, is_offload=False)
         )
-        model_slice = await self.models.wait_for_slice(request.round_id, self._get_blocks(sensor))
-        if model_slice is None:
-            raise _create_late_error(request.round_id)
+        model_slice = await self._get_slice(sensor, request.round_id)
         return SliceReply(status.version, sensor.blocks, model_slice.values.tobytes(), observations)
+
+    async def _get_slice(self, sensor: SensorRecord, round_id: int) -> ModelSlice:
+        try:
+            async with asyncio.timeout(0):  # The sensor would listen for as long as this waits.
+                model_slice = await self.models.wait_for_slice(round_id, self._get_blocks(sensor))
+        except TimeoutError:
+            raise UnavailableError(
+                f"the gateway is still fetching the model of round_id={round_id}"
+            ) from None
+        if model_slice is None:
+            raise _create_late_error(round_id)
+        return model_slice
 
     def _queue_job(self, sensor: SensorRecord, request: ReadingsUpload, status: RoundStatus) -> None:
         observations = self._select_observations(sensor, request.round_id, is_offload=True)
@@ -254,6 +247,11 @@ class SensorService:
         job_limit = self.declarer.get_job_limit(round_id)
         if self.jobs.count_unfinished_jobs(round_id) >= job_limit:
             raise JobRefusedError(round_id, JobState.NO_CAPACITY, f"the job queue is at capacity={job_limit}")
+
+
+def _compute_observation_tag(observations: Observations) -> int:
+    """Return a 16-bit digest of the times of `observations`. Their values must not affect it."""
+    return zlib.crc32(observations.times_s.tobytes()) % 0xFFFF + 1
 
 
 def _create_late_error(round_id: int) -> JobRefusedError:

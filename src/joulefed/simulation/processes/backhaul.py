@@ -1,19 +1,22 @@
 """The scenario's backhaul, between a real gateway and its real client."""
 
-from collections import defaultdict
+import math
 
 from joulefed.gateway.hooks import Backhaul
 from joulefed.protocol.codec import encode_message
-from joulefed.protocol.messages import Accepted, Batch, Declare, Refused, Reply, Request
+from joulefed.protocol.messages import Accepted, Batch, Declare, FetchModel, Refused, Reply, Request
 from joulefed.simulation.processes.reports import Reporter, Stage
 from joulefed.simulation.processes.scenario_clock import ScenarioClock
 from joulefed.simulation.world.model import World
+
+FETCH_PACKET_BYTES = 1500
+MIN_FETCH_STEP_S = 0.05  # Limits the timers of a fetch on a fast link.
 
 
 class SimulatedBackhaul:
     """Delays each message by its transfer time and half the round trip, and reports what it carried.
 
-    As in virtual time, each type of message is a separate FIFO stream. Start-up traffic is not delayed.
+    As in virtual time, each direction is FIFO, and other replies interrupt a fetch. Start-up is not delayed.
     """
 
     def __init__(
@@ -26,27 +29,31 @@ class SimulatedBackhaul:
         self._scale = world.events.backhaul_scale
         self._byte_s = 8 / world.gateways.backhaul_bps.item(gateway)
         self._latency_s = world.gateways.backhaul_rtt_s.item(gateway) / 2
-        self._free_at_s: defaultdict[type, float] = defaultdict(float)
+        self._free_at_s = {"up": 0.0, "down": 0.0}
         self._capacity_bound = 0
 
     async def send_request(self, request: Request) -> Reply:
-        await self._transfer_message(request)
+        await self._transfer_message(request, "up", math.inf)
         sent_s = self._clock.get_time()
         if isinstance(request, Declare):
             self._record_capacity(max(self._capacity_bound, request.profile.capacity))
         reply = await self._client.send_request(request)
         self._record_reply(request, reply, sent_s)
-        await self._transfer_message(reply)
+        step_s = max(FETCH_PACKET_BYTES * self._byte_s, MIN_FETCH_STEP_S)
+        await self._transfer_message(reply, "down", step_s if isinstance(request, FetchModel) else math.inf)
         return reply
 
-    async def _transfer_message(self, message: Request | Reply) -> None:
-        if (now_s := self._clock.get_time()) < 0:
+    async def _transfer_message(self, message: Request | Reply, direction: str, step_s: float) -> None:
+        """Occupy the link for at most `step_s` at a time, counted at its full rate."""
+        if (end_s := self._clock.get_time()) < 0:
             return
-        start_s = max(now_s, self._free_at_s[type(message)])
-        end_s = self._scale.find_finish_time(
-            self._gateway, start_s, len(encode_message(message)) * self._byte_s
-        )
-        self._free_at_s[type(message)] = end_s
+        remaining_s = len(encode_message(message)) * self._byte_s
+        while remaining_s > 0:
+            await self._clock.sleep_until(end_s)
+            start_s = max(end_s, self._free_at_s[direction])
+            end_s = self._scale.find_finish_time(self._gateway, start_s, min(remaining_s, step_s))
+            self._free_at_s[direction] = end_s
+            remaining_s -= step_s
         await self._clock.sleep_until(end_s + self._latency_s)
 
     def _record_reply(self, request: Request, reply: Reply, sent_s: float) -> None:

@@ -48,6 +48,7 @@ class FleetDeployment:
             secret=self._derive_secret(sensor_id),
             gateways=tuple(self._farm_addresses[self.world.sensors.farm[sensor]]),
             algorithm=ALGORITHM,
+            incremental_uploads=self.world.scenario.sensor.reading_bytes is not None,
             model=self.world.scenario.model,
             time_scale=self.time_scale,
         )

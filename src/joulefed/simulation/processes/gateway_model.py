@@ -12,8 +12,8 @@ from joulefed.client.gateway import GatewayClient
 from joulefed.gateway.daemon import Gateway
 from joulefed.gateway.hooks import Backhaul, GatewayHooks
 from joulefed.gateway.store.farm_store import FarmStore
+from joulefed.planner.types import Indexes
 from joulefed.runtime.tasks import wait_for_first
-from joulefed.simulation.dataset import DAY_S
 from joulefed.simulation.processes.backhaul import SimulatedBackhaul
 from joulefed.simulation.processes.deployment import FleetDeployment
 from joulefed.simulation.processes.reports import Reporter
@@ -31,6 +31,7 @@ class SimulatedGateway(GatewayHooks):
         self._reporter = reporter
         self._config = deployment.gateway_configs[gateway]
         self._farm = self._world.gateways.farm.item(gateway)
+        self._newest_times_s: dict[str, int] = {}  # Of the stored observations, by plot.
         self._sensors = np.flatnonzero(self._world.sensors.farm == self._farm)
 
     async def run(self) -> None:
@@ -38,10 +39,10 @@ class SimulatedGateway(GatewayHooks):
         with FarmStore(self._config.data_directory) as store:
             store.set_farm_key(self._deployment.dataset.label_key)
             store.add_sensors(self._deployment.build_sensor_records(self._sensors, self._config.gateway_id))
-        self._store_observations(0.0)
+        self._store_observations(self._sensors, 0.0)
         async with GatewayClient(self._config, self._config.farm_id) as client:
             backhaul = SimulatedBackhaul(client, self._world, self._gateway, self._clock, self._reporter)
-            await wait_for_first(self._follow_outages(backhaul), self._store_daily_observations())
+            await wait_for_first(self._follow_outages(backhaul), self._store_new_observations())
 
     async def occupy_core(self, round_id: int, sensor_id: str) -> None:
         await self._clock.sleep(self._config.job_cpu_s)
@@ -75,16 +76,24 @@ class SimulatedGateway(GatewayHooks):
     def _get_capacity(self) -> int:
         return int(self._world.get_capacity(np.array([self._gateway]), max(self._clock.get_time(), 0.0))[0])
 
-    async def _store_daily_observations(self) -> None:
-        for time_s in itertools.count(DAY_S, DAY_S):
-            await self._clock.sleep_until(time_s)
-            await asyncio.to_thread(self._store_observations, time_s)
+    async def _store_new_observations(self) -> None:
+        """Store each observation as it arrives. Those of one real second share a transaction."""
+        world, sensors, now_s = self._world, self._sensors, 0.0
+        while True:
+            arrival_s = world.get_observation_times(sensors, world.count_observations(sensors, now_s))
+            await self._clock.sleep_until(now_s := max(arrival_s.min(), now_s) + self._clock.time_scale)
+            await asyncio.to_thread(self._store_observations, sensors[arrival_s < now_s], now_s)
 
-    def _store_observations(self, time_s: float) -> None:
-        dataset, sensor_ids = self._deployment.dataset, self._world.sensors.ids
-        with FarmStore(self._config.data_directory) as store:
-            store.add_observations(
-                (sensor_ids[sensor], observed_s, value)
-                for sensor in self._sensors.tolist()
-                for observed_s, value in zip(*dataset.get_observations(sensor, time_s), strict=True)
+    def _store_observations(self, sensors: Indexes, time_s: float) -> None:
+        """Store the dataset's results. A plot without a new one gets a second result for its newest day."""
+        rows: list[tuple[str, int, float]] = []
+        for sensor in sensors.tolist():
+            plot_id = self._world.sensors.ids[sensor]
+            times_s, values = (
+                column.tolist() for column in self._deployment.dataset.get_observations(sensor, time_s)
             )
+            times_s[-1] = max(times_s[-1], self._newest_times_s.get(plot_id, 0) + 1)
+            self._newest_times_s[plot_id] = times_s[-1]
+            rows += zip(itertools.repeat(plot_id), times_s, values)
+        with FarmStore(self._config.data_directory) as store:
+            store.add_observations(rows)

@@ -11,6 +11,7 @@ from joulefed.sensor.device import Sensor
 from joulefed.sensor.transport import SensorTransport
 from joulefed.simulation.processes.deployment import FleetDeployment
 from joulefed.simulation.processes.gateway_model import SimulatedGateway
+from joulefed.simulation.processes.radio import SimulatedRadio
 from joulefed.simulation.processes.reports import Command, Reporter, Start, read_message
 from joulefed.simulation.processes.scenario_clock import ScenarioClock
 from joulefed.simulation.processes.sensor_group import SensorGroup
@@ -55,7 +56,9 @@ async def _run_devices(
             trainer = load_isolated_trainer(deployment.world.scenario.model)
             for row, config in enumerate(map(deployment.build_sensor_config, spec.sensors)):
                 hardware.append(SimulatedHardware(group, row, config))
-                devices.append(Sensor(config, hardware[row], transport, trainer))
+                devices.append(
+                    Sensor(config, hardware[row], SimulatedRadio(transport, hardware[row]), trainer)
+                )
         await wait_for_first(
             *(device.run() for device in devices),
             _send_reports(reporter),

@@ -12,6 +12,7 @@ from joulefed.simulation.processes.scenario_clock import ScenarioClock
 from joulefed.simulation.world.devices import draw_devices
 from joulefed.simulation.world.energy import EnergyLedger
 from joulefed.simulation.world.model import World
+from joulefed.simulation.world.uploads import UploadHistory
 
 CACHED_ROUND_COUNT = 4
 
@@ -25,6 +26,7 @@ class SensorGroup:
         scenario = deployment.world.scenario
         self.world = World(scenario, draw_devices(scenario, np.array(sensors)))
         self.ledger = EnergyLedger(self.world)
+        self.uploads = UploadHistory(self.world)
         self.dataset = deployment.dataset
         self.clock = clock
         self.reporter = reporter

@@ -13,7 +13,9 @@ from joulefed.sensor.hardware import EnergyMeasurement, JobLostError, Persistent
 from joulefed.simulation.processes.reports import JobRecord, Stage
 from joulefed.simulation.processes.sensor_group import SensorGroup
 from joulefed.simulation.reporting.measures import Outcome
-from joulefed.simulation.world.model import DOWNLOAD, TRAINING, UPLOAD
+from joulefed.simulation.world.model import DOWNLOAD, TRAINING, UNANSWERED_LISTENING_S, UPLOAD
+
+READINGS_HEADER_BYTES = 8
 
 
 class SimulatedHardware:
@@ -33,6 +35,10 @@ class SimulatedHardware:
         self._goodput_bps: dict[str, float] = dict(
             zip(gateway_ids, self._world.sensors.goodput_bps[row].tolist(), strict=True)
         )
+        first_gateway = self._world.farms.first_gateway.item(self._farm)
+        self._gateways = {
+            name: np.array([first_gateway + slot]) for slot, name in enumerate(self._goodput_bps)
+        }
         self._profile = group.build_profile(row)
         self._state = PersistentState()
         self._brownout_count = 0  # The ledger's count at the last boot.
@@ -99,8 +105,24 @@ class SimulatedHardware:
         if self._get_link_scale() == 0:
             raise UnavailableError("a link_scale event of value=0 is active")
 
+    async def listen_for_reply(self) -> None:
+        await self._spend_energy(UNANSWERED_LISTENING_S, self._profile.rx_power_w)
+
+    def count_upload_bytes(self, gateway_id: str, payload_bytes: int) -> int:
+        missing_bytes = self._group.uploads.count_missing_bytes(
+            self._rows, self._gateways[gateway_id], self._round_id
+        )
+        return max(int(missing_bytes[0]), READINGS_HEADER_BYTES)
+
     async def transmit_bytes(self, gateway_id: str, byte_count: int) -> None:
+        assert self.job is not None
+        is_offload = self.job.decision.mode is Mode.OFFLOAD
+        if is_offload and byte_count < self._profile.raw_bytes:
+            self._durations_s[UPLOAD] *= byte_count / self._profile.raw_bytes
+            self._active_limit_s *= byte_count / self._profile.raw_bytes
         await self._run_phase(UPLOAD, self._get_link_scale())
+        if is_offload:
+            self._group.uploads.record_uploads(self._rows, self._gateways[gateway_id], self._round_id)
 
     async def receive_bytes(self, gateway_id: str, byte_count: int) -> None:
         await self._run_phase(DOWNLOAD, self._get_link_scale())
@@ -109,8 +131,6 @@ class SimulatedHardware:
         await self._run_phase(TRAINING, 1.0)
 
     def record_reply(self, reply: CheckInReply) -> None:
-        rtt_s = self._world.gateways.backhaul_rtt_s.item(self._world.nearest_gateways[self._row])
-        self._ideal_time_s += rtt_s + self._world.scenario.round.batch_interval_s / 2
         self._end_stage(Stage.CHECK_IN)
 
     def start_job(self, round_id: int, decision: Decision) -> None:

@@ -62,7 +62,7 @@ class CheckInRelay:
         is_decided = is_known & (self._decided_s[sensors] <= asked_s)
         wake_s = np.where(is_decided, np.maximum(self._wake_s[sensors], asked_s), asked_s)
         gets_job = is_open & is_decided & self._has_job[sensors]
-        must_poll = is_open & ~gets_job & (wake_s < np.inf)
+        must_poll = ~is_known | (is_open & ~gets_job & (wake_s < np.inf))
         if len(rows := np.flatnonzero(~is_known | (must_poll & is_decided))):
             self._hold_reports(sensors[rows], asked_s[rows], wake_s[rows], now_s)
         polling = sensors[must_poll]
@@ -93,7 +93,7 @@ class CheckInRelay:
         # A sensor that has changed its gateway can have two reports in transit.
         sensors, first_rows = np.unique(sensors, return_index=True)
         gateways = self._gateways[sensors]
-        missing_bytes = self._state.count_missing_bytes(sensors, gateways, self._round_index)
+        missing_bytes = self._state.uploads.count_missing_bytes(sensors, gateways, self._round_index)
         columns = {
             "sensor": sensors,
             "gateway": gateways,

@@ -68,7 +68,7 @@ class JobRunner:
         farms = world.sensors.farm[sensors]
         self._next_transfer[sensors] = np.where(is_local, DOWNLOAD, UPLOAD)
         goodput_bps = world.sensors.goodput_bps[sensors, world.gateways.slot[gateways]]
-        missing_bytes = self._state.count_missing_bytes(sensors, gateways, self._round_index)
+        missing_bytes = self._state.uploads.count_missing_bytes(sensors, gateways, self._round_index)
         durations_s = world.compute_phase_durations(sensors, is_local, goodput_bps, missing_bytes)
         durations_s *= noise.cost_factor[sensors, None]
         self._durations_s[sensors] = durations_s
@@ -156,7 +156,9 @@ class JobRunner:
         if len(trained := sensors[is_complete & is_local]):
             self._gateways.store_updates(trained, self.ended_s[trained])
         if len(offloaded := sensors[is_complete & ~is_local]):
-            self._state.record_uploads(offloaded, self._gateways.job_gateways[offloaded], self._round_index)
+            self._state.uploads.record_uploads(
+                offloaded, self._gateways.job_gateways[offloaded], self._round_index
+            )
             self._gateways.queue_offloads(offloaded, self.ended_s[offloaded], self.outage_s[offloaded])
         detected_s = start_s + compute_upload_timeout(self._durations_s[sensors, UPLOAD])
         is_detected = ~(is_complete | is_local) & (detected_s < self.outage_s[sensors])

@@ -43,21 +43,24 @@ class Simulation:
         if planner:  # An injected planner gets the whole fleet at once, so that its indexes are the world's.
             self.registry.declare_new_sensors(planner, world.all_sensors)
         self.sensor_state = SensorState(world)
-        self._was_up = np.ones(len(self.gateway_profiles), dtype=np.bool_)
+        self._is_declared = np.ones(len(self.gateway_profiles), dtype=np.bool_)
+        self.has_relayed = self._is_declared.copy()  # By gateway, in the newest round.
 
     def run_round(self) -> RoundResult:
+        self._is_declared &= self.has_relayed
+        self.has_relayed[:] = False
         result = RoundRunner(self).run_to_end()
         self.round_index += 1
         return result
 
     def declare_gateways(self, now_s: float) -> None:
-        """Declare each gateway that is up, and has restarted or changed its capacity."""
+        """Declare each gateway that is up, and has restarted, changed its capacity or idled for a round."""
         profiles = self.world.build_gateway_profiles(now_s)
         is_up = self.world.events.gateway_power.get_values(profiles["gateway"], now_s) > 0
-        if len(changed := profiles[is_up & ((profiles != self.gateway_profiles) | ~self._was_up)]):
+        if len(changed := profiles[is_up & ((profiles != self.gateway_profiles) | ~self._is_declared)]):
             self.gateway_profiles[changed["gateway"]] = changed
             self.planner.declare_gateways(changed)
-        self._was_up = is_up
+        self._is_declared = is_up
 
 
 class RoundRunner:
@@ -129,6 +132,7 @@ class RoundRunner:
         return min(now_s + max(math.ceil((next_s - now_s) / interval_s), 1) * interval_s, self._end_s)
 
     def _decide_check_ins(self, reports: Reports, arrival_s: Floats, now_s: float) -> None:
+        self._simulation.has_relayed[reports.rows["gateway"]] = True
         # A new sensor's profile takes a commit of its own.
         commit_counts = 1 + (self._simulation.registry.planner_indexes[reports.rows["sensor"]] < 0)
         committed_s = arrival_s + commit_counts * self._world.scenario.coordinator.commit_s
