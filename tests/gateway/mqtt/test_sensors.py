@@ -11,6 +11,11 @@ from tests.support.gateway_farm import CHECK_IN, create_readings
 from tests.support.waiting import wait_until
 
 
+@pytest.fixture(autouse=True)
+def shorten_wake_window(monkeypatch):
+    monkeypatch.setattr("joulefed.gateway.mqtt.sensors.WAKE_WINDOW_S", 0.01)
+
+
 async def start_gateway(farm, hour_counts, **overrides):
     """Start a gateway that holds, per MQTT sensor, the given hours of readings."""
     farm.enroll_sensors(*hour_counts, is_mqtt=True)

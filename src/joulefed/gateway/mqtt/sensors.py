@@ -1,6 +1,7 @@
 """The check-ins and jobs that a gateway performs on behalf of its MQTT sensors."""
 
 import asyncio
+import random
 from typing import cast
 
 import structlog
@@ -34,6 +35,9 @@ PROFILE = SensorProfile(
     slice_bytes=0,
 )
 GOODPUT_BPS = 1e9
+# Check-ins are spread like those of other sensors, which would otherwise wake after the quorum is assigned.
+WAKE_WINDOW_S = 30.0
+WAKE_WINDOW_FRACTION = 0.05  # Of the time to the deadline.
 RETRY_INTERVAL_S = 2.0  # Real seconds.
 
 logger = structlog.get_logger()
@@ -61,13 +65,15 @@ class MqttSensors:
         await rounds.changes.wait_until(lambda: rounds.status.round_id > round_id)
 
     async def _run_round(self, round_id: int) -> None:
+        window_s = min(WAKE_WINDOW_S, WAKE_WINDOW_FRACTION * self._service.rounds.get_time_to_deadline())
         async with asyncio.TaskGroup() as group:
             for sensor in self._service.labels.farm.sensors:
                 if sensor.is_mqtt:
-                    group.create_task(self._run_sensor(sensor, round_id))
+                    group.create_task(self._run_sensor(sensor, round_id, random.uniform(0, max(window_s, 0))))
                     await asyncio.sleep(0)  # A check-in reads the store, which must not delay other sensors.
 
-    async def _run_sensor(self, sensor: SensorRecord, round_id: int) -> None:
+    async def _run_sensor(self, sensor: SensorRecord, round_id: int, offset_s: float) -> None:
+        await self._service.clock.sleep(offset_s)
         while True:
             try:
                 reply = await self._check_in(sensor, round_id)
