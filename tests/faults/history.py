@@ -37,6 +37,7 @@ class RoundOutcome(msgspec.Struct):
     quorum: int
     update_count: int
     source_version: int | None = None  # Set if the round is a rollback.
+    farm_count: int = 0
 
 
 class DeviceSensor(msgspec.Struct):

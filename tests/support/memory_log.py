@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from joulefed.coordinator.log.formats import Model, RoundEnd, RoundRecord, Segment
 from joulefed.coordinator.log.history import build_record, read_model
 from joulefed.coordinator.log.records import Control, Head, RoundEntry, View, encode_stored
+from joulefed.coordinator.log.replay import merge_partitions
 from joulefed.coordinator.state import rounds
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.segments import build_registration, build_segment
@@ -106,7 +107,9 @@ class MemoryLog:
         is_published, model = summary.phase is RoundPhase.PUBLISHED, entry.model
         if is_published:
             base = (await read_model(self.read_blob, model)).get_weights()
-            weights = self.partition.accumulator.compute_version(base) + np.float32(weight_error)
+            parts = dict.fromkeys(self.view.get_update_segments(), self.partition.accumulator)
+            total = await merge_partitions(self.read_blob, parts, MODEL.layout, summary.farm_count)
+            weights = total.compute_version(base) + np.float32(weight_error)
             model = self.store_model(entry.round_id, summary.version, weights)
         record = await build_record(self.read_blob, entry, summary, model, self.view.get_update_segments())
         ref = self.store_blob(BlobKind.RECORD, entry.round_id, record)

@@ -6,7 +6,7 @@ from joulefed.audit.log_checks import LoggedUpdates
 from joulefed.coordinator.log.formats import BlobReader, RoundRecord
 from joulefed.coordinator.log.history import find_record, read_model
 from joulefed.coordinator.log.records import View
-from joulefed.coordinator.log.replay import sum_segments
+from joulefed.coordinator.log.replay import merge_partitions, sum_round_updates
 from joulefed.learning.disease import clear_correction_blocks
 from joulefed.protocol.operator import RoundKind
 from joulefed.protocol.outcomes import RoundPhase
@@ -49,7 +49,9 @@ async def _matches_recomputation(
         return False
     if base.model.round_id < view.control.pruned_round_id:
         return True  # The operator has deleted the weights that the recomputation needs.
-    accumulator = await sum_segments(read_blob, updates.segments, view.control.model.layout)
+    layout, newest = view.control.model.layout, {ref.partition: ref for ref in updates.segments}
+    parts = {ref: await sum_round_updates(read_blob, ref, layout) for ref in newest.values()}
+    accumulator = await merge_partitions(read_blob, parts, layout, record.summary.farm_count)
     expected = accumulator.compute_version((await read_model(read_blob, base.model)).get_weights())
     if record.summary.has_cleared_blocks:
         expected = clear_correction_blocks(expected)

@@ -9,6 +9,7 @@ from joulefed.planner.table import Table
 from joulefed.planner.types import Floats, Indexes, Mask, Records
 from joulefed.protocol.outcomes import DecisionReason
 
+UNDECLARED = np.iinfo(np.int32).min
 KNOWN_ROUND_COUNT = 2  # A sensor is expected to check in if it was seen within this many rounds.
 DEFAULT_SUCCESS_RATE = 0.9  # The probability that a job yields an update.
 # Earlier rounds count as this many jobs, so a large fleet notices a jump in loss within seconds.
@@ -19,7 +20,7 @@ class SensorHistory(Table):
     """One row per sensor. A round number counts the rounds that this partition has opened."""
 
     COLUMNS: ClassVar = {
-        "seen_round_number": ("i4", 0),
+        "seen_round_number": ("i4", UNDECLARED),
         "arrival_s": ("f4", np.inf),
         "budget_j": ("f4", np.nan),
         "observation_tag": ("i8", 0),

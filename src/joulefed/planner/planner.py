@@ -8,12 +8,12 @@ from msgspec.structs import replace
 
 from joulefed.planner.arrays import match_keys
 from joulefed.planner.arrivals import extend_window_history
-from joulefed.planner.budget import Balances, Ledger, LedgerUpdate
+from joulefed.planner.budget import EXPIRY_ROUND_COUNT, Balances, Ledger, LedgerUpdate
 from joulefed.planner.checkpoint import decode_checkpoint, encode_checkpoint
 from joulefed.planner.costs import compute_costs
 from joulefed.planner.decisions import NO_JOBS, build_sit_outs, concatenate_decisions, overwrite_decisions
 from joulefed.planner.fleet import DeclaredFleet
-from joulefed.planner.history import KNOWN_ROUND_COUNT, SensorHistory, Statistics
+from joulefed.planner.history import KNOWN_ROUND_COUNT, UNDECLARED, SensorHistory, Statistics
 from joulefed.planner.liveness import Liveness, observe_relays
 from joulefed.planner.policies.base import Policy, Selection
 from joulefed.planner.policies.batch import BatchPolicy
@@ -29,6 +29,7 @@ from joulefed.planner.types import (
     Explanation,
     Floats,
     Indexes,
+    Mask,
     PartitionForecast,
     Plan,
     Records,
@@ -90,16 +91,31 @@ class Planner:
     def declare_sensors(self, sensors: Records) -> None:
         """Insert or replace `sensors` (SENSOR_DTYPE). A sensor is declared before its first report."""
         self._proposal = None
-        old_count = self.fleet.sensors.row_count
         changed = self.fleet.declare_sensors(sensors)
         self.ledger.load_declarations()
         self.ledger.energy.cost_scale[changed] = 1.0
         self._history.ensure_rows(self.fleet.sensors.row_count)
-        self._history.seen_round_number[old_count:] = self._statistics.round_number
-        self._history.served_round_number[old_count:] = self._statistics.round_number
+        new = sensors["sensor"][self._history.seen_round_number[sensors["sensor"]] == UNDECLARED]
+        self._history.seen_round_number[new] = self._statistics.round_number
+        self._history.served_round_number[new] = self._statistics.round_number
         if self._policy:
             self._policy.state.load_declarations()
             self._policy.load_declarations()
+
+    def find_silent_sensors(self, since_s: float) -> Indexes:
+        """Return the sensors without a measurement since `since_s`, once their jobs have expired too."""
+        seen = self._history.seen_round_number
+        sensors = (seen < self._statistics.round_number - EXPIRY_ROUND_COUNT).nonzero()[0]
+        is_silent: Mask = (seen[sensors] != UNDECLARED) & ~(
+            self.ledger.reports.measured_at_s[sensors] >= since_s
+        )
+        return sensors[is_silent]
+
+    def forget_sensors(self, sensors: Indexes) -> None:
+        """Free the indexes of silent `sensors` for other sensors."""
+        self._proposal = None
+        for table in (self.ledger.reports, self.ledger.energy, self._history):
+            table.reset_rows(sensors)
 
     def open_round(self, spec: RoundSpec) -> None:
         self._proposal = self._outlook = None

@@ -37,6 +37,10 @@ class Table:
             self._reallocate_column(name, (len(self._buffers[name]), width))
             self._bind_columns(self.row_count)
 
+    def reset_rows(self, rows: NDArray[np.int64]) -> None:
+        for name, (_, default, *_) in self.COLUMNS.items():
+            self._buffers[name][rows] = default
+
     def get_columns(self) -> dict[str, NDArray[Any]]:
         return {name: getattr(self, name) for name in self.COLUMNS}
 

@@ -107,6 +107,7 @@ class RoundSummary(Result, frozen=True, kw_only=True):
     abandon_reason: AbandonReason | None = None
     source_version: int | None = None  # The version that a rollback or a restore republished.
     has_cleared_blocks: bool = False  # Only block 0 of `source_version` was republished.
+    farm_count: int = 0  # The farms that had connected, which sets each one's largest share of the weight.
 
 
 class RoundHistory(Result, frozen=True):

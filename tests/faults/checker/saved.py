@@ -64,19 +64,38 @@ def check_versions(evidence: Evidence) -> Iterator[Violation]:
             yield Violation("saved.wrong_base", f"{subject} contains an update of another base version")
         base_version = outcome.version - 1 if outcome.source_version is None else outcome.source_version
         base = np.frombuffer(history.models[base_version], "<f4")
-        expected = base + _compute_average(batches, history.layout).ravel()
+        uploads = (upload for upload in evidence.acknowledged if upload.batch.round_id == outcome.round_id)
+        scales = _compute_scales(
+            batches, [upload.attempts[0].farm_id for upload in uploads], outcome.farm_count
+        )
+        expected = base + _compute_average(batches, scales, history.layout).ravel()
         actual = np.frombuffer(history.models[outcome.version], "<f4")
         if not np.allclose(actual, expected, rtol=_TOLERANCE, atol=_TOLERANCE):
             error = np.abs(actual - expected).max()
             yield Violation("saved.wrong_version", f"{subject} differs from the recomputation by {error:g}")
 
 
-def _compute_average(batches: list[Batch], layout: ModelLayout) -> np.ndarray:
+def _compute_scales(batches: list[Batch], farm_ids: list[str], farm_count: int) -> np.ndarray:
+    """Return factors so that a farm weighs at most a third, two equal shares, or its update share."""
+    if not batches:
+        return np.empty(0)
+    farms = np.unique(farm_ids, return_inverse=True)[1]
+    weights = np.bincount(farms, [sum(member.weight for member in batch.members) for batch in batches])
+    counts = np.bincount(farms, [len(batch.members) for batch in batches])
+    limits = np.maximum(counts / counts.sum(), max(1 / 3, 2 / max(farm_count, len(counts)))) * (1 + 1e-12)
+    low, high = 0.0, weights.sum()
+    for _ in range(60):
+        total = (low + high) / 2
+        low, high = (total, high) if np.minimum(weights, limits * total).sum() >= total else (low, total)
+    return np.minimum(limits * high / weights, 1.0)[farms]
+
+
+def _compute_average(batches: list[Batch], scales: np.ndarray, layout: ModelLayout) -> np.ndarray:
     """Return float64 (block_count, block_size), with zeros in the blocks that no batch touches."""
     sums = np.zeros((layout.block_count, layout.block_size))
     weights = np.zeros((layout.block_count, 1))
-    for batch in batches:
+    for batch, scale in zip(batches, scales, strict=True):
         blocks = np.frombuffer(batch.blocks, "<u4")
-        sums[blocks] += np.frombuffer(batch.sums, "<f4").reshape(len(blocks), -1)
-        weights[blocks, 0] += np.frombuffer(batch.weights, "<f8")
+        sums[blocks] += scale * np.frombuffer(batch.sums, "<f4").reshape(len(blocks), -1)
+        weights[blocks, 0] += scale * np.frombuffer(batch.weights, "<f8")
     return sums / np.where(weights > 0, weights, 1.0)

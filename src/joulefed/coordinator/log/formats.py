@@ -42,6 +42,8 @@ class GatewayEntry(Row, frozen=True):
     protocol_version: int = 1  # Of the newest `Connect`.
     label_policy: LabelPolicy | None = None
     scores: Scores | None = None
+    serial: str = ""  # Of the certificate of the newest `Connect`.
+    replaced_gateway_id: str | None = None  # The gateway whose index and slot a new gateway takes.
 
     @property
     def is_outdated(self) -> bool:
@@ -61,6 +63,7 @@ class AcceptedBatch(Row, frozen=True):
     gateway: int
     sensors: list[int]
     batch: Batch  # Stored without its sums if the blob with the receipt's digest holds the whole batch.
+    farm: int = -1  # Unknown in a log of release 0.1.0.
 
 
 class RoundEnd(Row, frozen=True):
@@ -130,6 +133,7 @@ class Segment(LogEntry, frozen=True, kw_only=True):
     batches: tuple[AcceptedBatch, ...] = ()
     lost_sensors: tuple[int, ...] = ()
     gateways: tuple[GatewayEntry, ...] = ()
+    forgotten_sensors: tuple[int, ...] = ()
     sensors: tuple[SensorEntry, ...] = ()
     ended: RoundEnd | None = None
 

@@ -1,14 +1,17 @@
 """Reading a partition's log."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Mapping
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from joulefed.coordinator.log.formats import BlobReader, Checkpoint, LogEntry, Segment
 from joulefed.coordinator.log.records import decode_stored
 from joulefed.coordinator.state.partition import Partition, accumulate_batches
-from joulefed.learning.aggregation import Accumulator
+from joulefed.learning.aggregation import Accumulator, view_block_sums
+from joulefed.learning.farm_weights import compute_farm_scales
+from joulefed.planner.tally import compute_farm_fraction
 from joulefed.protocol.messages import Batch
 from joulefed.protocol.settings import ModelLayout
 from joulefed.storage.refs import BlobKind, BlobRef
@@ -65,13 +68,37 @@ async def sum_round_updates(
     read_blob: BlobReader, update_segment: BlobRef, layout: ModelLayout
 ) -> Accumulator:
     """Return the sums of one partition's updates in the round of `update_segment`, up to that segment."""
-    refs = await list_log(read_blob, update_segment, lambda ref: ref.round_id == update_segment.round_id)
-    return await sum_segments(read_blob, refs, layout)
-
-
-async def sum_segments(read_blob: BlobReader, refs: Iterable[BlobRef], layout: ModelLayout) -> Accumulator:
-    """Return the sums of the batches in the segments `refs`, added in that order."""
+    refs = await _list_round_segments(read_blob, update_segment)
     accumulator = Accumulator(layout)
     for ref in refs:
         accumulate_batches(accumulator, await read_segment(read_blob, ref), layout)
     return accumulator
+
+
+async def merge_partitions(
+    read_blob: BlobReader, parts: Mapping[BlobRef, Accumulator], layout: ModelLayout, farm_count: int
+) -> Accumulator:
+    """Return the sums of a round, in which no farm exceeds its share of the weight.
+
+    `parts` has each partition's sums, by its last segment with updates. The batches of a farm above its
+    share are read again.
+    """
+    total = Accumulator(layout)
+    for part in parts.values():
+        total.merge(part)
+    farms = {(ref, farm): totals for ref, part in parts.items() for farm, totals in part.farm_totals.items()}
+    if min((farm for _, farm in farms), default=-1) < 0:
+        return total
+    weights, update_counts = np.array(list(farms.values())).T
+    scales = compute_farm_scales(weights, update_counts, compute_farm_fraction(farm_count)).tolist()
+    limited = {key: scale for key, scale in zip(farms, scales, strict=True) if scale < 1}
+    for newest in dict.fromkeys(ref for ref, _ in limited):
+        for ref in await _list_round_segments(read_blob, newest):
+            for accepted in (await read_segment(read_blob, ref)).batches:
+                if scale := limited.get((newest, accepted.farm)):
+                    total.rescale_sums(view_block_sums(accepted.batch, layout), scale)
+    return total
+
+
+async def _list_round_segments(read_blob: BlobReader, newest: BlobRef) -> list[BlobRef]:
+    return await list_log(read_blob, newest, lambda ref: ref.round_id == newest.round_id)

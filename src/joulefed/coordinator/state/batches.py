@@ -86,7 +86,8 @@ class BatchValidator:
             return Retry(RetryCause.UNAVAILABLE, 0.2)
         receipt = Receipt(entry.round_id, partition.position.sequence + 1, compute_batch_digest(batch))
         self._new_receipts.update(dict.fromkeys(sensors, receipt))
-        self.accepted.append(AcceptedBatch(receipt, job_gateways[0], sensors, batch))
+        farm = partition.registry.farms[sender.farm_id].index
+        self.accepted.append(AcceptedBatch(receipt, job_gateways[0], sensors, batch, farm=farm))
         return Accepted(receipt)
 
     def _find_refusals(

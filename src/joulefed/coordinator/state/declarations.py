@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from joulefed.coordinator.log.formats import GatewayEntry, SensorEntry
 from joulefed.coordinator.state.check_ins import get_report_order
-from joulefed.coordinator.state.registry import Registry
+from joulefed.coordinator.state.registry import MAX_SILENCE_S, Registry
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import (
     MAX_GATEWAYS_PER_FARM,
@@ -28,7 +28,16 @@ from joulefed.protocol.settings import ModelSettings
 class Declarations:
     """The gateway entries of one segment. The registry itself changes when the segment is applied."""
 
-    def __init__(self, registry: Registry, model: ModelSettings, status: RoundStatus) -> None:
+    def __init__(
+        self,
+        registry: Registry,
+        model: ModelSettings,
+        status: RoundStatus,
+        revoked_serials: frozenset[str],
+        now_s: float,
+    ) -> None:
+        self._revoked_serials = revoked_serials
+        self._now_s = now_s
         self._registry = registry
         self._model = model
         self._status = status
@@ -39,6 +48,20 @@ class Declarations:
         gateway = self._registry.find_gateway(sender.farm_id, sender.name)
         return self.gateways.get((sender.farm_id, sender.name), None if gateway is None else gateway.entry)
 
+    def _find_replaceable_gateway(self, farm_id: str) -> str | None:
+        """Return a gateway of the farm that is revoked or long silent, and that this segment leaves alone."""
+        farm = self._registry.farms.get(farm_id)
+        entries = [entry for entry in self.gateways.values() if entry.farm_id == farm_id]
+        used_ids = {name for entry in entries for name in (entry.gateway_id, entry.replaced_gateway_id)}
+        for gateway_id, gateway in farm.gateways.items() if farm else ():
+            heard_at_s = self._registry.last_check_in_at_s[gateway.index]
+            is_silent = (
+                not gateway.entry.serial if heard_at_s is None else heard_at_s < self._now_s - MAX_SILENCE_S
+            )
+            if (is_silent or gateway.entry.serial in self._revoked_serials) and gateway_id not in used_ids:
+                return gateway_id
+        return None
+
     def connect_gateway(self, sender: Identity, request: Connect) -> Connected | Rejected:
         if rejection := _check_compatibility(request, self._model):
             return rejection
@@ -46,15 +69,21 @@ class Declarations:
         if entry is None:
             farm = self._registry.farms.get(sender.farm_id)
             gateway_count = self._new_gateway_counts[sender.farm_id] + (len(farm.gateways) if farm else 0)
-            if gateway_count >= MAX_GATEWAYS_PER_FARM:
-                detail = f"farm {sender.farm_id!r} already has {MAX_GATEWAYS_PER_FARM} gateways"
+            replaced_id = (
+                self._find_replaceable_gateway(sender.farm_id)
+                if gateway_count >= MAX_GATEWAYS_PER_FARM
+                else None
+            )
+            if gateway_count >= MAX_GATEWAYS_PER_FARM and replaced_id is None:
+                detail = f"farm {sender.farm_id!r} already has {MAX_GATEWAYS_PER_FARM} gateways; revoke one"
                 return Rejected(ErrorCode.LIMIT_EXCEEDED, detail)
             self._new_gateway_counts[sender.farm_id] += 1
-            entry = GatewayEntry(sender.farm_id, sender.name, 0, -1, None)
+            entry = GatewayEntry(sender.farm_id, sender.name, 0, -1, None, replaced_gateway_id=replaced_id)
         entry = replace(
             entry,
             connection_number=entry.connection_number + 1,
             sequence=-1,
+            serial=sender.serial,
             protocol_version=request.protocol_version,
         )
         self.gateways[sender.farm_id, sender.name] = entry

@@ -39,6 +39,8 @@ def advance_position(position: LogPosition, segment: Segment, ref: BlobRef) -> L
 def accumulate_batches(accumulator: Accumulator, segment: Segment, layout: ModelLayout) -> None:
     for accepted in segment.batches:
         accumulator.add_sums(view_block_sums(accepted.batch, layout))
+        weight = sum([member.weight for member in accepted.batch.members])
+        accumulator.count_updates(accepted.farm, weight, len(accepted.sensors))
 
 
 class Partition:
@@ -62,7 +64,7 @@ class Partition:
         partition = cls(ref.partition, layout)
         partition.registry = decode_registry(checkpoint.registry, checkpoint.round_id)
         partition.planner = Planner.import_state(checkpoint.planner)
-        partition.has_checked_in = np.zeros(partition.registry.sensor_count, bool)
+        partition.has_checked_in = np.zeros(partition.registry.sensor_index_count, bool)
         partition.apply_checkpoint(checkpoint, ref)
         return partition
 
@@ -88,9 +90,12 @@ class Partition:
             self.planner.record_lost_jobs(np.array(segment.lost_sensors, np.int64), now_s)
         if segment.gateways:
             self.planner.declare_gateways(self.registry.register_gateways(segment.gateways))
+        if segment.forgotten_sensors:
+            self.registry.forget_sensors(segment.forgotten_sensors)
+            self.planner.forget_sensors(np.array(segment.forgotten_sensors))
         if segment.sensors:
             self.planner.declare_sensors(self.registry.register_sensors(segment.sensors))
-            added_count = self.registry.sensor_count - len(self.has_checked_in)
+            added_count = self.registry.sensor_index_count - len(self.has_checked_in)
             self.has_checked_in = np.append(self.has_checked_in, np.zeros(added_count, bool))
         if segment.ended is not None:
             self.is_round_active = False

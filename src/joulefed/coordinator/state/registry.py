@@ -12,6 +12,7 @@ from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import GatewayProfile
 
 UNKNOWN_SENSOR = -1
+MAX_SILENCE_S = 30 * 86400.0  # A device that is silent for longer no longer counts towards its farm's limits.
 UNDECLARED_PROFILE = GatewayProfile(capacity=0, core_count=1, job_cpu_s=0.0)
 
 
@@ -38,14 +39,19 @@ class Registry(msgspec.Struct):
     profile_orders: list[int] = msgspec.field(default_factory=list)  # By sensor.
     update_counts: dict[int, int] = msgspec.field(default_factory=dict)  # By gateway, in the last round.
     saved_round_ids: list[int] = msgspec.field(default_factory=list)  # By sensor; -1 without an update.
+    free_sensors: list[int] = msgspec.field(default_factory=list)  # Indexes of forgotten sensors.
 
     @property
     def gateway_count(self) -> int:
         return len(self.last_check_in_at_s)
 
     @property
-    def sensor_count(self) -> int:
+    def sensor_index_count(self) -> int:
         return len(self.profile_orders)
+
+    @property
+    def sensor_count(self) -> int:
+        return len(self.profile_orders) - len(self.free_sensors)
 
     def count_outdated_gateways(self) -> int:
         return sum(
@@ -66,6 +72,9 @@ class Registry(msgspec.Struct):
         rows = []
         for entry in entries:
             farm = self.farms.setdefault(entry.farm_id, RegisteredFarm(len(self.farms)))
+            if entry.replaced_gateway_id and entry.gateway_id not in farm.gateways:
+                farm.gateways[entry.gateway_id] = farm.gateways.pop(entry.replaced_gateway_id)
+                self.last_check_in_at_s[farm.gateways[entry.gateway_id].index] = None
             if entry.gateway_id not in farm.gateways:
                 farm.gateways[entry.gateway_id] = RegisteredGateway(
                     self.gateway_count, len(farm.gateways), entry
@@ -78,11 +87,24 @@ class Registry(msgspec.Struct):
             )
         return np.array(rows, GATEWAY_DTYPE)
 
+    def forget_sensors(self, sensors: Sequence[int]) -> None:
+        forgotten = set(sensors)
+        for farm in self.farms.values():
+            if not forgotten.isdisjoint(farm.sensors.values()):
+                farm.sensors = {
+                    name: sensor for name, sensor in farm.sensors.items() if sensor not in forgotten
+                }
+        for sensor in sensors:
+            self.saved_round_ids[sensor] = -1
+        self.free_sensors += sensors
+
     def register_sensors(self, entries: Sequence[SensorEntry]) -> Records:
         """Insert or update `entries`, and return their SENSOR_DTYPE rows."""
         rows = []
         for entry in entries:
             farm = self.farms[entry.farm_id]
+            if self.free_sensors and entry.sensor_id not in farm.sensors:
+                farm.sensors[entry.sensor_id] = self.free_sensors.pop()
             sensor = farm.sensors.setdefault(entry.sensor_id, len(self.profile_orders))
             if sensor == len(self.profile_orders):
                 self.profile_orders.append(entry.report_order)

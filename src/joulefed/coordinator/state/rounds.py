@@ -62,6 +62,10 @@ def has_quorum(view: View) -> bool:
     return view.sum_counts().update_count >= view.round.quorum
 
 
+def count_farms(view: View) -> int:
+    return sum(head.outlook.farm_count for head in view.heads)
+
+
 def open_round(view: View, now_s: float, unix_s: float) -> RoundEntry:
     settings = view.control.settings
     scheduled_at_s = view.round.next_open_at_s
@@ -95,6 +99,7 @@ def summarize_round(view: View, now_s: float) -> RoundSummary:
         opened_unix_s=entry.opened_unix_s,
         quorum=entry.quorum,
         is_quorum_lowered=entry.quorum < entry.settings.quorum,
+        farm_count=count_farms(view),
         close_delay_s=entry.closed_at_s - entry.opened_at_s,
         publish_delay_s=delay_s if is_published else None,
         is_deadline_missed=not is_published or delay_s > entry.settings.deadline_s,

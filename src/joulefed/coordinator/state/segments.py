@@ -11,6 +11,7 @@ from joulefed.coordinator.state.batches import BatchValidator
 from joulefed.coordinator.state.check_ins import ResolvedCheckIns, plan_check_ins, resolve_check_ins
 from joulefed.coordinator.state.declarations import Declarations, declare_sensors
 from joulefed.coordinator.state.partition import Partition
+from joulefed.coordinator.state.registry import MAX_SILENCE_S
 from joulefed.coordinator.state.rounds import build_round_status
 from joulefed.protocol.decision_reasons import restrict_to_version_1
 from joulefed.protocol.identity import Identity
@@ -24,9 +25,18 @@ def build_registration(
     partition: Partition, requests: Sequence[tuple[Identity, LoggedRequest]], now_s: float
 ) -> Segment:
     """Return the segment with the new sensor profiles in `requests`. It is empty for most groups."""
-    check_ins = ((sender, request) for sender, request in requests if isinstance(request, CheckIns))
+    check_ins = [(sender, request) for sender, request in requests if isinstance(request, CheckIns)]
+    forgotten: list[int] = []
+    if any(item.profile for _, request in check_ins for item in request.check_ins):
+        forgotten = partition.planner.find_silent_sensors(now_s - MAX_SILENCE_S).tolist()
     sensors, position = tuple(declare_sensors(partition.registry, check_ins)), partition.position
-    return Segment(round_id=position.round_id, previous=position.newest, now_s=now_s, sensors=sensors)
+    return Segment(
+        round_id=position.round_id,
+        previous=position.newest,
+        now_s=now_s,
+        forgotten_sensors=tuple(forgotten),
+        sensors=sensors,
+    )
 
 
 def build_segment(
@@ -38,7 +48,7 @@ def build_segment(
     """
     registry = partition.registry
     status = build_round_status(view, now_s)
-    declarations = Declarations(registry, view.control.model, status)
+    declarations = Declarations(registry, view.control.model, status, view.control.revoked_serials, now_s)
     replies: dict[int, Reply] = {}
     batches: dict[int, tuple[Identity, Batch]] = {}
     check_ins: dict[int, ResolvedCheckIns] = {}

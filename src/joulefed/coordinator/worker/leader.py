@@ -10,7 +10,7 @@ import structlog
 from joulefed.coordinator.log.history import read_model
 from joulefed.coordinator.log.publishing import Publisher
 from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, View
-from joulefed.coordinator.log.replay import sum_round_updates
+from joulefed.coordinator.log.replay import merge_partitions, sum_round_updates
 from joulefed.coordinator.state import rounds
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import UnavailableError
@@ -61,10 +61,10 @@ class Leader:
             logger.info("round_ended", **msgspec.structs.asdict(summary))
 
     async def _store_version(self, view: View) -> BlobRef:
-        parts = await asyncio.gather(*(self._collect_sums(view, ref) for ref in view.get_update_segments()))
-        total = Accumulator(view.control.model.layout)
-        for part in parts:
-            total.merge(part)
+        refs = view.get_update_segments()
+        sums = await asyncio.gather(*(self._collect_sums(view, ref) for ref in refs))
+        parts, layout = dict(zip(refs, sums, strict=True)), view.control.model.layout
+        total = await merge_partitions(self._read_blob, parts, layout, rounds.count_farms(view))
         base = await read_model(self._read_blob, view.round.model)
         weights = total.compute_version(base.get_weights())
         return await self._publisher.store_model(view, view.round.round_id, weights)

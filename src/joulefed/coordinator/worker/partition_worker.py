@@ -4,7 +4,6 @@ import asyncio
 import time
 
 import aiohttp
-import numpy as np
 import structlog
 from msgspec.structs import astuple, replace
 
@@ -109,13 +108,8 @@ class Worker:
         if update_segment.partition == self.index:
             return self.get_sums(update_segment.digest)
         query = BlobQuery(*astuple(update_segment))
-        values = np.frombuffer(
-            await self.call_owner(query.partition, PARTITION_SUMS, query, SUMS_TIMEOUT_S), "<f8"
-        )
-        accumulator = Accumulator(view.control.model.layout)
-        accumulator.weights, sums = np.split(values, [len(accumulator.weights)])
-        accumulator.sums = sums.reshape(accumulator.sums.shape)
-        return accumulator
+        data = await self.call_owner(query.partition, PARTITION_SUMS, query, SUMS_TIMEOUT_S)
+        return Accumulator.from_bytes(data, view.control.model.layout)
 
     async def _wait_for_takeover(self) -> LogWriter:
         timeout_s = self.config.failover_timeout_s

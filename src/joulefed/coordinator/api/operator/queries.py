@@ -127,5 +127,4 @@ class Queries:
         return inspection.explain_sensors(self._worker.get_owned_partition(), query, settings, now_s)
 
     async def get_partition_sums(self, query: operator.BlobQuery) -> bytes:
-        accumulator = self._worker.get_sums(query.digest)
-        return b"".join((accumulator.weights.data, accumulator.sums.data))
+        return self._worker.get_sums(query.digest).to_bytes()

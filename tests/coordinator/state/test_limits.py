@@ -1,0 +1,87 @@
+"""Limits on a farm: its gateway names, its sensors, and its weight in a version."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from joulefed.coordinator.log.history import read_model
+from joulefed.coordinator.log.replay import replay_log
+from joulefed.coordinator.state.partition import Partition
+from joulefed.protocol.identity import Identity, Role
+from joulefed.protocol.messages import Accepted, Connect, Connected, Decisions, Member
+from joulefed.protocol.outcomes import DecisionReason, ErrorCode, Mode
+from tests.support.memory_log import GATEWAY, MemoryLog, start_round
+from tests.support.messages import MODEL, build_check_ins, build_constant_batch
+
+MONTH_S = 31 * 86400.0
+
+
+def build_gateway(number):
+    return Identity(Role.GATEWAY, f"g{number}", "farm", f"{number + 1:x}")
+
+
+@pytest.mark.parametrize("is_revoked", [True, False])
+async def test_new_gateway_takes_the_place_of_a_revoked_or_long_silent_one(is_revoked):
+    log = MemoryLog()
+    for number in range(16):
+        log.connect_gateway(build_gateway(number))
+        log.send_request(build_check_ins([f"s{number}"]), build_gateway(number))
+    assert log.send_request(Connect(MODEL.layout), build_gateway(16)).code is ErrorCode.LIMIT_EXCEEDED
+    if is_revoked:
+        log.control = replace(log.control, revoked_serials=frozenset({build_gateway(3).serial}))
+    else:
+        log.now_s += MONTH_S
+        for number in set(range(16)) - {3}:
+            log.send_request(build_check_ins([f"s{number}"], sequence=1), build_gateway(number))
+
+    assert isinstance(log.send_request(Connect(MODEL.layout), build_gateway(16)), Connected)
+    log.connect_gateway(build_gateway(16))
+    assert log.send_request(Connect(MODEL.layout), build_gateway(17)).code is ErrorCode.LIMIT_EXCEEDED
+    follower = await replay_log(log.read_blob, Partition(0, MODEL.layout), log.partition.position.newest)
+    assert follower.registry.find_gateway("farm", "g16").slot == 3
+    assert follower.registry.find_gateway("farm", "g3") is None
+
+
+async def test_long_silent_sensor_is_forgotten_and_its_successor_starts_afresh(monkeypatch):
+    monkeypatch.setattr("joulefed.coordinator.state.declarations.MAX_SENSORS_PER_FARM", 3)
+    monkeypatch.setattr("joulefed.planner.planner.EXPIRY_ROUND_COUNT", 2)
+    log = start_round("abc")
+    for _ in range(3):
+        await log.end_round()
+        log.open_round()
+    assert log.send_request(build_check_ins("d")).code is ErrorCode.LIMIT_EXCEEDED
+    log.now_s += MONTH_S
+    log.send_request(build_check_ins("ab", sequence=9, profile=None))
+
+    replies = [log.send_request(build_check_ins("d", energy_j=7.0)) for _ in range(2)]
+
+    assert isinstance(replies[-1], Decisions)
+    assert replies[-1].decisions[0].budget_j == 7.0
+    (decision,) = log.send_request(build_check_ins("c", sequence=9, profile=None)).decisions
+    assert decision.reason is DecisionReason.UNREGISTERED
+    follower = await replay_log(log.read_blob, Partition(0, MODEL.layout), log.partition.position.newest)
+    assert follower.registry.farms[GATEWAY.farm_id].sensors == {"a": 0, "b": 1, "d": 2}
+
+
+async def test_farm_that_inflates_its_weights_moves_the_version_by_only_its_share():
+    log, senders = MemoryLog(quorum=5), [Identity(Role.GATEWAY, "g", f"farm-{n}", "1") for n in range(5)]
+    for sender in senders:
+        log.connect_gateway(sender)
+        log.send_request(build_check_ins("a"), sender)
+    log.open_round()
+    for sender in senders:
+        assert log.send_request(build_check_ins("a", sequence=1), sender).decisions[0].mode != Mode.SIT_OUT
+    inflated = replace(
+        build_constant_batch(1, 0, "a", value=250.0),
+        members=[Member("a", 1000.0)],
+        weights=np.full(2, 1000.0).tobytes(),
+    )
+    for sender, batch in zip(
+        senders, [inflated, *[build_constant_batch(1, 0, "a", value=0.0)] * 4], strict=True
+    ):
+        assert isinstance(log.send_request(batch, sender), Accepted)
+
+    await log.end_round()
+
+    version = await read_model(log.read_blob, log.entry.model)
+    assert version.get_weights()[0, 0] == pytest.approx(0.25 * 2 / 5)
