@@ -68,6 +68,10 @@ class GatewayConfig(ClientConfig, frozen=True, kw_only=True):
     # Set it on the gateway that the grower reads (journal/grower-workflow.md).
     forecast_port: Port | None = None
     forecast_host: str = "127.0.0.1"
+    # Serves /metrics alone. Off by default, because `forecast_port` serves it too. Set it for a Prometheus
+    # outside the farm, which must not read the forecast (journal/model-quality.md).
+    metrics_port: Port | None = None
+    metrics_host: str = "127.0.0.1"
     capacity: Count = 60
     core_count: Annotated[int, Meta(ge=1, le=MAX_CORE_COUNT)] = 4
     job_cpu_s: NonNegative = 4.0

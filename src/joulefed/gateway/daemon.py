@@ -20,7 +20,9 @@ from joulefed.gateway.config import GatewayConfig, Transport
 from joulefed.gateway.hooks import Backhaul, GatewayHooks
 from joulefed.gateway.jobs.job_labels import Farm, JobLabels
 from joulefed.gateway.jobs.job_pool import JobPool
+from joulefed.gateway.jobs.scoring import Scorer
 from joulefed.gateway.jobs.service import SensorService
+from joulefed.gateway.metrics import GatewayMetrics
 from joulefed.gateway.mqtt.sensors import MqttSensors
 from joulefed.gateway.mqtt.subscriber import UplinkSubscriber
 from joulefed.gateway.store.database import StorageError
@@ -70,6 +72,8 @@ class Gateway:
             delivery,
             self._labels,
         )
+        self._scorer = Scorer(self.trainer, self._labels, self.readings, rounds, models, declarer)
+        self.metrics = GatewayMetrics(self._service, self._scorer)
         session_name = f"{config.farm_id}/{config.gateway_id}"
         self._subscriber = UplinkSubscriber(config.mqtt, session_name, self.readings) if config.mqtt else None
         resources = SensorResources(self._service)
@@ -97,6 +101,7 @@ class Gateway:
         """Serve `farm` until `farm.sqlite` next changes."""
         sensors = [sensor for sensor in farm.sensors if self._check_blocks(sensor)]
         self._labels.set_farm(replace(farm, sensors=sensors))
+        self._scorer.record_reload()
         coap_sensors = [sensor for sensor in sensors if not sensor.is_mqtt]
         self._protected_site.set_sensors(coap_sensors)
         self._unprotected_site.set_sensors(coap_sensors)
@@ -146,6 +151,7 @@ class Gateway:
             tasks.create_task(service.check_ins.send_requests())
             tasks.create_task(self._reload_farm(store, data_version))
             tasks.create_task(self.readings.flush_periodically())
+            tasks.create_task(self._scorer.report_scores(store.scores))
             if self._subscriber:
                 tasks.create_task(self._subscriber.receive_uplinks())
             await self.is_declared.wait()  # The coordinator has now accepted the model layout.
@@ -154,7 +160,7 @@ class Gateway:
                 logger.error(
                     "waiting_for_stored_version",
                     version=service.rounds.min_version,
-                    fix="if this is a new cluster, stop the gateway and delete model.bin and outbox.sqlite*",
+                    fix="if this is a new cluster, stop the gateway and delete model*.bin and outbox.sqlite*",
                 )
             tasks.create_task(service.rounds.watch_rounds())
             tasks.create_task(service.models.fetch_versions())

@@ -60,6 +60,7 @@ class LossSums(Row, frozen=True):
     observation_count: Annotated[int, Meta(ge=1, le=MAX_SCORED_COUNT)]
     loss_sum: Annotated[float, Meta(ge=-MAX_QUANTITY, le=MAX_QUANTITY)]
     squared_loss_sum: Annotated[float, Meta(ge=0, le=MAX_QUANTITY**2)]
+    untrained_loss_sum: Annotated[float, Meta(ge=-MAX_QUANTITY, le=MAX_QUANTITY)]
 
 
 class Scores(Row, frozen=True):

@@ -95,7 +95,7 @@ class Dataset:
 
     def get_observations(self, sensor: int, time_s: float = 0.0) -> Observations:
         """Return the true scouting results of the sensor's plot that have arrived by `time_s`."""
-        return self._generate_examples(sensor, self._list_scouted_days(sensor, time_s))[1]
+        return self.generate_examples(sensor, self._list_scouted_days(sensor, time_s))[1]
 
     def encode_readings(self, sensor: int, time_s: float, raw_bytes: int) -> bytes:
         """Return the hourly readings up to the newest scouted day, truncated or padded to `raw_bytes`."""
@@ -128,7 +128,7 @@ class Dataset:
         for sensor in sensors:
             days = self._list_scouted_days(sensor, time_s)
             sampled_days = days[choose_sample(len(days), str(sensor), int(time_s))]
-            readings, observations = self._generate_examples(sensor, sampled_days)
+            readings, observations = self.generate_examples(sensor, sampled_days)
             labels = randomize_labels(
                 observations, str(sensor), self.label_key, epsilon, trainer.observation_range
             )
@@ -149,7 +149,7 @@ class Dataset:
     def _held_out_examples(self) -> dict[int, tuple[Readings, Observations]]:
         days = np.arange(self._first_day - 64, self._first_day + 32)
         days = days[days % HELD_OUT_INTERVAL_DAYS == 0]
-        return {sensor: self._generate_examples(sensor, days) for sensor in self._held_out_sensors}
+        return {sensor: self.generate_examples(sensor, days) for sensor in self._held_out_sensors}
 
     def _select_slice(self, sensor: int, weights: Values) -> ModelSlice:
         blocks = self._get_blocks(sensor)
@@ -171,7 +171,7 @@ class Dataset:
         values[:, 1] = (values[:, 1] + self._offsets[sensor, 1]).clip(0.0, 100.0)
         return Readings(((YEAR_START_UNIX_S + days * DAY_S)[:, None] + _HOUR_OFFSETS_S).ravel(), values)
 
-    def _generate_examples(self, sensor: int, days: Days) -> tuple[Readings, Observations]:
+    def generate_examples(self, sensor: int, days: Days) -> tuple[Readings, Observations]:
         """Return the readings of `days`, and one label at the end of each."""
         readings = self._generate_readings(sensor, days)
         times_s = YEAR_START_UNIX_S + (days + 1) * DAY_S

@@ -1,5 +1,6 @@
 """`joulefed gateway run`."""
 
+from contextlib import AsyncExitStack
 from typing import Annotated
 
 import typer
@@ -12,6 +13,7 @@ from joulefed.gateway.backhaul.client import open_backhaul
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.daemon import Gateway
 from joulefed.gateway.forecast.server import ForecastServer
+from joulefed.gateway.http_site import serve_routes
 from joulefed.runtime.limits import raise_open_file_limit
 from joulefed.runtime.logs import configure_logging
 
@@ -33,10 +35,13 @@ def run_command(
 
 
 async def _run_gateway(config: GatewayConfig) -> None:
-    async with open_backhaul(config) as client:
+    async with open_backhaul(config) as client, AsyncExitStack() as stack:
         gateway = Gateway(config, client)
-        if config.forecast_port is None:
-            await gateway.run()
-            return
-        async with ForecastServer(config, gateway).serve_forecast():
-            await gateway.run()
+        if config.forecast_port is not None:
+            await stack.enter_async_context(ForecastServer(config, gateway).serve_forecast())
+        if config.metrics_port is not None:
+            routes = {"/metrics": gateway.metrics.handle_request}
+            await stack.enter_async_context(
+                serve_routes("metrics", config.metrics_host, config.metrics_port, routes)
+            )
+        await gateway.run()

@@ -1,7 +1,6 @@
 """The gateway's HTTP server for the forecast. It does not depend on the backhaul."""
 
 import asyncio
-import ipaddress
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
@@ -10,12 +9,12 @@ import msgspec
 import structlog
 from aiohttp import web
 
-from joulefed.errors import JoulefedError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.daemon import Gateway
 from joulefed.gateway.forecast.page import render_forecast_page
 from joulefed.gateway.forecast.risk import Forecast, compute_forecast
 from joulefed.gateway.forecast.served_model import ServedModel
+from joulefed.gateway.http_site import serve_routes
 from joulefed.isolation.trainer import DEFAULT_TIMEOUT_S, run_in_trainer_thread
 from joulefed.learning.plausibility import compute_screening_span
 from joulefed.learning.series import Readings
@@ -39,44 +38,28 @@ class ForecastServer:
     @asynccontextmanager
     async def serve_forecast(self) -> AsyncIterator[None]:
         """Serve on `config.forecast_port`."""
-        application = web.Application()
-        application.add_routes(
-            [web.get("/", self._handle_page), web.get("/forecast.json", self._handle_json)]
-        )
-        runner = web.AppRunner(application, access_log=None, shutdown_timeout=1.0)
-        await runner.setup()
-        follower = asyncio.create_task(self._model.follow_versions())
-        try:
-            await self._start_site(runner)
-            yield
-        finally:
-            follower.cancel()
-            await runner.cleanup()
+        routes = {
+            "/": self._handle_page,
+            "/forecast.json": self._handle_json,
+            "/metrics": self._gateway.metrics.handle_request,
+        }
+        async with serve_routes("forecast", self._config.forecast_host, self._config.forecast_port, routes):
+            follower = asyncio.create_task(self._model.follow_versions())
+            try:
+                yield
+            finally:
+                follower.cancel()
 
-    async def _start_site(self, runner: web.AppRunner) -> None:
-        host, port = self._config.forecast_host, self._config.forecast_port
-        try:
-            await web.TCPSite(runner, host, port).start()
-        except OSError as error:
-            raise JoulefedError(
-                f"cannot listen on forecast_host={host!r}, forecast_port={port}: {error}"
-            ) from error
-        logger.info("serving_forecast", host=host, port=runner.addresses[0][1])
-
-    async def _handle_json(self, request: web.Request) -> web.Response:
-        body = msgspec.json.encode(await self._compute_forecast(request))
+    async def _handle_json(self, _: web.Request) -> web.Response:
+        body = msgspec.json.encode(await self._compute_forecast())
         return web.Response(body=body, content_type="application/json", headers=_HEADERS)
 
-    async def _handle_page(self, request: web.Request) -> web.Response:
+    async def _handle_page(self, _: web.Request) -> web.Response:
         is_probability = tuple(self._gateway.trainer.observation_range) == (0, 1)
-        page = render_forecast_page(
-            self._config.farm_id, await self._compute_forecast(request), is_probability
-        )
+        page = render_forecast_page(self._config.farm_id, await self._compute_forecast(), is_probability)
         return web.Response(text=page, content_type="text/html", headers=_HEADERS)
 
-    async def _compute_forecast(self, request: web.Request) -> Forecast:
-        if not self._is_allowed_host(request):
-            raise web.HTTPForbidden(text=f"Host {request.host!r} is not an IP address or a local name\n")
+    async def _compute_forecast(self) -> Forecast:
         gateway = self._gateway
         newest = gateway.model  # Read first: a later version may not have been checked yet.
         model, corrections, _ = await self._model.refresh_model() or (None, None, None)
@@ -96,13 +79,3 @@ class ForecastServer:
             for sensor in self._gateway.farm.sensors
             if len((readings := store.read_newest(sensor.sensor_id, span_s)).times_s)
         }
-
-    def _is_allowed_host(self, request: web.Request) -> bool:
-        """Return False for a public DNS name, which a web page could rebind to read the forecast."""
-        try:
-            host = request.url.host or ""
-            if "." in host and not host.endswith(".local") and host != self._config.forecast_host:
-                ipaddress.ip_address(host)
-        except ValueError:
-            return False
-        return True

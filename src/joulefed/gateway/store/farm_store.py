@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from joulefed.errors import InputError
 from joulefed.gateway.store.database import Database
+from joulefed.gateway.store.scores import ScoreStore
 from joulefed.learning.blocks import BLOCK_DTYPE, Floats
 from joulefed.learning.disease import has_built_in_slices
 from joulefed.learning.labels import LABEL_KEY_BYTES
@@ -34,6 +35,13 @@ CREATE TABLE IF NOT EXISTS observations (
 ALTER TABLE observations ADD COLUMN epsilon REAL;
 ALTER TABLE sensors ADD COLUMN may_have_plot_blocks INTEGER NOT NULL DEFAULT 1;
 CREATE TABLE label_key (id INTEGER PRIMARY KEY, secret BLOB NOT NULL, is_farm_key INTEGER NOT NULL);
+""",
+    """
+CREATE TABLE scores (
+    plot_id TEXT NOT NULL, time_s INTEGER NOT NULL, label REAL, loss REAL, untrained_loss REAL,
+    scored_unix_s REAL, PRIMARY KEY (plot_id, time_s)
+) WITHOUT ROWID;
+INSERT INTO scores (plot_id, time_s) SELECT plot_id, time_s FROM observations;
 """,
 ]
 
@@ -64,6 +72,7 @@ class FarmStore:
 
     def __init__(self, data_directory: Path) -> None:
         self._database = Database(data_directory / "farm.sqlite", _MIGRATIONS)
+        self.scores = ScoreStore(self._database)
 
     def __enter__(self) -> Self:
         return self

@@ -1,0 +1,1 @@
+"""Farms whose plots differ, for the benchmarks of privacy and model quality."""

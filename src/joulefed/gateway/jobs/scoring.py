@@ -1,0 +1,131 @@
+"""Scoring of each new observation with the version that the gateway held before any job trained on it.
+
+The scores leave the farm, so they use only the labels that jobs get, and the newest shared model.
+"""
+
+import asyncio
+import heapq
+import time
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+import numpy as np
+import structlog
+
+from joulefed.gateway.backhaul.declarations import Declarer
+from joulefed.gateway.backhaul.round_tracker import RoundTracker
+from joulefed.gateway.jobs.job_labels import JobLabels
+from joulefed.gateway.store.farm_store import SensorRecord
+from joulefed.gateway.store.model_cache import CachedModel, ModelCache
+from joulefed.gateway.store.readings import ReadingsStore
+from joulefed.gateway.store.scores import Label, ScoreStore
+from joulefed.isolation.trainer import DEFAULT_TIMEOUT_S, run_in_trainer_thread
+from joulefed.learning.blocks import BLOCK_DTYPE, ModelSlice, Values
+from joulefed.learning.plausibility import screen_readings
+from joulefed.learning.series import Observations
+from joulefed.learning.trainer import Trainer
+from joulefed.protocol.fields import MAX_QUANTITY
+from joulefed.protocol.messages import MAX_SCORED_COUNT, Scores
+
+MAX_ATTEMPT_COUNT = 96  # Per label whose readings are missing. There is one attempt per version.
+MAX_LOSS = MAX_QUANTITY / (2 * MAX_SCORED_COUNT)
+
+logger = structlog.get_logger()
+
+
+@dataclass
+class _PendingLabel:
+    label: Label
+    model: CachedModel
+    attempt_count: int = 0
+
+
+@dataclass
+class Scorer:
+    trainer: Trainer
+    labels: JobLabels
+    readings: ReadingsStore
+    rounds: RoundTracker
+    models: ModelCache
+    declarer: Declarer
+    scores: Scores | None = None
+    _pending: list[_PendingLabel] = field(default_factory=list)
+    _has_new_labels: bool = False
+    _earlier_model: CachedModel | None = None  # Held when those labels arrived.
+
+    def record_reload(self) -> None:
+        """Note that `labels` has a new snapshot. Call this before any job can use it."""
+        self._has_new_labels = True
+        self._earlier_model = self._earlier_model or self.models.model
+        self.rounds.changes.notify_waiters()
+
+    async def report_scores(self, store: ScoreStore) -> None:
+        """Score whenever labels or a version arrive, and declare the changed sums, forever."""
+        model = None
+
+        def is_due() -> bool:
+            return self._has_new_labels or (bool(self._pending) and self.models.model is not model)
+
+        while True:
+            await self.rounds.changes.wait_until(lambda: self.models.model and is_due())
+            model = self.models.model
+            earlier_model = (self._earlier_model or model) if self._has_new_labels else None
+            self._has_new_labels, self._earlier_model = False, None
+            histories = {
+                plot_id: self.labels.get_history(plot_id) for plot_id in self.labels.farm.observations
+            }
+            try:
+                if earlier_model is not None:
+                    self._queue_labels(
+                        await asyncio.to_thread(store.record_new_labels, histories), earlier_model
+                    )
+                scores = await run_in_trainer_thread(DEFAULT_TIMEOUT_S, self._score_pending, store)
+            except Exception as error:  # A full disk or a fault in the user's trainer must not stop the jobs.
+                logger.warning("observations_not_scored", error=str(error))
+                continue
+            if scores is not None and scores != self.scores:
+                self.scores = scores
+                self.declarer.set_scores(scores)
+
+    def _queue_labels(self, labels: list[Label], model: CachedModel) -> None:
+        if model.version > 0:  # The loss of the untrained version would hide that of the later ones.
+            pending = [*self._pending, *(_PendingLabel(label, model) for label in labels)]
+            self._pending = heapq.nlargest(MAX_SCORED_COUNT, pending, key=lambda item: item.label)
+
+    def _score_pending(self, store: ScoreStore) -> Scores | None:
+        sensors: dict[str, list[SensorRecord]] = defaultdict(list)
+        for sensor in self.labels.farm.sensors:
+            sensors[sensor.plot_id].append(sensor)
+        pending, self._pending, losses = self._pending, [], []
+        if pending:
+            untrained = self.trainer.initialize_weights()
+            for item in pending:
+                item.attempt_count += 1
+                if pair := self._compute_losses(item, sensors[item.label.plot_id], untrained):
+                    losses.append((item.label, *pair))
+                elif item.attempt_count < MAX_ATTEMPT_COUNT:
+                    self._pending.append(item)
+            store.add_losses(losses, time.time())
+        return store.sum_losses()
+
+    def _compute_losses(
+        self, item: _PendingLabel, sensors: Sequence[SensorRecord], untrained: Values
+    ) -> tuple[float, float] | None:
+        """Return the loss of `item.model` and of `untrained` for the first sensor that covers the label."""
+        trainer = self.trainer
+        observation = Observations(np.array([item.label.time_s]), np.array([item.label.value], np.float32))
+        for sensor in sensors:
+            stored = self.readings.read_windows(sensor.sensor_id, observation.times_s, trainer.history_s)
+            model_slice = item.model.find_slice(np.frombuffer(sensor.blocks, BLOCK_DTYPE))
+            if model_slice is None or not len(stored.times_s):
+                continue
+            readings = screen_readings(trainer, stored).readings
+            (loss, example_count), (untrained_loss, _) = (
+                trainer.evaluate_slice(ModelSlice(model_slice.blocks, values), readings, observation)
+                for values in (model_slice.values, untrained[model_slice.blocks])
+            )
+            if example_count:
+                pair = np.nan_to_num([loss, untrained_loss], nan=MAX_LOSS).clip(-MAX_LOSS, MAX_LOSS)
+                return float(pair[0]), float(pair[1])
+        return None

@@ -1,0 +1,79 @@
+"""Prometheus metrics. They may leave the farm, so none depends on a true label or the forecast."""
+
+import shutil
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from aiohttp import web
+from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
+from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.registry import Collector
+
+from joulefed.gateway.jobs.scoring import Scorer
+from joulefed.gateway.jobs.service import SensorService
+from joulefed.protocol.outcomes import LabelPolicy
+from joulefed.protocol.sensor_messages import JobState
+
+_PREFIX = "joulefed_gateway_"
+
+
+@dataclass(frozen=True)
+class GatewayMetrics(Collector):
+    service: SensorService
+    scorer: Scorer
+
+    async def handle_request(self, _: web.Request) -> web.Response:
+        return web.Response(body=generate_latest(self), headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+    def collect(self) -> Iterator[GaugeMetricFamily]:
+        for name, documentation, value in self._list_samples():
+            yield GaugeMetricFamily(_PREFIX + name, documentation, value)
+        labels = self.service.labels
+        policies = GaugeMetricFamily(
+            _PREFIX + "label_policy", "1 for the labels that jobs get.", labels=["policy"]
+        )
+        for policy in LabelPolicy:
+            policies.add_metric([policy], policy is labels.policy)
+        yield policies
+        jobs = GaugeMetricFamily(
+            _PREFIX + "last_jobs", "Sensors by the state of their last job.", labels=["state"]
+        )
+        counts = Counter(
+            self.service.delivery.get_job_status(item.sensor_id).state for item in labels.farm.sensors
+        )
+        for state in JobState:
+            jobs.add_metric([state.name.lower()], counts[state])
+        yield jobs
+
+    def _list_samples(self) -> Iterator[tuple[str, str, float]]:
+        service, farm = self.service, self.service.labels.farm
+        round_id = service.rounds.status.round_id
+        yield "sensors", "Enrolled sensors.", len(farm.sensors)
+        yield (
+            "observations",
+            "Observations for jobs.",
+            sum(len(rows.times_s) for rows in farm.observations.values()),
+        )
+        yield "unfinished_jobs", "Queued or running offloads.", service.jobs.count_unfinished_jobs(round_id)
+        if service.config.data_directory.exists():
+            disk = shutil.disk_usage(service.config.data_directory)
+            yield (
+                "disk_free_ratio",
+                "Free fraction of the data directory's file system.",
+                disk.free / disk.total,
+            )
+        if round_id >= 0:
+            overdue_s = max(-service.rounds.get_time_to_next_round(), 0.0)
+            yield "round_id", "The newest round that the gateway has heard of.", round_id
+            yield "round_overdue_seconds", "Time since it should have heard of the next one.", overdue_s
+        if service.models.model:
+            yield "model_version", "The version that jobs train on.", service.models.model.version
+        if self.scorer.scores:
+            week = self.scorer.scores.week
+            yield "scored_observations", "Observations in the reported loss.", week.observation_count
+            yield (
+                "loss",
+                "Mean loss of the shared model on new observations.",
+                week.loss_sum / week.observation_count,
+            )

@@ -1,0 +1,77 @@
+"""The labels that a gateway has given to jobs, and the loss of the shared model on each before that."""
+
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from joulefed.gateway.store.database import Database
+from joulefed.learning.blocks import Floats
+from joulefed.learning.series import Observations
+from joulefed.protocol.messages import MAX_SCORED_COUNT, LossSums, Scores
+
+WEEK_S = 7 * 86400
+NEWEST_COUNT = 48
+
+
+class Label(NamedTuple):
+    time_s: int
+    plot_id: str
+    value: float  # As jobs get it.
+
+
+class ScoreStore:
+    """The table `scores` of `farm.sqlite`. Each method is one transaction."""
+
+    def __init__(self, database: Database) -> None:
+        self._database = database
+
+    def record_new_labels(self, by_plot: Mapping[str, Observations]) -> list[Label]:
+        """Store and return the labels that are new, or whose value has changed."""
+        labels = []
+        with self._database.begin_transaction() as connection:
+            for plot_id, (times_s, values) in by_plot.items():
+                known = dict(
+                    connection.execute("SELECT time_s, label FROM scores WHERE plot_id = ?", (plot_id,))
+                )
+                changed = [
+                    Label(time_s, plot_id, value)
+                    for time_s, value in zip(times_s.tolist(), values.tolist(), strict=True)
+                    if known.get(time_s) != value
+                ]
+                connection.executemany(
+                    "INSERT OR REPLACE INTO scores (time_s, plot_id, label) VALUES (?, ?, ?)", changed
+                )
+                # A stored label of NULL marks an observation on which release 0.1.0 has trained.
+                labels += [label for label in changed if known.get(label.time_s, 0.0) is not None]
+        return labels
+
+    def add_losses(self, losses: Iterable[tuple[Label, float, float]], unix_s: float) -> None:
+        """Store the loss of the shared model and of the untrained one on each label."""
+        with self._database.begin_transaction() as connection:
+            connection.executemany(
+                "UPDATE scores SET loss = ?, untrained_loss = ?, scored_unix_s = ? "
+                "WHERE time_s = ? AND plot_id = ? AND label = ?",
+                [(loss, untrained_loss, unix_s, *label) for label, loss, untrained_loss in losses],
+            )
+            # Rows from a clock that ran ahead would otherwise stay the newest.
+            connection.execute(
+                "UPDATE scores SET scored_unix_s = ? WHERE scored_unix_s > ?", (unix_s - 1, unix_s)
+            )
+
+    def sum_losses(self) -> Scores | None:
+        with self._database.begin_transaction() as connection:
+            rows = connection.execute(
+                "SELECT loss, untrained_loss, scored_unix_s FROM scores WHERE scored_unix_s IS NOT NULL "
+                "ORDER BY scored_unix_s DESC, time_s DESC LIMIT ?",
+                (MAX_SCORED_COUNT,),
+            ).fetchall()
+        if not rows:
+            return None
+        table = np.array(rows)
+        return Scores(_sum_rows(table[table[:, 2] > table[0, 2] - WEEK_S]), _sum_rows(table[:NEWEST_COUNT]))
+
+
+def _sum_rows(table: Floats) -> LossSums:
+    losses, untrained_losses, _ = table.T
+    return LossSums(len(table), float(losses.sum()), float(losses @ losses), float(untrained_losses.sum()))
