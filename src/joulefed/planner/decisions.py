@@ -15,7 +15,7 @@ _OPAQUE_ROW = np.dtype((np.void, DECISION_DTYPE.itemsize))
 
 
 def build_sit_outs(sensors: Indexes, budget_j: Floats, reasons: ArrayLike, poll_at_s: ArrayLike) -> Records:
-    return _build_records(sensors, Mode.SIT_OUT.value, reasons, -1, 0.0, budget_j, poll_at_s, np.inf, 0)
+    return _build_records(sensors, Mode.SIT_OUT.value, reasons, -1, 0.0, budget_j, poll_at_s, np.inf)
 
 
 def build_local_jobs(options: Options, rows: Indexes, wake_at_s: ArrayLike, finish_at_s: Floats) -> Records:
@@ -28,7 +28,6 @@ def build_local_jobs(options: Options, rows: Indexes, wake_at_s: ArrayLike, fini
         options.budget_j[rows],
         wake_at_s,
         finish_at_s,
-        0,
     )
 
 
@@ -66,7 +65,8 @@ def keep_best_jobs(jobs: Records, priorities: Floats, job_count: int) -> Records
 
 
 def _build_records(sensors: Indexes, *columns: ArrayLike) -> Records:
-    records = np.empty(len(sensors), DECISION_DTYPE)
-    for name, column in zip(DECISION_DTYPE.names or (), (sensors, *columns), strict=True):
+    """`columns` are in the order of the fields. Further fields are 0."""
+    records = np.zeros(len(sensors), DECISION_DTYPE)
+    for name, column in zip(DECISION_DTYPE.names or (), (sensors, *columns), strict=False):
         records[name] = column
     return records

@@ -196,8 +196,11 @@ class RoundState:
         self.ledger.charge_jobs(sensors, jobs["estimated_j"], self.spec.round_id)
         np.add.at(fleet.gateways.job_count, gateways[is_offload], 1)
         np.add.at(self.farm_job_counts, fleet.sensors.farm[sensors], 1)
-        due_at_s = compute_overdue_times(jobs["wake_at_s"], jobs["finish_at_s"])
-        expect_contact(fleet.gateways, gateways[is_offload], due_at_s[is_offload])
+        due_at_s = np.maximum(jobs["finish_at_s"], jobs["hold_until_s"] + fleet.gateways.latency_s[gateways])
+        rows = (is_offload & (due_at_s < np.inf)).nonzero()[0]
+        expect_contact(
+            fleet.gateways, gateways[rows], compute_overdue_times(jobs["wake_at_s"][rows], due_at_s[rows])
+        )
 
         start, end = self.jobs.row_count, self.jobs.row_count + len(jobs)
         self.jobs.ensure_rows(end)

@@ -51,6 +51,7 @@ class Schedule(NamedTuple):
     wake_at_s: Floats
     sent_at_s: Floats
     finish_at_s: Floats
+    due_at_s: Floats  # When the update arrives if the gateway holds it for as long as it may.
 
 
 def compute_overdue_times(wake_at_s: Floats, finish_at_s: Floats) -> Floats:
@@ -72,7 +73,8 @@ def simulate_jobs(jobs: JobTable, table: GatewayTable) -> Schedule:
         finish_at_s[rows] = uploaded_at_s + table.latency_s[gateways[rows]]
     rows = order[(~is_local & (jobs.status != JobPhase.LOST.value))[order]]
     finish_at_s[rows] = queues.admit_core_jobs(gateways[rows], sent_at_s[rows], np.inf)[1]
-    return Schedule(queues, gateways, is_local, wake_at_s, sent_at_s, finish_at_s)
+    due_at_s = np.maximum(finish_at_s, jobs.decisions["hold_until_s"] + table.latency_s[gateways])
+    return Schedule(queues, gateways, is_local, wake_at_s, sent_at_s, finish_at_s, due_at_s)
 
 
 def _simulate_local_transfers(

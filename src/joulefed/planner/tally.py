@@ -47,7 +47,7 @@ class Tally:
     def is_due(self) -> Mask:
         """By job: whether its update should have arrived."""
         schedule = self.schedule
-        return compute_overdue_times(schedule.wake_at_s, schedule.finish_at_s) < self.batch.evidence_at_s
+        return compute_overdue_times(schedule.wake_at_s, schedule.due_at_s) < self.batch.evidence_at_s
 
     @cached_property
     def farm_success_rates(self) -> Floats:
@@ -75,7 +75,7 @@ class Tally:
         """The rate that decides whether the quorum is within reach. No single farm can lower it."""
         state, jobs = self.state, self.state.jobs
         gateways = self.schedule.gateways
-        is_trial = self.is_due & (self.batch.liveness.contact_at_s[gateways] >= self.schedule.finish_at_s)
+        is_trial = self.is_due & (self.batch.liveness.contact_at_s[gateways] >= self.schedule.due_at_s)
         is_trial |= self.is_due & (jobs.status != JobPhase.RUNNING.value)
         farms = state.fleet.gateways.farm[gateways[is_trial]]
         is_success = jobs.status[is_trial] == JobPhase.ACCEPTED.value

@@ -57,6 +57,7 @@ DECISION_DTYPE = np.dtype(
         ("wake_at_s", "<f8"),  # Start of the job, or the next poll; infinity for none in this round.
         ("finish_at_s", "<f8"),  # Predicted arrival of the job's update.
         ("upload_limit_bytes", "<i8"),  # The readings that an offload's `estimated_j` covers; otherwise 0.
+        ("hold_until_s", "<f8"),  # Until then the gateway may keep the update, to sum it with others; or 0.
     ]
 )
 

@@ -14,7 +14,7 @@ from joulefed.planner.options import Options
 from joulefed.planner.queues import Queues
 from joulefed.planner.repair import repair_jobs
 from joulefed.planner.standby import MIN_INTERVAL_S
-from joulefed.planner.tally import Tally
+from joulefed.planner.tally import FORECAST_FRACTION, Tally
 from joulefed.planner.types import Floats, Records
 from joulefed.protocol.outcomes import Mode
 
@@ -24,6 +24,7 @@ DEFERRAL_FRACTION = 0.2
 DEFERRAL_LEAD_S = 5.0
 OFFLOAD_WAIT_FRACTION = 0.7  # Of the time until the sensor's turn, which losses bring forward.
 LOCAL_WAIT_FRACTION = 0.4  # Of the job's duration plus its lateness.
+HOLD_FRACTION = 0.8  # Of the round's duration: earlier updates are not urgent.
 
 
 class Admission(NamedTuple):
@@ -100,9 +101,22 @@ def admit_check_ins(
         )
         jobs = keep_best_jobs(jobs, priorities, math.ceil(len(jobs) * target.quota / update_count))
         update_count = target.quota
+    _set_holds(tally, forecast, jobs)
     forecast = forecast._replace(
         target=target._replace(
             quota=target.quota - update_count, committed_count=target.committed_count + update_count
         )
     )
     return Admission(jobs, queues if jobs is repaired else None, wait_s, forecast)
+
+
+def _set_holds(tally: Tally, forecast: Forecast, jobs: Records) -> None:
+    """Let gateways hold the updates that precede the close by both the forecast and the last round."""
+    state, opened_at_s = tally.state, tally.state.spec.opened_at_s
+    duration_s = min(forecast.target.end_at_s - opened_at_s, state.statistics.close_delay_s or 0.0)
+    due_at_s = opened_at_s + min(
+        HOLD_FRACTION * duration_s, FORECAST_FRACTION * state.spec.settings.close_after_s
+    )
+    # A sum of updates takes longer to send than one.
+    hold_until_s = due_at_s - 2 * state.fleet.gateways.latency_s[jobs["gateway"]]
+    jobs["hold_until_s"] = np.where(hold_until_s > jobs["finish_at_s"], hold_until_s, 0.0)

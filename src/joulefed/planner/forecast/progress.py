@@ -68,7 +68,7 @@ def _find_live_gateways(tally: Tally, schedule: Schedule, is_overdue: Mask) -> M
     state, batch = tally.state, tally.batch
     contact_at_s, gateway_count = batch.liveness.contact_at_s, state.fleet.gateways.row_count
     rows = is_overdue.nonzero()[0]
-    rows = rows[schedule.finish_at_s[rows] > contact_at_s[schedule.gateways[rows]]]
+    rows = rows[schedule.due_at_s[rows] > contact_at_s[schedule.gateways[rows]]]
     loss_rate = 1 - min(state.statistics.local_success_rate, DEFAULT_SUCCESS_RATE)
     evidence = -np.log(loss_rate) * np.bincount(schedule.gateways[rows], minlength=gateway_count)
     if len(tally.missing_sensors) and (window_s := batch.arrivals.learned_window_s):
