@@ -15,6 +15,7 @@ from joulefed.config import ClientConfig
 from joulefed.coordinator.log.formats import BlobReader, RoundRecord
 from joulefed.coordinator.log.history import iterate_records, read_record
 from joulefed.coordinator.log.records import View, decode_stored
+from joulefed.coordinator.log.versions import VersionReader
 from joulefed.errors import InputError, JoulefedError
 from joulefed.protocol import endpoints
 from joulefed.protocol.operator import BlobQuery, Parameters
@@ -86,13 +87,14 @@ async def audit_log(
     first_round_id = max(item.first_round_id for item in findings)
     violations = [violation for item in findings for violation in item.violations]
     round_count = update_count = 0
+    versions = VersionReader(read_blob)
     for previous, record in pairwise(records):
         if record.summary.round_id >= first_round_id:
             parts = [item.updates.get(record.summary.round_id, LoggedUpdates()) for item in findings]
             updates = LoggedUpdates(
                 sum(part.count for part in parts), [ref for part in parts for ref in part.segments]
             )
-            violations += await check_record(read_blob, view, previous, record, updates)
+            violations += await check_record(read_blob, versions, view, previous, record, updates)
             round_count += 1
             update_count += updates.count
     return AuditReport(round_count, len(violations), violations, update_count)

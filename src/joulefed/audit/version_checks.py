@@ -4,9 +4,10 @@ import numpy as np
 
 from joulefed.audit.log_checks import LoggedUpdates
 from joulefed.coordinator.log.formats import BlobReader, RoundRecord
-from joulefed.coordinator.log.history import find_record, read_model
+from joulefed.coordinator.log.history import find_record
 from joulefed.coordinator.log.records import View
 from joulefed.coordinator.log.replay import merge_partitions, sum_round_updates
+from joulefed.coordinator.log.versions import VersionReader, compute_version
 from joulefed.learning.disease import clear_correction_blocks
 from joulefed.protocol.operator import RoundKind
 from joulefed.protocol.outcomes import RoundPhase
@@ -17,7 +18,12 @@ ABSOLUTE_TOLERANCE = 1e-12
 
 
 async def check_record(
-    read_blob: BlobReader, view: View, previous: RoundRecord, record: RoundRecord, updates: LoggedUpdates
+    read_blob: BlobReader,
+    versions: VersionReader,
+    view: View,
+    previous: RoundRecord,
+    record: RoundRecord,
+    updates: LoggedUpdates,
 ) -> list[str]:
     summary = record.summary
     is_published = summary.phase is RoundPhase.PUBLISHED
@@ -34,13 +40,20 @@ async def check_record(
         causes.append(f"whole: published with {updates.count} updates, below quorum={summary.quorum}")
     if not is_published and record.model != previous.model:
         causes.append("whole: an abandoned round changed the model")
-    if is_published and not await _matches_recomputation(read_blob, view, previous, record, updates):
+    if is_published and not await _matches_recomputation(
+        read_blob, versions, view, previous, record, updates
+    ):
         causes.append(f"saved: version {summary.version} differs from its recomputation")
     return [f"round {summary.round_id}: {cause}" for cause in causes]
 
 
 async def _matches_recomputation(
-    read_blob: BlobReader, view: View, previous: RoundRecord, record: RoundRecord, updates: LoggedUpdates
+    read_blob: BlobReader,
+    versions: VersionReader,
+    view: View,
+    previous: RoundRecord,
+    record: RoundRecord,
+    updates: LoggedUpdates,
 ) -> bool:
     base: RoundRecord | None = previous
     if (source := record.summary.source_version) is not None:
@@ -52,9 +65,16 @@ async def _matches_recomputation(
     layout, newest = view.control.model.layout, {ref.partition: ref for ref in updates.segments}
     parts = {ref: await sum_round_updates(read_blob, ref, layout) for ref in newest.values()}
     accumulator = await merge_partitions(read_blob, parts, layout, record.summary.farm_count)
-    expected = accumulator.compute_version((await read_model(read_blob, base.model)).get_weights())
+    base_weights = (await versions.read_model(base.model)).get_weights()
+    model = await versions.read_model(record.model)
+    if model.step and (model.step.base, model.step.precision_bits) != (
+        base.model,
+        record.settings.precision_bits,
+    ):
+        return False
+    precision_bits = model.step.precision_bits if model.step else 32
+    expected = compute_version(base_weights, accumulator, precision_bits, record.summary.round_id)
     if record.summary.has_cleared_blocks:
         expected = clear_correction_blocks(expected)
-    model = await read_model(read_blob, record.model)
     is_equal = np.allclose(model.get_weights(), expected, rtol=RELATIVE_TOLERANCE, atol=ABSOLUTE_TOLERANCE)
     return is_equal and model.version == record.summary.version

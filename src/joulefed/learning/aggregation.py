@@ -134,8 +134,12 @@ class Accumulator:
         self.sums += other.sums
         self.weights += other.weights
 
+    def compute_mean(self) -> Floats:
+        """Return each block's weighted mean update, which is zero for a block without updates."""
+        return self.sums / np.where(self.weights > 0, self.weights, 1.0)[:, None]
+
     def compute_version(self, base: Values) -> Values:
-        """Return `base` plus each block's weighted mean update. A block without updates is unchanged."""
-        version = self.sums / np.where(self.weights > 0, self.weights, 1.0)[:, None]
+        """Return `base` plus the mean update, rounded once to float32."""
+        version = self.compute_mean()
         version += base
         return version.astype(np.float32)

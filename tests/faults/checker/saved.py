@@ -50,7 +50,7 @@ def check_receipts(evidence: Evidence) -> Iterator[Violation]:
 
 
 def check_versions(evidence: Evidence) -> Iterator[Violation]:
-    """Each version is its predecessor plus the weighted average of exactly the acknowledged batches."""
+    """Each version is its predecessor plus the rounded average of exactly the acknowledged batches."""
     history = evidence.history
     for outcome in history.rounds:
         if outcome.phase != RoundPhase.PUBLISHED or outcome.round_id in (0, *evidence.unresolved_round_ids):

@@ -161,11 +161,22 @@ class RoundReceipts(Stored, frozen=True, kw_only=True):
     batches: list[tuple[Receipt, list[int]]]  # With the indexes of each batch's sensors.
 
 
+class StoredStep(Row, frozen=True):
+    base: BlobRef  # The model of the preceding version.
+    precision_bits: int
+    data: bytes  # Every block, as `encode_rounded` returns them.
+
+
 class Model(Stored, frozen=True, kw_only=True):
+    """A version: its `values`, its `step`, or both. `VersionReader` supplies absent `values`."""
+
+    format_version: int = 2
     round_id: int
     version: int
     layout: ModelLayout
-    values: bytes
+    values: bytes = b""
+    step: StoredStep | None = None
+    step_count: int = 0  # Since the last version that is stored with `values`.
 
     def get_weights(self) -> NDArray[np.float32]:
         """Return a read-only float32 array of shape (block_count, block_size)."""

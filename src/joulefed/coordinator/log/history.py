@@ -4,6 +4,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 
 from joulefed.coordinator.log.formats import BlobReader, Model, RoundRecord
 from joulefed.coordinator.log.records import RoundEntry, View, decode_stored
+from joulefed.coordinator.log.versions import VersionReader
 from joulefed.errors import InputError
 from joulefed.protocol.operator import RoundSummary
 from joulefed.storage.refs import BlobRef
@@ -16,7 +17,7 @@ async def read_record(read_blob: BlobReader, ref: BlobRef) -> RoundRecord:
 
 
 async def read_model(read_blob: BlobReader, ref: BlobRef) -> Model:
-    return decode_stored(await read_blob(ref), Model)
+    return await VersionReader(read_blob).read_model(ref)
 
 
 async def build_record(
@@ -67,6 +68,6 @@ async def find_model(read_blob: BlobReader, view: View, version: int) -> BlobRef
     record = await find_record(read_blob, view.round.record, lambda summary: summary.version > version)
     if record is None or record.summary.version != version:
         raise InputError(f"version={version} does not exist; the newest is {view.round.version}")
-    if record.model.round_id < view.control.pruned_round_id:
+    if version < view.control.oldest_version or record.model.round_id < view.control.pruned_round_id:
         raise InputError(f"version={version} has been pruned")
     return record.model

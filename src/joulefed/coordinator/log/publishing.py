@@ -11,7 +11,9 @@ from numpy.typing import NDArray
 from joulefed.coordinator.log.formats import Model
 from joulefed.coordinator.log.history import build_record, find_model, read_model
 from joulefed.coordinator.log.records import ROUND_KEY, RoundEntry, View, encode_stored
+from joulefed.coordinator.log.versions import VersionReader
 from joulefed.coordinator.worker.views import ViewTracker
+from joulefed.learning.aggregation import Accumulator
 from joulefed.learning.disease import clear_correction_blocks, has_built_in_slices
 from joulefed.protocol.operator import RoundKind, RoundSummary
 from joulefed.protocol.outcomes import RoundPhase
@@ -28,7 +30,7 @@ class Publisher:
         self._blobs = blobs
 
     async def store_model(self, view: View, round_id: int, weights: NDArray[np.float32]) -> BlobRef:
-        """Store `weights` as the version that follows the one in `view`."""
+        """Store a full copy of `weights` as the version that follows the one in `view`."""
         model = Model(
             round_id=round_id,
             version=view.round.version + 1,
@@ -36,6 +38,12 @@ class Publisher:
             values=weights.tobytes(),
         )
         return await self._blobs.write_to_majority(BlobKind.MODEL, round_id, encode_stored(model))
+
+    async def store_successor(self, view: View, sums: Accumulator) -> BlobRef:
+        """Store the version that the closed round in `view` yields, at the round's precision."""
+        entry, reader = view.round, VersionReader(self._blobs.read_blob)
+        model = await reader.build_successor(entry.model, sums, entry.settings.precision_bits, entry.round_id)
+        return await self._blobs.write_to_majority(BlobKind.MODEL, entry.round_id, encode_stored(model))
 
     async def commit_outcome(
         self,

@@ -92,6 +92,7 @@ class Control(Stored, frozen=True, kw_only=True):
     is_paused: bool
     revoked_serials: frozenset[str] = frozenset()
     pruned_round_id: int = 0  # Models of earlier rounds are deleted.
+    oldest_version: int = 0  # Earlier ones are pruned, although this one may need their steps.
     restored_round_id: int = 0  # A restore may have dropped receipts of earlier rounds.
     awaits_revocations: bool = False  # After a restore, whose backup may predate a revocation.
     quarantined_farm_ids: frozenset[str] = frozenset()

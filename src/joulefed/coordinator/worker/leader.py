@@ -7,7 +7,6 @@ from collections.abc import Awaitable, Callable
 import msgspec
 import structlog
 
-from joulefed.coordinator.log.history import read_model
 from joulefed.coordinator.log.publishing import Publisher
 from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, View
 from joulefed.coordinator.log.replay import merge_partitions, sum_round_updates
@@ -65,9 +64,7 @@ class Leader:
         sums = await asyncio.gather(*(self._collect_sums(view, ref) for ref in refs))
         parts, layout = dict(zip(refs, sums, strict=True)), view.control.model.layout
         total = await merge_partitions(self._read_blob, parts, layout, rounds.count_farms(view))
-        base = await read_model(self._read_blob, view.round.model)
-        weights = total.compute_version(base.get_weights())
-        return await self._publisher.store_model(view, view.round.round_id, weights)
+        return await self._publisher.store_successor(view, total)
 
     async def _collect_sums(self, view: View, update_segment: BlobRef) -> Accumulator:
         """Take a partition's sums from its owner, or else recompute them from the frozen log."""

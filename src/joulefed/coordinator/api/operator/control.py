@@ -10,6 +10,7 @@ from joulefed.coordinator.api.operator.queries import OWNER_TIMEOUT_S
 from joulefed.coordinator.log.history import find_model, find_record
 from joulefed.coordinator.log.publishing import Publisher
 from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, Control, Stored, View
+from joulefed.coordinator.log.versions import find_full_copy
 from joulefed.coordinator.state.rounds import build_cluster_status, compute_wake_delay
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.errors import InputError, UnavailableError
@@ -76,8 +77,13 @@ class Controls:
     async def prune_models(self, choice: operator.VersionChoice) -> ClusterStatus:
         """Delete the weights of every version before `version`. Round records are kept."""
         ref = await find_model(self._worker.blobs.read_blob, self._tracker.view, choice.version)
+        full_copy = await find_full_copy(self._worker.blobs.read_blob, ref)
         return await self._update_control(
-            lambda control: replace(control, pruned_round_id=max(control.pruned_round_id, ref.round_id))
+            lambda control: replace(
+                control,
+                pruned_round_id=max(control.pruned_round_id, full_copy.round_id),
+                oldest_version=max(control.oldest_version, choice.version),
+            )
         )
 
     async def revoke_certificates(self, revocation: operator.Revocation) -> ClusterStatus:

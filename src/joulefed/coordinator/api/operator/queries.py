@@ -4,6 +4,7 @@ import asyncio
 import time
 
 from cryptography import x509
+from msgspec.structs import replace
 
 from joulefed.coordinator.api import metrics
 from joulefed.coordinator.log import history
@@ -75,7 +76,10 @@ class Queries:
         """Return a version as a MessagePack map with `version`, `layout` and float32 `values`."""
         view = self._tracker.view
         version = view.round.version if query.version is None else query.version
-        return await self._read_blob(await history.find_model(self._read_blob, view, version))
+        model = await history.read_model(
+            self._read_blob, await history.find_model(self._read_blob, view, version)
+        )
+        return encode_stored(replace(model, step=None, step_count=0))
 
     async def get_fleet(self, parameters: operator.Parameters) -> operator.Fleet:
         """Return each farm's activity and gateway load, and a histogram of the sensors' budgets."""
