@@ -9,6 +9,7 @@ from joulefed.protocol.messages import Batch, Expired, Retry
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelLayout
 from tests.faults.checker.evidence import Evidence, Violation
+from tests.faults.checker.steps import round_step
 from tests.faults.markers import find_markers
 
 _TOLERANCE = 1e-6  # float32 rounding. One missing update changes its blocks by about 1e-2.
@@ -68,7 +69,8 @@ def check_versions(evidence: Evidence) -> Iterator[Violation]:
         scales = _compute_scales(
             batches, [upload.attempts[0].farm_id for upload in uploads], outcome.farm_count
         )
-        expected = base + _compute_average(batches, scales, history.layout).ravel()
+        average = _compute_average(batches, scales, history.layout)
+        expected = base + round_step(average, history.settings.precision_bits, outcome.round_id).ravel()
         actual = np.frombuffer(history.models[outcome.version], "<f4")
         if not np.allclose(actual, expected, rtol=_TOLERANCE, atol=_TOLERANCE):
             error = np.abs(actual - expected).max()
