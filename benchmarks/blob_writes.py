@@ -9,10 +9,10 @@ from pathlib import Path
 
 from aiohttp import web
 
-from joulefed.client.calls import create_session
 from joulefed.config import ReplicaConfig
 from joulefed.deployment.local import LocalCluster
 from joulefed.protocol.settings import RoundSettings
+from joulefed.runtime.http import create_session
 from joulefed.storage.refs import BlobKind
 from joulefed.storage.replication import ReplicatedBlobStore
 from joulefed.tls import create_client_context, create_server_context

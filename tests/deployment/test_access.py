@@ -7,7 +7,6 @@ import aiohttp
 import pytest
 from msgspec.structs import replace
 
-from joulefed.client.calls import create_session, send_http_request
 from joulefed.client.gateway import GatewayClient, RequestRejectedError
 from joulefed.deployment.certificates import Authority, get_identity
 from joulefed.deployment.revocation import find_gateway_serials, revoke_serials
@@ -15,6 +14,7 @@ from joulefed.errors import UnavailableError
 from joulefed.protocol.identity import Role
 from joulefed.protocol.messages import Accepted, Connect
 from joulefed.protocol.outcomes import ErrorCode, RefusalReason
+from joulefed.runtime.http import create_session, send_http_request
 from joulefed.supervisor.certificate_files import load_certificates
 from joulefed.tls import create_client_context
 from tests.support.live_cluster import connect_gateway, prepare_batch

@@ -7,7 +7,6 @@ import numpy as np
 import pytest
 
 from joulefed.audit.auditor import audit_cluster
-from joulefed.client.calls import create_session, send_http_request
 from joulefed.client.operator import OperatorClient
 from joulefed.deployment.backup import read_manifest, restore_replica, write_backup
 from joulefed.deployment.revocation import find_gateway_serials
@@ -16,6 +15,7 @@ from joulefed.protocol.codec import decode_reply, encode_message
 from joulefed.protocol.endpoints import GATEWAY_PATH
 from joulefed.protocol.messages import Connect, Expired, Retry
 from joulefed.protocol.outcomes import ErrorCode, RoundPhase
+from joulefed.runtime.http import create_session, send_http_request
 from joulefed.tls import create_client_context
 from tests.support.in_process_cli import run_for_json
 from tests.support.live_cluster import connect_gateway, create_cluster, publish_round, wait_for_phase

@@ -10,9 +10,9 @@ import pytest
 from msgspec.structs import replace
 
 from joulefed.audit.auditor import audit_cluster
-from joulefed.client.calls import create_session
 from joulefed.deployment.doctor import Severity, diagnose_config
 from joulefed.errors import UnavailableError
+from joulefed.runtime.http import create_session
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.supervisor.directory_lock import lock_data_directory
 from joulefed.supervisor.etcd.admin import fetch_member_versions

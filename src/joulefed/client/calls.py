@@ -1,7 +1,6 @@
-"""Single HTTPS requests to a replica."""
+"""Single calls of a worker's endpoints."""
 
-import ssl
-from typing import Any, cast
+from typing import cast
 
 import aiohttp
 import msgspec
@@ -10,10 +9,7 @@ from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.protocol.compatibility import convert_tolerantly
 from joulefed.protocol.endpoints import MIN_VERSION_HEADER, Endpoint, ParametersT, ResultT
 from joulefed.protocol.operator import ErrorBody
-from joulefed.runtime.bodies import ChunkedBody
-from joulefed.runtime.timeouts import limit_wait
-
-KEEPALIVE_TIMEOUT_S = 60.0
+from joulefed.runtime.http import send_http_request
 
 
 class UndecodableReplyError(JoulefedError):
@@ -21,30 +17,6 @@ class UndecodableReplyError(JoulefedError):
 
     def __init__(self, url: str, cause: Exception) -> None:
         super().__init__(f"{url}: cannot decode the reply ({cause}); install the coordinator's release")
-
-
-def create_session(ssl_context: ssl.SSLContext) -> aiohttp.ClientSession:
-    connector = aiohttp.TCPConnector(ssl=ssl_context, limit=0, keepalive_timeout=KEEPALIVE_TIMEOUT_S)
-    return aiohttp.ClientSession(
-        connector=connector, timeout=aiohttp.ClientTimeout(), cookie_jar=aiohttp.DummyCookieJar()
-    )
-
-
-async def send_http_request(
-    session: aiohttp.ClientSession, url: str, timeout_s: float, body: bytes | None = None, **options: Any
-) -> tuple[int, bytes]:
-    """GET `url`, or POST `body` to it. Return the status and content, or raise `UnavailableError`."""
-    data = None if body is None else ChunkedBody(body)
-    try:
-        async with (
-            limit_wait(timeout_s),
-            session.request("GET" if body is None else "POST", url, data=data, **options) as response,
-        ):
-            return response.status, await response.read()
-    except TimeoutError as error:
-        raise UnavailableError(f"{url}: no response within {timeout_s:g} s") from error
-    except (aiohttp.ClientError, OSError) as error:
-        raise UnavailableError(f"{url}: {error}") from error
 
 
 async def call_endpoint(

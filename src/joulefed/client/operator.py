@@ -10,7 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from joulefed.client.calls import call_endpoint, create_session
+from joulefed.client.calls import call_endpoint
 from joulefed.client.replicas import inspect_replica
 from joulefed.config import ClientConfig
 from joulefed.errors import InputError, UnavailableError
@@ -19,6 +19,7 @@ from joulefed.protocol.endpoints import Endpoint, ParametersT, ResultT
 from joulefed.protocol.operator import ClusterStatus, Parameters
 from joulefed.protocol.settings import ModelLayout
 from joulefed.runtime.closing import AsyncClosable
+from joulefed.runtime.http import create_session
 from joulefed.tls import create_client_context
 
 FIRST_ATTEMPT_TIMEOUT_S = 3.0

@@ -5,11 +5,12 @@ import asyncio
 import aiohttp
 import msgspec
 
-from joulefed.client.calls import call_endpoint, send_http_request
+from joulefed.client.calls import call_endpoint
 from joulefed.config import ReplicaAddress
 from joulefed.errors import UnavailableError
 from joulefed.protocol.endpoints import GATE_STATUS_PATH, HEALTH
 from joulefed.protocol.operator import Health, Parameters, ReplicaStatus
+from joulefed.runtime.http import send_http_request
 
 TIMEOUT_S = 1.5
 

@@ -5,13 +5,14 @@ from http import HTTPStatus
 
 import msgspec
 
-from joulefed.client.calls import UndecodableReplyError, create_session, send_http_request
+from joulefed.client.calls import UndecodableReplyError
 from joulefed.client.stream import Stream
 from joulefed.config import TlsFiles
 from joulefed.errors import UnavailableError
 from joulefed.protocol.codec import decode_reply, encode_message
 from joulefed.protocol.endpoints import GATEWAY_PATH, MAX_STREAM_REQUEST_BYTES, STREAM_PROTOCOL_NAME
 from joulefed.protocol.messages import FetchModel, Reply, Request
+from joulefed.runtime.http import create_session, send_http_request
 from joulefed.tls import create_client_context
 
 MAX_STREAM_FETCH_BLOCK_COUNT = 1024

@@ -11,13 +11,13 @@ from pathlib import Path
 import uvloop
 from msgspec.structs import replace
 
-from joulefed.client.calls import create_session
 from joulefed.config import ReplicaConfig, load_config
 from joulefed.coordinator.api.server import Server
 from joulefed.coordinator.worker.bootstrap import load_first_snapshot
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import JoulefedError
+from joulefed.runtime.http import create_session
 from joulefed.runtime.limits import raise_open_file_limit
 from joulefed.runtime.logs import configure_logging
 from joulefed.storage.factory import open_metadata_store

@@ -17,7 +17,7 @@ import msgspec
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 
-from joulefed.client.calls import call_endpoint, create_session
+from joulefed.client.calls import call_endpoint
 from joulefed.config import ClientConfig, ConfigKind, ReplicaAddress, ReplicaConfig, load_config
 from joulefed.deployment.certificates import RENEWAL_DAYS, get_identity, parse_host
 from joulefed.deployment.ports import check_port_is_free
@@ -29,6 +29,7 @@ from joulefed.protocol.identity import Role
 from joulefed.protocol.operator import Parameters
 from joulefed.protocol.settings import ModelSettings
 from joulefed.runtime.addresses import is_loopback_literal, resolves_to_loopback
+from joulefed.runtime.http import create_session
 from joulefed.supervisor.bootstrap import list_data_files
 from joulefed.supervisor.certificate_files import load_certificates
 from joulefed.supervisor.directory_lock import is_data_directory_locked

@@ -5,11 +5,10 @@ import time
 from collections.abc import Mapping, Sequence
 from typing import Any
 
-import aiohttp
 import msgspec
 
 from joulefed.errors import UnavailableError
-from joulefed.runtime.timeouts import limit_wait
+from joulefed.runtime.http import create_session, send_http_request
 from joulefed.storage.metadata import Entry, Snapshot, SwapResult
 
 # A proposal that a member forwards to a dead leader is dropped, and etcd reports that only after 5 s
@@ -38,9 +37,7 @@ class EtcdStore:
         self._urls = list(urls)
         self._url_index = 0
         self._failing_since_s: float | None = None
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=ssl_context), timeout=aiohttp.ClientTimeout()
-        )
+        self._session = create_session(ssl_context)
 
     async def read_snapshot(self) -> Snapshot:
         return _parse_snapshot(await self.call_api("/v3/kv/range", ALL_KEYS))
@@ -72,23 +69,17 @@ class EtcdStore:
         headers = _REQUIRE_LEADER if path.startswith("/v3/kv/") else None
         started_at_s = time.monotonic()
         try:
-            async with (
-                limit_wait(timeout_s),
-                self._session.post(url, data=msgspec.json.encode(body), headers=headers) as response,
-            ):
-                content = await response.read()
-        except TimeoutError:
-            cause = f"no response within {timeout_s:g} s"
-        except (aiohttp.ClientError, OSError) as error:
-            cause = str(error)
-        else:
-            if response.ok:
-                self._failing_since_s = None
-                return msgspec.json.decode(content, type=dict[str, Any])
-            cause = content.decode(errors="replace").strip()
-        if url_index == self._url_index:
-            self._record_failure(started_at_s)
-        raise UnavailableError(f"etcd request {url} failed: {cause}")
+            status, content = await send_http_request(
+                self._session, url, timeout_s, msgspec.json.encode(body), headers=headers
+            )
+            if status != 200:
+                raise UnavailableError(f"{url}: {content.decode(errors='replace').strip()}")
+        except UnavailableError:
+            if url_index == self._url_index:
+                self._record_failure(started_at_s)
+            raise
+        self._failing_since_s = None
+        return msgspec.json.decode(content, type=dict[str, Any])
 
     async def close(self) -> None:
         await self._session.close()

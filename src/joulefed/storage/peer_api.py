@@ -11,7 +11,7 @@ from blake3 import blake3
 
 from joulefed.errors import UnavailableError
 from joulefed.protocol.fields import Counter
-from joulefed.runtime.bodies import ChunkedBody
+from joulefed.runtime.http import ChunkedBody
 from joulefed.storage.blobs import BlobNotFoundError, compute_digest, parse_file_name
 from joulefed.storage.local_replica import LocalReplica
 from joulefed.storage.refs import FILE_NAME_PATTERN, BlobRef

@@ -7,12 +7,12 @@ import numpy as np
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from joulefed.client.calls import create_session, send_http_request
 from joulefed.client.operator import OperatorClient
 from joulefed.errors import InputError
 from joulefed.modelfile import load_model
 from joulefed.protocol.codec import decode_reply, encode_message
 from joulefed.protocol.messages import FetchModel, Retry
+from joulefed.runtime.http import create_session, send_http_request
 from joulefed.tls import create_client_context
 from tests.support.in_process_cli import run_in_process
 from tests.support.live_cluster import SENSOR_IDS, connect_gateway, create_cluster, publish_round

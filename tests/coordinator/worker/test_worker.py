@@ -1,10 +1,10 @@
 import asyncio
 
-from joulefed.client.calls import create_session
 from joulefed.coordinator.log.records import get_head_key
 from joulefed.coordinator.worker.bootstrap import load_first_snapshot
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.coordinator.worker.views import ViewTracker
+from joulefed.runtime.http import create_session
 from joulefed.storage.factory import open_metadata_store
 from joulefed.storage.replication import ReplicatedBlobStore
 from joulefed.tls import create_client_context

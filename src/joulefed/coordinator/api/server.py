@@ -47,7 +47,6 @@ class Server:
     def __init__(self) -> None:
         self._access = AccessControl()
         self._pacer = ModelPacer()
-        self._service: GatewayService | None = None
         self._apis: tuple[GatewayApi, OperatorApi] | None = None
 
     async def start_listening(
@@ -80,8 +79,7 @@ class Server:
 
     async def serve_clients(self, worker: Worker) -> None:
         """Answer gateways and operators, and follow revocations and ownership, until cancelled."""
-        self._service = GatewayService(worker)
-        self._apis = (GatewayApi(self._service), OperatorApi(worker))
+        self._apis = (GatewayApi(GatewayService(worker)), OperatorApi(worker))
         while True:
             view = worker.tracker.view
             self._access.set_revoked_serials(view.control.revoked_serials)
@@ -107,10 +105,10 @@ class Server:
         )
 
     def _submit_message(self, sender: Identity, message: memoryview, send_reply: ReplyCallback) -> None:
-        if self._service is None:
+        if self._apis is None:
             send_reply(UNAVAILABLE_REPLY)
         else:
-            self._service.submit_message(sender, message, send_reply)
+            self._apis[0].service.submit_message(sender, message, send_reply)
 
     async def _handle_operation(self, endpoint: Endpoint[Any, Any], request: web.Request) -> web.Response:
         return await self._get_apis()[1].handle_request(endpoint, request)

@@ -10,9 +10,9 @@ import aiohttp
 import msgspec
 import structlog
 
-from joulefed.client.calls import create_session, send_http_request
 from joulefed.config import ReplicaAddress, ReplicaConfig
 from joulefed.errors import UnavailableError
+from joulefed.runtime.http import create_session, send_http_request
 from joulefed.storage.etcd_store import ALL_KEYS, EtcdStore
 from joulefed.supervisor.etcd.executable import MIN_VERSION, EtcdExecutable, format_version, parse_version
 

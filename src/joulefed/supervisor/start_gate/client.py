@@ -1,8 +1,8 @@
 """The messages of the supervisor's HTTP API, and its client."""
 
+from contextlib import suppress
 from typing import TypeVar
 
-import aiohttp
 import msgspec
 
 from joulefed import __version__
@@ -10,6 +10,7 @@ from joulefed.config import ReplicaAddress, TlsFiles
 from joulefed.errors import UnavailableError
 from joulefed.protocol.endpoints import GATE_STATUS_PATH
 from joulefed.runtime.closing import AsyncClosable
+from joulefed.runtime.http import create_session, send_http_request
 from joulefed.supervisor.start_gate.gate import Phase, RaftPosition
 from joulefed.tls import create_client_context
 
@@ -43,36 +44,31 @@ class GateClient(AsyncClosable):
     """Every call makes one attempt, and raises UnavailableError if it fails or is refused."""
 
     def __init__(self, tls: TlsFiles, timeout_s: float = 2.0) -> None:
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=create_client_context(tls)),
-            headers={RELEASE_HEADER: __version__},
-            timeout=aiohttp.ClientTimeout(total=timeout_s),
-        )
+        self._session = create_session(create_client_context(tls), headers={RELEASE_HEADER: __version__})
+        self._timeout_s = timeout_s
 
     async def close(self) -> None:
         await self._session.close()
 
     async def fetch_status(self, replica: ReplicaAddress) -> GateStatus:
-        return await self._send_request("GET", replica, GATE_STATUS_PATH, GateStatus)
+        return await self._send_request(replica, GATE_STATUS_PATH, GateStatus, body=None)
 
     async def request_position(self, replica: ReplicaAddress) -> PositionReport:
-        return await self._send_request("POST", replica, POSITION_PATH, PositionReport)
+        return await self._send_request(replica, POSITION_PATH, PositionReport)
 
     async def grant_start(self, replica: ReplicaAddress, generation: int) -> GateStatus:
         body = msgspec.json.encode(Grant(generation))
-        return await self._send_request("POST", replica, GRANT_PATH, GateStatus, body)
+        return await self._send_request(replica, GRANT_PATH, GateStatus, body)
 
     async def vouch_for_disk(self, replica: ReplicaAddress) -> GateStatus:
-        return await self._send_request("POST", replica, VOUCH_PATH, GateStatus)
+        return await self._send_request(replica, VOUCH_PATH, GateStatus)
 
     async def _send_request(
-        self, method: str, replica: ReplicaAddress, path: str, reply_type: type[ReplyT], body: bytes = b""
+        self, replica: ReplicaAddress, path: str, reply_type: type[ReplyT], body: bytes | None = b""
     ) -> ReplyT:
         url = replica.supervisor_url + path
-        try:
-            async with self._session.request(method, url, data=body or None) as response:
-                if not response.ok:
-                    raise UnavailableError(f"replica {replica.name}: {await response.text()}")
-                return msgspec.json.decode(await response.read(), type=reply_type)
-        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            raise UnavailableError(f"replica {replica.name} at {url}: {str(error) or 'timeout'}") from error
+        status, content = await send_http_request(self._session, url, self._timeout_s, body)
+        with suppress(msgspec.DecodeError):
+            if status == 200:
+                return msgspec.json.decode(content, type=reply_type)
+        raise UnavailableError(f"replica {replica.name}: {content.decode(errors='replace')}")

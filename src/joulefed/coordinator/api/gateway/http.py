@@ -26,13 +26,13 @@ def build_gateway_response(reply: Reply, status: int = 200) -> web.Response:
 
 class GatewayApi:
     def __init__(self, service: GatewayService) -> None:
-        self._service = service
+        self.service = service
         # Further large bodies stay in their senders' TCP buffers, so a dense round needs bounded memory.
         self._large_requests = asyncio.Semaphore(MAX_LARGE_REQUEST_COUNT)
         self._gateway_slots: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()
 
     async def handle_post(self, request: web.Request, sender: Identity) -> web.StreamResponse:
-        size_bytes, limit = request.content_length, self._service.max_request_bytes
+        size_bytes, limit = request.content_length, self.service.max_request_bytes
         if size_bytes is None:
             return build_gateway_response(Rejected(ErrorCode.MALFORMED, "Content-Length is required"), 411)
         if size_bytes > limit:
@@ -43,7 +43,7 @@ class GatewayApi:
                 await stack.enter_async_context(self._gateway_slots.setdefault(sender.serial, slots))
                 await stack.enter_async_context(self._large_requests)
             future: asyncio.Future[ServiceReply] = asyncio.Future()
-            self._service.submit_message(sender, await _read_body(request), future.set_result)
+            self.service.submit_message(sender, await _read_body(request), future.set_result)
             reply = await asyncio.shield(future)
         if isinstance(reply, ModelSelection):
             return await _send_model(request, reply)

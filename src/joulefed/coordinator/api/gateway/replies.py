@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from joulefed.learning.blocks import Blocks, Values
 from joulefed.protocol.codec import encode_message
 from joulefed.protocol.messages import ModelBlocks, Reply
+from joulefed.runtime.http import split_chunks
 
 # A TLS connection keeps a buffer as large as its largest write, which thousands of connections multiply.
 CHUNK_BYTES = 2**15
@@ -30,11 +31,13 @@ class ModelSelection:
         """Yield `prefix` and the encoded reply, in chunks of at most `CHUNK_BYTES`."""
         yield prefix + self._encode_header()
         if self.blocks is None or len(self.blocks) == len(self.weights):
-            yield from split_chunks(self.weights.data)
+            yield from split_chunks(self.weights.data, CHUNK_BYTES)
             return
         step = max(1, CHUNK_BYTES // self.weights[0].nbytes)
         for start in range(0, len(self.blocks), step):
-            yield from split_chunks(self.weights.take(self.blocks[start : start + step], axis=0).data)
+            yield from split_chunks(
+                self.weights.take(self.blocks[start : start + step], axis=0).data, CHUNK_BYTES
+            )
 
     @property
     def _value_bytes(self) -> int:
@@ -48,8 +51,3 @@ class ModelSelection:
 
 ServiceReply = Reply | ModelSelection
 ReplyCallback = Callable[[ServiceReply], None]
-
-
-def split_chunks(data: bytes | memoryview) -> Iterator[memoryview]:
-    view = memoryview(data).cast("B")
-    return (view[start : start + CHUNK_BYTES] for start in range(0, len(view), CHUNK_BYTES))

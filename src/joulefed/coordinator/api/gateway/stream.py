@@ -10,17 +10,12 @@ from collections.abc import Callable, Iterator
 from functools import partial
 
 from joulefed.coordinator.api.gateway.model_pacing import ModelTransfer
-from joulefed.coordinator.api.gateway.replies import (
-    CHUNK_BYTES,
-    ModelSelection,
-    ReplyCallback,
-    ServiceReply,
-    split_chunks,
-)
+from joulefed.coordinator.api.gateway.replies import CHUNK_BYTES, ModelSelection, ReplyCallback, ServiceReply
 from joulefed.coordinator.api.gateway.service import MAX_REQUESTS_PER_GATEWAY, build_size_rejection
 from joulefed.protocol.codec import encode_message
 from joulefed.protocol.endpoints import MAX_STREAM_REQUEST_BYTES
 from joulefed.runtime.frames import FRAME_HEADER, FrameProtocol
+from joulefed.runtime.http import split_chunks
 
 # A gateway that sends requests and reads no replies loses its stream.
 MAX_UNSENT_REPLY_COUNT = 4 * MAX_REQUESTS_PER_GATEWAY
@@ -74,7 +69,7 @@ class GatewayStream(FrameProtocol):
                 self.write_data(frame)
                 return
             self._unsent_count += 1
-            self._send_chunks(split_chunks(frame))
+            self._send_chunks(split_chunks(frame, CHUNK_BYTES))
         if self._unsent_count > MAX_UNSENT_REPLY_COUNT:
             self.abort_connection()
 
