@@ -8,9 +8,10 @@ from collections import Counter
 from joulefed.client.gateway import GatewayClient
 from joulefed.client.transport import GatewayTransport
 from joulefed.config import ClientConfig
-from joulefed.protocol.messages import CheckIn, CheckIns, Connect, Decisions, Declare
+from joulefed.protocol.messages import CheckIn, CheckIns, Decisions
 from load.farms import GeneratedFarm
 from load.gateway import REPLY_TIMEOUT_S, get_preferred_owner_url
+from tests.support.scripted_gateway import ScriptedGateway
 
 GATEWAY_ID = "gateway"
 REQUEST_SIZE = 64
@@ -28,19 +29,17 @@ class FloodRecord:
         self.max_retry_after_s = 0.0
 
 
-class FloodGateway:
+class FloodGateway(ScriptedGateway):
     def __init__(self, config: ClientConfig, farm_id: str, farm: GeneratedFarm) -> None:
         self._transport = GatewayTransport(config.tls)
-        self._client = GatewayClient(config, farm_id, self._transport)
+        super().__init__(GatewayClient(config, farm_id, self._transport), farm.scenario.model.layout)
         self._farm = farm
         self._owner_url = get_preferred_owner_url(config, farm_id)
 
     async def register_sensors(self) -> None:
-        client, farm = self._client, self._farm
-        connected = await client.send_request(Connect(farm.scenario.model.layout))
-        await client.send_request(Declare(connected.connection_number, 1, farm.gateway_profile))
+        await self.declare_profile(self._farm.gateway_profile)
         for request in self._build_requests(has_profiles=True):
-            await client.send_request(request)
+            await self.client.send_request(request)
 
     async def send_requests(self, rate_per_s: float | None, opening_s: float, end_s: float) -> FloodRecord:
         """Send `rate_per_s` check-ins a second whatever the replies are, or without a rate in a closed loop.

@@ -1,8 +1,6 @@
 """What every generated gateway does: connect, follow the round, fetch versions and deliver batches."""
 
 import asyncio
-import time
-from collections.abc import Callable
 
 from joulefed.client.gateway import GatewayClient
 from joulefed.config import ClientConfig
@@ -13,6 +11,7 @@ from joulefed.protocol.messages import GatewayProfile, RoundStatus
 from joulefed.protocol.outcomes import RefusalReason
 from joulefed.protocol.settings import ModelLayout
 from load.updates import UpdateSource
+from tests.support.scripted_gateway import ScriptedGateway
 
 REPLY_TIMEOUT_S = 60.0  # For requests that are not retried.
 # Gateways connect before the measurement. The limit is per generator process.
@@ -25,7 +24,7 @@ def get_preferred_owner_url(config: ClientConfig, farm_id: str) -> str:
     return urls[rank_replicas(list(urls), partition)[0]]
 
 
-class GeneratedGateway:
+class GeneratedGateway(ScriptedGateway):
     """A gateway with its own certificate and its own connections."""
 
     def __init__(
@@ -36,27 +35,16 @@ class GeneratedGateway:
         layout: ModelLayout,
         updates: UpdateSource,
     ) -> None:
-        self.client = GatewayClient(config, farm_id)
+        super().__init__(GatewayClient(config, farm_id), layout)
         self.profile = profile
         self.updates = updates
-        self.status: RoundStatus
-        self._layout = layout
-        self._status_changed = asyncio.Event()
 
     async def connect(self) -> None:
         async with _connection_slots:
-            connected = await self.client.send_request(messages.Connect(self._layout))
-            declaration = messages.Declare(connected.connection_number, 1, self.profile)
-            self.status = (await self.client.send_request(declaration)).status
-            self._watcher = asyncio.create_task(self._watch_rounds())
+            await self.declare_profile(self.profile)
+            self._watcher = asyncio.create_task(self.watch_rounds())
+            await self.wait_for_status(bool)
             await self.fetch_version()
-
-    async def wait_for_status(self, condition: Callable[[RoundStatus], bool]) -> float:
-        """Return the monotonic time at which the watched status first satisfied `condition`."""
-        while not condition(self.status):
-            self._status_changed.clear()
-            await self._status_changed.wait()
-        return time.monotonic()
 
     async def wait_for_round_end(self, round_id: int) -> float:
         return await self.wait_for_status(
@@ -69,7 +57,7 @@ class GeneratedGateway:
         reply = await self.client.send_request(request)
         if (
             reply.version < request.min_version
-            or len(reply.values) != 4 * len(blocks) * self._layout.block_size
+            or len(reply.values) != 4 * len(blocks) * self.layout.block_size
         ):
             raise JoulefedError(
                 f"received {len(reply.values)} bytes of version {reply.version} "
@@ -89,9 +77,3 @@ class GeneratedGateway:
             if digests == {compute_batch_digest(batch)}:
                 return True  # An earlier attempt was saved, and its acknowledgement was lost.
         raise JoulefedError(f"a valid batch was answered with {reply}")
-
-    async def _watch_rounds(self) -> None:
-        while True:
-            request = messages.WatchRound(self.status.version, self.status.revision)
-            self.status = (await self.client.send_request(request)).status
-            self._status_changed.set()

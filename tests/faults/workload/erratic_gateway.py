@@ -4,7 +4,7 @@ import asyncio
 
 from joulefed.protocol.messages import CheckIns, Decisions, Request
 from tests.faults.workload.batches import DEFECTS
-from tests.faults.workload.gateway import ScriptedGateway
+from tests.faults.workload.gateway import WorkloadGateway
 
 _ANOMALY_PROBABILITY = 0.35
 _REPLAY_PROBABILITY = 0.05
@@ -12,7 +12,7 @@ _RECONNECT_PROBABILITY = 0.3
 _MAX_REPLAY_DELAY_S = 5.0  # Real seconds: several rounds.
 
 
-class ErraticGateway(ScriptedGateway):
+class ErraticGateway(WorkloadGateway):
     watch_timeout_s = 1.0
     max_request_count = float("inf")
 

@@ -13,7 +13,7 @@ from tests.faults.history import Exchange, History
 from tests.faults.workload.batches import BatchFactory
 from tests.faults.workload.client import ProbingClient, ProductClient, Recorder
 from tests.faults.workload.erratic_gateway import ErraticGateway
-from tests.faults.workload.gateway import FleetContext, ScriptedGateway
+from tests.faults.workload.gateway import FleetContext, WorkloadGateway
 from tests.faults.workload.sensor import ScriptedSensor
 
 _FARM_SIZE_SIGMA = 0.7
@@ -52,7 +52,7 @@ class ScriptedFleet:
         gateways = list(self.context.gateways.values())
         await asyncio.gather(*(gateway.register(self._shape.capacity) for gateway in gateways))
         for gateway in gateways:
-            self.context.start_task(gateway.follow_rounds())
+            self.context.start_task(gateway.watch_rounds(gateway.watch_timeout_s))
         if self._shape.is_erratic:
             for replica in self._cluster.replica_configs:
                 self.context.start_task(self._read_versions(replica))
@@ -99,7 +99,7 @@ class ScriptedFleet:
         return self._clients[gateway_id]
 
     def _add_gateway(self, farm_id: str, gateway_id: str, sensors: list[ScriptedSensor]) -> None:
-        gateway_type = ErraticGateway if self._shape.is_erratic else ScriptedGateway
+        gateway_type = ErraticGateway if self._shape.is_erratic else WorkloadGateway
         client = self.add_client(farm_id, gateway_id)
         self.context.gateways[gateway_id] = gateway_type(self.context, client, sensors)
 

@@ -10,20 +10,20 @@ from joulefed.clock import Clock
 from joulefed.protocol.messages import (
     Batch,
     CheckIns,
-    Connect,
     Decisions,
     Declare,
     FetchModel,
     GatewayProfile,
     LostJob,
     Refused,
-    WatchRound,
+    RoundStatus,
 )
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 from joulefed.protocol.settings import ModelLayout
 from tests.faults.workload.batches import BatchFactory
 from tests.faults.workload.client import ProbingClient, ProductClient
 from tests.faults.workload.sensor import JOB_CPU_S, ScriptedSensor
+from tests.support.scripted_gateway import ScriptedGateway
 
 WAKE_WINDOW_S = 30.0
 _MIN_BATCH_INTERVAL_S = 0.03  # Real seconds.
@@ -39,7 +39,7 @@ class FleetContext:
     generator: random.Random
     batches: BatchFactory
     capacity: int
-    gateways: dict[str, "ScriptedGateway"] = field(default_factory=dict)
+    gateways: dict[str, "WorkloadGateway"] = field(default_factory=dict)
     tasks: set[asyncio.Task] = field(default_factory=set)
     errors: list[BaseException] = field(default_factory=list)
     drops_updates: bool = False
@@ -56,42 +56,35 @@ class FleetContext:
             self.errors.append(task.exception())
 
 
-class ScriptedGateway:
+class WorkloadGateway(ScriptedGateway):
     watch_timeout_s = 25.0
     max_request_count = 8  # In flight, like the gateway daemon. Further work waits and forms larger batches.
 
     def __init__(
         self, context: FleetContext, client: ProbingClient | ProductClient, sensors: list[ScriptedSensor]
     ) -> None:
+        super().__init__(client, context.layout)
         self.context = context
-        self.client = client
         self._sensors = sensors
-        self._version = 0
+        self._version = self._round_id = 0
         self._waiting_sensors: dict[ScriptedSensor, asyncio.Future] = {}
         self._lost_jobs: list[LostJob] = []
         self._finished_sensors: dict[tuple[int, int], list[str]] = defaultdict(list)
         self._has_work = asyncio.Event()
 
     async def register(self, capacity: int) -> Declare:
-        connected = await self.client.send_request(Connect(self.context.layout))
-        declaration = Declare(connected.connection_number, 1, GatewayProfile(capacity, 4, JOB_CPU_S))
-        await self.client.send_request(declaration)
-        return declaration
+        return await self.declare_profile(GatewayProfile(capacity, 4, JOB_CPU_S))
 
-    async def follow_rounds(self) -> None:
-        revision = round_id = 0
-        while True:
-            request = WatchRound(self._version, revision, self.watch_timeout_s)
-            status = (await self.client.send_request(request)).status
-            if revision == 0:
-                self.context.start_task(self._flush_queues(status.batch_interval_s))
-            revision = status.revision
-            if status.version > self._version:
-                self._version = status.version
-                self.context.start_task(self.fetch_model(self._version))
-            if status.phase == RoundPhase.OPEN and status.round_id != round_id:
-                round_id = status.round_id
-                self.start_round()
+    def record_status(self, status: RoundStatus) -> None:
+        if self.status is None:
+            self.context.start_task(self._flush_queues(status.batch_interval_s))
+        super().record_status(status)
+        if status.version > self._version:
+            self._version = status.version
+            self.context.start_task(self.fetch_model(self._version))
+        if status.phase == RoundPhase.OPEN and status.round_id != self._round_id:
+            self._round_id = status.round_id
+            self.start_round()
 
     def start_round(self) -> None:
         for sensor in self._sensors:

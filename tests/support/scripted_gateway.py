@@ -1,0 +1,39 @@
+"""The part of a scripted gateway that the benchmarks and the fault tests share."""
+
+import asyncio
+import time
+from collections.abc import Callable
+
+from joulefed.protocol.messages import Connect, Declare, GatewayProfile, RoundStatus, WatchRound
+from joulefed.protocol.settings import ModelLayout
+
+
+class ScriptedGateway:
+    def __init__(self, client, layout: ModelLayout) -> None:
+        self.client = client
+        self.layout = layout
+        self.status: RoundStatus | None = None
+        self._status_changed = asyncio.Event()
+
+    async def declare_profile(self, profile: GatewayProfile) -> Declare:
+        connected = await self.client.send_request(Connect(self.layout))
+        declaration = Declare(connected.connection_number, 1, profile)
+        await self.client.send_request(declaration)
+        return declaration
+
+    async def watch_rounds(self, timeout_s: float = 25.0) -> None:
+        while True:
+            version, revision = (self.status.version, self.status.revision) if self.status else (0, 0)
+            status = (await self.client.send_request(WatchRound(version, revision, timeout_s))).status
+            self.record_status(status)
+
+    def record_status(self, status: RoundStatus) -> None:
+        self.status = status
+        self._status_changed.set()
+
+    async def wait_for_status(self, condition: Callable[[RoundStatus], bool]) -> float:
+        """Return the monotonic time at which the watched status first satisfied `condition`."""
+        while self.status is None or not condition(self.status):
+            self._status_changed.clear()
+            await self._status_changed.wait()
+        return time.monotonic()
