@@ -3,6 +3,8 @@
 import asyncio
 
 from joulefed.client.gateway import GatewayClient
+from joulefed.client.versions import CachedModel, VersionFetcher
+from joulefed.clock import Clock
 from joulefed.config import ClientConfig
 from joulefed.errors import JoulefedError
 from joulefed.protocol import messages
@@ -38,6 +40,8 @@ class GeneratedGateway(ScriptedGateway):
         super().__init__(GatewayClient(config, farm_id), layout)
         self.profile = profile
         self.updates = updates
+        self.model: CachedModel | None = None
+        self._fetcher = VersionFetcher(self.client.send_request, layout, Clock(), self._get_idle_time)
 
     async def connect(self) -> None:
         async with _connection_slots:
@@ -52,17 +56,12 @@ class GeneratedGateway(ScriptedGateway):
         )
 
     async def fetch_version(self) -> None:
-        blocks = self.updates.used_blocks
-        request = messages.FetchModel(self.status.version, blocks.tobytes())
-        reply = await self.client.send_request(request)
-        if (
-            reply.version < request.min_version
-            or len(reply.values) != 4 * len(blocks) * self.layout.block_size
-        ):
-            raise JoulefedError(
-                f"received {len(reply.values)} bytes of version {reply.version} "
-                f"for {len(blocks)} blocks with min_version={request.min_version}"
-            )
+        self.model = await self._fetcher.fetch_blocks(
+            self.updates.used_blocks, self.status.version, self.model
+        )
+
+    def _get_idle_time(self) -> float:
+        return self.status.next_round_after_s if self.status.phase.has_ended else 0.0
 
     async def deliver_batch(self, open_status: RoundStatus, sensors: list[int]) -> bool:
         """Send the updates of `sensors`. Return True if they are saved, and False if they are late."""

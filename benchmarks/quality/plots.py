@@ -4,9 +4,9 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from joulefed.client.versions import CachedModel
 from joulefed.gateway.forecast.evidence import FittedModel, SensorEvidence
 from joulefed.gateway.store.farm_store import SensorRecord
-from joulefed.gateway.store.model_cache import CachedModel
 from joulefed.learning.aggregation import clip_update
 from joulefed.learning.blocks import ModelSlice
 from joulefed.learning.corrections import apply_correction

@@ -97,7 +97,7 @@ def test_gateway_files_open_whole(release_directory):
     with FarmStore(directory) as store:
         assert [(sensor.sensor_id, sensor.plot_id) for sensor in store.list_sensors()] == [("s1", "creek")]
         assert store.read_observations("creek").values.tolist() == [1.0]
-    model = load_cached_model(directory, config.model.layout)
+    model = load_cached_model(directory, config.model)
     assert (model.version, model.blocks.tolist()) == (3, [0, 1]) and (model.values == 0.25).all()
     with ReadingsStore(directory, CHANNEL_NAMES, config.readings_quota_bytes) as readings:
         assert readings.read_range("s1").values.tolist() == [[18.0, 91.0], [17.0, 95.0]]

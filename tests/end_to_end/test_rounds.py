@@ -14,7 +14,9 @@ import pytest
 
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.messages import Accepted, ModelBlocks, Refused
+from joulefed.protocol.settings import ModelLayout
 from tests.end_to_end.recorded_demo import HELD_ROUND_ID, MARKER, RELEASE_FILE_NAME, read_records
+from tests.faults.checker.steps import decode_fetch
 from tests.support.demo_process import DemoProcess
 
 SCENARIO = """
@@ -107,8 +109,16 @@ def test_each_version_is_the_average_of_exactly_the_acknowledged_updates(run):
 def test_gateways_fetch_the_published_values(run):
     fetches = [pair for pair in read_records(run.demo.directory, "reply") if isinstance(pair[1], ModelBlocks)]
     assert {reply.version for _, reply in fetches} == set(range(len(run.versions)))
+    layout = ModelLayout(*run.versions[0].shape)
+    versions = {reply.version_id: reply.version for _, reply in fetches}
+    exported = {
+        (version, block): row.tobytes()
+        for version, weights in enumerate(run.versions)
+        for block, row in enumerate(weights)
+    }
     for request, reply in fetches:
-        assert reply.values == run.versions[reply.version][np.frombuffer(request.blocks, "<u4")].tobytes()
+        rows = decode_fetch(request, reply, layout, exported, versions.get(request.base_id))
+        assert rows and all(row == exported[reply.version, block] for block, row in rows.items())
 
 
 def test_killing_the_leader_mid_round_loses_no_update(run):

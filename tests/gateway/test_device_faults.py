@@ -5,10 +5,10 @@ import pytest
 import structlog.testing
 from msgspec.structs import replace
 
+from joulefed.client.versions import CachedModel
 from joulefed.gateway.forecast.page import render_forecast_page
 from joulefed.gateway.forecast.risk import compute_forecast
 from joulefed.gateway.store.farm_store import SensorRecord
-from joulefed.gateway.store.model_cache import CachedModel
 from joulefed.isolation.trainer import load_isolated_trainer
 from joulefed.learning.series import encode_readings
 from joulefed.protocol.messages import CheckIns

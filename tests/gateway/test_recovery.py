@@ -90,12 +90,12 @@ async def test_batch_after_a_long_outage_gets_its_reason_and_later_rounds_work(f
 
 async def test_old_disk_repeats_no_update_and_serves_no_older_version(farm, tmp_path):
     await send_update_until_sealed(farm, blocked_types=Batch)
-    await wait_until(lambda: load_cached_model(tmp_path / "gateway", MODEL.layout))
+    await wait_until(lambda: load_cached_model(tmp_path / "gateway", MODEL))
     await farm.stop_device()
     shutil.copytree(tmp_path / "gateway", tmp_path / "old")
     assert await wait_for_final_state(await restart_gateway(farm)) is JobState.SAVED
     farm.coordinator.update_status(round_id=2, version=1)
-    await wait_until(lambda: load_cached_model(tmp_path / "gateway", MODEL.layout).version == 1)
+    await wait_until(lambda: load_cached_model(tmp_path / "gateway", MODEL).version == 1)
     await farm.stop_device()
     (tmp_path / "gateway").rename(tmp_path / "lost")
     (tmp_path / "old").rename(tmp_path / "gateway")
@@ -149,7 +149,7 @@ async def test_batch_is_not_sent_until_the_disk_has_stored_it(farm, monkeypatch)
 async def test_model_survives_a_restart_during_an_outage_and_never_goes_backward(farm):
     farm.coordinator.update_status(round_id=6, version=5)
     await farm.start_gateway()
-    await wait_until(lambda: load_cached_model(farm.directory / "gateway", MODEL.layout))
+    await wait_until(lambda: load_cached_model(farm.directory / "gateway", MODEL))
     await farm.stop_device()
     farm.coordinator.set_outage(Message)
     gateway = await farm.start_gateway()
@@ -163,10 +163,10 @@ async def test_model_survives_a_restart_during_an_outage_and_never_goes_backward
 
 async def test_damaged_model_file_is_ignored(farm):
     await farm.start_gateway()
-    await wait_until(lambda: load_cached_model(farm.directory / "gateway", MODEL.layout))
+    await wait_until(lambda: load_cached_model(farm.directory / "gateway", MODEL))
     path = farm.directory / "gateway" / "model.bin"
     path.write_bytes(path.read_bytes()[:-1] + b"\x7f")
-    assert load_cached_model(path.parent, MODEL.layout) is None
+    assert load_cached_model(path.parent, MODEL) is None
 
 
 async def test_stale_connection_is_replaced(farm):

@@ -74,9 +74,9 @@ class FakeCoordinator:
                 decisions = [self.decisions.get(item.sensor_id, SIT_OUT) for item in request.check_ins]
                 return messages.Decisions(decisions, self.status)
             case messages.FetchModel():
-                shape = (len(request.blocks) // 4, self.layout.block_size)
-                version = self.status.version
-                return messages.ModelBlocks(version, np.full(shape, version / 1024, "<f4").tobytes())
+                block_count, version = len(request.block_gaps), self.status.version
+                values = np.full((block_count, self.layout.block_size), version / 1024, "<f4")
+                return messages.ModelBlocks(version, values.tobytes(), version + 1, block_count)
         return self._decide_batch(request)
 
     def _decide_batch(self, batch):

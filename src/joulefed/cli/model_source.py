@@ -7,11 +7,12 @@ import msgspec
 import numpy as np
 
 from joulefed.cli.connection import call_cluster
+from joulefed.client.versions import CachedModel
 from joulefed.config import ConfigKind, load_config
 from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
-from joulefed.gateway.store.model_cache import CachedModel, load_cached_model
+from joulefed.gateway.store.model_cache import load_cached_model
 from joulefed.learning.blocks import Values
 from joulefed.modelfile import load_model
 from joulefed.protocol.settings import ModelSettings
@@ -49,7 +50,7 @@ def _load_gateway_source(config_path: Path, model_path: Path | None) -> ModelSou
     model = (
         _load_file(model_path, gateway.model)
         if model_path
-        else load_cached_model(gateway.data_directory, gateway.model.layout)
+        else load_cached_model(gateway.data_directory, gateway.model)
     )
     if model is None:
         raise InputError(f"{gateway.data_directory} holds no model yet: run the gateway, or pass --model")

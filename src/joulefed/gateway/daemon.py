@@ -7,6 +7,7 @@ from dataclasses import replace
 import numpy as np
 import structlog
 
+from joulefed.client.versions import CachedModel
 from joulefed.clock import Clock
 from joulefed.errors import InputError, JoulefedError
 from joulefed.gateway.backhaul.check_ins import CheckInBatcher
@@ -27,7 +28,7 @@ from joulefed.gateway.mqtt.sensors import MqttSensors
 from joulefed.gateway.mqtt.subscriber import UplinkSubscriber
 from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
-from joulefed.gateway.store.model_cache import CachedModel, ModelCache
+from joulefed.gateway.store.model_cache import ModelCache
 from joulefed.gateway.store.outbox import Outbox
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.isolation.trainer import load_isolated_trainer
@@ -45,7 +46,6 @@ class Gateway:
     def __init__(self, config: GatewayConfig, backhaul: Backhaul, hooks: GatewayHooks | None = None) -> None:
         hooks = hooks or GatewayHooks()
         clock = Clock(config.time_scale)
-        layout = config.model.layout
         self.trainer = load_isolated_trainer(config.model)
         # Open while `run` serves.
         self.readings = ReadingsStore(
@@ -53,7 +53,7 @@ class Gateway:
         )
         rounds = RoundTracker(backhaul, clock)
         declarer = Declarer(backhaul, rounds, config.model, config.profile)
-        models = ModelCache(config.data_directory, layout, backhaul, rounds, hooks)
+        models = ModelCache(config.data_directory, config.model, backhaul, rounds, clock, hooks)
         check_ins = CheckInBatcher(backhaul, rounds, declarer, clock)
         delivery = UpdateDelivery(backhaul, rounds, clock)
         jobs = JobPool(self.trainer, rounds, clock, models, delivery, check_ins, hooks)

@@ -40,9 +40,25 @@ def parse_blocks(data: bytes, layout: ModelLayout) -> Blocks:
     blocks: Blocks = np.frombuffer(data, BLOCK_DTYPE, count_blocks(data))
     if (blocks[1:] <= blocks[:-1]).any():
         raise InputError("blocks is not strictly increasing")
-    if blocks[-1] >= layout.block_count:
-        raise InputError(f"block {blocks[-1]} is out of range for block_count={layout.block_count}")
+    _check_last_block(blocks[-1], layout)
     return blocks
+
+
+def compute_block_gaps(blocks: Blocks) -> tuple[int, ...]:
+    """Return how many block indexes are skipped before each of `blocks`."""
+    return tuple((np.diff(blocks.astype(np.int64), prepend=-1) - 1).tolist())
+
+
+def parse_block_gaps(gaps: tuple[int, ...], layout: ModelLayout) -> Blocks:
+    """Invert `compute_block_gaps` for one or more gaps that are not negative, or raise InputError."""
+    blocks = (np.fromiter(gaps, np.int64, len(gaps)) + 1).cumsum() - 1
+    _check_last_block(blocks[-1], layout)
+    return np.asarray(blocks, BLOCK_DTYPE)
+
+
+def _check_last_block(block: int, layout: ModelLayout) -> None:
+    if block >= layout.block_count:
+        raise InputError(f"block {block} is out of range for block_count={layout.block_count}")
 
 
 def parse_values(data: bytes, block_count: int, layout: ModelLayout) -> Values:

@@ -31,6 +31,7 @@ MAX_SENSORS_PER_FARM = 100_000
 MAX_ITEMS_PER_REQUEST = 4096
 MAX_SCORED_COUNT = 1024
 MAX_WATCH_TIMEOUT_S = 60.0
+MAX_FETCH_BYTES = 2**20
 
 
 class Row(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, gc=False):
@@ -244,15 +245,31 @@ class RoundChanged(Message, frozen=True):
 
 
 class FetchModel(Message, frozen=True):
-    """Fetch blocks of the newest version."""
+    """Fetch blocks of the newest version. Without `blocks` or `block_gaps`, fetch all."""
 
     min_version: Counter
-    blocks: bytes | None = None  # uint32 (k,), strictly increasing; None selects every block.
+    blocks: bytes | None = None  # uint32 (k,), strictly increasing.
+    block_gaps: tuple[Count, ...] = ()  # The shorter form: how many blocks are skipped before each.
+    # The `version_id` of the sender's values of these blocks; 0 if it has none. If set, the reply may have
+    # steps, and covers only as many of the first blocks as fit about `max_bytes`.
+    base_id: Counter | None = None
+    max_bytes: Annotated[int, Meta(ge=1, le=MAX_FETCH_BYTES)] | None = None
+
+
+class Step(Row, frozen=True):
+    """What one version added to some blocks of its predecessor."""
+
+    precision_bits: int
+    data: bytes  # As `encode_rounded` returns them.
 
 
 class ModelBlocks(Message, frozen=True):
     version: int
-    values: bytes  # float32 (k, block_size).
+    values: bytes  # float32 (k, block_size). Empty if the version is the request's base plus `steps`.
+    # The remaining fields answer a request with `base_id`.
+    version_id: int = 0
+    block_count: int = 0
+    steps: tuple[Step, ...] = ()  # Oldest first.
 
 
 class Rejected(Message, frozen=True):

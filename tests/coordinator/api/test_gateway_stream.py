@@ -62,7 +62,7 @@ def test_oversized_request_is_rejected_from_its_header():
 async def test_small_reply_waits_for_a_partly_sent_model():
     connection, weights = Connection(), np.arange(CHUNK_BYTES, dtype=np.float32).reshape(-1, 256)
     connection.transport.write.side_effect = lambda _: connection.stream.pause_writing()
-    connection.send_request(1)(ModelSelection(3, weights, None))
+    connection.send_request(1)(ModelSelection(3, weights, np.arange(len(weights))))
     assert connection.transport.write.call_count == 1
 
     connection.transport.write.side_effect = None

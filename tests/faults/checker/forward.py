@@ -10,6 +10,7 @@ import numpy as np
 from joulefed.protocol.messages import FetchModel, ModelBlocks, Reply
 from joulefed.protocol.outcomes import RoundPhase
 from tests.faults.checker.evidence import Evidence, Violation
+from tests.faults.checker.steps import decode_fetch
 
 
 def check_version_order(evidence: Evidence) -> Iterator[Violation]:
@@ -36,14 +37,12 @@ def check_fetched_blocks(evidence: Evidence) -> Iterator[Violation]:
         for version, model in evidence.history.models.items()
         for block, values in enumerate(np.frombuffer(model, "<f4").reshape(-1, layout.block_size))
     }
-    for exchange in evidence.history.select_exchanges(FetchModel, ModelBlocks):
-        selection, version = exchange.request.blocks, exchange.reply.version
-        blocks = range(layout.block_count) if selection is None else np.frombuffer(selection, "<u4").tolist()
-        rows = np.frombuffer(exchange.reply.values, "<f4").reshape(len(blocks), layout.block_size)
-        if any(
-            known_blocks.setdefault((version, block), row.tobytes()) != row.tobytes()
-            for block, row in zip(blocks, rows, strict=True)
-        ):
+    exchanges = list(evidence.history.select_exchanges(FetchModel, ModelBlocks))
+    versions = {exchange.reply.version_id: exchange.reply.version for exchange in exchanges}
+    for exchange in sorted(exchanges, key=lambda item: item.received_at_s):
+        version, base_version = exchange.reply.version, versions.get(exchange.request.base_id)
+        rows = decode_fetch(exchange.request, exchange.reply, layout, known_blocks, base_version)
+        if any(known_blocks.setdefault((version, block), row) != row for block, row in rows.items()):
             detail = f"{exchange.replica} sent {exchange.gateway_id} other values for {version=}"
             yield Violation("forward.changed_version", detail)
 

@@ -6,11 +6,11 @@ import pytest
 import structlog.testing
 from msgspec.structs import replace
 
+from joulefed.client.versions import CachedModel
 from joulefed.gateway.forecast.page import render_forecast_page
 from joulefed.gateway.forecast.risk import STALE_AGE_S, Forecast, PlotForecast, compute_forecast
 from joulefed.gateway.forecast.server import ForecastServer
 from joulefed.gateway.store.farm_store import SensorRecord
-from joulefed.gateway.store.model_cache import CachedModel
 from joulefed.learning.series import Readings
 from tests.support.gateway_farm import TRAINER, GatewayFarm
 

@@ -1,13 +1,13 @@
 import numpy as np
 import pytest
 
+from joulefed.client.versions import CachedModel
 from joulefed.gateway.forecast import served_model
 from joulefed.gateway.forecast.evidence import SensorEvidence, fit_model
 from joulefed.gateway.forecast.guard import choose_version
 from joulefed.gateway.forecast.page import render_forecast_page
 from joulefed.gateway.forecast.risk import Forecast
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
-from joulefed.gateway.store.model_cache import CachedModel
 from joulefed.learning.series import Observations
 from joulefed.protocol.outcomes import RoundPhase
 from tests.support.gateway_farm import START_S, TRAINER, create_readings

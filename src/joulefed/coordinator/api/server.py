@@ -12,7 +12,7 @@ from aiohttp.typedefs import Handler
 from joulefed.config import ReplicaConfig
 from joulefed.coordinator.api.access import AccessControl, AccessDeniedError
 from joulefed.coordinator.api.gateway.http import GatewayApi, build_gateway_response
-from joulefed.coordinator.api.gateway.model_pacing import ModelPacer
+from joulefed.coordinator.api.gateway.link_pacing import LinkPacer
 from joulefed.coordinator.api.gateway.replies import ReplyCallback
 from joulefed.coordinator.api.gateway.service import UNAVAILABLE_REPLY, GatewayService
 from joulefed.coordinator.api.gateway.stream import GatewayStream
@@ -46,7 +46,7 @@ class _ProtocolSelector(asyncio.Protocol):
 class Server:
     def __init__(self) -> None:
         self._access = AccessControl()
-        self._pacer = ModelPacer()
+        self._pacer = LinkPacer()
         self._apis: tuple[GatewayApi, OperatorApi] | None = None
 
     async def start_listening(
@@ -79,11 +79,10 @@ class Server:
 
     async def serve_clients(self, worker: Worker) -> None:
         """Answer gateways and operators, and follow revocations and ownership, until cancelled."""
-        self._apis = (GatewayApi(GatewayService(worker)), OperatorApi(worker))
+        self._apis = (GatewayApi(GatewayService(worker), self._pacer), OperatorApi(worker))
         while True:
             view = worker.tracker.view
             self._access.set_revoked_serials(view.control.revoked_serials)
-            self._pacer.owned_partition_count = sum(head.owner == worker.config.name for head in view.heads)
             await worker.tracker.view_changed.wait()
 
     def _get_apis(self) -> tuple[GatewayApi, OperatorApi]:

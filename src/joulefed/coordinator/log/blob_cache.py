@@ -1,10 +1,9 @@
 """A small cache of decoded blobs."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from typing import Generic, TypeVar
 
-from joulefed.coordinator.log.formats import BlobReader
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.storage.refs import BlobRef
 
@@ -14,9 +13,8 @@ ValueT = TypeVar("ValueT")
 class BlobCache(Generic[ValueT]):
     """Keeps the `capacity` most recently used values. Concurrent requests for a blob share one read."""
 
-    def __init__(self, read_blob: BlobReader, decode: Callable[[bytes], ValueT], capacity: int) -> None:
-        self._read_blob = read_blob
-        self._decode = decode
+    def __init__(self, load_value: Callable[[BlobRef], Coroutine[None, None, ValueT]], capacity: int) -> None:
+        self._load_value = load_value
         self._capacity = capacity
         self._tasks = BackgroundTasks()
         self._loads: dict[BlobRef, asyncio.Task[ValueT]] = {}
@@ -30,5 +28,5 @@ class BlobCache(Generic[ValueT]):
             del self._loads[next(iter(self._loads))]
         return await asyncio.shield(load)
 
-    async def _load_value(self, ref: BlobRef) -> ValueT:
-        return self._decode(await self._read_blob(ref))
+    def clear(self) -> None:
+        self._loads.clear()

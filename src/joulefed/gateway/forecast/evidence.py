@@ -7,8 +7,8 @@ from typing import NamedTuple
 import numpy as np
 import structlog
 
+from joulefed.client.versions import CachedModel
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
-from joulefed.gateway.store.model_cache import CachedModel
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.learning.blocks import BLOCK_DTYPE, Floats
 from joulefed.learning.corrections import (

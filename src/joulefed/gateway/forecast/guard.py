@@ -7,10 +7,11 @@ from typing import NamedTuple
 
 import numpy as np
 
+from joulefed.client.versions import CachedModel
 from joulefed.gateway.forecast.evidence import FittedModel, SensorEvidence, fit_model
-from joulefed.gateway.store.model_cache import CachedModel, load_cached_model, save_cached_model
+from joulefed.gateway.store.model_cache import load_cached_model, save_cached_model
 from joulefed.learning.trainer import Trainer
-from joulefed.protocol.settings import ModelLayout
+from joulefed.protocol.settings import ModelSettings
 
 # Fractions of the reference's loss, with and without the corrections. Corrections can hide a bad version on
 # the observations that they were fitted to, but not in other weather.
@@ -47,9 +48,9 @@ def choose_version(
     return served, ForecastVersions(served.model, reference.model)
 
 
-def load_versions(data_directory: Path, layout: ModelLayout) -> ForecastVersions | None:
-    reference = load_cached_model(data_directory, layout, REFERENCE_FILE_NAME)
-    served = load_cached_model(data_directory, layout, SERVED_FILE_NAME)
+def load_versions(data_directory: Path, settings: ModelSettings) -> ForecastVersions | None:
+    reference = load_cached_model(data_directory, settings, REFERENCE_FILE_NAME)
+    served = load_cached_model(data_directory, settings, SERVED_FILE_NAME)
     if served is None:
         return None
     return ForecastVersions(
@@ -57,10 +58,10 @@ def load_versions(data_directory: Path, layout: ModelLayout) -> ForecastVersions
     )
 
 
-def save_versions(data_directory: Path, layout: ModelLayout, versions: ForecastVersions) -> None:
+def save_versions(data_directory: Path, settings: ModelSettings, versions: ForecastVersions) -> None:
     """Store `versions` durably, or raise OSError."""
-    save_cached_model(data_directory, layout, versions.served, SERVED_FILE_NAME)
-    save_cached_model(data_directory, layout, versions.reference, REFERENCE_FILE_NAME)
+    save_cached_model(data_directory, settings, versions.served, SERVED_FILE_NAME)
+    save_cached_model(data_directory, settings, versions.reference, REFERENCE_FILE_NAME)
 
 
 def _sum_losses(fitted: FittedModel) -> float:

@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from joulefed.client.versions import CachedModel
 from joulefed.csv_files.observations import load_observations
 from joulefed.csv_files.readings import load_readings
 from joulefed.errors import InputError, JoulefedError
@@ -16,7 +17,6 @@ from joulefed.gateway.forecast.evidence import collect_evidence
 from joulefed.gateway.forecast.guard import choose_version, load_versions
 from joulefed.gateway.forecast.risk import Forecast, compute_forecast
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
-from joulefed.gateway.store.model_cache import CachedModel
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.isolation.trainer import load_isolated_trainer
 from joulefed.learning.blocks import BLOCK_DTYPE, ModelSlice
@@ -75,7 +75,7 @@ class Predictor:
         ):
             sensors = farm_store.list_sensors()
             evidence = collect_evidence(trainer, sensors, farm_store, readings_store, self._readings)
-        previous = load_versions(directory, self._settings.layout) if may_keep_older else None
+        previous = load_versions(directory, self._settings) if may_keep_older else None
         (self._model, self._corrections, _), _ = choose_version(trainer, evidence, previous, self._model)
 
     def compute_forecast(self) -> Forecast:

@@ -10,8 +10,8 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from joulefed.client.versions import CachedModel
 from joulefed.gateway.store.farm_store import SensorRecord
-from joulefed.gateway.store.model_cache import CachedModel
 from joulefed.learning.blocks import BLOCK_DTYPE
 from joulefed.learning.corrections import Corrections, apply_correction
 from joulefed.learning.plausibility import screen_readings

@@ -6,6 +6,7 @@ import time
 
 import structlog
 
+from joulefed.client.versions import CachedModel
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.daemon import RELOAD_INTERVAL_S, Gateway
 from joulefed.gateway.forecast.evidence import FittedModel, collect_evidence, fit_model
@@ -13,7 +14,6 @@ from joulefed.gateway.forecast.guard import choose_version, load_versions, save_
 from joulefed.gateway.jobs.job_labels import Farm
 from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.farm_store import FarmStore
-from joulefed.gateway.store.model_cache import CachedModel
 from joulefed.isolation.trainer import DEFAULT_TIMEOUT_S, run_in_trainer_thread
 
 REFIT_INTERVAL_S = 300.0  # Real seconds: new readings can cover more observations.
@@ -27,7 +27,7 @@ class ServedModel:
     def __init__(self, config: GatewayConfig, gateway: Gateway) -> None:
         self._config = config
         self._gateway = gateway
-        self._versions = load_versions(config.data_directory, config.model.layout)
+        self._versions = load_versions(config.data_directory, config.model)
         self._fitted = FittedModel(self._versions.served, {}, None) if self._versions else None
         self._lock = asyncio.Lock()
         # The inputs of `_fitted`.
@@ -63,7 +63,7 @@ class ServedModel:
             evidence = collect_evidence(trainer, farm.sensors, store, self._gateway.readings, {})
         fitted, versions = choose_version(trainer, evidence, previous, newest)
         try:
-            save_versions(directory, self._config.model.layout, versions)
+            save_versions(directory, self._config.model, versions)
         except OSError as error:
             logger.error("forecast_model_not_stored", version=versions.served.version, error=str(error))
             if previous is not None:

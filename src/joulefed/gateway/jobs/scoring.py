@@ -13,11 +13,12 @@ from dataclasses import dataclass, field
 import numpy as np
 import structlog
 
+from joulefed.client.versions import CachedModel
 from joulefed.gateway.backhaul.declarations import Declarer
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.jobs.job_labels import JobLabels
 from joulefed.gateway.store.farm_store import SensorRecord
-from joulefed.gateway.store.model_cache import CachedModel, ModelCache
+from joulefed.gateway.store.model_cache import ModelCache
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.gateway.store.scores import Label, ScoreStore
 from joulefed.isolation.trainer import DEFAULT_TIMEOUT_S, run_in_trainer_thread

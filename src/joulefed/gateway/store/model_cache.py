@@ -2,17 +2,17 @@
 
 import asyncio
 from pathlib import Path
-from typing import NamedTuple, cast
 
 import msgspec
 import structlog
 from blake3 import blake3
 
+from joulefed.client.versions import NO_VERSION_ID, CachedModel, VersionFetcher
+from joulefed.clock import Clock
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.hooks import Backhaul, GatewayHooks
-from joulefed.learning.blocks import BLOCK_DTYPE, Blocks, ModelSlice, Values, parse_blocks, parse_values
-from joulefed.protocol.messages import FetchModel, ModelBlocks
-from joulefed.protocol.settings import ModelLayout
+from joulefed.learning.blocks import BLOCK_DTYPE, Blocks, ModelSlice, parse_blocks, parse_values
+from joulefed.protocol.settings import ModelLayout, ModelSettings
 from joulefed.runtime.fsync import replace_file
 
 FORMAT_VERSION = 1
@@ -22,31 +22,21 @@ _CHECKSUM_BYTES = 32
 logger = structlog.get_logger()
 
 
-class CachedModel(NamedTuple):
-    version: int
-    blocks: Blocks
-    values: Values  # (k, block_size)
-
-    def find_slice(self, blocks: Blocks) -> ModelSlice | None:
-        """Return a copy of `blocks`, or None unless all of them are cached."""
-        rows = self.blocks.searchsorted(blocks)
-        if rows[-1] >= len(self.blocks) or (self.blocks[rows] != blocks).any():
-            return None
-        return ModelSlice(blocks, self.values[rows])
-
-
 class _ModelFile(msgspec.Struct):
     format_version: int
     layout: ModelLayout
     version: int
     blocks: bytes
     values: bytes
+    version_id: int = NO_VERSION_ID
+    trainer: str | None = None
 
 
 def load_cached_model(
-    data_directory: Path, layout: ModelLayout, file_name: str = MODEL_FILE_NAME
+    data_directory: Path, settings: ModelSettings, file_name: str = MODEL_FILE_NAME
 ) -> CachedModel | None:
-    """Return the model that the gateway last stored; None if it is absent, damaged or of another layout."""
+    """Return the model that was last stored; None if it is absent, damaged or of other `settings`."""
+    layout = settings.layout
     try:
         data = (data_directory / file_name).read_bytes()
         checksum, content = data[:_CHECKSUM_BYTES], data[_CHECKSUM_BYTES:]
@@ -55,14 +45,21 @@ def load_cached_model(
         return None
     if (checksum, stored.format_version, stored.layout) != (blake3(content).digest(), FORMAT_VERSION, layout):
         return None
+    if stored.trainer not in (None, settings.trainer):
+        return None
     blocks = parse_blocks(stored.blocks, layout)
-    return CachedModel(stored.version, blocks, parse_values(stored.values, len(blocks), layout))
+    return CachedModel(
+        stored.version, blocks, parse_values(stored.values, len(blocks), layout), stored.version_id
+    )
 
 
 def save_cached_model(
-    data_directory: Path, layout: ModelLayout, model: CachedModel, file_name: str = MODEL_FILE_NAME
+    data_directory: Path, settings: ModelSettings, model: CachedModel, file_name: str = MODEL_FILE_NAME
 ) -> None:
-    stored = _ModelFile(FORMAT_VERSION, layout, model.version, model.blocks.tobytes(), model.values.tobytes())
+    arrays = (model.blocks.tobytes(), model.values.tobytes())
+    stored = _ModelFile(
+        FORMAT_VERSION, settings.layout, model.version, *arrays, model.version_id, settings.trainer
+    )
     content = msgspec.msgpack.encode(stored)
     path = data_directory / file_name
     replace_file(path, blake3(content).digest() + content, path.with_suffix(".tmp"))
@@ -74,19 +71,20 @@ class ModelCache:
     def __init__(
         self,
         data_directory: Path,
-        layout: ModelLayout,
+        settings: ModelSettings,
         backhaul: Backhaul,
         rounds: RoundTracker,
+        clock: Clock,
         hooks: GatewayHooks,
     ) -> None:
-        self.model = load_cached_model(data_directory, layout)
+        self.model = load_cached_model(data_directory, settings)
         self._data_directory = data_directory
-        self._layout = layout
-        self._backhaul = backhaul
+        self._settings = settings
+        self._fetcher = VersionFetcher(backhaul.send_request, settings.layout, clock, self._get_idle_time)
         self._rounds = rounds
         self._hooks = hooks
         self._required_blocks = b""
-        self._fetched_blocks = b""  # Empty at start: jobs never train on what the disk held.
+        self._fetched_blocks = b""  # Empty at start: jobs wait until the cluster confirms what the disk held.
         if self.model is not None:
             rounds.record_version(self.model.version)
 
@@ -106,23 +104,20 @@ class ModelCache:
         while True:
             await self._rounds.changes.wait_until(self._is_outdated)
             encoded_blocks = self._required_blocks
-            request = FetchModel(self._rounds.min_version, encoded_blocks)
-            reply = cast(ModelBlocks, await self._backhaul.send_request(request))
-            if reply.version < request.min_version:
-                logger.error("older_version_ignored", version=reply.version, min_version=request.min_version)
-                await asyncio.sleep(1.0)
-                continue
-            blocks = parse_blocks(encoded_blocks, self._layout)
-            self.model = CachedModel(
-                reply.version, blocks, parse_values(reply.values, len(blocks), self._layout)
+            blocks = parse_blocks(encoded_blocks, self._settings.layout)
+            self.model = model = await self._fetcher.fetch_blocks(
+                blocks, self._rounds.min_version, self.model
             )
             self._fetched_blocks = encoded_blocks
-            self._rounds.record_version(reply.version)
-            self._hooks.record_version(reply.version)
+            self._rounds.record_version(model.version)
+            self._hooks.record_version(model.version)
             try:
-                await asyncio.to_thread(save_cached_model, self._data_directory, self._layout, self.model)
+                await asyncio.to_thread(save_cached_model, self._data_directory, self._settings, self.model)
             except OSError as error:
-                logger.warning("model_not_stored", version=reply.version, error=str(error))
+                logger.warning("model_not_stored", version=model.version, error=str(error))
+
+    def _get_idle_time(self) -> float:
+        return self._rounds.get_time_to_next_round() if self._rounds.status.phase.has_ended else 0.0
 
     def _is_outdated(self) -> bool:
         if not self._required_blocks:

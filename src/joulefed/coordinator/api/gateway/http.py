@@ -2,11 +2,13 @@
 
 import asyncio
 from contextlib import AsyncExitStack
+from functools import partial
 from weakref import WeakValueDictionary
 
 from aiohttp import web
 
-from joulefed.coordinator.api.gateway.replies import ModelSelection, ServiceReply
+from joulefed.coordinator.api.gateway.link_pacing import LinkPacer, ModelTransfer, has_queued_packets
+from joulefed.coordinator.api.gateway.replies import ModelReply, ServiceReply
 from joulefed.coordinator.api.gateway.service import GatewayService, build_size_rejection
 from joulefed.protocol.codec import encode_message
 from joulefed.protocol.endpoints import MAX_STREAM_REQUEST_BYTES
@@ -25,8 +27,9 @@ def build_gateway_response(reply: Reply, status: int = 200) -> web.Response:
 
 
 class GatewayApi:
-    def __init__(self, service: GatewayService) -> None:
+    def __init__(self, service: GatewayService, pacer: LinkPacer) -> None:
         self.service = service
+        self._pacer = pacer
         # Further large bodies stay in their senders' TCP buffers, so a dense round needs bounded memory.
         self._large_requests = asyncio.Semaphore(MAX_LARGE_REQUEST_COUNT)
         self._gateway_slots: WeakValueDictionary[str, asyncio.Semaphore] = WeakValueDictionary()
@@ -45,9 +48,17 @@ class GatewayApi:
             future: asyncio.Future[ServiceReply] = asyncio.Future()
             self.service.submit_message(sender, await _read_body(request), future.set_result)
             reply = await asyncio.shield(future)
-        if isinstance(reply, ModelSelection):
+        if isinstance(reply, ModelReply):
+            await self._wait_for_link(request, sender)
             return await _send_model(request, reply)
         return build_gateway_response(reply)
+
+    async def _wait_for_link(self, request: web.Request, sender: Identity) -> None:
+        if connection := request.get_extra_info("socket"):
+            is_started = asyncio.Event()
+            transfer = ModelTransfer(is_started.set, partial(has_queued_packets, connection))
+            self._pacer.add_transfer(sender.serial, transfer)
+            await is_started.wait()
 
 
 async def _read_body(request: web.Request) -> bytes:
@@ -59,7 +70,7 @@ async def _read_body(request: web.Request) -> bytes:
     return b"".join(chunks)
 
 
-async def _send_model(request: web.Request, reply: ModelSelection) -> web.StreamResponse:
+async def _send_model(request: web.Request, reply: ModelReply) -> web.StreamResponse:
     response = web.StreamResponse(headers={"Content-Type": CONTENT_TYPE})
     response.content_length = reply.size_bytes
     await response.prepare(request)

@@ -2,10 +2,15 @@
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import cached_property
+from typing import NamedTuple
+
+import msgspec
 
 from joulefed.learning.blocks import Blocks, Values
+from joulefed.learning.rounding import RoundedBlocks, encode_rounded
 from joulefed.protocol.codec import encode_message
-from joulefed.protocol.messages import ModelBlocks, Reply
+from joulefed.protocol.messages import ModelBlocks, Reply, Step
 from joulefed.runtime.http import split_chunks
 
 # A TLS connection keeps a buffer as large as its largest write, which thousands of connections multiply.
@@ -21,7 +26,8 @@ class ModelSelection:
 
     version: int
     weights: Values
-    blocks: Blocks | None  # None selects every block.
+    blocks: Blocks
+    version_id: int = 0
 
     @property
     def size_bytes(self) -> int:
@@ -30,7 +36,7 @@ class ModelSelection:
     def encode_chunks(self, prefix: bytes = b"") -> Iterator[bytes | memoryview]:
         """Yield `prefix` and the encoded reply, in chunks of at most `CHUNK_BYTES`."""
         yield prefix + self._encode_header()
-        if self.blocks is None or len(self.blocks) == len(self.weights):
+        if len(self.blocks) == len(self.weights):
             yield from split_chunks(self.weights.data, CHUNK_BYTES)
             return
         step = max(1, CHUNK_BYTES // self.weights[0].nbytes)
@@ -41,13 +47,51 @@ class ModelSelection:
 
     @property
     def _value_bytes(self) -> int:
-        return len(self.weights if self.blocks is None else self.blocks) * int(self.weights[0].nbytes)
+        return len(self.blocks) * int(self.weights[0].nbytes)
 
     def _encode_header(self) -> bytes:
-        """Return the encoding up to the content of `values`, which is the message's last field."""
-        prefix = encode_message(ModelBlocks(self.version, b"")).removesuffix(_EMPTY_BINARY)
+        """Return the encoding up to the content of `values`, which it moves to the end of the map."""
+        reply = ModelBlocks(self.version, b"", self.version_id, len(self.blocks) if self.version_id else 0)
+        fields = msgspec.to_builtins(reply, builtin_types=(bytes,))
+        fields["values"] = fields.pop("values")
+        prefix = encode_message(fields).removesuffix(_EMPTY_BINARY)
         return prefix + _BIN_32_MARKER + self._value_bytes.to_bytes(4)
 
 
-ServiceReply = Reply | ModelSelection
+class DecodedStep(NamedTuple):
+    rounded: RoundedBlocks  # Every block.
+    data: bytes  # Its encoding.
+
+    def select_blocks(self, blocks: Blocks) -> Step:
+        precision_bits, scales, levels = self.rounded
+        if len(blocks) == len(scales):
+            return Step(precision_bits, self.data)
+        selected = RoundedBlocks(precision_bits, scales.take(blocks), levels.take(blocks, axis=0))
+        return Step(precision_bits, encode_rounded(selected))
+
+
+@dataclass(frozen=True)
+class StepSelection:
+    """A `ModelBlocks` reply with steps. They are compressed only when its transfer starts."""
+
+    version: int
+    steps: list[DecodedStep]
+    blocks: Blocks
+    version_id: int
+
+    @property
+    def size_bytes(self) -> int:
+        return len(self._message)
+
+    def encode_chunks(self, prefix: bytes = b"") -> Iterator[bytes | memoryview]:
+        return split_chunks(prefix + self._message, CHUNK_BYTES)
+
+    @cached_property
+    def _message(self) -> bytes:
+        steps = tuple(step.select_blocks(self.blocks) for step in self.steps)
+        return encode_message(ModelBlocks(self.version, b"", self.version_id, len(self.blocks), steps))
+
+
+ModelReply = ModelSelection | StepSelection
+ServiceReply = Reply | ModelReply
 ReplyCallback = Callable[[ServiceReply], None]

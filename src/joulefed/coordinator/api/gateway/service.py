@@ -9,10 +9,11 @@ from functools import partial
 import msgspec
 import structlog
 
-from joulefed.coordinator.api.gateway.replies import ModelSelection, ReplyCallback, ServiceReply
+from joulefed.coordinator.api.gateway.fetches import FetchService
+from joulefed.coordinator.api.gateway.replies import ReplyCallback, ServiceReply
 from joulefed.coordinator.api.metrics import count_failure
 from joulefed.coordinator.log.blob_cache import BlobCache
-from joulefed.coordinator.log.formats import Model, RoundReceipts
+from joulefed.coordinator.log.formats import BlobReader, RoundReceipts
 from joulefed.coordinator.log.records import View, decode_stored
 from joulefed.coordinator.state.batches import find_member_indexes, refuse_batch
 from joulefed.coordinator.state.partition import Partition
@@ -20,7 +21,6 @@ from joulefed.coordinator.state.rounds import build_round_status
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.coordinator.worker.queueing import build_overload_reply
 from joulefed.errors import InputError, UnavailableError
-from joulefed.learning.blocks import parse_blocks
 from joulefed.protocol.codec import decode_request
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import (
@@ -39,6 +39,7 @@ from joulefed.protocol.messages import (
 from joulefed.protocol.outcomes import ErrorCode, RefusalReason, RetryCause
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.runtime.timeouts import wait_for_event
+from joulefed.storage.refs import BlobRef
 
 MAX_REQUESTS_PER_GATEWAY = 64  # Unanswered at one time.
 RETRY_AFTER_S = 0.2
@@ -51,8 +52,8 @@ class GatewayService:
         self._worker = worker
         self._tracker = worker.tracker
         self._tasks = BackgroundTasks()
-        self._models = BlobCache(worker.blobs.read_blob, lambda data: decode_stored(data, Model), capacity=2)
-        self._receipts = BlobCache(worker.blobs.read_blob, _decode_receipts, capacity=4)
+        self._fetches = FetchService(worker.blobs.read_blob)
+        self._receipts = BlobCache(partial(_read_receipts, worker.blobs.read_blob), capacity=4)
         self._request_counts: Counter[str] = Counter()
 
     @property
@@ -128,11 +129,8 @@ class GatewayService:
         return await asyncio.shield(reply)
 
     async def _fetch_model(self, request: FetchModel) -> ServiceReply:
-        layout = self._tracker.view.control.model.layout
-        blocks = None if request.blocks is None else parse_blocks(request.blocks, layout)
         view = require_version(await self._tracker.read_view(), request.min_version)
-        model = await self._models.get_value(view.round.model)
-        return ModelSelection(model.version, model.get_weights(), blocks)
+        return await self._fetches.build_reply(view, request)
 
     async def _watch_round(self, request: WatchRound) -> ServiceReply:
         arrived_at_s = time.monotonic()
@@ -173,6 +171,6 @@ def _record_failure(sender: Identity, reply: Retry | Rejected | Refused) -> None
         structlog.get_logger().warning("invalid_update", farm_id=sender.farm_id, gateway_id=sender.name)
 
 
-def _decode_receipts(data: bytes) -> dict[int, Receipt]:
-    batches = decode_stored(data, RoundReceipts).batches
+async def _read_receipts(read_blob: BlobReader, ref: BlobRef) -> dict[int, Receipt]:
+    batches = decode_stored(await read_blob(ref), RoundReceipts).batches
     return {sensor: receipt for receipt, sensors in batches for sensor in sensors}

@@ -1,16 +1,13 @@
 """The worker's end of a gateway's stream."""
 
 import asyncio
-import fcntl
 import socket
-import sys
-import termios
 from collections import deque
 from collections.abc import Callable, Iterator
 from functools import partial
 
-from joulefed.coordinator.api.gateway.model_pacing import ModelTransfer
-from joulefed.coordinator.api.gateway.replies import CHUNK_BYTES, ModelSelection, ReplyCallback, ServiceReply
+from joulefed.coordinator.api.gateway.link_pacing import ModelTransfer, has_queued_packets
+from joulefed.coordinator.api.gateway.replies import CHUNK_BYTES, ModelReply, ReplyCallback, ServiceReply
 from joulefed.coordinator.api.gateway.service import MAX_REQUESTS_PER_GATEWAY, build_size_rejection
 from joulefed.protocol.codec import encode_message
 from joulefed.protocol.endpoints import MAX_STREAM_REQUEST_BYTES
@@ -56,12 +53,10 @@ class GatewayStream(FrameProtocol):
         self._send_reply(request_id, build_size_rejection(size_bytes, MAX_STREAM_REQUEST_BYTES))
 
     def _send_reply(self, request_id: int, reply: ServiceReply) -> None:
-        if isinstance(reply, ModelSelection):
-            chunks = reply.encode_chunks(FRAME_HEADER.pack(request_id, reply.size_bytes))
+        if isinstance(reply, ModelReply):
             self._unsent_count += 1
-            self._add_transfer(
-                ModelTransfer(reply.size_bytes, partial(self._send_chunks, chunks), self._is_drained)
-            )
+            start_sending = partial(self._send_model, request_id, reply)
+            self._add_transfer(ModelTransfer(start_sending, partial(has_queued_packets, self._socket)))
         else:
             message = encode_message(reply)
             frame = FRAME_HEADER.pack(request_id, len(message)) + message
@@ -73,15 +68,9 @@ class GatewayStream(FrameProtocol):
         if self._unsent_count > MAX_UNSENT_REPLY_COUNT:
             self.abort_connection()
 
-    def _is_drained(self) -> bool:
-        """Return whether the gateway has acknowledged all but one chunk of the started replies."""
-        if self.transport is None or sys.platform != "linux":
-            return True
-        try:
-            count = fcntl.ioctl(self._socket.fileno(), termios.TIOCOUTQ, bytes(4))
-        except (OSError, ValueError):  # The socket closes before `connection_lost` is called.
-            return True
-        return not self._unsent_replies and int.from_bytes(count, sys.byteorder) <= CHUNK_BYTES
+    def _send_model(self, request_id: int, reply: ModelReply) -> None:
+        if self.transport is not None:
+            self._send_chunks(reply.encode_chunks(FRAME_HEADER.pack(request_id, reply.size_bytes)))
 
     def _send_chunks(self, chunks: Iterator[bytes | memoryview]) -> None:
         self._unsent_replies.append(chunks)

@@ -1,0 +1,139 @@
+"""Fetching a gateway's blocks of the newest version, in parts that a break does not lose."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import NamedTuple, cast
+
+import numpy as np
+import structlog
+from numpy.typing import NDArray
+
+from joulefed.client.fetch_window import FetchWindow, PendingRequest
+from joulefed.clock import Clock
+from joulefed.errors import InputError
+from joulefed.learning.blocks import (
+    VALUE_DTYPE,
+    Blocks,
+    ModelSlice,
+    Values,
+    compute_block_gaps,
+    parse_values,
+)
+from joulefed.learning.rounding import decode_rounded
+from joulefed.protocol.messages import FetchModel, ModelBlocks, Reply
+from joulefed.protocol.settings import ModelLayout
+
+NO_VERSION_ID = 0
+OLDER_VERSION_RETRY_S = 1.0
+
+logger = structlog.get_logger()
+
+
+class CachedModel(NamedTuple):
+    version: int
+    blocks: Blocks
+    values: Values  # (k, block_size)
+    version_id: int = NO_VERSION_ID
+
+    def find_slice(self, blocks: Blocks) -> ModelSlice | None:
+        """Return a copy of `blocks`, or None unless all of them are cached."""
+        rows = self.blocks.searchsorted(blocks)
+        if rows[-1] >= len(self.blocks) or (self.blocks[rows] != blocks).any():
+            return None
+        return ModelSlice(blocks, self.values[rows])
+
+
+class VersionFetcher:
+    """`get_idle_time` returns how long no round will need the link: 0 while one is open."""
+
+    def __init__(
+        self,
+        send_request: Callable[[FetchModel], Awaitable[Reply]],
+        layout: ModelLayout,
+        clock: Clock,
+        get_idle_time: Callable[[], float],
+    ) -> None:
+        self._send_request = send_request
+        self._layout = layout
+        self._clock = clock
+        self._get_idle_time = get_idle_time
+        self._window = FetchWindow()
+        self._copy_block_bytes = layout.block_size * VALUE_DTYPE.itemsize
+        self._step_block_bytes = self._copy_block_bytes / 16  # Then as in the last reply.
+
+    async def fetch_blocks(self, blocks: Blocks, min_version: int, held: CachedModel | None) -> CachedModel:
+        """Return `blocks` of a version that was the newest during the call. Calls must not overlap."""
+        download = _Download(blocks, self._layout, min_version, held)
+        tasks: set[asyncio.Task[None]] = set()
+        self._window.start_fetch()
+        try:
+            while True:
+                while len(rows := download.find_outdated_rows()) and (
+                    pending := self._window.start_request(self._clock.get_time(), self._get_idle_time())
+                ):
+                    is_held = download.version_ids[rows[0]] != NO_VERSION_ID
+                    block_bytes = self._step_block_bytes if is_held else self._copy_block_bytes
+                    rows = rows[: max(int(pending.max_bytes / block_bytes), 1)]
+                    request = download.build_request(rows, pending.max_bytes)
+                    tasks.add(asyncio.create_task(self._fetch_part(download, rows, request, pending)))
+                if not tasks:
+                    return CachedModel(download.version, blocks, download.values, download.newest_id)
+                finished, tasks = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+                await asyncio.gather(*finished)
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    async def _fetch_part(
+        self, download: "_Download", rows: NDArray[np.intp], request: FetchModel, pending: PendingRequest
+    ) -> None:
+        while (reply := cast(ModelBlocks, await self._send_request(request))).version < request.min_version:
+            logger.error("older_version_ignored", version=reply.version, min_version=request.min_version)
+            await asyncio.sleep(OLDER_VERSION_RETRY_S)
+        size_bytes = len(reply.values) + sum(len(step.data) for step in reply.steps)
+        self._window.record_reply(pending, size_bytes, self._clock.get_time())
+        download.apply_reply(rows, reply)
+        if size_bytes and request.base_id != NO_VERSION_ID:
+            self._step_block_bytes = size_bytes / reply.block_count
+
+
+class _Download:
+    """Each block advances by itself, so a version that is published meanwhile costs only one more step."""
+
+    def __init__(
+        self, blocks: Blocks, layout: ModelLayout, min_version: int, held: CachedModel | None
+    ) -> None:
+        self.version = min_version
+        self.newest_id = -1  # Unknown until the first reply.
+        self.values: Values = np.zeros((len(blocks), layout.block_size), np.float32)
+        self.version_ids = np.full(len(blocks), NO_VERSION_ID, np.int64)
+        self._blocks = blocks
+        self._layout = layout
+        self._is_requested = np.zeros(len(blocks), np.bool_)
+        if held is not None:
+            _, rows, held_rows = np.intersect1d(blocks, held.blocks, assume_unique=True, return_indices=True)
+            self.values[rows], self.version_ids[rows] = held.values[held_rows], held.version_id
+
+    def find_outdated_rows(self) -> NDArray[np.intp]:
+        """Return the rows of one base version that are neither up to date nor requested."""
+        rows = np.flatnonzero((self.version_ids != self.newest_id) & ~self._is_requested)
+        return rows.compress(self.version_ids[rows] == self.version_ids[rows[:1]])
+
+    def build_request(self, rows: NDArray[np.intp], max_bytes: int) -> FetchModel:
+        self._is_requested[rows] = True
+        gaps, base_id = compute_block_gaps(self._blocks[rows]), self.version_ids.item(rows[0])
+        return FetchModel(self.version, block_gaps=gaps, base_id=base_id, max_bytes=max_bytes)
+
+    def apply_reply(self, requested_rows: NDArray[np.intp], reply: ModelBlocks) -> None:
+        if not 0 < reply.block_count <= len(requested_rows):
+            raise InputError(f"the reply has block_count={reply.block_count} of {len(requested_rows)} blocks")
+        self._is_requested[requested_rows] = False
+        rows, layout = requested_rows[: reply.block_count], self._layout
+        if reply.values:
+            self.values[rows] = parse_values(reply.values, len(rows), layout)
+        for step in reply.steps:
+            rounded = decode_rounded(step.data, len(rows), layout.block_size, step.precision_bits)
+            self.values[rows] += rounded.to_values()
+        self.version_ids[rows] = reply.version_id
+        if reply.version >= self.version:
+            self.version, self.newest_id = reply.version, reply.version_id

@@ -1,0 +1,120 @@
+"""The fetcher against the coordinator's fetch service, over a FIFO link in virtual time."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from joulefed.client.fetch_window import MIN_QUEUE_DELAY_S
+from joulefed.client.versions import VersionFetcher
+from joulefed.coordinator.api.gateway.fetches import MAX_STEP_COUNT, FetchService
+from joulefed.errors import InputError
+from joulefed.protocol.codec import decode_reply, decode_request, encode_message
+from joulefed.protocol.messages import FetchModel
+from joulefed.protocol.settings import ModelLayout
+from tests.support.version_chain import VersionChain
+
+LAYOUT = ModelLayout(400, 256)
+BLOCKS = np.arange(0, 400, 2, dtype=np.uint32)
+COPY_BYTES = len(BLOCKS) * 1024
+
+
+class Link:
+    def __init__(self, bytes_per_s=8000.0, round_trip_s=0.5, idle_s=800.0):
+        self.bytes_per_s, self.round_trip_s, self.idle_s = bytes_per_s, round_trip_s, idle_s
+        self.fetcher = VersionFetcher(self.send_request, LAYOUT, self, lambda: self.idle_s)
+        self.model = None
+        self.before_reply = {}  # By the number of replies so far: a coroutine to await.
+        self.now_s = self._free_at_s = 0.0
+        self._delivery = asyncio.Lock()
+        self.connect_to(VersionChain(LAYOUT))
+
+    def connect_to(self, chain):
+        self.chain, self.service = chain, FetchService(chain.read_blob)
+
+    def get_time(self):
+        return self.now_s
+
+    async def send_request(self, request):
+        arrival_s = self.now_s + self.round_trip_s / 2
+        async with self._delivery:
+            if action := self.before_reply.pop(len(self.reply_sizes), None):
+                await action
+            reply = await self.service.build_reply(self.chain.view, decode_request(encode_message(request)))
+            data = b"".join(reply.encode_chunks())
+            self._free_at_s = max(self._free_at_s, arrival_s) + len(data) / self.bytes_per_s
+            self.reply_sizes.append(len(data))
+            self.max_queue_delay_s = max(self.max_queue_delay_s, self._free_at_s - arrival_s)
+            for _ in range(10):  # The fetcher reacts to the previous reply before the clock advances.
+                await asyncio.sleep(0)
+            self.now_s = self._free_at_s + self.round_trip_s / 2
+        return decode_reply(data)
+
+    async def fetch_and_check(self, blocks=BLOCKS):
+        """Return the bytes received, once the gateway holds exactly the newest version."""
+        self.reply_sizes, self.max_queue_delay_s = [], 0.0
+        self.model = await self.fetcher.fetch_blocks(blocks, 0, self.model)
+        assert self.model.version == len(self.chain.refs) - 1
+        assert self.model.values.tobytes() == self.chain.weights[-1][blocks].tobytes()
+        return sum(self.reply_sizes)
+
+
+@pytest.mark.parametrize(
+    ("precisions", "max_fraction"),
+    [((), 0.001), ((4,), 0.13), ((8,), 0.26), ((4, 8, 4), 0.52), ((4, 32), 1.01), ((8,) * 6, 1.01)],
+)
+async def test_gateway_receives_steps_unless_a_copy_is_smaller(precisions, max_fraction):
+    link = Link()
+    await link.fetch_and_check()
+    await link.chain.publish_versions(*precisions)
+    assert await link.fetch_and_check() < max_fraction * COPY_BYTES
+
+
+async def test_step_between_rounds_takes_one_request():
+    link = Link()
+    await link.fetch_and_check()
+    await link.chain.publish_versions(4)
+    await link.fetch_and_check()
+    assert len(link.reply_sizes) == 1
+
+
+async def test_only_added_blocks_are_copied():
+    link = Link()
+    await link.fetch_and_check(BLOCKS[:-10])
+    await link.chain.publish_versions(4)
+    assert await link.fetch_and_check(BLOCKS[5:]) < 0.18 * COPY_BYTES
+
+
+@pytest.mark.parametrize("step_count", [1, MAX_STEP_COUNT + 1])
+async def test_same_version_number_of_another_cluster_is_no_base(step_count):
+    link = Link()
+    await link.fetch_and_check()
+    link.connect_to(VersionChain(LAYOUT, seed=1))
+    await link.chain.publish_versions(*[4] * step_count)
+    assert await link.fetch_and_check() > COPY_BYTES
+
+
+async def test_version_published_during_a_fetch_does_not_restart_it():
+    link = Link(bytes_per_s=1000.0)
+    link.before_reply[20] = link.chain.publish_versions(4)
+    assert await link.fetch_and_check() < 1.15 * COPY_BYTES
+    assert link.model.version == 1
+    assert max(link.reply_sizes) < 0.05 * COPY_BYTES  # A break loses only the reply that it interrupts.
+
+
+@pytest.mark.parametrize(("bytes_per_s", "round_trip_s"), [(250, 1.0), (8e3, 0.9), (64e3, 0.1), (1e6, 0.02)])
+async def test_fetch_during_a_round_keeps_the_queue_short_and_the_link_busy(bytes_per_s, round_trip_s):
+    link = Link(1e7, 0.001)
+    await link.fetch_and_check()
+    await link.chain.publish_versions(32)
+    link.bytes_per_s, link.round_trip_s, link.idle_s = bytes_per_s, round_trip_s, 0.0
+    size_bytes = await link.fetch_and_check()
+    assert link.max_queue_delay_s < round_trip_s + MIN_QUEUE_DELAY_S + 3000 / bytes_per_s
+    assert link.now_s < 1.25 * size_bytes / bytes_per_s + 6 * round_trip_s
+
+
+@pytest.mark.parametrize("fields", [{"block_gaps": (399, 0)}, {"block_gaps": (1,), "blocks": bytes(4)}])
+async def test_invalid_selection_is_refused(fields):
+    link = Link()
+    with pytest.raises(InputError, match="block"):
+        await link.service.build_reply(link.chain.view, FetchModel(0, **fields))
