@@ -5,7 +5,7 @@ import asyncio
 from joulefed.client.gateway import GatewayClient
 from joulefed.deployment.local import LocalCluster
 from joulefed.protocol.messages import Connect, Declare, WatchRound
-from joulefed.protocol.outcomes import Mode, RoundPhase
+from joulefed.protocol.outcomes import LabelPolicy, Mode, RoundPhase
 from joulefed.protocol.settings import RoundSettings
 from tests.support.messages import GATEWAY_PROFILE, MODEL, build_check_ins, build_constant_batch
 
@@ -17,10 +17,10 @@ def create_cluster(directory, **options):
     return LocalCluster(directory, RoundSettings(quorum=2), model=MODEL, start_paused=True, **options)
 
 
-async def connect_gateway(cluster, farm_id="farm"):
+async def connect_gateway(cluster, farm_id="farm", label_policy=LabelPolicy.RANDOMIZED):
     gateway = GatewayClient(cluster.issue_gateway_config(farm_id, "g"), farm_id)
     connected = await gateway.send_request(Connect(MODEL.layout))
-    await gateway.send_request(Declare(connected.connection_number, 0, GATEWAY_PROFILE))
+    await gateway.send_request(Declare(connected.connection_number, 0, GATEWAY_PROFILE, label_policy))
     await gateway.send_request(build_check_ins(SENSOR_IDS))
     return gateway
 

@@ -47,4 +47,5 @@ RELEASE = Endpoint("POST", "/v1/farms/release", operator.FarmChoice, operator.Cl
 # Between replicas; the owner of a partition answers them.
 PARTITION_FLEET = Endpoint("GET", "/v1/peer/fleet", operator.Parameters, operator.Fleet)
 PARTITION_SENSORS = Endpoint("GET", "/v1/peer/sensors", operator.SensorQuery, operator.SensorList)
+PARTITION_FIGURES = Endpoint("GET", "/v1/peer/figures", operator.Parameters, bytes)  # MessagePack.
 PARTITION_SUMS = Endpoint("GET", "/v1/peer/sums", operator.BlobQuery, bytes)

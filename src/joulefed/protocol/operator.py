@@ -8,6 +8,7 @@ from msgspec import Meta
 
 from joulefed.protocol.fields import Counter, Name, NonNegative
 from joulefed.protocol.outcomes import LabelPolicy, RoundPhase
+from joulefed.protocol.quality import Quality
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 
 MAX_ROUNDS_PER_PAGE = 1000
@@ -108,6 +109,7 @@ class RoundSummary(Result, frozen=True, kw_only=True):
     source_version: int | None = None  # The version that a rollback or a restore republished.
     has_cleared_blocks: bool = False  # Only block 0 of `source_version` was republished.
     farm_count: int = 0  # The farms that had connected, which sets each one's largest share of the weight.
+    quality: Quality | None = None  # As known when the round opened.
 
 
 class RoundHistory(Result, frozen=True):

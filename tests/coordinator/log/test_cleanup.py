@@ -21,7 +21,7 @@ async def test_outdated_gateway_is_named_and_its_blocks_are_removed_for_good_aft
         cluster.start()
         async with (
             OperatorClient(cluster.client_config) as operator,
-            await connect_gateway(cluster) as gateway,
+            await connect_gateway(cluster, label_policy=None) as gateway,
         ):
             await publish_round(operator, gateway)
             assert len(await list_used_blocks(operator)) > 1

@@ -8,6 +8,7 @@ import typer
 from joulefed.cli.connection import call_cluster
 from joulefed.cli.output import ConfigOption, JsonOption, print_json, print_table
 from joulefed.protocol.operator import RoundHistory, RoundSummary
+from joulefed.protocol.quality import Quality
 
 
 def run_command(
@@ -30,17 +31,35 @@ def run_command(
             "updates",
             "quorum",
             "delay_s",
+            "loss",
             "note",
         ]
         print_table(header, map(_format_row, rounds))
+        if quality := next((summary.quality for summary in rounds if summary.quality), None):
+            _print_quality(quality)
+
+
+def _print_quality(quality: Quality) -> None:
+    if quality.loss is not None:
+        print(
+            f"The loss, with its standard error, is on {quality.observation_count} observations that were "
+            f"scored before any job trained on them. Untrained: {quality.untrained_loss:.3f}."
+        )
+    for outlier in quality.outliers:
+        print(outlier.describe_cause())
+    if unlisted_count := quality.outlier_count - len(quality.outliers):
+        print(f"{unlisted_count} more are not listed.")
 
 
 def _format_row(summary: RoundSummary) -> list[object]:
+    quality = summary.quality or Quality()
+    farm_ids = list(dict.fromkeys(outlier.farm_id for outlier in quality.outliers))
     notes = [
         summary.abandon_reason,
         summary.is_quorum_lowered and "quorum lowered",
         summary.is_deadline_missed and not summary.abandon_reason and "deadline missed",
         summary.source_version is not None and f"{summary.kind} of version {summary.source_version}",
+        farm_ids and f"{farm_ids[0]!r} {'stands' if len(farm_ids) == 1 else 'and others stand'} out",
     ]
     return [
         summary.round_id,
@@ -51,5 +70,6 @@ def _format_row(summary: RoundSummary) -> list[object]:
         summary.update_count,
         summary.quorum,
         None if summary.publish_delay_s is None else f"{summary.publish_delay_s:.1f}",
+        None if quality.loss is None else f"{quality.loss:.3f}+-{quality.loss_standard_error:.3f}",
         ", ".join(str(note) for note in notes if note),
     ]

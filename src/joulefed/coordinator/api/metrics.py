@@ -12,6 +12,7 @@ from prometheus_client.registry import Collector
 from joulefed.protocol.messages import Refused, Rejected, Retry
 from joulefed.protocol.operator import ClusterStatus, FarmStatus, RoundSummary
 from joulefed.protocol.outcomes import ErrorCode, RefusalReason, RetryCause
+from joulefed.protocol.quality import Quality
 
 COMMIT_DURATION = Histogram("joulefed_commit_duration_seconds", "Duration of a group commit.")
 QUEUED_ITEMS = Gauge("joulefed_queued_items", "Check-ins and updates that wait for a commit.")
@@ -100,6 +101,24 @@ def sample_cluster(status: ClusterStatus, last_round: RoundSummary) -> list[Samp
             "Opening to close of the last ended round.",
             last_round.close_delay_s,
         ),
+    ]
+
+
+def sample_quality(quality: Quality, quarantined_farm_ids: frozenset[str]) -> list[Sample]:
+    outliers = [
+        {"farm": outlier.farm_id, "gateway": outlier.gateway_id, "cause": outlier.cause.value}
+        for outlier in quality.outliers
+        if outlier.farm_id not in quarantined_farm_ids
+    ]
+    figures = [
+        ("scored_observations", "Observations in the fleet's loss.", quality.observation_count),
+        ("fleet_loss", "Mean loss on new observations.", quality.loss),
+        ("fleet_loss_standard_error", "Standard error of that loss.", quality.loss_standard_error),
+        ("fleet_untrained_loss", "Loss of the untrained model on them.", quality.untrained_loss),
+    ]
+    return [
+        ("outlier_farm", "A farm whose loss or updates stand out.", outliers),
+        *((name, documentation, value) for name, documentation, value in figures if value is not None),
     ]
 
 

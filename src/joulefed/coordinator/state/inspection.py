@@ -6,6 +6,7 @@ from itertools import islice
 
 import numpy as np
 
+from joulefed.coordinator.log.records import View
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import RegisteredFarm
 from joulefed.protocol.operator import (
@@ -23,7 +24,7 @@ from joulefed.protocol.settings import RoundSettings
 SILENT_PERIOD_COUNT = 2
 
 
-def summarize_farms(partition: Partition, settings: RoundSettings, now_s: float) -> list[FarmStatus]:
+def summarize_farms(partition: Partition, view: View, now_s: float) -> list[FarmStatus]:
     registry = partition.registry
     job_counts = partition.planner.get_gateway_job_counts().tolist()
     farms = []
@@ -37,20 +38,20 @@ def summarize_farms(partition: Partition, settings: RoundSettings, now_s: float)
                 item.entry.profile.capacity if item.entry.profile else 0,
                 job_counts[item.index],
                 item.entry.label_policy,
-                item.entry.is_outdated,
+                item.entry.is_outdated and registry.is_active(item, view.control.revoked_serials, now_s),
             )
             for name, item in farm.gateways.items()
         ]
         update_count = sum(registry.update_counts.get(index, 0) for index in indexes)
-        is_silent = silent_s is None or silent_s > SILENT_PERIOD_COUNT * settings.period_s
+        is_silent = silent_s is None or silent_s > SILENT_PERIOD_COUNT * view.round.settings.period_s
         farms.append(FarmStatus(farm_id, len(farm.sensors), update_count, silent_s, is_silent, loads))
     return farms
 
 
-def summarize_fleet(partition: Partition, settings: RoundSettings, now_s: float) -> Fleet:
+def summarize_fleet(partition: Partition, view: View, now_s: float) -> Fleet:
     budgets_j = partition.planner.get_budgets(now_s)
     counts, _ = np.histogram(budgets_j[~np.isnan(budgets_j)].clip(min=0.0), [*ENERGY_BIN_EDGES_J, math.inf])
-    return Fleet(summarize_farms(partition, settings, now_s), counts.tolist())
+    return Fleet(summarize_farms(partition, view, now_s), counts.tolist())
 
 
 def explain_sensors(

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from joulefed.coordinator.log.formats import Checkpoint, RetainedRound, RoundReceipts, Segment
 from joulefed.coordinator.log.records import Counts, LogPosition
 from joulefed.coordinator.state.registry import Registry, decode_registry
+from joulefed.coordinator.state.update_sizes import UpdateSizes
 from joulefed.learning.aggregation import Accumulator, view_block_sums
 from joulefed.planner.planner import Planner
 from joulefed.planner.types import Mask, RoundSpec
@@ -36,9 +37,14 @@ def advance_position(position: LogPosition, segment: Segment, ref: BlobRef) -> L
     )
 
 
-def accumulate_batches(accumulator: Accumulator, segment: Segment, layout: ModelLayout) -> None:
+def accumulate_batches(
+    accumulator: Accumulator, segment: Segment, layout: ModelLayout, sizes: UpdateSizes | None = None
+) -> None:
     for accepted in segment.batches:
-        accumulator.add_sums(view_block_sums(accepted.batch, layout))
+        block_sums = view_block_sums(accepted.batch, layout)
+        accumulator.add_sums(block_sums)
+        if sizes:
+            sizes.add_batch(accepted.gateway, block_sums, len(accepted.sensors))
         weight = sum([member.weight for member in accepted.batch.members])
         accumulator.count_updates(accepted.farm, weight, len(accepted.sensors))
 
@@ -51,6 +57,7 @@ class Partition:
         self.registry = Registry()
         self.planner = Planner(seed=index)
         self.retained_rounds: dict[int, RetainedRound] = {}
+        self.update_sizes = UpdateSizes(layout)
         self.segment_count = 0  # Since the last checkpoint.
         self.is_round_active = False
         # The state of one round, from its opening until the checkpoint that follows its end.
@@ -76,6 +83,7 @@ class Partition:
             self.spec, self.is_round_active = segment.opened, True
             self.accumulator = Accumulator(self.layout)
             self.registry.update_counts.clear()
+            self.update_sizes.decay_sums()
             self.has_checked_in[:] = False
             self.planner.open_round(segment.opened)
         if segment.plan is not None:
@@ -106,9 +114,10 @@ class Partition:
         update_counts = self.registry.update_counts
         for accepted in segment.batches:
             sensors += accepted.sensors
+            self.registry.last_check_in_at_s[accepted.gateway] = segment.now_s
             self.receipts.update(dict.fromkeys(accepted.sensors, accepted.receipt))
             update_counts[accepted.gateway] = update_counts.get(accepted.gateway, 0) + len(accepted.sensors)
-        accumulate_batches(self.accumulator, segment, self.layout)
+        accumulate_batches(self.accumulator, segment, self.layout, self.update_sizes)
         for sensor in sensors:
             self.registry.saved_round_ids[sensor] = segment.round_id
         self.planner.record_updates(np.array(sensors, np.int64), segment.now_s)

@@ -13,6 +13,7 @@ from joulefed.protocol.messages import GatewayProfile
 
 UNKNOWN_SENSOR = -1
 MAX_SILENCE_S = 30 * 86400.0  # A device that is silent for longer no longer counts towards its farm's limits.
+INACTIVITY_TIMEOUT_S = 86400.0
 UNDECLARED_PROFILE = GatewayProfile(capacity=0, core_count=1, job_cpu_s=0.0)
 
 
@@ -53,9 +54,21 @@ class Registry(msgspec.Struct):
     def sensor_count(self) -> int:
         return len(self.profile_orders) - len(self.free_sensors)
 
-    def count_outdated_gateways(self) -> int:
+    def is_active(self, gateway: RegisteredGateway, revoked_serials: frozenset[str], now_s: float) -> bool:
+        heard_at_s = self.last_check_in_at_s[gateway.index]
+        is_silent = heard_at_s is not None and heard_at_s < now_s - INACTIVITY_TIMEOUT_S
+        return not is_silent and gateway.entry.serial not in revoked_serials
+
+    def list_active_gateways(self, revoked_serials: frozenset[str], now_s: float) -> list[RegisteredGateway]:
+        gateways = (gateway for farm in self.farms.values() for gateway in farm.gateways.values())
+        return [gateway for gateway in gateways if self.is_active(gateway, revoked_serials, now_s)]
+
+    def count_outdated_gateways(self, revoked_serials: frozenset[str], now_s: float) -> int:
         return sum(
-            gateway.entry.is_outdated for farm in self.farms.values() for gateway in farm.gateways.values()
+            gateway.entry.is_outdated and self.is_active(gateway, revoked_serials, now_s)
+            for farm in self.farms.values()
+            for gateway in farm.gateways.values()
+            if gateway.entry.label_policy is None
         )
 
     def find_gateway(self, farm_id: str, gateway_id: str) -> RegisteredGateway | None:

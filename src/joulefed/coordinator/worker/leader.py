@@ -11,6 +11,7 @@ from joulefed.coordinator.log.publishing import Publisher
 from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, View
 from joulefed.coordinator.log.replay import merge_partitions, sum_round_updates
 from joulefed.coordinator.state import rounds
+from joulefed.coordinator.worker.quality_monitor import QualityMonitor
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import UnavailableError
 from joulefed.learning.aggregation import Accumulator
@@ -25,11 +26,18 @@ logger = structlog.get_logger()
 
 
 class Leader:
-    def __init__(self, tracker: ViewTracker, blobs: ReplicatedBlobStore, fetch_sums: SumsFetcher) -> None:
+    def __init__(
+        self,
+        tracker: ViewTracker,
+        blobs: ReplicatedBlobStore,
+        fetch_sums: SumsFetcher,
+        monitor: QualityMonitor,
+    ) -> None:
         self._tracker = tracker
         self._read_blob = blobs.read_blob
         self._publisher = Publisher(tracker, blobs)
         self._fetch_sums = fetch_sums
+        self._monitor = monitor
 
     async def run_rounds(self) -> None:
         """Run until cancelled or `UnavailableError`."""
@@ -56,8 +64,9 @@ class Leader:
     async def _end_round(self, view: View) -> None:
         model = await self._store_version(view) if rounds.has_quorum(view) else view.round.model
         summary = rounds.summarize_round(view, self._tracker.clock.get_time())
+        summary = msgspec.structs.replace(summary, quality=self._monitor.quality)
         if await self._publisher.commit_outcome(view, view.round, summary, model, view.get_update_segments()):
-            logger.info("round_ended", **msgspec.structs.asdict(summary))
+            logger.info("round_ended", **msgspec.to_builtins(summary))
 
     async def _store_version(self, view: View) -> BlobRef:
         refs = view.get_update_segments()

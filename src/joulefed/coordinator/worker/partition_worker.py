@@ -17,11 +17,12 @@ from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.takeover import TakeoverPolicy
 from joulefed.coordinator.worker.leader import Leader
 from joulefed.coordinator.worker.owner import PartitionOwner
+from joulefed.coordinator.worker.quality_monitor import QualityMonitor
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import UnavailableError
 from joulefed.learning.aggregation import Accumulator
-from joulefed.protocol.endpoints import PARTITION_SUMS, Endpoint, ParametersT, ResultT
-from joulefed.protocol.operator import BlobQuery
+from joulefed.protocol.endpoints import PARTITION_FIGURES, PARTITION_SUMS, Endpoint, ParametersT, ResultT
+from joulefed.protocol.operator import BlobQuery, Parameters
 from joulefed.storage.refs import LOG_KINDS, BlobKind, BlobRef
 from joulefed.storage.replication import ReplicatedBlobStore
 
@@ -104,6 +105,9 @@ class Worker:
                 return await call_endpoint(self._session, url, endpoint, parameters, timeout_s)
         raise UnavailableError(f"partition {partition} has no owner")
 
+    async def _fetch_figures(self, partition: int) -> bytes:
+        return await self.call_owner(partition, PARTITION_FIGURES, Parameters(), SUMS_TIMEOUT_S)
+
     async def _fetch_sums(self, view: View, update_segment: BlobRef) -> Accumulator:
         if update_segment.partition == self.index:
             return self.get_sums(update_segment.digest)
@@ -172,7 +176,11 @@ class Worker:
                 group.create_task(owner.run_commits())
                 group.create_task(owner.forward_status_changes())
                 if self.index == 0:
-                    group.create_task(Leader(self.tracker, self.blobs, self._fetch_sums).run_rounds())
+                    monitor = QualityMonitor(self.tracker, self._fetch_figures)
+                    group.create_task(monitor.follow_rounds())
+                    group.create_task(
+                        Leader(self.tracker, self.blobs, self._fetch_sums, monitor).run_rounds()
+                    )
         finally:
             self.owner = None
             owner.release_requests()

@@ -65,3 +65,8 @@ groups:
           summary: >-
             Gateway {{ $labels.gateway }} of farm {{ $labels.farm }} still sends plot blocks and updates that
             reveal its scouting results.
+      - alert: JoulefedFarmStandsOut
+        expr: max by (farm, cause) (joulefed_outlier_farm) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Farm {{ $labels.farm }} stands out by its {{ $labels.cause }}, and may be harming the model."

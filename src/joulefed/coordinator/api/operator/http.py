@@ -40,6 +40,7 @@ PUBLIC_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
 PEER_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
     endpoints.PARTITION_FLEET: Queries.get_partition_fleet,
     endpoints.PARTITION_SENSORS: Queries.explain_partition_sensors,
+    endpoints.PARTITION_FIGURES: Queries.get_partition_figures,
     endpoints.PARTITION_SUMS: Queries.get_partition_sums,
 }
 OPERATIONS = PUBLIC_OPERATIONS | PEER_OPERATIONS

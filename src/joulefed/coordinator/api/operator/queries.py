@@ -8,17 +8,21 @@ from msgspec.structs import replace
 
 from joulefed.coordinator.api import metrics
 from joulefed.coordinator.log import history
+from joulefed.coordinator.log.formats import RoundRecord
 from joulefed.coordinator.log.records import encode_stored
 from joulefed.coordinator.state import inspection
+from joulefed.coordinator.state.quality import collect_figures
 from joulefed.coordinator.state.rounds import build_cluster_status
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.errors import InputError
 from joulefed.protocol import endpoints, operator
 from joulefed.protocol.codec import compute_partition
+from joulefed.protocol.quality import Quality
 from joulefed.storage.blobs import BlobNotFoundError
 from joulefed.storage.refs import BlobKind, BlobRef
 
 OWNER_TIMEOUT_S = 3.0
+MAX_SKIPPED_ROUND_COUNT = 3
 
 
 class Queries:
@@ -43,14 +47,24 @@ class Queries:
         """Return this worker's metrics in the Prometheus text format."""
         worker, view, now_s = self._worker, self._tracker.view, self._tracker.clock.get_time()
         owner = worker.owner
-        farms = inspection.summarize_farms(owner.partition, view.round.settings, now_s) if owner else None
+        farms = inspection.summarize_farms(owner.partition, view, now_s) if owner else None
         view_age_s = time.monotonic() - self._tracker.current_at_s
         directory = worker.config.data_directory
         samples = metrics.sample_worker(directory, self._certificate_expiry_unix_s, view_age_s, farms)
         if worker.index == 0:
             record = await history.read_record(self._read_blob, view.round.record)
             samples += metrics.sample_cluster(build_cluster_status(view, now_s), record.summary)
+            samples += metrics.sample_quality(
+                await self._find_quality(record), view.control.quarantined_farm_ids
+            )
         return metrics.render_metrics(samples)
+
+    async def _find_quality(self, newest: RoundRecord) -> Quality:
+        """Look past the rounds that have none, such as a rollback, so that an alert does not resolve."""
+        async for record in history.iterate_records(self._read_blob, newest):
+            if record.summary.quality or newest.index - record.index >= MAX_SKIPPED_ROUND_COUNT:
+                break
+        return record.summary.quality or Quality()
 
     async def get_status(self, _: operator.Parameters) -> operator.ClusterStatus:
         """Return the newest round, version and settings."""
@@ -123,8 +137,12 @@ class Queries:
             raise InputError(str(error)) from error
 
     async def get_partition_fleet(self, _: operator.Parameters) -> operator.Fleet:
-        settings, now_s = self._tracker.view.round.settings, self._tracker.clock.get_time()
-        return inspection.summarize_fleet(self._worker.get_owned_partition(), settings, now_s)
+        view, now_s = self._tracker.view, self._tracker.clock.get_time()
+        return inspection.summarize_fleet(self._worker.get_owned_partition(), view, now_s)
+
+    async def get_partition_figures(self, _: operator.Parameters) -> bytes:
+        control, now_s = self._tracker.view.control, self._tracker.clock.get_time()
+        return encode_stored(collect_figures(self._worker.get_owned_partition(), control, now_s))
 
     async def explain_partition_sensors(self, query: operator.SensorQuery) -> operator.SensorList:
         settings, now_s = self._tracker.view.round.settings, self._tracker.clock.get_time()

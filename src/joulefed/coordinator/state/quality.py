@@ -1,0 +1,116 @@
+"""The fleet's loss, and the gateways whose loss or updates stand out (journal/model-quality.md). No I/O."""
+
+import math
+from collections.abc import Sequence
+from itertools import chain, zip_longest
+from statistics import NormalDist
+
+import numpy as np
+from msgspec.structs import astuple, replace
+
+from joulefed.coordinator.log.records import Control
+from joulefed.coordinator.state.partition import Partition
+from joulefed.learning.blocks import Floats
+from joulefed.planner.types import Records
+from joulefed.protocol.messages import LossSums
+from joulefed.protocol.quality import MAX_LISTED_OUTLIER_COUNT, GatewayFigures, Outlier, OutlierCause, Quality
+
+_SUMS_DTYPE = np.dtype([(name, "<f8") for name in LossSums.__struct_fields__])
+_NO_SUMS = (0,) * len(LossSums.__struct_fields__)
+FIGURES_DTYPE = np.dtype(
+    [("week", _SUMS_DTYPE), ("newest", _SUMS_DTYPE), ("updated_sensor_count", "<f8"), ("update_norm", "<f8")]
+)
+
+MIN_COMPARED_GATEWAY_COUNT = 5  # For a median that one farm cannot move far.
+MIN_OBSERVATION_COUNT = 16
+MAX_LOSS_RATIO = 2.0  # To the median loss.
+STANDARD_ERROR_COUNT = 3.0
+SENSOR_VARIANCE_RATIO = 4.0  # Of one sensor's update around its farm's, to a farm's around the fleet's.
+FALSE_ALARM_PROBABILITY = 0.02  # That the updates of any honest farm stand out.
+
+
+def collect_figures(partition: Partition, control: Control, now_s: float) -> GatewayFigures:
+    registry = partition.registry
+    update_counts, norms = (
+        array.tolist() for array in partition.update_sizes.measure_sizes(registry.gateway_count)
+    )
+    names, rows = [], []
+    for gateway in registry.list_active_gateways(control.revoked_serials, now_s):
+        entry, index = gateway.entry, gateway.index
+        if entry.farm_id not in control.quarantined_farm_ids:
+            sums = map(astuple, (entry.scores.week, entry.scores.newest)) if entry.scores else (_NO_SUMS,) * 2
+            names.append((entry.farm_id, entry.gateway_id))
+            rows.append(
+                (*sums, min(update_counts[index], len(registry.farms[entry.farm_id].sensors)), norms[index])
+            )
+    return GatewayFigures(names, np.array(rows, FIGURES_DTYPE).tobytes())
+
+
+def assess_quality(parts: Sequence[GatewayFigures]) -> Quality:
+    names = [name for part in parts for name in part.names]
+    rows = np.frombuffer(b"".join(part.rows for part in parts), FIGURES_DTYPE)
+    by_cause = []
+    for cause, (values, typical_values, limits) in (
+        (OutlierCause.LOSS, _compare_losses(rows["newest"])),
+        (OutlierCause.UPDATES, _compare_updates(rows["update_norm"], rows["updated_sensor_count"])),
+    ):
+        indexes = np.argsort(limits - values)[: np.count_nonzero(values > limits)].tolist()
+        by_cause.append(
+            [
+                Outlier(names[i][0], names[i][1], cause, float(values[i]), float(typical_values[i]))
+                for i in indexes
+            ]
+        )
+    outliers = tuple(filter(None, chain(*zip_longest(*by_cause))))
+    return replace(
+        _summarize_losses(rows["week"]),
+        outlier_count=len(outliers),
+        outliers=outliers[:MAX_LISTED_OUTLIER_COUNT],
+    )
+
+
+def _summarize_losses(sums: Records) -> Quality:
+    count = int(sums["observation_count"].sum())
+    if count < 2:
+        return Quality(observation_count=count)
+    loss = float(sums["loss_sum"].sum() / count)
+    # A farm's observations share its weather, so the spread between gateways can be the larger one.
+    between_observations = (sums["squared_loss_sum"].sum() - count * loss**2) * count / (count - 1)
+    between_gateways = np.square(sums["loss_sum"] - loss * sums["observation_count"]).sum()
+    return Quality(
+        observation_count=count,
+        loss=loss,
+        loss_standard_error=math.sqrt(max(between_observations, between_gateways)) / count,
+        untrained_loss=float(sums["untrained_loss_sum"].sum() / count),
+    )
+
+
+def _compare_losses(sums: Records) -> tuple[Floats, Floats, Floats]:
+    """Return each gateway's loss, typical loss and limit.
+
+    Honest farms differ, so the limit is well above the untrained model's loss or a multiple of the median.
+    """
+    is_scored, counts = sums["observation_count"] >= MIN_OBSERVATION_COUNT, sums["observation_count"].clip(1)
+    losses = sums["loss_sum"] / counts
+    variances = (sums["squared_loss_sum"] / counts - losses**2).clip(0)
+    typical_losses = limits = sums["untrained_loss_sum"] / counts
+    if is_scored.sum() >= MIN_COMPARED_GATEWAY_COUNT:
+        typical_losses = np.full(len(sums), np.median(losses[is_scored]))
+        limits = np.minimum(limits, MAX_LOSS_RATIO * np.abs(typical_losses))
+        variances = variances.clip(np.median(variances[is_scored]))
+    limits = limits + STANDARD_ERROR_COUNT * np.sqrt(variances / counts)
+    return losses, typical_losses, np.where(is_scored, limits, np.inf)
+
+
+def _compare_updates(norms: Floats, sensor_counts: Floats) -> tuple[Floats, Floats, Floats]:
+    """Return each gateway's norm, typical norm and limit.
+
+    Farms differ mainly in one direction, so a norm is treated as the absolute value of a normal variable.
+    """
+    is_recent = sensor_counts > 0.5
+    if (gateway_count := int(is_recent.sum())) < MIN_COMPARED_GATEWAY_COUNT:
+        return norms, norms, np.full(len(norms), np.inf)
+    spreads = np.sqrt(1 + SENSOR_VARIANCE_RATIO / sensor_counts.clip(1))
+    typical_norms = spreads * np.median((norms / spreads)[is_recent])
+    ratio = NormalDist().inv_cdf(1 - FALSE_ALARM_PROBABILITY / 2 / gateway_count) / NormalDist().inv_cdf(0.75)
+    return norms, typical_norms, np.where(is_recent, ratio * typical_norms, np.inf)
