@@ -9,18 +9,18 @@ import tempfile
 import time
 from collections.abc import Iterator
 from datetime import UTC, datetime
-from enum import StrEnum
 from pathlib import Path
 
 import aiohttp
-import msgspec
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 
 from joulefed.client.calls import call_endpoint
 from joulefed.config import ClientConfig, ConfigKind, ReplicaAddress, ReplicaConfig, load_config
 from joulefed.deployment.certificates import RENEWAL_DAYS, get_identity, parse_host
+from joulefed.deployment.findings import Finding, Severity
 from joulefed.deployment.ports import check_port_is_free
+from joulefed.deployment.privacy_checks import check_fleet, check_labels
 from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.learning.trainer import load_trainer
@@ -46,19 +46,6 @@ REQUEST_TIMEOUT_S = 3.0
 COPY_KIT_FIX = "copy the three .pem files of this kit again"
 
 
-class Severity(StrEnum):
-    OK = "ok"
-    WARNING = "warning"
-    FAILED = "failed"
-
-
-class Finding(msgspec.Struct, frozen=True):
-    check: str
-    status: Severity
-    detail: str
-    fix: str | None = None
-
-
 def diagnose_config(path: Path) -> list[Finding]:
     kind = load_config(path, ConfigKind)
     config = load_config(
@@ -71,6 +58,10 @@ def diagnose_config(path: Path) -> list[Finding]:
         findings += [*_check_word_size(), _check_disk(config.data_directory), _check_trainer(config)]
     if isinstance(config, ReplicaConfig):
         findings += [_check_ports(config), *_check_listen_host(config), *_check_metadata_store(config)]
+    if isinstance(config, GatewayConfig):
+        findings += check_labels(config)
+    elif any(item.check.startswith("replica ") and item.status is Severity.OK for item in findings):
+        findings += asyncio.run(check_fleet(config))
     return findings
 
 

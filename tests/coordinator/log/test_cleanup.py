@@ -4,6 +4,7 @@ import numpy as np
 
 from joulefed.audit.auditor import RemoteLog, audit_cluster
 from joulefed.client.operator import OperatorClient
+from joulefed.deployment.privacy_checks import check_fleet
 from joulefed.protocol import endpoints
 from joulefed.protocol.messages import Connect, Declare
 from joulefed.protocol.operator import Parameters, RoundKind
@@ -27,6 +28,7 @@ async def test_outdated_gateway_is_named_and_its_blocks_are_removed_for_good_aft
             assert len(await list_used_blocks(operator)) > 1
             sample = b'joulefed_outdated_gateway{farm="farm",gateway="g"} 1.0'
             assert sample in await operator.call_endpoint(endpoints.METRICS, Parameters())
+            assert "'farm/g'" in (await check_fleet(cluster.client_config))[0].detail
 
             number = (await gateway.send_request(Connect(MODEL.layout))).connection_number
             await gateway.send_request(Declare(number, 0, GATEWAY_PROFILE, LabelPolicy.RANDOMIZED))
@@ -38,7 +40,10 @@ async def test_outdated_gateway_is_named_and_its_blocks_are_removed_for_good_aft
             assert (await operator.list_rounds(2))[1].kind is RoundKind.CLEANUP
             assert await list_used_blocks(operator, 2) == [0]
             assert sample not in await operator.call_endpoint(endpoints.METRICS, Parameters())
+            assert [item.check for item in await check_fleet(cluster.client_config)] == ["versions"]
 
             await operator.roll_back_model(1)
             assert await list_used_blocks(operator) == [0]
             assert (await audit_cluster(cluster.client_config)).violations == []
+            await operator.prune_models(2)
+            assert [item.status for item in await check_fleet(cluster.client_config)] == ["ok"]

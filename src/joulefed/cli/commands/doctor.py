@@ -3,7 +3,8 @@
 import typer
 
 from joulefed.cli.output import ConfigOption, JsonOption, print_json, print_table
-from joulefed.deployment.doctor import Severity, diagnose_config
+from joulefed.deployment.doctor import diagnose_config
+from joulefed.deployment.findings import Severity
 
 
 def run_command(config_path: ConfigOption, as_json: JsonOption = False) -> None:
