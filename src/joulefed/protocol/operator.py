@@ -146,6 +146,7 @@ class ClusterStatus(Result, frozen=True, kw_only=True):
     replicas: tuple[ReplicaStatus, ...] = ()  # Filled by the client, which asks each replica.
     awaits_revocations: bool = False  # After a restore: no gateway is served until they are resent.
     quarantined_farm_ids: tuple[str, ...] = ()
+    warning: str | None = None  # Why the open round is likely to be abandoned.
 
 
 class Health(Result, frozen=True):
@@ -194,6 +195,10 @@ class SensorExplanation(Result, frozen=True, kw_only=True):
     reason: str
     gateway_id: str | None
     has_saved_update: bool  # In the current or last round.
+    cost_scale: float = 1.0  # Learned over declared cost. `local_j` and `offload_j` include it.
+    is_silent: bool = False  # No check-in in the last two rounds, so `mode` and `reason` are outdated.
+    summary: str = ""  # The sensor's state, in sentences.
+    notes: tuple[str, ...] = ()  # Its earlier decision and its learned cost, in sentences.
 
 
 class SensorList(Result, frozen=True):

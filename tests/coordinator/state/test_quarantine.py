@@ -13,7 +13,7 @@ def set_quarantine(log, *farm_ids):
     log.control = replace(log.control, quarantined_farm_ids=frozenset(farm_ids))
 
 
-@pytest.mark.parametrize("sequence", [5, 6])
+@pytest.mark.parametrize("sequence", [4, 5, 6])
 @pytest.mark.parametrize(
     ("protocol_version", "expected"), [(1, DecisionReason.NOT_NEEDED), (2, DecisionReason.QUARANTINED)]
 )

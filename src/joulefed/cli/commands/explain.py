@@ -20,6 +20,9 @@ def run_command(
     if as_json:
         print_json(explanation)
     else:
-        fields = msgspec.structs.asdict(explanation).items()
-        rows = ([name, f"{value:.3f}" if isinstance(value, float) else value] for name, value in fields)
+        fields = msgspec.structs.asdict(explanation)
+        print(fields.pop("summary"), *fields.pop("notes"), "", sep="\n")
+        rows = (
+            [name, f"{value:.3f}" if isinstance(value, float) else value] for name, value in fields.items()
+        )
         print_table(["field", "value"], rows)

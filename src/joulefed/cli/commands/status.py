@@ -27,6 +27,8 @@ def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
     print(f"leader   {status.leader or '-'}")
     print(f"version  {status.model_version}")
     print(f"round    {status.round_id}, {status.phase}, {status.update_count} of {status.quorum} updates")
+    if status.warning:
+        print(f"warning  {status.warning}")
     print(f"next     {schedule}")
     if status.awaits_revocations:
         print("restore  no gateway is served until `joulefed certificate revoke` has resent the revocations")

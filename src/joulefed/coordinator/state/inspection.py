@@ -7,6 +7,7 @@ from itertools import islice
 import numpy as np
 
 from joulefed.coordinator.log.records import View
+from joulefed.coordinator.state.explanations import describe_sensor
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import RegisteredFarm
 from joulefed.protocol.operator import (
@@ -18,6 +19,7 @@ from joulefed.protocol.operator import (
     SensorList,
     SensorQuery,
 )
+from joulefed.protocol.ordering import compute_natural_key
 from joulefed.protocol.outcomes import DecisionReason, Mode
 from joulefed.protocol.settings import RoundSettings
 
@@ -61,6 +63,10 @@ def explain_sensors(
     for farm_id, farm, sensor_id in islice(_match_sensors(partition, query), query.limit):
         sensor = farm.sensors[sensor_id]
         explanation = partition.planner.explain_sensor(sensor, now_s)
+        has_saved_update = partition.registry.saved_round_ids[sensor] == explanation.round_id
+        missed_round_count = partition.position.round_id - partition.is_round_active - explanation.round_id
+        is_silent = missed_round_count >= SILENT_PERIOD_COUNT
+        summary, notes = describe_sensor(explanation, settings.reserve_j, has_saved_update, is_silent)
         explanations.append(
             SensorExplanation(
                 sensor_id=sensor_id,
@@ -75,7 +81,11 @@ def explain_sensors(
                 mode=Mode(explanation.mode).name.lower(),
                 reason=DecisionReason(explanation.reason).name.lower(),
                 gateway_id=farm.get_gateway_ids().get(explanation.gateway),
-                has_saved_update=partition.registry.saved_round_ids[sensor] == explanation.round_id,
+                has_saved_update=has_saved_update,
+                cost_scale=explanation.cost_scale,
+                is_silent=is_silent,
+                summary=summary,
+                notes=notes,
             )
         )
     return SensorList(explanations)
@@ -85,4 +95,6 @@ def _match_sensors(partition: Partition, query: SensorQuery) -> Iterator[tuple[s
     for farm_id, farm in partition.registry.farms.items():
         if query.farm_id in (None, farm_id):
             sensor_ids = farm.sensors if query.sensor_id is None else farm.sensors.keys() & {query.sensor_id}
-            yield from ((farm_id, farm, sensor_id) for sensor_id in sorted(sensor_ids))
+            yield from (
+                (farm_id, farm, sensor_id) for sensor_id in sorted(sensor_ids, key=compute_natural_key)
+            )

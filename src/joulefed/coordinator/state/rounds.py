@@ -4,6 +4,7 @@ import msgspec
 from msgspec.structs import replace
 
 from joulefed.coordinator.log.records import Counts, RoundEntry, View
+from joulefed.coordinator.state.explanations import find_round_warning
 from joulefed.planner.quorum import choose_quorum
 from joulefed.protocol.messages import RoundStatus
 from joulefed.protocol.operator import AbandonReason, ClusterStatus, RoundKind, RoundSummary
@@ -155,6 +156,7 @@ def build_cluster_status(view: View, now_s: float) -> ClusterStatus:
         owners=[head.owner for head in view.heads],
         settings=view.control.settings,
         model=view.control.model,
+        warning=find_round_warning(view, now_s),
         awaits_revocations=view.control.awaits_revocations,
         quarantined_farm_ids=tuple(sorted(view.control.quarantined_farm_ids)),
         **msgspec.structs.asdict(view.sum_counts()),

@@ -1,0 +1,91 @@
+"""Decisions and the state of a round as sentences, for `explain`, `status` and the dashboard. No I/O."""
+
+from joulefed.coordinator.log.records import View
+from joulefed.planner.types import Explanation
+from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
+
+# Fractions of the deadline. Before the first, too few sensors have woken for the planners' counts to be firm.
+FORECAST_WARNING_FRACTION = 0.1
+ASSIGNMENT_WARNING_FRACTION = 0.5
+MIN_REPORTED_COST_SCALE = 1.01
+
+ACTIONS = {Mode.SIT_OUT: "sits out", Mode.LOCAL: "assigned a local job", Mode.OFFLOAD: "assigned an offload"}
+CAUSES = {
+    DecisionReason.FASTEST: "it is among the first to finish",
+    DecisionReason.FAIRNESS: "it is among those that have waited longest",
+    DecisionReason.TOP_UP: "the round needed more jobs",
+    DecisionReason.LOW_ENERGY: "no job fits its budget",
+    DecisionReason.NO_CAPACITY: "only an offload fits its budget, and its gateways are full",
+    DecisionReason.DEADLINE: "no job that fits its budget would finish by the deadline",
+    DecisionReason.NOT_NEEDED: "the round did not need it",
+    DecisionReason.STANDBY: "it is on standby to replace a lost job",
+    DecisionReason.AWAITING_PLAN: "the plan is made once the other sensors have woken",
+    DecisionReason.QUORUM_UNREACHABLE: "the fleet cannot reach the quorum, so a job would waste energy",
+    DecisionReason.NO_LABELS: "its gateway has no usable observations or readings for it",
+    DecisionReason.NO_LINK: "it has no link to a running gateway",
+    DecisionReason.ROUND_NOT_OPEN: "it checked in while no round was open",
+    DecisionReason.UNREGISTERED: "it has not sent its profile",
+    DecisionReason.LAYOUT_MISMATCH: "its model has another layout",
+    DecisionReason.QUARANTINED: "its farm is in quarantine",
+}
+
+
+def describe_sensor(
+    sensor: Explanation, reserve_j: float, has_saved_update: bool, is_silent: bool
+) -> tuple[str, tuple[str, ...]]:
+    """Return the summary of `sensor`, and the notes on it."""
+    cheapest_j = min(
+        (cost_j for cost_j in (sensor.local_j, sensor.offload_j) if cost_j is not None), default=0.0
+    )
+
+    def describe_decision(round_id: int, mode: int, reason: int, budget_j: float) -> str:
+        cause = CAUSES[DecisionReason(reason)]
+        # The costs are the current ones, which a better link may have lowered since the decision.
+        if reason == DecisionReason.LOW_ENERGY and budget_j - reserve_j < cheapest_j:
+            spendable = f"{budget_j - reserve_j:.3g} J" if budget_j > reserve_j else "nothing"
+            cause = f"{spendable} is left after the {reserve_j:g} J reserve; "
+            cause += f"the cheapest job needs {cheapest_j:.3g} J"
+        prefix = f"Round {round_id}" if round_id else "Before the first round"
+        return f"{prefix}: {ACTIONS[Mode(mode)]}, because {cause}."
+
+    summary = describe_decision(sensor.round_id, sensor.mode, sensor.reason, sensor.decided_budget_j)
+    if sensor.mode != Mode.SIT_OUT:
+        summary += " Its update was saved." if has_saved_update else " Its update has not arrived."
+    notes = []
+    if is_silent:
+        notes.append(summary)
+        summary = f"Silent: it has not checked in since round {sensor.round_id}."
+    elif sensor.previous_round_id:
+        notes.append(
+            describe_decision(
+                sensor.previous_round_id,
+                sensor.previous_mode,
+                sensor.previous_reason,
+                sensor.previous_budget_j,
+            )
+        )
+    if sensor.cost_scale >= MIN_REPORTED_COST_SCALE:
+        notes.append(
+            f"Its costs are learned from its reports and restarts: {sensor.cost_scale:.2f} times the "
+            f"declared ones ({cheapest_j:.3g} J instead of {cheapest_j / sensor.cost_scale:.3g} J)."
+        )
+    return summary, tuple(notes)
+
+
+def find_round_warning(view: View, now_s: float) -> str | None:
+    """Return why the open round is likely to be abandoned; None if it is not."""
+    entry, counts = view.round, view.sum_counts()
+    elapsed_fraction = (now_s - entry.opened_at_s) / entry.settings.deadline_s
+    if entry.phase is not RoundPhase.OPEN or elapsed_fraction < FORECAST_WARNING_FRACTION:
+        return None
+    if not counts.check_in_count:
+        return "No sensor has checked in."
+    if all(head.outlook.round_id == entry.round_id for head in view.heads):
+        reachable_count = sum(
+            max(head.outlook.reachable_count, head.outlook.lossless_count) for head in view.heads
+        )
+        if reachable_count < entry.quorum:
+            return f"At most {reachable_count:,.0f} updates can arrive, and the quorum is {entry.quorum:,}."
+    if elapsed_fraction > ASSIGNMENT_WARNING_FRACTION and counts.assigned_count < entry.quorum:
+        return f"Only {counts.assigned_count:,} jobs are assigned, and the quorum is {entry.quorum:,}."
+    return None

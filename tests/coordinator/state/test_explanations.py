@@ -1,0 +1,80 @@
+from msgspec.structs import replace
+
+from joulefed.coordinator.state.explanations import CAUSES, describe_sensor
+from joulefed.coordinator.state.inspection import explain_sensors
+from joulefed.coordinator.state.rounds import build_cluster_status
+from joulefed.protocol.operator import SensorQuery
+from joulefed.protocol.outcomes import DecisionReason
+from tests.support.memory_log import MemoryLog, start_round
+from tests.support.messages import SENSOR_PROFILE, build_check_ins, build_constant_batch
+
+
+def explain_farm(log):
+    sensors = explain_sensors(
+        log.partition, SensorQuery(farm_id="farm"), log.entry.settings, log.now_s
+    ).sensors
+    return {sensor.sensor_id: sensor for sensor in sensors}
+
+
+def test_every_reason_has_a_sentence():
+    assert set(CAUSES) == set(DecisionReason)
+
+
+async def test_low_energy_shows_its_numbers_also_in_the_next_round():
+    log, profile = (
+        MemoryLog(quorum=1),
+        replace(SENSOR_PROFILE, train_j=2.0, tx_power_w=1.38, raw_bytes=125_000),
+    )
+    log.connect_gateway()
+    log.open_round()
+    log.send_request(build_check_ins(["s10", "s2", "s1"], profile=profile, energy_j=2.18))
+    log.now_s += 500
+    expected = (
+        "Round 1: sits out, because 0.18 J is left after the 2 J reserve; the cheapest job needs 1.38 J."
+    )
+    assert list(explain_farm(log)) == ["s1", "s2", "s10"]
+    assert explain_farm(log)["s1"].summary == expected
+    await log.end_round()
+    log.open_round()
+    log.assign_jobs(["s1"])
+    log.send_request(build_check_ins(["s2"], sequence=2, profile=None, energy_j=1.0))
+    assert explain_farm(log)["s2"].notes == (expected,)
+    assert explain_farm(log)["s2"].summary.startswith("Round 2: sits out, because nothing is left")
+
+
+async def test_sensor_is_silent_after_two_missed_rounds():
+    log, summaries = start_round(), []
+    log.send_request(build_constant_batch(1, 0, "abc"))
+    for _ in range(3):
+        await log.end_round()
+        log.open_round()
+        summaries.append(explain_farm(log)["a"].summary)
+    assert [summary.endswith("Its update was saved.") for summary in summaries] == [True, True, False]
+    assert summaries[-1] == "Silent: it has not checked in since round 1."
+
+
+def test_learned_cost_is_shown_beside_the_declared_one():
+    explanation = replace(
+        start_round().partition.planner.explain_sensor(0, 0.0), offload_j=0.75, cost_scale=1.5
+    )
+    assert (
+        "1.50 times the declared ones (0.75 J instead of 0.5 J)"
+        in describe_sensor(explanation, 2, False, False)[1][0]
+    )
+
+
+def test_only_a_round_that_cannot_reach_its_quorum_has_a_warning():
+    def get_warning(log):
+        return build_cluster_status(log.view, log.now_s).warning
+
+    log = MemoryLog(quorum=5)
+    log.connect_gateway()
+    log.open_round()
+    assert get_warning(log) is None
+    log.now_s = 100.0
+    assert get_warning(log) == "No sensor has checked in."
+    log.send_request(build_check_ins("ab"))
+    log.now_s = 310.0
+    assert "the quorum is 5" in get_warning(log)
+    log.send_request(build_check_ins("abcdefghij", sequence=1))
+    assert get_warning(log) is None
