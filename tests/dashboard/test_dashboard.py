@@ -1,12 +1,17 @@
 """The dashboard in a real browser, against a real one-replica cluster."""
 
 import asyncio
+import contextlib
+import itertools
 import math
+import signal
 import subprocess
 import sys
+from unittest.mock import AsyncMock
 
 import aiohttp
 import pytest
+from msgspec.structs import replace
 from playwright.async_api import expect
 
 from joulefed.client.operator import OperatorClient
@@ -15,8 +20,11 @@ from joulefed.dashboard.server import serve_dashboard
 from joulefed.deployment.local import LocalCluster
 from joulefed.errors import InputError
 from joulefed.protocol.operator import FarmStatus, Fleet, GatewayLoad
+from joulefed.protocol.quality import Outlier, OutlierCause, Quality
 from joulefed.protocol.settings import RoundSettings
+from tests.support.browser import PHONE_VIEWPORT, check_page_fits_phone
 from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
+from tests.support.messages import build_check_ins
 
 HOSTILE_FARM_ID = "<script>alert(1)</script><img src=x>&#"
 
@@ -37,6 +45,7 @@ async def test_page_follows_the_cluster_and_shows_names_as_text(tmp_path, page, 
             assert losses[0] < losses[1]
             await check_drill_down(page)
             await check_large_fleet(page, client, monkeypatch)
+            await check_outlier_in_quarantine(page, client, monkeypatch)
             cluster.kill_replica(next(iter(cluster.replica_configs)))
             await expect(page.locator("#replicas")).to_contain_text("not ready")
             await expect(page.get_by_role("alert")).to_contain_text("out of date")
@@ -76,6 +85,98 @@ async def check_large_fleet(page, client, monkeypatch):
     await expect(page.locator("#farm-summary")).to_contain_text("1 silent")
     await page.get_by_label("Filter farms").fill("farm-29")
     await expect(rows).to_have_count(11)
+    await page.get_by_label("Filter farms").fill("absent")
+    await expect(page.locator("#farms")).to_have_text('No farm matches "absent".')
+
+
+async def check_outlier_in_quarantine(page, client, monkeypatch):
+    outliers = (Outlier(HOSTILE_FARM_ID, "g", OutlierCause.LOSS, 1.25, 0.31),)
+    quality = Quality(
+        observation_count=900,
+        loss=0.35,
+        loss_standard_error=0.02,
+        untrained_loss=0.69,
+        outlier_count=1,
+        outliers=outliers,
+    )
+    rounds = [replace(summary, quality=quality) for summary in await client.list_rounds()]
+    monkeypatch.undo()
+    monkeypatch.setattr(client, "list_rounds", AsyncMock(return_value=rounds))
+    await client.quarantine_farm(HOSTILE_FARM_ID)
+    await page.get_by_label("Filter farms").clear()
+    await expect(page.locator("#fleet-loss")).to_contain_text("0.350 ± 0.020 on 900 observations")
+    expected = ["in quarantine", "its loss stands out: 1.25 against 0.310"]
+    await expect(page.locator("#farms .bad")).to_have_text(expected)
+
+
+async def test_phone_shows_a_dead_sensor_a_rollback_a_failing_round_and_a_hung_server(tmp_path, page):
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        cluster.start()
+        async with OperatorClient(cluster.client_config) as client, run_dashboard(cluster) as (process, url):
+            await client.wait_until_ready()
+            async with await connect_gateway(cluster) as gateway:
+                await gateway.send_request(build_check_ins(["s10"]))
+                for _ in range(3):
+                    await publish_round(client, gateway)
+            await client.roll_back_model(1)
+            await page.set_viewport_size(PHONE_VIEWPORT)
+            await page.goto(url)
+            await expect(page.locator("#history")).to_contain_text("version 4: rollback of version 1")
+            await check_dead_sensor(page, tmp_path / "sensor.png")
+            await check_axis_labels_are_apart(page)
+
+            await client.update_settings({"deadline_s": 20})
+            await client.resume(0.0)
+            await expect(page.locator("#round-warning")).to_have_text("No sensor has checked in.")
+            await expect(page.locator("#round-title .good")).to_have_count(0)
+            await check_hung_server(page, process, tmp_path / "hung.png")
+
+
+async def check_dead_sensor(page, screenshot_path):
+    await page.get_by_role("button", name="farm").click()
+    await expect(page.locator("#sensors button")).to_have_text(["s0", "s1", "s2", "s3", "s10"])
+    await expect(page.locator("#sensors .bad")).to_have_count(1)
+    await page.get_by_role("button", name="s10").click()
+    await expect(page.locator("#explanation")).to_contain_text("Silent")
+    await expect(page.locator("#explanation")).to_be_in_viewport(ratio=0.99)
+    await check_page_fits_phone(page, screenshot_path)
+    for _ in range(2):
+        await page.go_back()
+    await expect(page.locator("#sensors")).to_contain_text("Select a farm")
+
+
+async def check_axis_labels_are_apart(page):
+    labels = page.locator("#energy text[text-anchor=middle]")
+    boxes = await labels.evaluate_all("(texts) => texts.map((text) => text.getBoundingClientRect())")
+    assert min(right["left"] - left["right"] for left, right in itertools.pairwise(boxes)) >= 3
+
+
+async def check_hung_server(page, process, screenshot_path):
+    await expect(page.get_by_role("alert")).to_be_hidden()
+    process.send_signal(signal.SIGSTOP)
+    try:
+        await expect(page.get_by_role("alert")).to_contain_text("out of date")
+        await expect(page.get_by_role("alert")).to_be_in_viewport()
+        for selector in ("#replicas", "#round-panel", "#farms", "#history"):
+            await expect(page.locator(selector)).to_have_css("filter", "grayscale(1)")
+        await check_page_fits_phone(page, screenshot_path)
+    finally:
+        process.send_signal(signal.SIGCONT)
+    await expect(page.get_by_role("alert")).to_be_hidden()
+
+
+@contextlib.asynccontextmanager
+async def run_dashboard(cluster, *options):
+    """Yield the process of `joulefed dashboard` and its URL. It must exit with code 0 on SIGTERM."""
+    arguments = ["dashboard", "--port=0", "--config", cluster.client_config_path, *options]
+    process = await asyncio.create_subprocess_exec(
+        sys.executable, "-m", "joulefed", *arguments, stdout=subprocess.PIPE
+    )
+    try:
+        yield process, (await process.stdout.readline()).decode().strip()
+    finally:
+        process.terminate()
+    assert await process.wait() == 0
 
 
 async def test_server_refuses_a_foreign_host_a_bad_query_and_a_used_port():
@@ -100,22 +201,10 @@ async def test_command_plots_the_loss_on_held_out_files_and_exits_on_sigterm(tmp
     observations.write_text("plot_id,time,value\nplot,2025-06-30 20:00,1\n")
     with LocalCluster(tmp_path / "cluster", RoundSettings(quorum=1), replica_count=1) as cluster:
         cluster.start()
-        options = [
-            "--config",
-            cluster.client_config_path,
-            "--readings",
-            readings,
-            "--observations",
-            observations,
-        ]
-        process = await asyncio.create_subprocess_exec(
-            sys.executable, "-m", "joulefed", "dashboard", "--port", "0", *options, stdout=subprocess.PIPE
-        )
-        try:
-            async with aiohttp.ClientSession((await process.stdout.readline()).decode().strip()) as session:
-                while not (losses := await (await session.get("/api/losses")).json()):
-                    await asyncio.sleep(0.1)
-        finally:
-            process.terminate()
-        assert await process.wait() == 0
+        async with (
+            run_dashboard(cluster, "--readings", readings, "--observations", observations) as (_, url),
+            aiohttp.ClientSession(url) as session,
+        ):
+            while not (losses := await (await session.get("/api/losses")).json()):
+                await asyncio.sleep(0.1)
     assert dict(losses) == pytest.approx({0: math.log(2)})

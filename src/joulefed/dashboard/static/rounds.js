@@ -1,8 +1,14 @@
-// The panels for the replicas, the live round, the history and the loss.
+// The panels for the replicas, the live round and the history.
 
-import { drawBarChart, drawLineChart } from "./charts.js";
+import { drawBarChart } from "./charts.js";
 import { createElement, createLabel, createMeter, createNote, createTable } from "./dom.js";
 import { formatCount, formatDuration, setContent } from "./dom.js";
+
+const ABANDON_CAUSES = {
+  no_check_ins: "no sensor checked in",
+  too_few_eligible: "too few sensors could train",
+  too_many_lost: "too many jobs were lost",
+};
 
 function createProgress(label, value, maximum, formatValue) {
   const amount = createElement("strong", {}, formatValue(value));
@@ -17,9 +23,12 @@ export function renderStatus(status) {
   setContent(
     "round-title",
     `Round ${status.round_id}: `,
-    createLabel(status.phase, status.phase === "abandoned" ? "bad" : "good"),
+    createLabel(status.phase, status.phase === "abandoned" || status.warning ? "bad" : "good"),
+    status.warning ? createLabel(", likely to be abandoned", "bad") : "",
     status.is_paused ? createLabel(" · the cluster is paused", "bad") : "",
   );
+  const restoreWarning = "After the restore, no gateway is served until the revocations have been resent.";
+  setContent("round-warning", status.awaits_revocations ? restoreWarning : (status.warning ?? ""));
   const indicators = [
     createProgress("Updates against the quorum", status.update_count, status.quorum, formatCount),
     createProgress("Sensors checked in", status.check_in_count, status.sensor_count, formatCount),
@@ -42,8 +51,9 @@ export function renderReplicas(replicas) {
 }
 
 function describeOutcome(round) {
-  if (round.abandon_reason) return `abandoned: ${round.abandon_reason}`;
-  if (round.kind !== "training") return `${round.kind}: version ${round.version}`;
+  if (round.abandon_reason) return `abandoned: ${ABANDON_CAUSES[round.abandon_reason]}`;
+  if (round.source_version !== null) return `version ${round.version}: ${round.kind} of version ${round.source_version}`;
+  if (round.kind !== "training") return `version ${round.version}: ${round.kind}`;
   return `version ${round.version}${round.is_deadline_missed ? ", after the deadline" : ""}`;
 }
 
@@ -53,7 +63,7 @@ export function renderHistory(rounds) {
   const rows = rounds.map((round) => [
     round.round_id,
     new Date(1000 * round.opened_unix_s).toLocaleTimeString(),
-    createLabel(describeOutcome(round), getStyle(round)),
+    createLabel(describeOutcome(round), `sentence ${getStyle(round)}`),
     formatCount(round.assigned_count),
     formatCount(round.update_count),
     formatCount(round.quorum) + (round.is_quorum_lowered ? " (lowered)" : ""),
@@ -70,15 +80,4 @@ export function renderHistory(rounds) {
       tooltip: `round ${round.round_id}, ${formatDuration(getDelay(round))}, ${describeOutcome(round)}`,
     }));
   setContent("history-chart", points.length ? drawBarChart(points, "Delay by round") : createNote("No round has ended."));
-}
-
-export function renderLosses(losses) {
-  if (losses === null) {
-    setContent("loss", createNote("Labels stay on the farms. To plot the loss, see: joulefed dashboard --help"));
-    return;
-  }
-  const points = losses
-    .filter(([, loss]) => loss !== null)
-    .map(([version, loss]) => ({ label: version, value: loss, tooltip: `version ${version}: ${loss.toFixed(4)}` }));
-  setContent("loss", drawLineChart(points, "Held-out loss by version"));
 }

@@ -1,0 +1,46 @@
+// The panels for the model's loss.
+
+import { drawLineChart } from "./charts.js";
+import { createElement, createNote, formatCount, getElement, setContent } from "./dom.js";
+
+const formatLoss = ({ loss, loss_standard_error }) => `${loss.toFixed(3)} ± ${loss_standard_error.toFixed(3)}`;
+
+export const findNewestQuality = (rounds) => rounds.find((round) => round.quality)?.quality;
+
+export function describeOutlier({ cause, value, typical_value }) {
+  const measure = cause === "loss" ? "loss" : "update size";
+  return `its ${measure} stands out: ${value.toPrecision(3)} against ${typical_value.toPrecision(3)}`;
+}
+
+export function renderFleetLoss(rounds) {
+  const quality = findNewestQuality(rounds);
+  const points = rounds
+    .filter((round) => Number.isFinite(round.quality?.loss))
+    .reverse()
+    .map((round) => ({
+      label: round.round_id,
+      value: round.quality.loss,
+      error: round.quality.loss_standard_error,
+      tooltip: `round ${round.round_id}: ${formatLoss(round.quality)}`,
+    }));
+  const summary = Number.isFinite(quality?.loss)
+    ? `${formatLoss(quality)} on ${formatCount(quality.observation_count)} observations, each scored before ` +
+      `any job trained on it. Untrained: ${quality.untrained_loss.toFixed(3)}.`
+    : "No gateway has scored a new observation.";
+  const count = quality?.outlier_count;
+  setContent(
+    "fleet-loss",
+    points.length ? drawLineChart(points, "Fleet loss by round") : "",
+    createNote(summary),
+    count ? createElement("p", { class: "bad" }, `Outliers: ${formatCount(count)}. See Farms.`) : "",
+  );
+}
+
+/** `losses` is null unless the server has held-out data. */
+export function renderHeldOutLoss(losses) {
+  getElement("loss").parentElement.hidden = losses === null;
+  const points = (losses ?? [])
+    .filter(([, loss]) => loss !== null)
+    .map(([version, loss]) => ({ label: version, value: loss, tooltip: `version ${version}: ${loss.toFixed(4)}` }));
+  setContent("loss", drawLineChart(points, "Held-out loss by version"));
+}

@@ -1,0 +1,55 @@
+// The panel for a farm's sensors and for one sensor's details.
+
+import { createElement, createLabel, createNote, createTable } from "./dom.js";
+import { formatDuration, formatEnergy, setContent } from "./dom.js";
+
+export const MAX_SENSOR_ROW_COUNT = 1000;
+
+export function clearSensors() {
+  setContent("sensors-title", "Sensors");
+  setContent("sensors", createNote("Select a farm, or enter a sensor id."));
+  setContent("explanation");
+}
+
+export function renderSensors(title, sensors, showsFarm) {
+  const rows = sensors.map((sensor) => [
+    createElement(
+      "button",
+      { "data-farm": sensor.farm_id, "data-sensor": sensor.sensor_id },
+      showsFarm ? `${sensor.sensor_id} of ${sensor.farm_id}` : sensor.sensor_id,
+    ),
+    formatEnergy(sensor.is_silent ? null : sensor.budget_j),
+    createLabel(sensor.summary, sensor.is_silent ? "sentence bad" : "sentence"),
+  ]);
+  setContent("sensors-title", title);
+  setContent(
+    "sensors",
+    rows.length ? createTable(["Sensor", "Budget", "Last decision"], rows) : createNote("No such sensor has checked in."),
+    rows.length >= MAX_SENSOR_ROW_COUNT ? createNote("The list is truncated. Enter a sensor id to see another.") : "",
+  );
+}
+
+export function renderExplanation(sensor) {
+  if (!sensor) {
+    setContent("explanation");
+    return;
+  }
+  const facts = {
+    "Last report": `${formatEnergy(sensor.reported_j)}, measured ${formatDuration(sensor.report_age_s)} ago`,
+    Budget: `${formatEnergy(sensor.budget_j)}: the report, less idle use and later jobs`,
+    Reserve: `${formatEnergy(sensor.reserve_j)}, which no job may use`,
+    "Local cost": formatEnergy(sensor.local_j),
+    "Offload cost": formatEnergy(sensor.offload_j),
+  };
+  const items = Object.entries(facts).flatMap(([name, value]) => [
+    createElement("dt", {}, name),
+    createElement("dd", {}, value),
+  ]);
+  setContent(
+    "explanation",
+    createElement("h3", {}, sensor.sensor_id),
+    createElement("p", { class: sensor.is_silent ? "bad" : "" }, sensor.summary),
+    ...sensor.notes.map(createNote),
+    createElement("dl", {}, ...items),
+  );
+}
