@@ -7,11 +7,12 @@ import argparse
 import asyncio
 import time
 
+from joulefed.deployment.specification import choose_partition_count
 from load.command_line import parse_count, parse_duration, report_progress, run_benchmark
 from load.farms import connect_fleet, scale_reference_fleet
 from load.resources import measure_cpu_time
 from load.saturation import SaturatingGateway
-from load.testbed import REPLICA_COUNT, add_testbed_options, start_testbed
+from load.testbed import add_testbed_options, start_testbed
 
 SENSORS_PER_CORE = 125_000
 WARM_UP_S = 5.0
@@ -21,7 +22,9 @@ async def measure_check_in_rate(options: argparse.Namespace) -> dict:
     core_count = options.cores or 1
     scenario = scale_reference_fleet(options.sensors or SENSORS_PER_CORE * core_count, options.seed)
     settings = scenario.build_round_settings()
-    async with start_testbed(options, settings, scenario.model, REPLICA_COUNT * core_count) as testbed:
+    async with start_testbed(
+        options, settings, scenario.model, choose_partition_count(scenario.sensor_count)
+    ) as testbed:
         generators = testbed.generators
         await connect_fleet(testbed, scenario, SaturatingGateway)
         await generators.call_actors(SaturatingGateway.prepare_requests, options.request_size)

@@ -3,7 +3,7 @@
 import argparse
 import statistics
 import subprocess
-import sys
+from pathlib import Path
 
 import msgspec
 
@@ -15,6 +15,8 @@ from load.dense_joulefed import measure_joulefed_rounds
 from load.testbed import add_testbed_options
 
 WARM_UP_ROUND_COUNT = 2
+FLOWER_ENVIRONMENT = Path(__file__).parents[1] / ".tools" / "flower"
+FLOWER_REQUIREMENTS = Path(__file__).with_name("requirements-flower.txt")
 
 
 def get_flower_version(python: str) -> str:
@@ -22,7 +24,10 @@ def get_flower_version(python: str) -> str:
     try:
         return subprocess.check_output([python, "-c", script], text=True, stderr=subprocess.DEVNULL).strip()
     except (OSError, subprocess.CalledProcessError) as error:
-        raise InputError(f"--flower-python={python} has no Flower: run pip install -e '.[bench]'") from error
+        raise InputError(
+            f"--flower-python={python} has no Flower: run python -m venv {FLOWER_ENVIRONMENT} && "
+            f"{FLOWER_ENVIRONMENT}/bin/pip install -r {FLOWER_REQUIREMENTS}"
+        ) from error
 
 
 def summarize_rounds(rounds: list[dict[str, float]]) -> dict:
@@ -45,14 +50,16 @@ async def measure_dense_rounds(options: argparse.Namespace) -> dict:
         raise InputError(f"--parameters={options.parameters}: {error}") from error
     round_count = WARM_UP_ROUND_COUNT + options.rounds
     joulefed_rounds, audit = await measure_joulefed_rounds(options, model, round_count)
-    flower = None
+    joulefed, flower = {**summarize_rounds(joulefed_rounds), "audit": audit}, None
     if flower_version is not None:
         flower = {**summarize_rounds(measure_flower_rounds(options, round_count)), "version": flower_version}
     return {
         "gateway_count": options.gateways,
         "update_bytes": 4 * options.parameters,
-        "joulefed": {**summarize_rounds(joulefed_rounds), "audit": audit},
+        "joulefed": joulefed,
         "flower": flower,
+        "ratios": flower
+        and {key: joulefed[key] / flower[key] for key in ("round_s", "total_cpu_s") if flower[key]},
     }
 
 
@@ -61,7 +68,11 @@ if __name__ == "__main__":
     parser.add_argument("--gateways", type=parse_count, default=100, help="number of clients")
     parser.add_argument("--parameters", type=parse_count, default=ModelSettings().parameter_count)
     parser.add_argument("--rounds", type=parse_count, default=3, help="measured rounds, after the warm-up")
-    parser.add_argument("--flower-python", default=sys.executable, help="an interpreter that has Flower")
+    parser.add_argument(
+        "--flower-python",
+        default=FLOWER_ENVIRONMENT / "bin" / "python",
+        help="an interpreter that has Flower",
+    )
     parser.add_argument("--skip-flower", action="store_true", help="measure only joulefed")
     add_testbed_options(parser)
     run_benchmark(parser, measure_dense_rounds)

@@ -10,12 +10,13 @@ import asyncio
 import numpy as np
 
 from joulefed.config import ClientConfig
+from joulefed.deployment.specification import choose_partition_count
 from load.command_line import parse_count, report_progress, run_benchmark
 from load.farm_round import RoundRecord, StormGateway
 from load.farms import connect_fleet, scale_reference_fleet
 from load.flood import GATEWAY_ID, FloodGateway, FloodRecord
 from load.storm import measure_round
-from load.testbed import REPLICA_COUNT, Testbed, add_testbed_options, start_testbed
+from load.testbed import Testbed, add_testbed_options, start_testbed
 
 SENSORS_PER_CORE = 40_000  # With this many farms, the closed loop keeps every partition busy.
 
@@ -69,7 +70,7 @@ async def measure_flooded_round(testbed: Testbed, rate_per_s: float | None, dura
 
 async def measure_overload(options: argparse.Namespace) -> dict:
     scenario = scale_reference_fleet(SENSORS_PER_CORE * (options.cores or 1), options.seed)
-    partition_count = REPLICA_COUNT * options.cores if options.cores else 1
+    partition_count = choose_partition_count(scenario.sensor_count)
     async with start_testbed(
         options, scenario.build_round_settings(), scenario.model, partition_count
     ) as testbed:

@@ -2,13 +2,12 @@
 
 import argparse
 import asyncio
-import math
-import os
 from functools import partial
 
 import numpy as np
 
 from joulefed.config import ClientConfig
+from joulefed.deployment.specification import choose_batch_interval, choose_partition_count
 from joulefed.errors import JoulefedError
 from joulefed.protocol.messages import CheckIn, CheckIns, GatewayProfile, SensorProfile
 from joulefed.protocol.outcomes import Mode
@@ -16,18 +15,16 @@ from joulefed.protocol.settings import ModelLayout, ModelSettings, RoundSettings
 from load.command_line import report_progress
 from load.gateway import GeneratedGateway
 from load.testbed import start_testbed
-from load.updates import UpdateSource, UpdateTotals
+from load.updates import NormalUpdates
 
 GATEWAY_ID = "gateway"
 GOODPUT_BPS = 1e10
-CORES_PER_PARTITION = 3
-MAX_PARTITION_COUNT = 6
 
 
 class DenseGateway(GeneratedGateway):
     def __init__(self, index: int, config: ClientConfig, layout: ModelLayout) -> None:
         self._sensor_id = f"sensor-{index}"
-        updates = UpdateSource(
+        updates = NormalUpdates(
             [self._sensor_id], np.arange(layout.block_count, dtype="<u4")[None], layout, index
         )
         super().__init__(config, f"farm-{index}", GatewayProfile(1, 1, 0.0), layout, updates)
@@ -43,13 +40,12 @@ class DenseGateway(GeneratedGateway):
             slice_bytes=4 * layout.block_count * layout.block_size,
         )
 
-    async def run_round(self, round_id: int) -> tuple[float, UpdateTotals]:
-        """Return the monotonic time at which the gateway received the round's end, and its saved update."""
-        self.updates.draw_updates()
+    async def run_round(self, round_id: int) -> float:
+        """Return the monotonic time at which the gateway received the round's end."""
         await self.wait_for_status(lambda status: status.round_id == round_id)
         await asyncio.gather(self._obtain_job(round_id), self.fetch_version())
-        is_saved = await self.deliver_batch(self.status, [0])
-        return await self.wait_for_round_end(round_id), self.updates.sum_updates([0] if is_saved else [])
+        await self.deliver_batch(self.status, [0])
+        return await self.wait_for_round_end(round_id)
 
     async def _obtain_job(self, round_id: int) -> None:
         while True:
@@ -77,10 +73,10 @@ async def measure_joulefed_rounds(
 ) -> tuple[list[dict[str, float]], dict[str, int]]:
     """Return the figures of each round, and the audit's counts."""
     rounds = []
-    partition_count = min(math.ceil(len(os.sched_getaffinity(0)) / CORES_PER_PARTITION), MAX_PARTITION_COUNT)
-    async with start_testbed(
-        options, RoundSettings(quorum=options.gateways), model, partition_count
-    ) as testbed:
+    settings = RoundSettings(
+        quorum=options.gateways, batch_interval_s=choose_batch_interval(options.gateways)
+    )
+    async with start_testbed(options, settings, model, choose_partition_count(options.gateways)) as testbed:
         issue_config = testbed.cluster.issue_gateway_config
         configs = [(index, issue_config(f"farm-{index}", GATEWAY_ID)) for index in range(options.gateways)]
         await testbed.generators.create_actors(partial(_create_gateways, model.layout), configs)
@@ -88,16 +84,16 @@ async def measure_joulefed_rounds(
         for _ in range(round_count):
             round_id, opening_s = await testbed.schedule_round()
             with testbed.monitor_replicas() as usages:
-                results = await testbed.generators.call_actors(DenseGateway.run_round, round_id)
+                end_times_s = await testbed.generators.call_actors(DenseGateway.run_round, round_id)
                 replicated_at_s = await testbed.wait_for_all_copies(round_id)  # Its CPU and memory count too.
-            end_times_s, acknowledged = zip(*results, strict=True)
-            await testbed.verify_round(round_id, options.gateways, acknowledged)
+            await testbed.verify_round(round_id, options.gateways)
             rounds.append(
                 {
                     "round_s": max(end_times_s) - opening_s,
                     "third_copy_s": replicated_at_s - opening_s,
                     "cpu_s": max(usage["cpu_s"] for usage in usages.values()),
                     "total_cpu_s": sum(usage["cpu_s"] for usage in usages.values()),
+                    "total_peak_rss_bytes": sum(usage["peak_rss_bytes"] for usage in usages.values()),
                     "peak_rss_bytes": max(usage["peak_rss_bytes"] for usage in usages.values()),
                 }
             )

@@ -15,7 +15,6 @@ from joulefed.protocol.sensor_timing import INITIAL_LATENCY_S, choose_poll_time,
 from load.batching import Arrival, Batcher
 from load.farms import FarmGateway
 from load.jobs import JobTimeline
-from load.updates import UpdateTotals
 
 
 @dataclass
@@ -27,7 +26,6 @@ class RoundRecord:
     late_update_count: int = 0
     request_count: int = 0
     version_fetched_at_s: float = math.nan
-    acknowledged: UpdateTotals | None = None
 
 
 class StormGateway(FarmGateway):
@@ -38,7 +36,6 @@ class StormGateway(FarmGateway):
         self.farm.start_period()
         self._jobs = JobTimeline(self.farm, self._add_update)
         self._record = RoundRecord()
-        self._saved_sensors: list[int] = []
         self._open_status: RoundStatus
 
     async def run_round(self, round_id: int, opening_s: float) -> RoundRecord:
@@ -56,7 +53,6 @@ class StormGateway(FarmGateway):
             await self.fetch_version()
             record.version_fetched_at_s = time.monotonic()
         record.request_count = self._check_ins.request_count + self._batches.request_count
-        record.acknowledged = self.updates.sum_updates(self._saved_sensors)
         return record
 
     def _add_update(self, finish_s: float, sensor: int) -> None:
@@ -101,6 +97,5 @@ class StormGateway(FarmGateway):
             self._record.late_update_count += len(sensors)
             return
         now_s = time.monotonic()
-        self._saved_sensors += sensors
         for arrival_s, _ in arrivals:
             self._record.update_times_s.extend((arrival_s, now_s))

@@ -15,7 +15,7 @@ from joulefed.simulation.world.scenario import FleetTable, Scenario
 from load.command_line import report_progress
 from load.gateway import GeneratedGateway
 from load.testbed import Testbed
-from load.updates import UpdateSource
+from load.updates import TrainedUpdates
 
 
 def scale_reference_fleet(sensor_count: int, seed: int, **fleet_overrides: float) -> Scenario:
@@ -43,7 +43,7 @@ class GeneratedFarm:
         self.profiles = msgspec.convert(profile_rows, list[SensorProfile], strict=False)
         self.goodput_bps = sensors.goodput_bps[rows, 0].tolist()
         self.random = np.random.default_rng([scenario.seed, index])
-        self.updates = UpdateSource(self.sensor_ids, world.draw_blocks(rows), scenario.model.layout, index)
+        self.updates = TrainedUpdates(self.sensor_ids, world.draw_blocks(rows), scenario.model.layout, index)
         self._links = [{gateways.ids[index]: rate_bps} for rate_bps in self.goodput_bps]
         self._storage_j = sensors.storage_j[rows]
         self._net_harvest_j = sensors.harvest_j[rows] - sensors.idle_j[rows]
@@ -60,7 +60,6 @@ class GeneratedFarm:
         self._reports = list(
             zip(self._energy_j.tolist(), ages_s.tolist(), self._last_job_round_ids, strict=True)
         )
-        self.updates.draw_updates()
 
     def build_check_ins(self, sensors: Iterable[int]) -> list[CheckIn]:
         """Return a check-in for each of `sensors`. A sensor's first one carries its profile."""

@@ -11,21 +11,28 @@ import flwr
 import numpy as np
 
 
+def draw_update(round_number: int, index: int, parameter_count: int) -> np.ndarray:
+    return np.random.default_rng((round_number, index)).standard_normal(parameter_count, np.float32)
+
+
 class DenseClient(flwr.client.NumPyClient):
     def __init__(self, index: int) -> None:
         self._index = index
 
     def fit(self, parameters, config):
-        return [parameters[0] + np.float32(self._index)], 1, {}
+        return [parameters[0] + draw_update(config["round"], self._index, len(parameters[0]))], 1, {}
 
 
 def run_server(address: str, client_count: int, parameter_count: int) -> None:
     client_manager = flwr.server.SimpleClientManager()
+    expected = np.zeros(parameter_count)
 
     def verify_and_wait(round_number: int, parameters: list[np.ndarray], _: dict) -> None:
         client_manager.wait_for(client_count)
         print(round_number, flush=True)
-        np.testing.assert_allclose(parameters[0], round_number * (client_count - 1) / 2, rtol=1e-4)
+        for index in range(client_count if round_number else 0):
+            expected[:] += draw_update(round_number, index, parameter_count) / client_count
+        np.testing.assert_allclose(parameters[0], expected, atol=1e-4)
         print("verified", flush=True)
         sys.stdin.readline()
 
@@ -34,6 +41,7 @@ def run_server(address: str, client_count: int, parameter_count: int) -> None:
         min_fit_clients=client_count,
         min_available_clients=client_count,
         accept_failures=False,
+        on_fit_config_fn=lambda round_number: {"round": round_number},
         evaluate_fn=verify_and_wait,
         initial_parameters=flwr.common.ndarrays_to_parameters([np.zeros(parameter_count, np.float32)]),
     )

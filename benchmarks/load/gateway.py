@@ -7,12 +7,13 @@ from joulefed.client.versions import CachedModel, VersionFetcher
 from joulefed.clock import Clock
 from joulefed.config import ClientConfig
 from joulefed.errors import JoulefedError
+from joulefed.learning.aggregation import Accumulator
 from joulefed.protocol import messages
 from joulefed.protocol.codec import compute_batch_digest, compute_partition, rank_replicas
 from joulefed.protocol.messages import GatewayProfile, RoundStatus
 from joulefed.protocol.outcomes import RefusalReason
 from joulefed.protocol.settings import ModelLayout
-from load.updates import UpdateSource
+from load.updates import UpdateSource, sum_per_process
 from tests.support.scripted_gateway import ScriptedGateway
 
 REPLY_TIMEOUT_S = 60.0  # For requests that are not retried.
@@ -40,6 +41,7 @@ class GeneratedGateway(ScriptedGateway):
         super().__init__(GatewayClient(config, farm_id), layout)
         self.profile = profile
         self.updates = updates
+        self._saved_batches: list[messages.Batch] = []
         self.model: CachedModel | None = None
         self._fetcher = VersionFetcher(self.client.send_request, layout, Clock(), self._get_idle_time)
 
@@ -65,11 +67,20 @@ class GeneratedGateway(ScriptedGateway):
 
     async def deliver_batch(self, open_status: RoundStatus, sensors: list[int]) -> bool:
         """Send the updates of `sensors`. Return True if they are saved, and False if they are late."""
-        batch = self.updates.build_batch(open_status, sensors)
+        batch = self.updates.build_batch(open_status, sensors, self.precision_bits)
+        if is_saved := await self._upload_batch(batch):
+            self._saved_batches.append(batch)
+        return is_saved
+
+    async def take_saved_sums(self) -> Accumulator | None:
+        batches, self._saved_batches = self._saved_batches, []
+        return await sum_per_process(batches, self.layout)
+
+    async def _upload_batch(self, batch: messages.Batch) -> bool:
         reply = await self.client.send_request(batch)
         if isinstance(reply, messages.Accepted):
             return True
-        if isinstance(reply, messages.Refused) and len(reply.refusals) == len(sensors):
+        if isinstance(reply, messages.Refused) and len(reply.refusals) == len(batch.members):
             if all(refusal.reason is RefusalReason.LATE for refusal in reply.refusals):
                 return False
             digests = {refusal.receipt and refusal.receipt.batch_digest for refusal in reply.refusals}

@@ -31,7 +31,7 @@ async def measure_round(
         killed_replica = await kill_leader(testbed, opening_s + kill_after_s) if kill_after_s else None
         records = await round_task
     update_count = sum(len(record.update_times_s) // 2 for record in records)
-    summary = await testbed.verify_round(round_id, update_count, [record.acknowledged for record in records])
+    summary = await testbed.verify_round(round_id, update_count)
     figures = compute_round_figures(summary, records, opening_s)
     report_progress(
         f"round {round_id}: {figures['round_delay_s']:.1f} s, "

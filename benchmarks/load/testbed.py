@@ -10,6 +10,8 @@ from contextlib import ExitStack, asynccontextmanager, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.operator import OperatorClient
 from joulefed.deployment.local import LocalCluster
@@ -18,10 +20,11 @@ from joulefed.protocol.operator import RoundSummary
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 from load.command_line import parse_count, parse_duration, report_progress
+from load.gateway import GeneratedGateway
 from load.links import create_links
 from load.pool import GeneratorPool
 from load.resources import ReplicaMonitor
-from load.updates import UpdateTotals, verify_version
+from load.updates import verify_version
 
 REPLICA_COUNT = 3
 READY_TIMEOUT_S = 300.0
@@ -32,6 +35,7 @@ def add_testbed_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--cores", type=parse_count, help="pin each replica to this many cores of its own")
     parser.add_argument("--partitions", type=parse_count, help="default: derived from the load")
     parser.add_argument("--commit-interval", type=parse_duration, help="seconds; default: the replica's")
+    parser.add_argument("--precision-bits", type=int, choices=(32, 8, 4), help="default: the setting's")
     parser.add_argument("--link-mbps", type=parse_count, help="limit each replica's link; requires root")
     parser.add_argument("--data-dir", type=Path, help="keep data and logs here; default: a temporary one")
 
@@ -95,16 +99,16 @@ class Testbed:
                     return time.monotonic()
                 await asyncio.sleep(0.1)
 
-    async def verify_round(
-        self, round_id: int, acknowledged_count: int, acknowledged: Iterable[UpdateTotals]
-    ) -> RoundSummary:
-        """Raise JoulefedError unless the round published exactly the `acknowledged` updates."""
+    async def verify_round(self, round_id: int, acknowledged_count: int) -> RoundSummary:
+        """Raise JoulefedError unless the round published exactly the acknowledged updates."""
         (summary,) = await self.operator.list_rounds(1, before_round_id=round_id + 1)
         if summary.phase is not RoundPhase.PUBLISHED or summary.update_count != acknowledged_count:
             raise JoulefedError(f"{acknowledged_count} updates were acknowledged, but the round is {summary}")
         _, base = await self.operator.fetch_model(summary.version - 1)
         _, published = await self.operator.fetch_model(summary.version)
-        verify_version(base, published, acknowledged)
+        acknowledged = await self.generators.call_actors(GeneratedGateway.take_saved_sums)
+        settings = (await self.operator.get_status(include_replicas=False)).settings
+        verify_version(base, published, acknowledged, settings.precision_bits)
         return summary
 
     async def run_audit(self) -> dict[str, int]:
@@ -130,7 +134,7 @@ async def start_testbed(
         tempfile.TemporaryDirectory(prefix="joulefed-benchmark-") as temporary_directory,
         LocalCluster(
             options.data_dir or Path(temporary_directory),
-            settings,
+            replace(settings, precision_bits=options.precision_bits or settings.precision_bits),
             partition_count=options.partitions or default_partition_count,
             model=model,
             hosts={name: link.host for name, link in links.items()},

@@ -1,79 +1,119 @@
-"""Synthetic updates that are cheap to build, and the version that they must produce.
+"""The generated gateways' updates, and the version that they must produce. No update is sent twice."""
 
-In each block of its slice, a sensor's update is one scale factor times a fixed pattern.
-"""
-
+import asyncio
+from abc import ABC, abstractmethod
 from collections.abc import Iterable, Sequence
-from typing import NamedTuple
+from functools import cache
 
 import numpy as np
 
 from joulefed.errors import JoulefedError
-from joulefed.protocol.messages import Batch, Member, RoundStatus
+from joulefed.learning.aggregation import Accumulator, Update, build_batch
+from joulefed.learning.block_sums import decode_block_sums, round_batch
+from joulefed.learning.blocks import ModelSlice
+from joulefed.learning.disease import create_trainer
+from joulefed.learning.rounding import get_max_level
+from joulefed.learning.series import Observations, Readings, decode_readings
+from joulefed.protocol.messages import Batch, RoundStatus
 from joulefed.protocol.settings import ModelLayout
+from joulefed.simulation.dataset import Dataset
+
+DATA_SET_COUNT = 256  # Per generator process: the readings and labels that its sensors share.
+READINGS_BYTES = 2**14
 
 
-class UpdateTotals(NamedTuple):
-    blocks: np.ndarray  # uint32 (k,)
-    weights: np.ndarray  # float64 (k,)
-    weighted_scales: np.ndarray  # float64 (k,)
-
-
-def create_pattern(block_size: int) -> np.ndarray:
-    """Return float32 (block_size,) with an L2 norm of 1."""
-    pattern = np.random.default_rng(0).standard_normal(block_size, np.float32)
-    return pattern / np.linalg.norm(pattern)
-
-
-class UpdateSource:
+class UpdateSource(ABC):
     """The updates of one gateway's sensors. `slices` is uint32 (sensor_count, slice_block_count)."""
 
     def __init__(self, sensor_ids: Sequence[str], slices: np.ndarray, layout: ModelLayout, seed: int) -> None:
         self.used_blocks = np.unique(slices)
         self._sensor_ids = sensor_ids
         self._slices = slices
-        self._pattern = create_pattern(layout.block_size)
+        self._layout = layout
         self._random = np.random.default_rng(seed)
-        self.draw_updates()
 
-    def draw_updates(self) -> None:
-        """Give every sensor a new update with an L2 norm of at most 1."""
-        sensor_count, slice_block_count = self._slices.shape
-        self._weights = self._random.integers(1, 50, sensor_count).astype(np.float64)
-        self._weighted_scales = (
-            self._weights * self._random.uniform(-1, 1, sensor_count) / slice_block_count**0.5
-        )
+    @abstractmethod
+    def create_update(self, blocks: np.ndarray) -> Update:
+        """Return a new update whose L2 norm is well below the default `clip_norm`."""
 
-    def sum_updates(self, sensors: list[int]) -> UpdateTotals:
-        indexes = np.array(sensors, np.intp)
-        touched, repeat_count = self._slices[indexes].ravel(), self._slices.shape[1]
-        weights = np.bincount(touched, self._weights[indexes].repeat(repeat_count))
-        scales = np.bincount(touched, self._weighted_scales[indexes].repeat(repeat_count))
-        (blocks,) = (weights > 0).nonzero()
-        return UpdateTotals(blocks.astype("<u4"), weights[blocks], scales[blocks])
-
-    def build_batch(self, status: RoundStatus, sensors: list[int]) -> Batch:
+    def build_batch(self, status: RoundStatus, sensors: list[int], precision_bits: int) -> Batch:
         """Return the batch of `sensors` for the open round that `status` describes."""
-        totals = self.sum_updates(sensors)
-        sums = totals.weighted_scales.astype("<f4")[:, None] * self._pattern
-        members = [Member(self._sensor_ids[sensor], self._weights.item(sensor)) for sensor in sensors]
-        return Batch(
-            status.round_id,
-            status.version,
-            members,
-            totals.blocks.tobytes(),
-            totals.weights.tobytes(),
-            sums.tobytes(),
-        )
+        updates = {self._sensor_ids[sensor]: self.create_update(self._slices[sensor]) for sensor in sensors}
+        batch = build_batch(status.round_id, status.version, updates)
+        return round_batch(batch, self._layout, precision_bits, status.clip_norm)
 
 
-def verify_version(base: np.ndarray, published: np.ndarray, acknowledged: Iterable[UpdateTotals]) -> None:
-    """Raise JoulefedError unless `published` is `base` plus the weighted mean of `acknowledged`."""
-    weights, weighted_scales = np.zeros((2, len(base)))
-    for totals in acknowledged:
-        weights[totals.blocks] += totals.weights
-        weighted_scales[totals.blocks] += totals.weighted_scales
-    expected = base + np.outer(weighted_scales / np.maximum(weights, 1), create_pattern(base.shape[1]))
-    error = np.abs(published - expected).max()
-    if not error <= 1e-6 * max(np.abs(expected).max(), np.abs(base).max()):
+class NormalUpdates(UpdateSource):
+    """Independent normal values, which compress least."""
+
+    def create_update(self, blocks: np.ndarray) -> Update:
+        delta = self._random.standard_normal((len(blocks), self._layout.block_size), np.float32)
+        delta *= delta.size**-0.5
+        return Update(blocks, delta, float(self._random.integers(1, 50)))
+
+
+class TrainedUpdates(UpdateSource):
+    """The built-in trainer's output on the stand-in's data, from a partly trained slice."""
+
+    def __init__(self, sensor_ids: Sequence[str], slices: np.ndarray, layout: ModelLayout, seed: int) -> None:
+        super().__init__(sensor_ids, slices, layout, seed)
+        self._training = _get_training(layout, slices.shape[1])
+
+    def create_update(self, blocks: np.ndarray) -> Update:
+        return self._training.train_slice(blocks, int(self._random.integers(DATA_SET_COUNT)))
+
+
+class _Training:
+    """Each job moves the shared block a little, so two jobs on the same data give different updates."""
+
+    def __init__(self, layout: ModelLayout, slice_block_count: int) -> None:
+        self._trainer, blocks = create_trainer(layout), np.arange(slice_block_count, dtype=np.uint32)
+        dataset = Dataset(1, layout, np.arange(DATA_SET_COUNT), lambda _: blocks)
+        self._examples: list[tuple[Readings, Observations]] = [
+            (
+                decode_readings(dataset.encode_readings(index, 0.0, READINGS_BYTES), 2),
+                dataset.get_observations(index),
+            )
+            for index in range(DATA_SET_COUNT)
+        ]
+        self._values = np.zeros((slice_block_count, layout.block_size), np.float32)
+        for index in range(DATA_SET_COUNT):
+            self.train_slice(blocks, index)
+
+    def train_slice(self, blocks: np.ndarray, index: int) -> Update:
+        trained = self._trainer.train_slice(ModelSlice(blocks, self._values), *self._examples[index])
+        delta = trained.values - self._values
+        self._values[0] += 0.05 * delta[0]
+        return Update(blocks, delta, float(trained.example_count))
+
+
+_get_training = cache(_Training)
+_process_sums: dict[ModelLayout, Accumulator] = {}
+
+
+async def sum_per_process(batches: Iterable[Batch], layout: ModelLayout) -> Accumulator | None:
+    """Of the actors that call this together, one gets the sums of all, and the others None."""
+    if layout not in _process_sums:
+        _process_sums[layout] = Accumulator(layout)
+    for batch in batches:
+        _process_sums[layout].add_sums(decode_block_sums(batch, layout))
+    await asyncio.sleep(0)
+    return _process_sums.pop(layout, None)
+
+
+def verify_version(
+    base: np.ndarray, published: np.ndarray, acknowledged: Iterable[Accumulator | None], precision_bits: int
+) -> None:
+    """Raise JoulefedError unless `published` is `base` plus the rounded weighted mean of `acknowledged`."""
+    total = Accumulator(ModelLayout(*base.shape))
+    for part in filter(None, acknowledged):
+        total.merge(part)
+    expected, actual = total.sums / np.maximum(total.weights, 1)[:, None], published - base.astype(float)
+    # Rounding moves a value by less than one level, and keeps each block's largest magnitude.
+    magnitudes = np.abs(expected).max(axis=1)
+    scales = 0 if precision_bits == 32 else magnitudes / get_max_level(precision_bits)
+    error = np.maximum(
+        np.abs(actual - expected).max(axis=1) - scales, np.abs(np.abs(actual).max(axis=1) - magnitudes)
+    ).max()
+    if not error <= 1e-6 * max(np.abs(published).max(), np.abs(base).max()):
         raise JoulefedError(f"the published version differs from the acknowledged updates' mean by {error:g}")

@@ -21,7 +21,7 @@ from joulefed.deployment.specification import ClusterSpecification
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.gateway.store.model_cache import load_cached_model
-from joulefed.gateway.store.outbox import Outbox
+from joulefed.gateway.store.outbox import Outbox, OutboxChanges, SealRequest
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.learning.trainer import load_trainer
 from joulefed.learning.wetness import CHANNEL_NAMES
@@ -91,9 +91,10 @@ def test_gateway_files_open_whole(release_directory):
         (release_digest,) = connection.execute("SELECT digest FROM batches").fetchone()
     with closing(Outbox(directory)) as outbox:
         (sealed,) = outbox.load_batches()
+        changes = OutboxChanges(seal_requests=[SealRequest(4, 3, ["s1"], 32, 10.0)])
+        assert outbox.commit_changes(changes, config.model.layout) == [sealed]
         assert outbox.load_jobs()["s1"].state is sensor_messages.JobState.SAVED
     assert sealed.digest == compute_batch_digest(sealed.batch) == release_digest
-    assert (sealed.updates["s1"].delta == 0.25).all()
     with FarmStore(directory) as store:
         assert [(sensor.sensor_id, sensor.plot_id) for sensor in store.list_sensors()] == [("s1", "creek")]
         assert store.read_observations("creek").values.tolist() == [1.0]

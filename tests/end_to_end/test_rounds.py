@@ -12,11 +12,12 @@ from typing import Any
 import numpy as np
 import pytest
 
-from joulefed.protocol.codec import compute_partition
+from joulefed.protocol.codec import compute_batch_digest, compute_partition
 from joulefed.protocol.messages import Accepted, ModelBlocks, Refused
-from joulefed.protocol.settings import ModelLayout
+from joulefed.protocol.settings import ModelLayout, RoundSettings
 from tests.end_to_end.recorded_demo import HELD_ROUND_ID, MARKER, RELEASE_FILE_NAME, read_records
-from tests.faults.checker.steps import decode_fetch
+from tests.faults.checker.batches import decode_batch, measure_batch_error
+from tests.faults.checker.steps import decode_fetch, round_step
 from tests.support.demo_process import DemoProcess
 
 SCENARIO = """
@@ -91,16 +92,26 @@ def test_rounds_publish_with_falling_loss_and_a_clean_audit(run):
 def test_each_version_is_the_average_of_exactly_the_acknowledged_updates(run):
     acknowledged = list_acknowledged_sensors(run.demo)
     updates = {record[:2]: record[2] for record in read_records(run.demo.directory, "update")}
+    layout, precision_bits = ModelLayout(*run.versions[0].shape), RoundSettings(quorum=1).precision_bits
+    batches = {
+        compute_batch_digest(request): request
+        for request, reply in read_records(run.demo.directory, "reply")
+        if isinstance(reply, Accepted) or (isinstance(reply, Refused) and reply.refusals[0].receipt)
+    }
     for base_version, round_id in enumerate(PUBLISHED_ROUND_IDS):
-        contributions = defaultdict(list)
-        for sensor_id in acknowledged[round_id]:
-            update = updates[round_id, sensor_id]
-            for block, delta in zip(update.blocks, update.delta, strict=True):
-                contributions[block].append((delta, update.weight))
-        expected = run.versions[base_version].astype(np.float64)
-        for block, pairs in contributions.items():
-            deltas, weights = zip(*pairs, strict=True)
-            expected[block] += np.average(deltas, axis=0, weights=weights)
+        sums, weights, member_ids = np.zeros(run.versions[0].shape), np.zeros((layout.block_count, 1)), []
+        for batch in (batch for batch in batches.values() if batch.round_id == round_id):
+            blocks, _, block_sums = decode_batch(batch, layout)
+            exact_sums = np.zeros(sums.shape)
+            for member in batch.members:
+                update = updates[round_id, member.sensor_id]
+                exact_sums[update.blocks] += update.weight * update.delta
+                weights[update.blocks] += update.weight
+                member_ids.append(member.sensor_id)
+            assert measure_batch_error(batch, layout, exact_sums) < 1e-6
+            sums[blocks] += block_sums
+        assert sorted(member_ids) == sorted(acknowledged[round_id])
+        expected = run.versions[base_version] + round_step(sums / weights.clip(1), precision_bits, round_id)
         assert np.abs(expected - run.versions[base_version]).max() > 1e-3
         np.testing.assert_allclose(run.versions[base_version + 1], expected, rtol=0, atol=1e-6)
     assert run.result["applied_count"] == sum(len(acknowledged[round_id]) for round_id in PUBLISHED_ROUND_IDS)

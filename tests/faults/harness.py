@@ -40,6 +40,7 @@ class Setup(msgspec.Struct, frozen=True):
     replica_count: int = 3
     partition_count: int = 2
     policy: PolicyName = PolicyName.INCREMENTAL
+    precision_bits: int = RoundSettings(quorum=1).precision_bits
     deadline_s: float = 450.0
     time_scale: float = 50.0
     parameter_count: int = 16384
@@ -184,6 +185,7 @@ async def open_harness(directory: Path, setup: Setup) -> AsyncIterator[Harness]:
         period_s=setup.deadline_s,
         deadline_s=setup.deadline_s,
         policy=setup.policy,
+        precision_bits=setup.precision_bits,
     )
     model = ModelSettings(parameter_count=setup.parameter_count)
     cluster = (ProxiedCluster if setup.uses_proxies else LocalCluster)(

@@ -74,7 +74,9 @@ def assign_from_replaced_report(history):
 @pytest.fixture
 def history():
     """One round with one offloaded job, which keeps every promise."""
-    history = History(RoundSettings(quorum=1), ModelLayout(1, 2), time_scale=1.0, replica_count=3)
+    history = History(
+        RoundSettings(quorum=1, precision_bits=32), ModelLayout(1, 2), time_scale=1.0, replica_count=3
+    )
     declaration = messages.Declare(1, 1, messages.GatewayProfile(1, 1, 1.0))
     add_exchange(history, declaration, messages.Declared(create_status(0, RoundPhase.PUBLISHED)))
     add_check_in(history, 1, JOB)

@@ -12,7 +12,7 @@ from joulefed.errors import InputError, JoulefedError
 from joulefed.gateway.backhaul import delivery
 from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.model_cache import load_cached_model
-from joulefed.gateway.store.outbox import Outbox, seal_batch
+from joulefed.gateway.store.outbox import Outbox, OutboxChanges, SealRequest, StoredUpdate
 from joulefed.learning.aggregation import Update
 from joulefed.protocol.messages import Batch, Connect, Declare, Expired, FetchModel, Message, ModelBlocks
 from joulefed.protocol.outcomes import ErrorCode, Mode
@@ -38,9 +38,13 @@ async def restart_gateway(farm):
 
 def store_batch(farm, values):
     blocks = np.array([0], "<u4")
-    updates = {name: Update(blocks, np.full((1, 256), value, "<f4"), 2.0) for name, value in values.items()}
+    updates = [
+        StoredUpdate.pack_update(1, 0, name, Update(blocks, np.full((1, 256), value, "<f4"), 2.0))
+        for name, value in values.items()
+    ]
+    changes = OutboxChanges(updates, seal_requests=[SealRequest(1, 0, list(values), 32, 10.0)])
     with closing(Outbox(farm.directory / "gateway")) as outbox:
-        outbox.commit_changes([seal_batch(1, 0, updates)], [], {})
+        outbox.commit_changes(changes, MODEL.layout)
 
 
 async def test_state_is_saved_only_after_the_acknowledgement_arrives(farm):
@@ -71,7 +75,7 @@ async def test_members_that_a_refusal_does_not_name_are_sealed_again(farm):
     (batch,) = farm.coordinator.accepted_batches
     assert set(np.frombuffer(batch.sums, "<f4")) == {2.0 * (0.125 + 0.5)}
     with closing(Outbox(farm.directory / "gateway")) as outbox:
-        await wait_until(lambda: not outbox.load_batches())
+        await wait_until(lambda: not outbox.load_batches() and not outbox.load_updates())
         assert [job.state for job in outbox.load_jobs().values()] == states
 
 
@@ -117,15 +121,23 @@ async def test_other_content_after_an_empty_disk_is_a_duplicate_and_not_saved(fa
     assert farm.coordinator.list_saved_sensors() == ["a"]
 
 
-@pytest.mark.parametrize("damaged_bytes", [b"SQLite format 3", np.full(4, 0.25, "<f4").tobytes()])
-async def test_damaged_outbox_sends_nothing_wrong_and_the_gateway_goes_on(farm, damaged_bytes):
+SUM_BYTES, UPDATE_BYTES = (np.full(4, value, "<f4").tobytes() for value in (0.25, 0.125))
+
+
+@pytest.mark.parametrize(
+    ("damaged_parts", "expected_ids"),
+    [([b"SQLite format 3"], ["a"]), ([SUM_BYTES, UPDATE_BYTES], ["a"]), ([SUM_BYTES], ["a", "b"])],
+)
+async def test_damaged_outbox_sends_nothing_wrong_and_the_gateway_goes_on(farm, damaged_parts, expected_ids):
     farm.coordinator.assign_job("b", Mode.LOCAL)
     store_batch(farm, {"b": 0.125})
     path = farm.directory / "gateway" / "outbox.sqlite"
-    path.write_bytes(path.read_bytes().replace(damaged_bytes, bytes(len(damaged_bytes)), 1))
+    for part in damaged_parts:
+        path.write_bytes(path.read_bytes().replace(part, bytes(len(part)), 1))
     await send_update_until_sealed(farm)
     assert await wait_for_final_state(farm.open_channel("a")) is JobState.SAVED
-    assert farm.coordinator.list_saved_sensors() == ["a"]
+    assert farm.coordinator.list_saved_sensors() == expected_ids
+    assert all(np.frombuffer(batch.sums, "<f4").all() for batch in farm.coordinator.accepted_batches)
 
 
 async def test_batch_is_not_sent_until_the_disk_has_stored_it(farm, monkeypatch):

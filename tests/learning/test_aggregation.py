@@ -12,8 +12,8 @@ from joulefed.learning.aggregation import (
     Update,
     build_batch,
     clip_update,
-    view_block_sums,
 )
+from joulefed.learning.block_sums import decode_block_sums
 from joulefed.learning.validation import find_batch_errors
 from joulefed.protocol.messages import Member
 from joulefed.protocol.settings import MAX_PARAMETER_COUNT, ModelLayout
@@ -45,7 +45,7 @@ def test_clipped_batches_are_accepted_and_yield_the_weighted_mean(groups):
         batch = build_batch(1, 0, {f"s{index}": update for index, update in enumerate(group)})
         assert not find_batch_errors([batch], LAYOUT, 10.0, 1000.0)
         partition = Accumulator(LAYOUT)
-        partition.add_sums(view_block_sums(batch, LAYOUT))
+        partition.add_sums(decode_block_sums(batch, LAYOUT))
         total.merge(partition)
 
     base = np.arange(12, dtype=np.float32).reshape(6, 2)

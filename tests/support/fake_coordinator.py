@@ -21,6 +21,8 @@ class FakeCoordinator:
         self.layout = layout
         self.status = messages.RoundStatus(1, RoundPhase.OPEN, 0, 1, 600.0, 900.0, 0.001, 10.0, 1000.0)
         self.decisions = {}
+        self.precision_bits = 32
+        self.hold_s = None
         self.requests = []
         self.accepted_batches = []
         self.blocked_types = ()  # Requests of these types do not arrive.
@@ -69,10 +71,10 @@ class FakeCoordinator:
             case messages.Declare():
                 return messages.Declared(self.status)
             case messages.WatchRound():
-                return messages.RoundChanged(self.status)
+                return messages.RoundChanged(self.status, self.precision_bits)
             case messages.CheckIns():
                 decisions = [self.decisions.get(item.sensor_id, SIT_OUT) for item in request.check_ins]
-                return messages.Decisions(decisions, self.status)
+                return messages.Decisions(decisions, self.status, hold_s=self.hold_s)
             case messages.FetchModel():
                 block_count, version = len(request.block_gaps), self.status.version
                 values = np.full((block_count, self.layout.block_size), version / 1024, "<f4")

@@ -4,7 +4,14 @@ import asyncio
 import time
 from collections.abc import Callable
 
-from joulefed.protocol.messages import Connect, Declare, GatewayProfile, RoundStatus, WatchRound
+from joulefed.protocol.messages import (
+    PROTOCOL_VERSION,
+    Connect,
+    Declare,
+    GatewayProfile,
+    RoundStatus,
+    WatchRound,
+)
 from joulefed.protocol.settings import ModelLayout
 
 
@@ -13,6 +20,7 @@ class ScriptedGateway:
         self.client = client
         self.layout = layout
         self.status: RoundStatus | None = None
+        self.precision_bits = 32
         self._status_changed = asyncio.Event()
 
     async def declare_profile(self, profile: GatewayProfile) -> Declare:
@@ -24,8 +32,9 @@ class ScriptedGateway:
     async def watch_rounds(self, timeout_s: float = 25.0) -> None:
         while True:
             version, revision = (self.status.version, self.status.revision) if self.status else (0, 0)
-            status = (await self.client.send_request(WatchRound(version, revision, timeout_s))).status
-            self.record_status(status)
+            reply = await self.client.send_request(WatchRound(version, revision, timeout_s, PROTOCOL_VERSION))
+            self.precision_bits = reply.precision_bits
+            self.record_status(reply.status)
 
     def record_status(self, status: RoundStatus) -> None:
         self.status = status

@@ -102,6 +102,8 @@ class LogChecker:
         for accepted in segment.batches:
             if (accepted.batch.round_id, accepted.batch.base_version) != (segment.round_id, base_version):
                 causes.append("whole: a batch of another round or base version was accepted")
+            if accepted.batch.precision_bits < settings.precision_bits:
+                causes.append(f"whole: a batch below precision_bits={settings.precision_bits} was accepted")
         batches = [accepted.batch for accepted in segment.batches]
         errors = find_batch_errors(batches, partition.layout, settings.clip_norm, settings.max_weight)
         causes += [f"whole: an invalid batch was accepted: {error}" for error in errors.values()]

@@ -55,7 +55,7 @@ class Gateway:
         declarer = Declarer(backhaul, rounds, config.model, config.profile)
         models = ModelCache(config.data_directory, config.model, backhaul, rounds, clock, hooks)
         check_ins = CheckInBatcher(backhaul, rounds, declarer, clock)
-        delivery = UpdateDelivery(backhaul, rounds, clock)
+        delivery = UpdateDelivery(backhaul, rounds, clock, config.model.layout)
         jobs = JobPool(self.trainer, rounds, clock, models, delivery, check_ins, hooks)
         self._config = config
         self._labels = JobLabels(config, self.trainer, declarer.set_label_policy)

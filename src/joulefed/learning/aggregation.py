@@ -1,12 +1,13 @@
 """Per-block federated averaging: clip and sum at a gateway, accumulate at the coordinator."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 import numpy as np
 
 from joulefed.errors import InputError
+from joulefed.learning.block_sums import WEIGHT_DTYPE, BlockSums
 from joulefed.learning.blocks import (
     BLOCK_DTYPE,
     VALUE_DTYPE,
@@ -20,8 +21,6 @@ from joulefed.protocol.settings import ModelLayout
 # Below this weight a float32 sum or its square can underflow, which would bypass the norm check.
 MIN_WEIGHT = 1e-6
 
-WEIGHT_DTYPE = np.dtype("<f8")
-
 
 class Update(NamedTuple):
     """One sensor's trained slice minus the slice that it started from."""
@@ -29,12 +28,6 @@ class Update(NamedTuple):
     blocks: Blocks
     delta: Values  # (k, block_size)
     weight: float
-
-
-class BlockSums(NamedTuple):
-    blocks: Blocks
-    weights: Floats  # (k,): total weight of the updates that touch each block.
-    sums: Values  # (k, block_size): sum of weight * delta.
 
 
 def clip_update(update: Update, clip_norm: float, max_weight: float) -> Update:
@@ -53,17 +46,17 @@ def clip_update(update: Update, clip_norm: float, max_weight: float) -> Update:
     return Update(update.blocks, delta, float(min(update.weight, max_weight)))
 
 
-def sum_updates(updates: Sequence[Update]) -> BlockSums:
+def sum_updates(updates: Collection[Update]) -> BlockSums:
     """Return the per-block weighted sums of one or more `updates`, computed in float64 and rounded once."""
+    blocks, delta, weight = next(iter(updates))
     if (
         len(updates) == 1
     ):  # The same result without float64 temporaries, which dominate a dense update's cost.
-        blocks, delta, weight = updates[0]
         product = np.multiply(delta, np.float64(weight), out=np.empty(delta.shape, np.float32))
         return BlockSums(blocks, np.full(len(blocks), weight, np.float64), product)
     blocks = np.unique(np.concatenate([update.blocks for update in updates])).astype(np.uint32, copy=False)
     weights = np.zeros(len(blocks))
-    sums = np.zeros((len(blocks), updates[0].delta.shape[1]))
+    sums = np.zeros((len(blocks), delta.shape[1]))
     for update in updates:
         rows = slice(None) if len(update.blocks) == len(blocks) else blocks.searchsorted(update.blocks)
         weights[rows] += update.weight
@@ -73,7 +66,7 @@ def sum_updates(updates: Sequence[Update]) -> BlockSums:
 
 def build_batch(round_id: int, base_version: int, updates: Mapping[str, Update]) -> Batch:
     """Return the batch of the clipped `updates`, which are keyed by sensor id."""
-    block_sums = sum_updates(list(updates.values()))
+    block_sums = sum_updates(updates.values())
     return Batch(
         round_id=round_id,
         base_version=base_version,
@@ -81,15 +74,6 @@ def build_batch(round_id: int, base_version: int, updates: Mapping[str, Update])
         blocks=np.asarray(block_sums.blocks, BLOCK_DTYPE).tobytes(),
         weights=np.asarray(block_sums.weights, WEIGHT_DTYPE).tobytes(),
         sums=np.asarray(block_sums.sums, VALUE_DTYPE).tobytes(),
-    )
-
-
-def view_block_sums(batch: Batch, layout: ModelLayout) -> BlockSums:
-    """Return read-only views of a `batch` in which `find_batch_errors` found no error."""
-    return BlockSums(
-        np.frombuffer(batch.blocks, BLOCK_DTYPE),
-        np.frombuffer(batch.weights, WEIGHT_DTYPE),
-        np.frombuffer(batch.sums, VALUE_DTYPE).reshape(-1, layout.block_size),
     )
 
 

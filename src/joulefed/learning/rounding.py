@@ -53,26 +53,38 @@ def round_blocks(values: NDArray[np.floating], precision_bits: int, seed: bytes)
     return RoundedBlocks(precision_bits, scales, levels.astype(np.int8))
 
 
-def encode_rounded(rounded: RoundedBlocks) -> bytes:
-    """Return one Zstandard frame of the scales, followed by the levels."""
+def encode_rounded(rounded: RoundedBlocks, header: bytes = b"") -> bytes:
+    """Return one Zstandard frame of `header`, the scales and the levels."""
     levels = rounded.levels.ravel().view(np.uint8)
     if rounded.precision_bits == 4:
         # The halves share bytes, not neighbouring levels, so that unpacking needs no strided write.
         low_count = (len(levels) + 1) // 2
         levels, second_half = levels[:low_count] & np.uint8(15), levels[low_count:]
         levels[: len(second_half)] |= second_half * np.uint8(16)
-    return compress_bytes(rounded.scales.astype(VALUE_DTYPE).tobytes(), levels.tobytes())
+    return compress_bytes(header + rounded.scales.astype(VALUE_DTYPE).tobytes(), levels.tobytes())
+
+
+def count_packed_bytes(block_count: int, block_size: int, precision_bits: int) -> int:
+    """Return the size of the scales and levels before compression."""
+    get_max_level(precision_bits)
+    return block_count * VALUE_DTYPE.itemsize + (block_count * block_size * precision_bits + 7) // 8
 
 
 def decode_rounded(data: bytes, block_count: int, block_size: int, precision_bits: int) -> RoundedBlocks:
     """Decode `block_count` blocks, or raise InputError. Memory use depends on that shape alone."""
-    get_max_level(precision_bits)
-    value_count, scale_bytes = block_count * block_size, block_count * VALUE_DTYPE.itemsize
-    expected_bytes = scale_bytes + (value_count * precision_bits + 7) // 8
     try:
-        content = decompress_bytes(data, expected_bytes)
+        content = decompress_bytes(data, count_packed_bytes(block_count, block_size, precision_bits))
     except ValueError as error:
         raise InputError(f"the encoding of {block_count} rounded blocks is invalid: {error}") from error
+    return unpack_rounded(content, block_count, block_size, precision_bits)
+
+
+def unpack_rounded(
+    content: bytes | memoryview, block_count: int, block_size: int, precision_bits: int
+) -> RoundedBlocks:
+    """Parse decompressed scales and levels, or raise InputError."""
+    value_count, scale_bytes = block_count * block_size, block_count * VALUE_DTYPE.itemsize
+    expected_bytes = count_packed_bytes(block_count, block_size, precision_bits)
     if len(content) != expected_bytes:
         raise InputError(f"{block_count} rounded blocks have {len(content)} bytes, expected {expected_bytes}")
     scales = np.frombuffer(content, VALUE_DTYPE, block_count)

@@ -5,8 +5,8 @@ from collections.abc import Sequence
 import numpy as np
 
 from joulefed.errors import InputError
-from joulefed.learning.aggregation import MIN_WEIGHT, WEIGHT_DTYPE
-from joulefed.learning.blocks import BLOCK_DTYPE, count_blocks, parse_values
+from joulefed.learning.aggregation import MIN_WEIGHT
+from joulefed.learning.block_sums import BatchDecoder
 from joulefed.protocol.messages import Batch
 from joulefed.protocol.settings import ModelLayout
 
@@ -16,36 +16,40 @@ _SQUARED_NORM_TOLERANCE = 1.01  # Covers a float32 dot product over the largest 
 
 @np.errstate(all="ignore")
 def find_batch_errors(
-    batches: Sequence[Batch], layout: ModelLayout, clip_norm: float, max_weight: float
+    batches: Sequence[Batch],
+    layout: ModelLayout,
+    clip_norm: float,
+    max_weight: float,
+    decoder: BatchDecoder | None = None,
 ) -> dict[int, str]:
     """Return the cause for each invalid batch, by its index in `batches`.
 
     Most batches have a few blocks, so one NumPy call checks the blocks of all batches.
     """
+    decoder = decoder or BatchDecoder(layout)
     min_weight = min(MIN_WEIGHT, max_weight)
     errors: dict[int, str] = {}
-    indexes, member_totals, squared_norms = [], [], []
+    indexes, member_totals, columns = [], [], []
     for index, batch in enumerate(batches):
         try:
-            sums = parse_values(batch.sums, _count_weighted_blocks(batch), layout)
+            blocks, weights, sums = decoder.decode_sums(batch)
             member_totals.append(_sum_member_weights(batch, min_weight, max_weight))
         except InputError as error:
             errors[index] = str(error)
         else:
             indexes.append(index)
-            squared_norms.append(np.vecdot(sums, sums))
+            columns.append((blocks, weights, np.vecdot(sums, sums)))
     if not indexes:
         return errors
 
-    blocks = np.frombuffer(b"".join([batches[index].blocks for index in indexes]), BLOCK_DTYPE)
-    weights = np.frombuffer(b"".join([batches[index].weights for index in indexes]), WEIGHT_DTYPE)
-    rows = np.arange(len(indexes)).repeat([len(norms) for norms in squared_norms])  # Of `indexes`, by block.
+    blocks, weights, squared_norms = map(np.concatenate, zip(*columns, strict=True))
+    rows = np.arange(len(indexes)).repeat([len(column[0]) for column in columns])  # Of `indexes`, by block.
     total_weights = np.array(member_totals)[rows]
     is_increasing = np.append(True, (blocks[1:] > blocks[:-1]) | (rows[1:] != rows[:-1]))
     # A weighted mean of clipped updates is within clip_norm in each block. By Jensen's inequality the
     # weighted squared norms of all block means also sum to at most total_weight * clip_norm ** 2.
     # A NaN or an infinity fails both comparisons, so the sums are read only once.
-    weighted_squares = np.concatenate(squared_norms) / weights
+    weighted_squares = squared_norms / weights
     limit = clip_norm**2 * _SQUARED_NORM_TOLERANCE
     requirements = {
         "blocks is not strictly increasing": is_increasing,
@@ -62,14 +66,6 @@ def find_batch_errors(
         for row in set(rows[~is_valid].tolist()):
             errors.setdefault(indexes[row], cause)
     return errors
-
-
-def _count_weighted_blocks(batch: Batch) -> int:
-    block_count = count_blocks(batch.blocks)
-    expected_bytes = block_count * WEIGHT_DTYPE.itemsize
-    if len(batch.weights) != expected_bytes:
-        raise InputError(f"weights has {len(batch.weights)} bytes, expected {expected_bytes}")
-    return block_count
 
 
 def _sum_member_weights(batch: Batch, min_weight: float, max_weight: float) -> float:

@@ -4,6 +4,9 @@ import zstandard
 
 COMPRESSION_LEVEL = 1
 
+# A context serves one thread at a time, and creating one costs more than decompressing a small batch.
+_idle_decompressors: list[zstandard.ZstdDecompressor] = []
+
 
 def compress_bytes(*sections: bytes) -> bytes:
     """Return one frame of the concatenated `sections`, each with its own entropy tables."""
@@ -14,13 +17,27 @@ def compress_bytes(*sections: bytes) -> bytes:
     return b"".join([*chunks, compressor.compress(sections[-1]), compressor.flush()])
 
 
+def read_content_size(data: bytes) -> int:
+    """Return the size that the frame's header states, or -1 if there is none."""
+    try:
+        return zstandard.frame_content_size(data)
+    except zstandard.ZstdError:
+        return -1
+
+
 def decompress_bytes(data: bytes, max_bytes: int) -> bytes:
     """Return the content of one frame. Raises ValueError, before allocating, if it exceeds `max_bytes`."""
+    try:
+        decompressor = _idle_decompressors.pop()
+    except IndexError:
+        decompressor = zstandard.ZstdDecompressor()
     try:
         # The library allocates the size that the header states, whatever its `max_output_size`.
         content_bytes = zstandard.frame_content_size(data)
         if not 0 <= content_bytes <= max_bytes:
             raise ValueError(f"the frame states {content_bytes} bytes of content, expected 0 to {max_bytes}")
-        return zstandard.ZstdDecompressor().decompress(data, allow_extra_data=False)
+        return decompressor.decompress(data, allow_extra_data=False)
     except zstandard.ZstdError as error:
         raise ValueError(f"invalid Zstandard frame: {error}") from error
+    finally:
+        _idle_decompressors.append(decompressor)

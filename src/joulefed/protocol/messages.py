@@ -22,7 +22,7 @@ from joulefed.protocol.outcomes import (
     RetryCause,
     RoundPhase,
 )
-from joulefed.protocol.settings import ModelLayout
+from joulefed.protocol.settings import ModelLayout, PrecisionBits
 
 # A gateway of version 1 fails on any unknown field. From version 2 on, it ignores unknown fields.
 PROTOCOL_VERSION = 2
@@ -203,6 +203,7 @@ class Decisions(Message, frozen=True):
     decisions: list[Decision]
     status: RoundStatus
     reserve_j: float | None = None  # The round's. From protocol version 2 on.
+    hold_s: float | None = None  # For this long, the updates of these jobs may wait to be summed with others.
 
 
 class Batch(Message, frozen=True):
@@ -214,6 +215,7 @@ class Batch(Message, frozen=True):
     blocks: bytes  # uint32 (k,), strictly increasing.
     weights: bytes  # float64 (k,): total weight of the members that touch each block.
     sums: bytes  # float32 (k, block_size): sum of weight * update.
+    precision_bits: PrecisionBits = 32  # Below 32, `sums` has all three arrays (learning/block_sums.py).
 
 
 class Accepted(Message, frozen=True):
@@ -238,10 +240,12 @@ class WatchRound(Message, frozen=True):
     min_version: Counter
     revision: Counter = 0
     timeout_s: Annotated[float, Meta(ge=0, le=MAX_WATCH_TIMEOUT_S)] = 25.0
+    protocol_version: PositiveCount = 1
 
 
 class RoundChanged(Message, frozen=True):
     status: RoundStatus
+    precision_bits: PrecisionBits = 32  # Of the batches of `status.round_id`.
 
 
 class FetchModel(Message, frozen=True):

@@ -29,7 +29,7 @@ class RoundSettings(Settings, frozen=True, kw_only=True):
     batch_interval_s: Positive = 0.25  # Longest time that a gateway holds a check-in or an update.
     clip_norm: Positive = 10.0  # Upper bound on the L2 norm of one sensor's update.
     max_weight: Positive = 1000.0  # Upper bound on the weight of one sensor's update.
-    precision_bits: PrecisionBits = 32  # Per parameter, of a batch's sums and of a version's step.
+    precision_bits: PrecisionBits = 4  # Per parameter, of a batch's sums and of a version's step.
 
     def __post_init__(self) -> None:
         if self.lowest_quorum > self.quorum:

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from joulefed.protocol.sensor_messages import JobState
+from tests.faults.checker.batches import measure_batch_error
 from tests.faults.checker.evidence import Evidence, Violation
 from tests.faults.history import SLICE_DECAY
 from tests.faults.markers import READING_MARKER
@@ -40,17 +41,14 @@ def check_device_batches(evidence: Evidence) -> Iterator[Violation]:
         ):
             continue
         base = np.frombuffer(history.models[batch.base_version], "<f4").reshape(-1, history.layout.block_size)
-        residuals = np.zeros(base.shape)
-        residuals[np.frombuffer(batch.blocks, "<u4")] = np.frombuffer(batch.sums, "<f4").reshape(
-            -1, base.shape[1]
-        )
+        exact_sums = np.zeros(base.shape)
         for member in batch.members:
             sensor = history.device_sensors[member.sensor_id]
-            residuals[sensor.blocks] -= member.weight * (
+            exact_sums[sensor.blocks] += member.weight * (
                 sensor.last_reading - SLICE_DECAY * base[sensor.blocks]
             )
-        if not np.abs(residuals).max() < 1e-6 * sum(member.weight for member in batch.members):
-            yield Violation("saved.wrong_batch", f"{upload} is off by {np.abs(residuals).max():g}")
+        if not (error := measure_batch_error(batch, history.layout, exact_sums)) < 1e-6:
+            yield Violation("saved.wrong_batch", f"{upload} is off by {error:g}")
 
 
 def check_nonces(evidence: Evidence) -> Iterator[Violation]:

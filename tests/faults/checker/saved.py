@@ -8,6 +8,7 @@ import numpy as np
 from joulefed.protocol.messages import Batch, Expired, Retry
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelLayout
+from tests.faults.checker.batches import decode_batch
 from tests.faults.checker.evidence import Evidence, Violation
 from tests.faults.checker.steps import round_step
 from tests.faults.markers import find_markers
@@ -19,7 +20,7 @@ def check_majority_sync(evidence: Evidence) -> Iterator[Violation]:
     """An fsync of a marked batch's payload returned on a majority before its acknowledgement arrived."""
     history = evidence.history
     for upload in evidence.acknowledged:
-        for marker in find_markers(upload.batch.sums[:8]):
+        for marker in find_markers(upload.batch.sums)[:1]:
             replicas = [
                 replica
                 for replica, times_s in history.sync_times_s.items()
@@ -97,7 +98,7 @@ def _compute_average(batches: list[Batch], scales: np.ndarray, layout: ModelLayo
     sums = np.zeros((layout.block_count, layout.block_size))
     weights = np.zeros((layout.block_count, 1))
     for batch, scale in zip(batches, scales, strict=True):
-        blocks = np.frombuffer(batch.blocks, "<u4")
-        sums[blocks] += scale * np.frombuffer(batch.sums, "<f4").reshape(len(blocks), -1)
-        weights[blocks, 0] += scale * np.frombuffer(batch.weights, "<f8")
+        blocks, block_weights, block_sums = decode_batch(batch, layout)
+        sums[blocks] += scale * block_sums.astype(float)
+        weights[blocks, 0] += scale * block_weights
     return sums / np.where(weights > 0, weights, 1.0)

@@ -16,9 +16,9 @@ from joulefed.protocol.messages import (
     Rejected,
 )
 from joulefed.protocol.outcomes import RefusalReason, RoundPhase
-from joulefed.protocol.settings import RoundSettings
+from tests.faults.checker.batches import decode_batch
 from tests.faults.checker.evidence import Evidence, Violation
-from tests.faults.history import Exchange
+from tests.faults.history import Exchange, History
 
 
 def check_quorums(evidence: Evidence) -> Iterator[Violation]:
@@ -43,7 +43,7 @@ def check_quorums(evidence: Evidence) -> Iterator[Violation]:
 def check_acceptances(evidence: Evidence) -> Iterator[Violation]:
     """An acknowledged batch is valid, was assigned to its sender, and was never refused."""
     for upload in evidence.acknowledged:
-        if not _is_valid(upload.batch, evidence.history.settings):
+        if not _is_valid(upload.batch, evidence.history):
             yield Violation("whole.invalid_accepted", str(upload))
         for member in upload.batch.members:
             job = evidence.jobs[member.sensor_id].get(upload.batch.round_id)
@@ -91,19 +91,21 @@ def check_final_answers(evidence: Evidence) -> Iterator[Violation]:
         for reply in (attempt.reply for attempt in upload.attempts):
             if (
                 (isinstance(reply, Expired) and not history.may_expire)
-                or (isinstance(reply, Rejected) and _is_valid(upload.batch, history.settings))
+                or (isinstance(reply, Rejected) and _is_valid(upload.batch, history))
                 or (isinstance(reply, Accepted) and reply.receipt.batch_digest != upload.digest)
             ):
                 yield Violation("whole.wrong_answer", f"{upload} got {reply}")
 
 
-def _is_valid(batch: Batch, settings: RoundSettings) -> bool:
+def _is_valid(batch: Batch, history: History) -> bool:
     """Whether clipped updates of distinct sensors can have the sums of `batch`. NaN fails each bound."""
+    settings = history.settings
     weights = [member.weight for member in batch.members]
-    norm = np.linalg.norm(np.frombuffer(batch.sums, "<f4").astype(float))
+    norm = np.linalg.norm(decode_batch(batch, history.layout)[2].astype(float))
     return bool(
         len({member.sensor_id for member in batch.members}) == len(weights)
         and all(0 < weight <= settings.max_weight for weight in weights)
+        and batch.precision_bits >= settings.precision_bits
         and norm <= 1.001 * settings.clip_norm * sum(weights)
     )
 
@@ -130,4 +132,4 @@ def _is_justified(evidence: Evidence, attempt: Exchange, refusal: Refusal, open_
         case RefusalReason.STALE_MODEL:
             return job is None or job.exchange.reply.status.version != batch.base_version
         case RefusalReason.INVALID_UPDATE:
-            return not _is_valid(batch, evidence.history.settings)
+            return not _is_valid(batch, evidence.history)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from joulefed.protocol.messages import Batch, Member
 from joulefed.protocol.settings import ModelLayout
+from tests.faults.checker.batches import encode_rounded_batch
 from tests.faults.markers import create_marker
 
 _OWN_BLOCK_COUNT = 3
@@ -15,13 +16,30 @@ _UPDATE_SCALE = 0.05
 
 
 class BatchFactory:
-    def __init__(self, layout: ModelLayout, seed: int) -> None:
+    def __init__(self, layout: ModelLayout, seed: int, precision_bits: int) -> None:
+        self._precision_bits = precision_bits
         self._layout = layout
         self._generator = np.random.default_rng(seed)
         self._serials = itertools.count()
 
     def create_batch(self, round_id: int, base_version: int, sensor_ids: Sequence[str]) -> Batch:
-        """Return a batch with new content, which starts with a unique marker."""
+        """Return a batch with new content and a unique marker."""
+        return self._apply_precision(self._create_float32_batch(round_id, base_version, sensor_ids))
+
+    def create_defective_batch(
+        self, defect, round_id: int, base_version: int, sensor_ids: Sequence[str]
+    ) -> Batch:
+        batch = defect(self._create_float32_batch(round_id, base_version, sensor_ids))
+        return self._apply_precision(batch)
+
+    def _apply_precision(self, batch: Batch) -> Batch:
+        """One batch in four stays float32, as from a gateway of release 0.1.0."""
+        marker = batch.sums[:8]
+        if self._precision_bits == 32 or marker[4] % 4 == 0:
+            return batch
+        return encode_rounded_batch(batch, self._layout, self._precision_bits, marker)
+
+    def _create_float32_batch(self, round_id: int, base_version: int, sensor_ids: Sequence[str]) -> Batch:
         members = [Member(sensor_id, self._generator.uniform(2.0, 50.0)) for sensor_id in sensor_ids]
         sums: dict[int, np.ndarray] = {}
         weights: dict[int, float] = {}

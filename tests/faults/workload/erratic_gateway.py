@@ -49,7 +49,8 @@ class ErraticGateway(WorkloadGateway):
             await asyncio.gather(*(self.send_batch(create_batch(part)) for part in parts))
 
         async def send_defective_batch_first():
-            await self.client.send_request(generator.choice(DEFECTS)(create_batch()))
+            arguments = (generator.choice(DEFECTS), round_id, version, sensor_ids)
+            await self.client.send_request(self.context.batches.create_defective_batch(*arguments))
             await self.send_batch(batch)
 
         async def send_one_update_in_later_round():

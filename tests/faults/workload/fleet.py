@@ -30,7 +30,7 @@ class FleetShape(msgspec.Struct, frozen=True):
 class ScriptedFleet:
     def __init__(self, cluster: LocalCluster, history: History, shape: FleetShape, seed: int) -> None:
         generator = random.Random(seed)
-        batches = BatchFactory(history.layout, seed)
+        batches = BatchFactory(history.layout, seed, history.settings.precision_bits)
         self.context = FleetContext(
             history.layout, Clock(history.time_scale), generator, batches, shape.capacity
         )

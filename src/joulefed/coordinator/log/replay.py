@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from joulefed.coordinator.log.formats import BlobReader, Checkpoint, LogEntry, Segment
 from joulefed.coordinator.log.records import decode_stored
 from joulefed.coordinator.state.partition import Partition, accumulate_batches
-from joulefed.learning.aggregation import Accumulator, view_block_sums
+from joulefed.learning.aggregation import Accumulator
+from joulefed.learning.block_sums import BatchDecoder, decode_block_sums
 from joulefed.learning.farm_weights import compute_farm_scales
 from joulefed.planner.tally import compute_farm_fraction
 from joulefed.protocol.messages import Batch
@@ -71,7 +72,7 @@ async def sum_round_updates(
     refs = await _list_round_segments(read_blob, update_segment)
     accumulator = Accumulator(layout)
     for ref in refs:
-        accumulate_batches(accumulator, await read_segment(read_blob, ref), layout)
+        accumulate_batches(accumulator, await read_segment(read_blob, ref), BatchDecoder(layout))
     return accumulator
 
 
@@ -96,7 +97,7 @@ async def merge_partitions(
         for ref in await _list_round_segments(read_blob, newest):
             for accepted in (await read_segment(read_blob, ref)).batches:
                 if scale := limited.get((newest, accepted.farm)):
-                    total.rescale_sums(view_block_sums(accepted.batch, layout), scale)
+                    total.rescale_sums(decode_block_sums(accepted.batch, layout), scale)
     return total
 
 

@@ -54,9 +54,10 @@ class BatchValidator:
         job_gateways = np.full(len(indexes), -1)
         job_gateways[is_known] = self._partition.planner.get_job_gateways(indexes[is_known])
         remaining = iter(job_gateways.tolist())
-        settings = self._entry.settings
+        settings, layout, decoder = self._entry.settings, self._partition.layout, self._partition.decoder
+        decoder.clear()
         errors = find_batch_errors(
-            [batch for _, batch in batches], self._partition.layout, settings.clip_norm, settings.max_weight
+            [batch for _, batch in batches], layout, settings.clip_norm, settings.max_weight, decoder
         )
         return [
             self._decide_batch(
@@ -95,6 +96,7 @@ class BatchValidator:
     ) -> list[Refusal]:
         gateway = self._partition.registry.find_gateway(sender.farm_id, sender.name)
         # This reason applies to all members, since a sum does not show which one is at fault.
+        is_valid = is_valid and batch.precision_bits >= self._entry.settings.precision_bits
         content_reason = None if is_valid else RefusalReason.INVALID_UPDATE
         if batch.base_version != self._entry.version:
             content_reason = RefusalReason.STALE_MODEL

@@ -44,6 +44,7 @@ class PlannedCheckIns(NamedTuple):
     entry: PlanEntry | None
     first_check_in_count: int  # Sensors that had not yet checked in during the round.
     decisions: list[Decision]  # One per check-in, in the order of the requests.
+    holds_s: dict[int, float]  # By gateway: how long it may hold the updates of all its new jobs.
 
 
 def get_report_order(boot_count: OrderT, sequence: OrderT) -> OrderT:
@@ -72,7 +73,7 @@ def plan_check_ins(
     received = _build_reports(requests)
     reports, report_rows = _merge_reports(received)
     if not len(reports.rows):
-        return PlannedCheckIns(None, 0, [_UNREGISTERED] * len(report_rows))
+        return PlannedCheckIns(None, 0, [_UNREGISTERED] * len(report_rows), {})
     farm_ids = view.control.quarantined_farm_ids
     relays = [request.gateway for request in requests if request.entry.farm_id in farm_ids]
     is_quarantined = np.isin(reports.rows["gateway"], relays)
@@ -95,6 +96,18 @@ def plan_check_ins(
         PlanEntry.pack_arrays(reports, plan) if is_logged else None,
         first_check_in_count,
         answers,
+        _find_holds(plan.assignments, now_s),
+    )
+
+
+def _find_holds(jobs: Records, now_s: float) -> dict[int, float]:
+    order = (-jobs["hold_until_s"]).argsort()  # The last entry of a gateway, its shortest, stays.
+    return dict(
+        zip(
+            jobs["gateway"][order].tolist(),
+            (jobs["hold_until_s"][order] - now_s).clip(0).tolist(),
+            strict=True,
+        )
     )
 
 

@@ -10,7 +10,8 @@ from joulefed.coordinator.log.formats import Checkpoint, RetainedRound, RoundRec
 from joulefed.coordinator.log.records import Counts, LogPosition
 from joulefed.coordinator.state.registry import Registry, decode_registry
 from joulefed.coordinator.state.update_sizes import UpdateSizes
-from joulefed.learning.aggregation import Accumulator, view_block_sums
+from joulefed.learning.aggregation import Accumulator
+from joulefed.learning.block_sums import BatchDecoder
 from joulefed.planner.planner import Planner
 from joulefed.planner.types import Mask, RoundSpec
 from joulefed.protocol.messages import Receipt
@@ -38,15 +39,16 @@ def advance_position(position: LogPosition, segment: Segment, ref: BlobRef) -> L
 
 
 def accumulate_batches(
-    accumulator: Accumulator, segment: Segment, layout: ModelLayout, sizes: UpdateSizes | None = None
+    accumulator: Accumulator, segment: Segment, decoder: BatchDecoder, sizes: UpdateSizes | None = None
 ) -> None:
     for accepted in segment.batches:
-        block_sums = view_block_sums(accepted.batch, layout)
+        block_sums = decoder.decode_sums(accepted.batch)
         accumulator.add_sums(block_sums)
         if sizes:
             sizes.add_batch(accepted.gateway, block_sums, len(accepted.sensors))
         weight = sum([member.weight for member in accepted.batch.members])
         accumulator.count_updates(accepted.farm, weight, len(accepted.sensors))
+    decoder.clear()
 
 
 class Partition:
@@ -65,6 +67,7 @@ class Partition:
         self.has_checked_in: Mask = np.zeros(0, bool)  # By sensor.
         self.receipts: dict[int, Receipt] = {}
         self.accumulator = Accumulator(layout)
+        self.decoder = BatchDecoder(layout)
 
     @classmethod
     def load_checkpoint(cls, checkpoint: Checkpoint, ref: BlobRef, layout: ModelLayout) -> "Partition":
@@ -117,7 +120,7 @@ class Partition:
             self.registry.last_check_in_at_s[accepted.gateway] = segment.now_s
             self.receipts.update(dict.fromkeys(accepted.sensors, accepted.receipt))
             update_counts[accepted.gateway] = update_counts.get(accepted.gateway, 0) + len(accepted.sensors)
-        accumulate_batches(self.accumulator, segment, self.layout, self.update_sizes)
+        accumulate_batches(self.accumulator, segment, self.decoder, self.update_sizes)
         for sensor in sensors:
             self.registry.saved_round_ids[sensor] = segment.round_id
         self.planner.record_updates(np.array(sensors, np.int64), segment.now_s)

@@ -73,7 +73,8 @@ def build_segment(
         if resolved.entry.protocol_version < 2:
             replies[index] = Decisions(list(map(restrict_to_version_1, answers)), status)
         else:
-            replies[index] = Decisions(answers, status, view.round.settings.reserve_j)
+            hold_s = planned.holds_s.get(resolved.gateway) or None
+            replies[index] = Decisions(answers, status, view.round.settings.reserve_j, hold_s)
     validator = BatchValidator(partition, view.round, now_s)
     if batches:
         replies.update(zip(batches, validator.decide_batches(list(batches.values())), strict=True))

@@ -5,7 +5,7 @@ It is not in a checkpoint, so it starts again after a takeover.
 
 import numpy as np
 
-from joulefed.learning.aggregation import BlockSums
+from joulefed.learning.block_sums import BlockSums
 from joulefed.learning.blocks import Floats
 from joulefed.protocol.settings import ModelLayout
 

@@ -8,6 +8,7 @@ from collections.abc import Callable
 import msgspec
 
 from joulefed.coordinator.state.segments import LoggedRequest
+from joulefed.learning.block_sums import measure_unpacked_size
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Batch, CheckIns, Reply, Retry
 from joulefed.protocol.outcomes import RetryCause
@@ -64,7 +65,7 @@ class RequestQueue:
             queued.item_count += len(request.check_ins) + len(request.lost_jobs)
         elif isinstance(request, Batch):
             queued.item_count = queued.update_count = len(request.members)
-            queued.size_bytes = len(request.blocks) + len(request.weights) + len(request.sums)
+            queued.size_bytes = measure_unpacked_size(request)
         self._requests.append(queued)
         self._adjust_totals(queued, 1)
 

@@ -120,6 +120,7 @@ class CheckInBatcher:
             self._rounds.min_version, [item.report for item in exchanges], tuple(self._lost_jobs)
         )
         self._lost_jobs.clear()
+        sent_at_s = self._clock.get_time()
         try:
             async with asyncio.timeout(REQUEST_TIMEOUT_S):
                 reply = cast(Decisions, await self._backhaul.send_request(request))
@@ -137,6 +138,10 @@ class CheckInBatcher:
         finally:
             self._request_slots.release()
         self._rounds.record_status(reply.status)
+        if reply.hold_s:
+            pairs = zip(request.check_ins, reply.decisions, strict=True)
+            assigned_ids = (check_in.sensor_id for check_in, decision in pairs if decision.gateway_id)
+            self._rounds.record_holds(reply.status.round_id, assigned_ids, sent_at_s + reply.hold_s)
         if any(decision.reason is DecisionReason.UNREGISTERED for decision in reply.decisions):
             self._declarer.repeat_declaration()
         is_quarantined = any(decision.reason is DecisionReason.QUARANTINED for decision in reply.decisions)

@@ -1,8 +1,7 @@
 """Sealing of updates into batches, and their delivery to the coordinator."""
 
 import asyncio
-from collections import defaultdict
-from collections.abc import Iterable, Mapping
+import math
 
 import structlog
 
@@ -10,17 +9,18 @@ from joulefed.client.gateway import RequestRejectedError
 from joulefed.clock import Clock
 from joulefed.errors import JoulefedError
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
+from joulefed.gateway.backhaul.waiting_updates import MAX_BATCHES_IN_FLIGHT, WaitingUpdates, has_free_slot
 from joulefed.gateway.hooks import Backhaul
 from joulefed.gateway.store.database import CorruptDatabaseError, StorageError
-from joulefed.gateway.store.outbox import Outbox, SealedBatch, seal_batch
+from joulefed.gateway.store.outbox import Outbox, OutboxChanges, SealedBatch, SealRequest, StoredUpdate
 from joulefed.learning.aggregation import Update
-from joulefed.protocol.messages import MAX_ITEMS_PER_REQUEST, Accepted, Expired, Refused
-from joulefed.protocol.outcomes import ErrorCode
+from joulefed.protocol.messages import Accepted, Expired, Refused
+from joulefed.protocol.outcomes import ErrorCode, RoundPhase
 from joulefed.protocol.sensor_messages import JobState, JobStatus
+from joulefed.protocol.settings import ModelLayout
+from joulefed.runtime.timeouts import wait_for_event
 
-MAX_BATCHES_IN_FLIGHT = 4
 DISK_RETRY_INTERVAL_S = 1.0  # Real seconds.
-MAX_SEAL_DELAY_S = 1.0  # Real seconds.
 _NO_JOB = JobStatus(0, JobState.UNKNOWN)
 
 logger = structlog.get_logger()
@@ -29,76 +29,98 @@ logger = structlog.get_logger()
 class UpdateDelivery:
     """Stores every batch in the outbox before its first attempt, and resends it until the answer is final."""
 
-    def __init__(self, backhaul: Backhaul, rounds: RoundTracker, clock: Clock) -> None:
+    def __init__(self, backhaul: Backhaul, rounds: RoundTracker, clock: Clock, layout: ModelLayout) -> None:
         self._backhaul = backhaul
         self._rounds = rounds
         self._clock = clock
+        self._layout = layout
         self._jobs: dict[str, JobStatus] = {}
-        self._recovered: list[SealedBatch] = []
+        self._waiting = WaitingUpdates()
+        self._unanswered: dict[bytes, SealedBatch] = {}  # By digest.
+        self._recovered_round_id = 0  # The newest round of an earlier run's updates.
         self._request_slots = asyncio.Semaphore(MAX_BATCHES_IN_FLIGHT)
-        # The next outbox transaction. Updates are grouped by (round_id, base_version).
-        self._unsealed: defaultdict[tuple[int, int], dict[str, Update]] = defaultdict(dict)
-        self._answered_digests: list[bytes] = []
-        self._finished_jobs: dict[str, JobStatus] = {}
+        self._changes = OutboxChanges()
         self._has_changes = asyncio.Event()
+        self._sealed_at_s = -math.inf
 
     def recover_state(self, outbox: Outbox) -> None:
         """Load what an earlier run left in `outbox`."""
         self._jobs = outbox.load_jobs()
-        self._recovered = outbox.load_batches()
-        for sealed in self._recovered:
-            for sensor_id in sealed.updates:
-                self.set_job_status(sensor_id, JobStatus(sealed.batch.round_id, JobState.RECEIVED))
+        self._unanswered = {sealed.digest: sealed for sealed in outbox.load_batches()}
+        sealed_jobs = {
+            (batch.round_id, member.sensor_id)
+            for _, batch in self._unanswered.values()
+            for member in batch.members
+        }
+        for update in outbox.load_updates():
+            self._recovered_round_id = max(self._recovered_round_id, update.round_id)
+            self.set_job_status(update.sensor_id, JobStatus(update.round_id, JobState.RECEIVED))
+            if (update.round_id, update.sensor_id) not in sealed_jobs:
+                self._waiting.add_update(update.round_id, update.base_version, update.sensor_id)
 
     def get_job_status(self, sensor_id: str) -> JobStatus:
         """Return the status of the newest upload of `sensor_id`."""
         return self._jobs.get(sensor_id, _NO_JOB)
 
     def set_job_status(self, sensor_id: str, status: JobStatus) -> None:
-        if status.round_id < self.get_job_status(sensor_id).round_id:
-            return
-        self._jobs[sensor_id] = status
+        if status.round_id >= self.get_job_status(sensor_id).round_id:
+            self._jobs[sensor_id] = status
         if status.state is not JobState.RECEIVED:
-            self._finished_jobs[sensor_id] = status
+            self._changes.finished_jobs.append((sensor_id, status))
             self._has_changes.set()
 
     def add_update(self, round_id: int, base_version: int, sensor_id: str, clipped_update: Update) -> None:
-        self._unsealed[round_id, base_version][sensor_id] = clipped_update
+        stored = StoredUpdate.pack_update(round_id, base_version, sensor_id, clipped_update)
+        self._changes.updates.append(stored)
+        hold_until_s = self._rounds.get_hold_end(round_id, sensor_id)
+        self._waiting.add_update(round_id, base_version, sensor_id, stored.blocks, hold_until_s)
         self._has_changes.set()
 
     async def deliver_batches(self, outbox: Outbox) -> None:
-        """Seal the waiting updates at most once per batch interval, and deliver them, forever."""
-        batches, self._recovered = self._recovered, []
+        """Store each update at once, seal those that are due, and deliver them, forever."""
+        batches = list(self._unanswered.values())
         async with asyncio.TaskGroup() as tasks:
-            next_seal_at_s = self._clock.get_time()
             while True:
                 for sealed in batches:
+                    self._unanswered[sealed.digest] = sealed
                     tasks.create_task(self._deliver_batch(sealed))
-                if batches:
-                    await self._clock.sleep(next_seal_at_s - self._clock.get_time())
-                await self._has_changes.wait()
-                await self._wait_for_request_slot()
-                next_seal_at_s = self._clock.get_time() + self._rounds.status.batch_interval_s
+                await self._wait_for_work()
                 batches = await self._commit_changes(outbox)
 
-    async def _wait_for_request_slot(self) -> None:
-        """Let a slow backhaul receive larger batches, while an outage still moves updates to the disk."""
-        try:
-            async with asyncio.timeout(MAX_SEAL_DELAY_S), self._request_slots:
-                return
-        except TimeoutError:
-            return
+    def _compute_seal_delay(self) -> float:
+        if not has_free_slot([len(batch.sums) for _, batch in self._unanswered.values()]):
+            return math.inf
+        due_s = max(self._waiting.get_due_time(), self._sealed_at_s + self._rounds.status.batch_interval_s)
+        return due_s - self._clock.get_time()
+
+    async def _wait_for_work(self) -> None:
+        while not self._has_changes.is_set() and (delay_s := self._compute_seal_delay()) > 0:
+            if math.isinf(delay_s):
+                await self._has_changes.wait()
+            else:
+                await wait_for_event(self._has_changes, delay_s / self._clock.time_scale)
+
+    def _request_seals(self) -> None:
+        status, self._sealed_at_s = self._rounds.status, self._clock.get_time()
+        first_open_round_id = status.round_id + (status.phase is not RoundPhase.OPEN)
+        for round_id, base_version, sensor_ids in self._waiting.take_groups():
+            # An earlier run may have sent an update that an old disk lists as unsealed.
+            if self._recovered_round_id < round_id < first_open_round_id:
+                for sensor_id in sensor_ids:
+                    self.set_job_status(sensor_id, JobStatus(round_id, JobState.LATE))
+            else:
+                precision_bits = self._rounds.get_precision(round_id)
+                request = SealRequest(round_id, base_version, sensor_ids, precision_bits, status.clip_norm)
+                self._changes.seal_requests.append(request)
 
     async def _commit_changes(self, outbox: Outbox) -> list[SealedBatch]:
+        if self._compute_seal_delay() <= 0:
+            self._request_seals()
         self._has_changes.clear()
-        unsealed, self._unsealed = self._unsealed, defaultdict(dict)
-        answered_digests, self._answered_digests = self._answered_digests, []
-        finished_jobs, self._finished_jobs = self._finished_jobs, {}
-        batches = list(_seal_updates(unsealed))
+        changes, self._changes = self._changes, OutboxChanges()
         while True:
             try:
-                await asyncio.to_thread(outbox.commit_changes, batches, answered_digests, finished_jobs)
-                return batches
+                return await asyncio.to_thread(outbox.commit_changes, changes, self._layout)
             except CorruptDatabaseError:
                 raise  # The next start replaces the file.
             except StorageError as error:
@@ -108,31 +130,31 @@ class UpdateDelivery:
     async def _deliver_batch(self, sealed: SealedBatch) -> None:
         async with self._request_slots:
             states = await self._send_batch(sealed)
-        # No await from here on: one transaction removes this batch and seals its remaining members.
-        batch = sealed.batch
-        self._answered_digests.append(sealed.digest)
-        for sensor_id, update in sealed.updates.items():
+        batch = self._unanswered.pop(sealed.digest).batch
+        self._changes.answered_digests.append(sealed.digest)
+        for sensor_id in (member.sensor_id for member in batch.members):
             if sensor_id in states:
                 self.set_job_status(sensor_id, JobStatus(batch.round_id, states[sensor_id]))
             else:
-                self.add_update(batch.round_id, batch.base_version, sensor_id, update)
+                self._waiting.add_update(batch.round_id, batch.base_version, sensor_id)
         self._has_changes.set()
 
     async def _send_batch(self, sealed: SealedBatch) -> dict[str, JobState]:
         """Return the final state of each member that has one."""
+        sensor_ids = {member.sensor_id for member in sealed.batch.members}
         try:
             reply = await self._backhaul.send_request(sealed.batch)
         except RequestRejectedError as error:
             if error.code is ErrorCode.FORBIDDEN:
                 raise
             logger.error("batch_rejected", round_id=sealed.batch.round_id, error=str(error))
-            return dict.fromkeys(sealed.updates, JobState.INVALID_UPDATE)
+            return dict.fromkeys(sensor_ids, JobState.INVALID_UPDATE)
         match reply:
             case Accepted():
-                return dict.fromkeys(sealed.updates, JobState.SAVED)
+                return dict.fromkeys(sensor_ids, JobState.SAVED)
             case Expired():
-                return dict.fromkeys(sealed.updates, JobState.EXPIRED)
-            case Refused(refusals) if any(refusal.sensor_id in sealed.updates for refusal in refusals):
+                return dict.fromkeys(sensor_ids, JobState.EXPIRED)
+            case Refused(refusals) if any(refusal.sensor_id in sensor_ids for refusal in refusals):
                 # A receipt for this very batch acknowledges an earlier attempt whose reply was lost.
                 return {
                     refusal.sensor_id: JobState.SAVED
@@ -141,10 +163,3 @@ class UpdateDelivery:
                     for refusal in refusals
                 }
         raise JoulefedError(f"the coordinator answered batch {sealed.digest.hex()} with {reply!r}")
-
-
-def _seal_updates(unsealed: Mapping[tuple[int, int], dict[str, Update]]) -> Iterable[SealedBatch]:
-    for (round_id, base_version), updates in unsealed.items():
-        items = list(updates.items())
-        for start in range(0, len(items), MAX_ITEMS_PER_REQUEST):
-            yield seal_batch(round_id, base_version, dict(items[start : start + MAX_ITEMS_PER_REQUEST]))

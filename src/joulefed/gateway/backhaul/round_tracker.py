@@ -1,5 +1,7 @@
 """A gateway's view of the newest round."""
 
+import math
+from collections.abc import Iterable
 from typing import cast
 
 from msgspec.structs import replace
@@ -7,8 +9,9 @@ from msgspec.structs import replace
 from joulefed.clock import Clock
 from joulefed.gateway.change_signal import ChangeSignal
 from joulefed.gateway.hooks import Backhaul
-from joulefed.protocol.messages import RoundChanged, RoundStatus, WatchRound
+from joulefed.protocol.messages import PROTOCOL_VERSION, RoundChanged, RoundStatus, WatchRound
 from joulefed.protocol.outcomes import RoundPhase
+from joulefed.protocol.settings import PrecisionBits
 
 _UNKNOWN_STATUS = RoundStatus(
     round_id=-1,
@@ -33,6 +36,8 @@ class RoundTracker:
         self._backhaul = backhaul
         self._clock = clock
         self._received_at_s = clock.get_time()
+        self._watched = RoundChanged(_UNKNOWN_STATUS)
+        self._hold_ends: dict[str, tuple[int, float]] = {}  # By sensor: (round_id, time).
 
     def record_status(self, status: RoundStatus) -> None:
         """Keep `status` unless a newer one arrived first."""
@@ -50,6 +55,18 @@ class RoundTracker:
         """Note that the model cache holds new blocks of `version`."""
         self.min_version = max(self.min_version, version)
         self.changes.notify_waiters()
+
+    def record_holds(self, round_id: int, sensor_ids: Iterable[str], until_s: float) -> None:
+        self._hold_ends.update(dict.fromkeys(sensor_ids, (round_id, until_s)))
+
+    def get_hold_end(self, round_id: int, sensor_id: str) -> float:
+        """Return the time until which the sensor's update may wait to be summed with others."""
+        hold_round_id, until_s = self._hold_ends.get(sensor_id, (-1, 0.0))
+        return until_s if hold_round_id == round_id else -math.inf
+
+    def get_precision(self, round_id: int) -> PrecisionBits:
+        """Return the precision of the round's batches. If it is unknown, every round accepts float32."""
+        return self._watched.precision_bits if self._watched.status.round_id == round_id else 32
 
     def get_time_to_deadline(self) -> float:
         return self._received_at_s + self.status.deadline_after_s - self._clock.get_time()
@@ -82,6 +99,9 @@ class RoundTracker:
             revision = await self._send_watch(WatchRound(self.min_version, revision))
 
     async def _send_watch(self, request: WatchRound) -> int:
-        status = cast(RoundChanged, await self._backhaul.send_request(request)).status
-        self.record_status(status)
-        return status.revision
+        request = replace(request, protocol_version=PROTOCOL_VERSION)
+        reply = cast(RoundChanged, await self._backhaul.send_request(request))
+        if reply.status.round_id >= self._watched.status.round_id:
+            self._watched = reply
+        self.record_status(reply.status)
+        return reply.status.revision

@@ -1,6 +1,8 @@
-"""Sealed batches that await a final answer, and each sensor's last final job state, in SQLite."""
+"""Updates and sealed batches that await a final answer, and each sensor's last job state, in SQLite."""
 
-from collections.abc import Mapping, Sequence
+import sqlite3
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
@@ -11,10 +13,12 @@ from blake3 import blake3
 
 from joulefed.gateway.store.database import CorruptDatabaseError, Database, rename_corrupt_files
 from joulefed.learning.aggregation import Update, build_batch
+from joulefed.learning.block_sums import round_batch
 from joulefed.learning.blocks import BLOCK_DTYPE, VALUE_DTYPE
 from joulefed.protocol.codec import compute_batch_digest, encode_message
 from joulefed.protocol.messages import Batch
 from joulefed.protocol.sensor_messages import JobState, JobStatus
+from joulefed.protocol.settings import ModelLayout, PrecisionBits
 
 _MIGRATIONS = [
     """
@@ -23,24 +27,65 @@ CREATE TABLE IF NOT EXISTS jobs (
     sensor_id TEXT PRIMARY KEY, round_id INTEGER NOT NULL, state INTEGER NOT NULL
 ) WITHOUT ROWID;
 """,
+    """
+CREATE TABLE updates (
+    round_id INTEGER NOT NULL, sensor_id TEXT NOT NULL, checksum BLOB NOT NULL, content BLOB NOT NULL,
+    UNIQUE (round_id, sensor_id)
+);
+""",
 ]
-# The batch, and each member's (blocks, delta).
-_decode_content = msgspec.msgpack.Decoder(tuple[Batch, list[tuple[bytes, bytes]]]).decode
+# The batch and, in a row of release 0.1.0, each member's (blocks, delta).
+_decode_batch = msgspec.msgpack.Decoder(tuple[Batch, list[tuple[bytes, bytes]]]).decode
 
 logger = structlog.get_logger()
 
 
+class StoredUpdate(msgspec.Struct, frozen=True, array_like=True):
+    round_id: int
+    base_version: int
+    sensor_id: str
+    weight: float
+    blocks: bytes
+    delta: bytes
+
+    @classmethod
+    def pack_update(cls, round_id: int, base_version: int, sensor_id: str, update: Update) -> "StoredUpdate":
+        blocks, delta = np.asarray(update.blocks, BLOCK_DTYPE), np.asarray(update.delta, VALUE_DTYPE)
+        return cls(round_id, base_version, sensor_id, float(update.weight), blocks.tobytes(), delta.tobytes())
+
+    def unpack_update(self) -> Update:
+        blocks = np.frombuffer(self.blocks, BLOCK_DTYPE)
+        return Update(blocks, np.frombuffer(self.delta, VALUE_DTYPE).reshape(len(blocks), -1), self.weight)
+
+
+_decode_update = msgspec.msgpack.Decoder(StoredUpdate).decode
+
+
+class SealRequest(NamedTuple):
+    """Stored updates to sum into one batch."""
+
+    round_id: int
+    base_version: int
+    sensor_ids: list[str]
+    precision_bits: PrecisionBits
+    clip_norm: float
+
+
 class SealedBatch(NamedTuple):
-    """A batch that is resent unchanged, with the single updates from which a subset can be sealed again."""
+    """A batch that is resent unchanged."""
 
     digest: bytes
     batch: Batch
-    updates: Mapping[str, Update]
 
 
-def seal_batch(round_id: int, base_version: int, updates: Mapping[str, Update]) -> SealedBatch:
-    batch = build_batch(round_id, base_version, updates)
-    return SealedBatch(compute_batch_digest(batch), batch, updates)
+@dataclass
+class OutboxChanges:
+    """One transaction. Its parts take effect in the order of the fields."""
+
+    updates: list[StoredUpdate] = field(default_factory=list)
+    answered_digests: list[bytes] = field(default_factory=list)
+    finished_jobs: list[tuple[str, JobStatus]] = field(default_factory=list)  # Their updates are deleted.
+    seal_requests: list[SealRequest] = field(default_factory=list)
 
 
 class Outbox:
@@ -59,36 +104,41 @@ class Outbox:
     def close(self) -> None:
         self._database.close()
 
-    def commit_changes(
-        self, sealed: Sequence[SealedBatch], answered_digests: Sequence[bytes], jobs: Mapping[str, JobStatus]
-    ) -> None:
-        """Atomically remove `answered_digests`, and store `sealed` and the final `jobs`. Idempotent."""
-        contents = [(batch.digest, _encode_batch(batch)) for batch in sealed]
+    def commit_changes(self, changes: OutboxChanges, layout: ModelLayout) -> list[SealedBatch]:
+        """Apply `changes` atomically and durably, and return the new batches. Idempotent."""
+        jobs = [(sensor_id, job.round_id, job.state) for sensor_id, job in changes.finished_jobs]
         with self._database.begin_transaction() as connection:
-            connection.executemany("DELETE FROM batches WHERE digest = ?", zip(answered_digests))
+            for update in changes.updates:
+                _insert_update(connection, update)
+            connection.executemany("DELETE FROM batches WHERE digest = ?", zip(changes.answered_digests))
             connection.executemany(
-                "INSERT OR REPLACE INTO batches VALUES (?, ?, ?)",
-                [(digest, blake3(content).digest(), content) for digest, content in contents],
+                "DELETE FROM updates WHERE sensor_id = ? AND round_id = ?", [job[:2] for job in jobs]
             )
             connection.executemany(
-                "INSERT OR REPLACE INTO jobs VALUES (?, ?, ?)",
-                [(sensor_id, job.round_id, job.state) for sensor_id, job in jobs.items()],
+                "INSERT INTO jobs VALUES (?, ?, ?) ON CONFLICT (sensor_id) DO UPDATE "
+                "SET round_id = excluded.round_id, state = excluded.state "
+                "WHERE excluded.round_id >= round_id",
+                jobs,
             )
+            batches = [_seal_batch(connection, request, layout) for request in changes.seal_requests]
+        return [sealed for sealed in batches if sealed is not None]
 
     def load_batches(self) -> list[SealedBatch]:
-        """Return the unanswered batches, oldest first. A batch that fails its checksum is deleted."""
+        """Return the unanswered batches, oldest first."""
         batches = []
         with self._database.begin_transaction() as connection:
-            rows = connection.execute(
-                "SELECT rowid, checksum, content FROM batches ORDER BY rowid"
-            ).fetchall()
-            for row_id, checksum, content in rows:
-                if blake3(content).digest() == checksum:
-                    batches.append(_decode_batch(content))
-                else:
-                    logger.warning("corrupt_batch_deleted", row_id=row_id)
-                    connection.execute("DELETE FROM batches WHERE rowid = ?", (row_id,))
+            for batch, arrays in map(_decode_batch, _read_intact_rows(connection, "batches")):
+                batches.append(SealedBatch(compute_batch_digest(batch), batch))
+                for member, member_arrays in zip(batch.members, arrays, strict=False):
+                    fields = (batch.round_id, batch.base_version, member.sensor_id, member.weight)
+                    _insert_update(connection, StoredUpdate(*fields, *member_arrays))
         return batches
+
+    def load_updates(self) -> list[StoredUpdate]:
+        """Return the updates that have no final answer, sealed or not, each with an empty `delta`."""
+        with self._database.begin_transaction() as connection:
+            updates = map(_decode_update, _read_intact_rows(connection, "updates"))
+            return [msgspec.structs.replace(update, delta=b"") for update in updates]
 
     def load_jobs(self) -> dict[str, JobStatus]:
         with self._database.begin_transaction() as connection:
@@ -109,19 +159,57 @@ def _open_checked_database(path: Path) -> Database:
     return database
 
 
-def _encode_batch(sealed: SealedBatch) -> bytes:
-    arrays = [
-        (np.asarray(update.blocks, BLOCK_DTYPE).tobytes(), np.asarray(update.delta, VALUE_DTYPE).tobytes())
-        for update in sealed.updates.values()
-    ]
-    return encode_message((sealed.batch, arrays))
+class _UpdateReader(Mapping[str, Update]):
+    """Reads an update on each access, so that summing many dense ones needs the memory of one."""
+
+    def __init__(self, connection: sqlite3.Connection, request: SealRequest) -> None:
+        self._connection = connection
+        self._round_id = request.round_id
+        self._sensor_ids = [sensor_id for sensor_id in request.sensor_ids if sensor_id in self]
+
+    def __getitem__(self, sensor_id: str) -> Update:
+        condition = "round_id = ? AND sensor_id = ?"
+        for content in _read_intact_rows(self._connection, "updates", condition, self._round_id, sensor_id):
+            return _decode_update(content).unpack_update()
+        raise KeyError(sensor_id)
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._sensor_ids)
+
+    def __len__(self) -> int:
+        return len(self._sensor_ids)
 
 
-def _decode_batch(content: bytes) -> SealedBatch:
-    batch, arrays = _decode_content(content)
-    updates = {}
-    for member, (encoded_blocks, encoded_delta) in zip(batch.members, arrays, strict=True):
-        blocks = np.frombuffer(encoded_blocks, BLOCK_DTYPE)
-        delta = np.frombuffer(encoded_delta, VALUE_DTYPE).reshape(len(blocks), -1)
-        updates[member.sensor_id] = Update(blocks, delta, member.weight)
-    return SealedBatch(compute_batch_digest(batch), batch, updates)
+def _seal_batch(
+    connection: sqlite3.Connection, request: SealRequest, layout: ModelLayout
+) -> SealedBatch | None:
+    if not (updates := _UpdateReader(connection, request)):
+        return None
+    batch = build_batch(request.round_id, request.base_version, updates)
+    batch = round_batch(batch, layout, request.precision_bits, request.clip_norm)
+    digest, content = compute_batch_digest(batch), encode_message((batch, []))
+    connection.execute(
+        "INSERT OR REPLACE INTO batches VALUES (?, ?, ?)", (digest, blake3(content).digest(), content)
+    )
+    return SealedBatch(digest, batch)
+
+
+def _insert_update(connection: sqlite3.Connection, update: StoredUpdate) -> None:
+    content = msgspec.msgpack.encode(update)
+    connection.execute(
+        "INSERT OR REPLACE INTO updates VALUES (?, ?, ?, ?)",
+        (update.round_id, update.sensor_id, blake3(content).digest(), content),
+    )
+
+
+def _read_intact_rows(
+    connection: sqlite3.Connection, table: str, condition: str = "TRUE", *parameters: object
+) -> Iterator[bytes]:
+    """Yield the contents that match the SQL `condition`, oldest first. Delete those that are damaged."""
+    query = f"SELECT rowid, checksum, content FROM {table} WHERE {condition} ORDER BY rowid"
+    for row_id, checksum, content in connection.execute(query, parameters):
+        if blake3(content).digest() == checksum:
+            yield content
+        else:
+            logger.warning("corrupt_row_deleted", table=table, row_id=row_id)
+            connection.execute(f"DELETE FROM {table} WHERE rowid = ?", (row_id,))

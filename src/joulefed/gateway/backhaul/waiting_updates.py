@@ -1,0 +1,50 @@
+"""When a gateway sums its waiting updates into a batch. No I/O: times are parameters."""
+
+import math
+from collections.abc import Iterator, Sequence
+
+from joulefed.protocol.messages import MAX_ITEMS_PER_REQUEST
+
+MAX_BATCHES_IN_FLIGHT = 4
+MAX_PIPELINED_BYTES = 2**16  # Behind a larger upload, a batch would only queue, and could not grow.
+# Past this many slices of distinct blocks, summing saves little, and the batch takes long to send.
+MAX_HELD_SLICE_COUNT = 8
+
+
+def has_free_slot(in_flight_bytes: Sequence[int]) -> bool:
+    """Return whether another batch may follow the unanswered ones, whose sizes are `in_flight_bytes`."""
+    return len(in_flight_bytes) < MAX_BATCHES_IN_FLIGHT and sum(in_flight_bytes) <= MAX_PIPELINED_BYTES
+
+
+class WaitingUpdates:
+    """The updates that are in no batch. They are all due as soon as one of them is."""
+
+    def __init__(self) -> None:
+        self._groups: dict[tuple[int, int], list[str]] = {}  # Sensor ids by (round_id, base_version).
+        self._blocks: set[int] = set()
+        self._due_s = math.inf
+
+    def add_update(
+        self,
+        round_id: int,
+        base_version: int,
+        sensor_id: str,
+        blocks: bytes = b"",
+        hold_until_s: float = -math.inf,
+    ) -> None:
+        self._groups.setdefault((round_id, base_version), []).append(sensor_id)
+        self._blocks.update(indexes := memoryview(blocks).cast("I"))
+        is_full = len(self._blocks) >= MAX_HELD_SLICE_COUNT * len(indexes)
+        self._due_s = -math.inf if is_full else min(self._due_s, hold_until_s)
+
+    def get_due_time(self) -> float:
+        return self._due_s
+
+    def take_groups(self) -> Iterator[tuple[int, int, list[str]]]:
+        """Remove all updates, and return the (round_id, base_version, sensor_ids) of each batch."""
+        groups, self._groups, self._blocks, self._due_s = self._groups, {}, set(), math.inf
+        return (
+            (*key, sensor_ids[start : start + MAX_ITEMS_PER_REQUEST])
+            for key, sensor_ids in groups.items()
+            for start in range(0, len(sensor_ids), MAX_ITEMS_PER_REQUEST)
+        )

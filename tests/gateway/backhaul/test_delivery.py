@@ -1,0 +1,87 @@
+from contextlib import closing
+
+import pytest
+
+from joulefed.gateway.backhaul import waiting_updates
+from joulefed.gateway.store.outbox import Outbox
+from joulefed.learning.block_sums import decode_block_sums
+from joulefed.protocol.messages import Batch
+from joulefed.protocol.outcomes import Mode, RoundPhase
+from joulefed.protocol.sensor_messages import CheckInReply, JobState, JobStatus
+from joulefed.sensor.requests import send_request
+from tests.support.gateway_farm import CHECK_IN, MODEL, create_update, wait_for_final_state
+from tests.support.waiting import wait_until
+
+
+async def run_job(farm, sensor_id, hold_s=None):
+    """Assign a job with `hold_s`, and upload an update of 0.25 with a weight of 5."""
+    farm.coordinator.assign_job(sensor_id, Mode.LOCAL)
+    channel, rounds = farm.open_channel(sensor_id), farm.gateways["gateway"]._service.rounds
+    if hold_s is not None:
+        farm.coordinator.hold_s = hold_s
+        await send_request(channel, CHECK_IN, CheckInReply)
+        await wait_until(lambda: rounds.get_hold_end(1, sensor_id) > 0)
+    await send_request(channel, create_update(0.25), JobStatus)
+    return channel
+
+
+def list_members(farm):
+    return [
+        "".join(item.sensor_id for item in batch.members) for batch in farm.coordinator.list_requests(Batch)
+    ]
+
+
+@pytest.mark.parametrize("precision_bits", [32, 8, 4])
+async def test_held_updates_leave_with_an_urgent_one_at_the_precision_of_the_round(farm, precision_bits):
+    farm.coordinator.precision_bits = precision_bits
+    await farm.start_gateway()
+    await run_job(farm, "a", hold_s=500.0)
+    await run_job(farm, "b", hold_s=500.0)
+    assert await wait_for_final_state(await run_job(farm, "c")) is JobState.SAVED
+    (batch,) = farm.coordinator.accepted_batches
+    assert (list_members(farm), batch.precision_bits) == (["abc"], precision_bits)
+    assert decode_block_sums(batch, MODEL.layout).sums == pytest.approx(3 * 5 * 0.25)
+
+
+async def test_held_update_leaves_when_its_hold_ends(farm):
+    await farm.start_gateway()
+    assert await wait_for_final_state(await run_job(farm, "a", hold_s=0.2)) is JobState.SAVED
+
+
+async def test_held_update_survives_a_crash(farm):
+    await farm.start_gateway()
+    await run_job(farm, "a", hold_s=500.0)
+    with closing(Outbox(farm.directory / "gateway")) as outbox:
+        await wait_until(outbox.load_updates)
+    await farm.stop_device()
+    assert list_members(farm) == []
+    await farm.start_gateway()
+    assert await wait_for_final_state(farm.open_channel("a")) is JobState.SAVED
+
+
+@pytest.mark.parametrize(
+    ("phase", "expected_state", "expected_members"),
+    [(RoundPhase.OPEN, JobState.SAVED, ["a", "bc"]), (RoundPhase.CLOSED, JobState.LATE, ["a"])],
+)
+async def test_updates_behind_a_large_upload_are_summed_and_not_sent_late(
+    farm, monkeypatch, phase, expected_state, expected_members
+):
+    monkeypatch.setattr(waiting_updates, "MAX_PIPELINED_BYTES", 1)
+    farm.coordinator.set_outage(Batch)
+    gateway = await farm.start_gateway()
+    await run_job(farm, "a")
+    await wait_until(lambda: list_members(farm))
+    channels = [await run_job(farm, sensor_id) for sensor_id in "bc"]
+    farm.coordinator.update_status(phase=phase)
+    await wait_until(lambda: gateway._service.rounds.status.phase is phase)
+    farm.coordinator.set_outage()
+    assert [await wait_for_final_state(channel) for channel in channels] == [expected_state] * 2
+    assert list_members(farm) == expected_members
+
+
+def test_hold_ends_when_summing_would_save_little():
+    waiting, due_times_s = waiting_updates.WaitingUpdates(), []
+    for block in [0] * 20 + list(range(1, waiting_updates.MAX_HELD_SLICE_COUNT)):
+        waiting.add_update(1, 0, f"s{len(due_times_s)}", block.to_bytes(4, "little"), hold_until_s=9.0)
+        due_times_s.append(waiting.get_due_time())
+    assert (set(due_times_s[:-1]), due_times_s[-1]) == ({9.0}, float("-inf"))

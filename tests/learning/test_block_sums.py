@@ -1,0 +1,70 @@
+import numpy as np
+import pytest
+import zstandard
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from joulefed.learning.aggregation import Update, build_batch, clip_update
+from joulefed.learning.block_sums import decode_block_sums, round_batch
+from joulefed.learning.validation import find_batch_errors
+from joulefed.protocol.settings import ModelLayout
+from tests.faults.checker.batches import decode_batch
+
+LAYOUT = ModelLayout(6, 5)
+
+
+def create_batch(seed, layout, magnitude, member_count=3):
+    random, updates = np.random.default_rng(seed), {}
+    for index in range(member_count):
+        blocks = np.unique(random.integers(layout.block_count, size=4)).astype(np.uint32)
+        delta = (magnitude * random.standard_t(3, (len(blocks), layout.block_size))).astype(np.float32)
+        updates[f"s{index}"] = clip_update(Update(blocks, delta, 10 ** random.uniform(-6, 4)), 10.0, 1000.0)
+    return build_batch(1, 0, updates)
+
+
+@settings(derandomize=True, deadline=None, max_examples=200)
+@given(
+    st.integers(0, 2**32),
+    st.builds(ModelLayout, st.sampled_from([1, 3, 2048]), st.sampled_from([1, 5, 256, 4096])),
+    st.sampled_from([0, 1e-30, 1, 1e6]),
+    st.integers(1, 4),
+    st.sampled_from([8, 4]),
+)
+def test_honest_batch_is_valid_and_has_the_documented_format(seed, layout, magnitude, member_count, bits):
+    batch = create_batch(seed, layout, magnitude, member_count)
+    rounded = round_batch(batch, layout, bits, 10.0)
+    assert find_batch_errors([rounded, batch], layout, 10.0, 1000.0) == {}
+    decoded = decode_block_sums(rounded, layout)
+    np.testing.assert_equal(tuple(decoded), decode_batch(rounded, layout))
+    np.testing.assert_equal(decoded[:2], decode_block_sums(batch, layout)[:2])
+
+
+def test_sums_below_the_clip_norm_move_by_less_than_one_level():
+    batch = create_batch(1, LAYOUT, 0.01)
+    exact, rounded = (
+        decode_block_sums(round_batch(batch, LAYOUT, bits, 10.0), LAYOUT).sums for bits in (32, 4)
+    )
+    assert exact.tobytes() == batch.sums
+    assert (np.abs(rounded - exact) < np.abs(exact).max(axis=1, keepdims=True) / 7).all()
+
+
+@pytest.mark.parametrize(
+    ("change_content", "message"),
+    [
+        (lambda _: bytes(2**24), "the frame states 16777216 bytes"),
+        (lambda _: b"", "have 0 bytes"),
+        (lambda content: content + b"\0", "expected 7"),
+        (lambda content: content[:8] + b"\6\0\0\0" + content[12:], "out of range"),
+        (lambda content: bytes(8) + content[8:], "a block's weight"),
+        (lambda content: content[:12] + np.float32(0.66).tobytes() + content[16:], "clip_norm"),
+        (lambda content: content[:12] + np.float32(3e38).tobytes() + content[16:], "clip_norm"),
+    ],
+)
+def test_rounded_batch_has_the_same_limits(change_content, message):
+    update = Update(np.zeros(1, np.uint32), np.ones((1, 5), np.float32), 1.0)
+    batch = round_batch(build_batch(1, 0, {"a": update}), LAYOUT, 4, 10.0)
+    changed = replace(batch, sums=zstandard.compress(change_content(zstandard.decompress(batch.sums))))
+    errors = find_batch_errors([batch, changed, replace(batch, blocks=b"data")], LAYOUT, 10.0, 1000.0)
+    assert errors.keys() == {1, 2}
+    assert message in errors[1]
