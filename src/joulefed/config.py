@@ -75,6 +75,7 @@ class ReplicaConfig(ClientConfig, frozen=True, kw_only=True):
     start_paused: bool = False
     listen_host: str | None = None  # Default: the advertised host.
     etcd_executable: Path | None = None  # Default: `etcd` on PATH.
+    worker_process_count: PartitionCount | None = None  # Default: one per core, at most one per partition.
     time_scale: Positive = 1.0
     failover_timeout_s: Positive = 2.0  # Real seconds, whatever `time_scale` is.
     commit_interval_s: Positive = 0.15  # Between a partition's commits; longer with many partitions.

@@ -1,4 +1,4 @@
-"""The worker process, which the supervisor starts: `python -m joulefed.coordinator CONFIG PARTITION`."""
+"""A worker process, which the supervisor starts: `python -m joulefed.coordinator CONFIG PARTITION...`."""
 
 import argparse
 import asyncio
@@ -6,14 +6,17 @@ import gc
 import os
 import sys
 import threading
+from collections.abc import Sequence
 from pathlib import Path
 
+import structlog
 import uvloop
 from msgspec.structs import replace
 
 from joulefed.config import ReplicaConfig, load_config
 from joulefed.coordinator.api.server import Server
 from joulefed.coordinator.worker.bootstrap import load_first_snapshot
+from joulefed.coordinator.worker.busy_heartbeats import start_busy_heartbeats
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import JoulefedError
@@ -28,18 +31,31 @@ from joulefed.tls import create_client_context
 GC_ALLOCATION_THRESHOLD = 20_000
 
 
-async def run_worker(config: ReplicaConfig, partition: int, is_vouched: bool) -> None:
+async def run_workers(config: ReplicaConfig, partitions: Sequence[int], is_vouched: bool) -> None:
+    """Run one worker for each of the ascending `partitions`. They share a view of the metadata store."""
     async with create_session(create_client_context(config.tls)) as session:
-        blobs = ReplicatedBlobStore(config, partition, session)
-        server = Server()
-        await server.start_listening(config, partition, blobs.get_routes())
-        await blobs.catch_up(require_all_peers=not is_vouched)
-        store = open_metadata_store(config)
-        snapshot = await load_first_snapshot(config, partition, store, blobs)
-        worker = Worker(config, partition, ViewTracker(store, snapshot, config.time_scale), blobs, session)
-        await asyncio.gather(
-            server.serve_clients(worker), worker.run_partition(), worker.run_retention(), blobs.run_repair()
-        )
+        blobs = {partition: ReplicatedBlobStore(config, partition, session) for partition in partitions}
+        servers = {partition: Server() for partition in partitions}
+        for partition, server in servers.items():
+            await server.start_listening(config, partition, blobs[partition].get_routes())
+        await asyncio.gather(*(store.catch_up(require_all_peers=not is_vouched) for store in blobs.values()))
+        metadata = open_metadata_store(config)
+        snapshot = await load_first_snapshot(config, partitions[0], metadata, blobs[partitions[0]])
+        tracker = ViewTracker(metadata, snapshot, config.time_scale)
+        workers = [Worker(config, partition, tracker, blobs[partition], session) for partition in partitions]
+        if config.peers:
+            start_busy_heartbeats(config, workers)
+        await asyncio.gather(*(_run_worker(worker, servers[worker.index]) for worker in workers))
+
+
+async def _run_worker(worker: Worker, server: Server) -> None:
+    structlog.contextvars.bind_contextvars(partition=worker.index)
+    await asyncio.gather(
+        server.serve_clients(worker),
+        worker.run_partition(),
+        worker.run_retention(),
+        worker.blobs.run_repair(),
+    )
 
 
 def load_replica_config(path: Path) -> ReplicaConfig:
@@ -61,7 +77,7 @@ def exit_with_supervisor() -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("config", type=Path)
-    parser.add_argument("partition", type=int)
+    parser.add_argument("partitions", type=int, nargs="+")
     parser.add_argument("--vouched", action="store_true", help="catch up without the unreachable replicas")
     arguments = parser.parse_args()
     threading.Thread(target=exit_with_supervisor, daemon=True).start()
@@ -70,8 +86,8 @@ def main() -> None:
     gc.set_threshold(GC_ALLOCATION_THRESHOLD)
     try:
         config = load_replica_config(arguments.config)
-        configure_logging(replica=config.name, partition=arguments.partition)
-        uvloop.run(run_worker(config, arguments.partition, arguments.vouched))
+        configure_logging(replica=config.name)
+        uvloop.run(run_workers(config, sorted(arguments.partitions), arguments.vouched))
     except JoulefedError as error:
         sys.exit(f"error: {error}")
     except KeyboardInterrupt:

@@ -1,7 +1,5 @@
 """The HTTP endpoints through which replicas store, read and list each other's blobs."""
 
-import math
-import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Annotated
 
@@ -32,7 +30,6 @@ def compute_listing_digest(file_names: Sequence[str]) -> str:
 class PeerApi:
     def __init__(self, local: LocalReplica) -> None:
         self._local = local
-        self.received_at_s = -math.inf  # The monotonic time of the last write from a peer.
 
     def get_routes(self) -> list[web.RouteDef]:
         blob_path = BLOBS_PATH + "/{partition:[0-9]{1,4}}/{round_id:[0-9]{1,16}}/{file_name}"
@@ -59,7 +56,6 @@ class PeerApi:
         if offset != len(data) or hasher.hexdigest() != ref.digest:
             raise web.HTTPBadRequest(text=f"the body does not match digest={ref.digest}")
         await self._local.write_blob(ref, data)
-        self.received_at_s = time.monotonic()
         return b""
 
     async def _read_blob(self, request: web.Request) -> bytes:

@@ -76,10 +76,6 @@ class ReplicatedBlobStore:
         """Return the peer endpoints. The caller must restrict them to replica certificates."""
         return self._peer_api.get_routes()
 
-    def get_last_receive_time(self) -> float:
-        """Return the monotonic time at which a peer last stored a blob here."""
-        return self._peer_api.received_at_s
-
     async def catch_up(self, require_all_peers: bool) -> None:
         """Retry until this replica holds the newest rounds' blobs and all that have one copy elsewhere."""
         await self._repairer.catch_up(require_all_peers)

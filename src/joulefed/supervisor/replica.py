@@ -25,7 +25,7 @@ async def run_supervisor(config: ReplicaConfig, config_path: Path, stop_on_stdin
     stop_requested = _create_stop_event(stop_on_stdin_close)
     ssl_context = create_server_context(config.tls)
     with lock_data_directory(config.data_directory) as lock_descriptor:
-        workers = WorkerGroup(config_path, config.partition_count, lock_descriptor)
+        workers = WorkerGroup(config, config_path, lock_descriptor)
         driver = (
             EtcdGateDriver(config, config_path, workers, EtcdMember(config, lock_descriptor))
             if config.peers

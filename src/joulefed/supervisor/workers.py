@@ -1,4 +1,4 @@
-"""The worker processes of a replica, one per partition."""
+"""The worker processes of a replica, one per core."""
 
 import asyncio
 import os
@@ -7,6 +7,8 @@ from pathlib import Path
 
 import structlog
 
+from joulefed.config import ReplicaConfig
+from joulefed.protocol.codec import rank_replicas
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.supervisor.processes import set_parent_death_signal, stop_process
 from joulefed.supervisor.start_gate.gate import Signal
@@ -21,18 +23,32 @@ ALLOCATOR_SETTINGS = {
 logger = structlog.get_logger()
 
 
+def assign_partitions(config: ReplicaConfig) -> list[list[int]]:
+    """Return each process's partitions, balanced with all replicas up and after either peer has failed."""
+    core_count = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+    process_count = min(config.worker_process_count or core_count, config.partition_count)
+    names = [replica.name for replica in config.replicas]
+
+    def get_succession(partition: int) -> tuple[int, str]:
+        ranking = rank_replicas(names, partition)
+        return ranking.index(config.name), ranking[0]
+
+    partitions = sorted(range(config.partition_count), key=get_succession)
+    return [sorted(partitions[start::process_count]) for start in range(process_count)]
+
+
 class WorkerGroup:
-    def __init__(self, config_path: Path, partition_count: int, lock_descriptor: int) -> None:
+    def __init__(self, config: ReplicaConfig, config_path: Path, lock_descriptor: int) -> None:
         self._command = [sys.executable, "-m", "joulefed.coordinator", str(config_path)]
-        self._partition_count = partition_count
+        self._assignment = assign_partitions(config)
         self._lock_descriptor = lock_descriptor
         self._processes: list[asyncio.subprocess.Process] = []
 
     async def start(self, is_vouched: bool) -> None:
-        for partition in range(self._partition_count):
+        for partitions in self._assignment:
             process = await asyncio.create_subprocess_exec(
                 *self._command,
-                str(partition),
+                *map(str, partitions),
                 *(["--vouched"] if is_vouched else []),
                 env={**ALLOCATOR_SETTINGS, **os.environ},
                 stdin=asyncio.subprocess.PIPE,  # A worker exits when this pipe closes.

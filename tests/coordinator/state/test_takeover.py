@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from joulefed.coordinator.log.records import Head
-from joulefed.coordinator.state.takeover import REBALANCE_DELAY_S, TakeoverPolicy
+from joulefed.coordinator.state.takeover import FETCH_PERIOD_S, TakeoverPolicy
 from joulefed.coordinator.worker.cluster_clock import ClusterClock
 from joulefed.protocol.codec import rank_replicas
 from tests.support.memory_log import MemoryLog
@@ -13,8 +13,12 @@ from tests.support.memory_log import MemoryLog
 NAMES = ["a", "b", "c"]
 
 
-def build_view(owner, revision):
-    return replace(MemoryLog().view, heads=[Head(owner=owner)], revisions={"partition/0": revision})
+def build_view(owner, revision, busy_revision=0):
+    return replace(
+        MemoryLog().view,
+        heads=[Head(owner=owner)],
+        revisions={"partition/0": revision, "busy/0": busy_revision},
+    )
 
 
 def test_partitions_of_a_failed_replica_split_evenly():
@@ -29,6 +33,12 @@ def test_standbys_take_over_an_unchanged_head_in_rank_order():
     assert policies[0].schedule_takeover(build_view("a", 2), 11.5) == 13.5
 
 
+def test_busy_owner_keeps_its_partition_until_it_appears_to_hang():
+    policy = TakeoverPolicy("b", NAMES, 0, 2.0)
+    due_s = [policy.schedule_takeover(build_view("a", 1, time_s), time_s) for time_s in range(12)]
+    assert due_s == [2, 3, 4, 5, 6, 7, 8, 9, 10, 10, 10, 10]
+
+
 def test_owner_gets_a_grace_period_after_a_store_outage():
     policy = TakeoverPolicy("b", NAMES, 0, 2.0)
     policy.schedule_takeover(build_view("a", 1), 10.0)
@@ -36,10 +46,10 @@ def test_owner_gets_a_grace_period_after_a_store_outage():
     assert policy.schedule_takeover(build_view("a", 1), 30.0) > 30.0
 
 
-def test_returning_replica_reclaims_its_partition_from_a_live_owner():
+def test_returning_replica_reclaims_its_partition_after_the_model_fetches():
     policy = TakeoverPolicy("a", NAMES, 0, 2.0)
-    due_s = [policy.schedule_takeover(build_view("b", time_s), time_s) for time_s in range(10)]
-    assert next(time_s for time_s in range(10) if due_s[time_s] <= time_s) == REBALANCE_DELAY_S
+    due_s = [policy.schedule_takeover(build_view("b", time_s), time_s) for time_s in range(20)]
+    assert next(time_s for time_s in range(20) if due_s[time_s] <= time_s) == FETCH_PERIOD_S
 
 
 @pytest.mark.parametrize(

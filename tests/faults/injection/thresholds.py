@@ -1,14 +1,11 @@
-"""Hooks that make a small fleet reach staging, compression and read coalescing, and count their uses."""
+"""Hooks that make a small fleet reach staging and compression, and count their uses."""
 
 import contextlib
 import os
-import time
 from pathlib import Path
-from types import SimpleNamespace
 
 from joulefed.coordinator.log import formats, staging
 from joulefed.coordinator.log.writer import LogWriter
-from joulefed.coordinator.worker import owner
 from joulefed.storage.refs import BlobKind
 from joulefed.storage.replication import ReplicatedBlobStore
 from tests.faults.injection.patching import replace_attribute, wrap_method
@@ -17,9 +14,6 @@ from tests.faults.injection.patching import replace_attribute, wrap_method
 def lower_thresholds(max_inline_sums_bytes: int) -> None:
     replace_attribute(staging, "MAX_INLINE_SUMS_BYTES", max_inline_sums_bytes)
     replace_attribute(formats, "MIN_COMPRESSED_REPORT_COUNT", 2)
-    replace_attribute(owner, "MIN_COALESCED_REQUEST_COUNT", 2)
-    # Offsets the owner's fixed margin of 100 updates: at quorum=100, coalescing ends after 80 updates.
-    replace_attribute(owner, "NEAR_QUORUM_FRACTION", 1.8)
 
 
 def install_counters(log_path: Path) -> None:
@@ -58,9 +52,3 @@ def install_counters(log_path: Path) -> None:
         if ref.kind is BlobKind.BATCH and not os.access(store._local._store.get_path(ref), os.F_OK):
             increment_counter("batch_blobs.read_without_local_copy")
         return await original(store, ref)
-
-    def sleep_and_count(duration_s: float) -> None:
-        increment_counter("reads.coalesced")
-        time.sleep(duration_s)
-
-    replace_attribute(owner, "time", SimpleNamespace(**vars(time) | {"sleep": sleep_and_count}))

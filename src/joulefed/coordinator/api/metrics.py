@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from prometheus_client import REGISTRY, Counter, Gauge, Histogram, generate_latest
+from prometheus_client import REGISTRY, CollectorRegistry, Counter, Gauge, Histogram, generate_latest
 from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
@@ -14,39 +14,57 @@ from joulefed.protocol.operator import ClusterStatus, FarmStatus, RoundSummary
 from joulefed.protocol.outcomes import ErrorCode, RefusalReason, RetryCause
 from joulefed.protocol.quality import Quality
 
-COMMIT_DURATION = Histogram("joulefed_commit_duration_seconds", "Duration of a group commit.")
-QUEUED_ITEMS = Gauge("joulefed_queued_items", "Check-ins and updates that wait for a commit.")
-TAKEOVERS = Counter("joulefed_takeovers", "Times that this worker has claimed its partition.")
-
-
-def _create_counter(name: str, documentation: str, label: str, values: Iterable[str]) -> Counter:
-    """Return a counter that exports 0 for each of `values`: `increase` misses a series' first sample."""
-    counter = Counter(name, documentation, [label])
-    for value in values:
-        counter.labels(value)
-    return counter
-
-
-_REFUSALS = _create_counter("joulefed_refused_updates", "Refused updates.", "reason", RefusalReason)
-_REJECTIONS = _create_counter("joulefed_rejected_requests", "Invalid gateway requests.", "code", ErrorCode)
-_RETRIES = _create_counter(
-    "joulefed_retried_requests", "Gateway requests that were told to retry.", "cause", RetryCause
-)
-
 MAX_SERIES_COUNT = 20  # Per metric that names farms or gateways.
 
 # Name without the prefix, help text, and either a value or the labels of each series whose value is 1.
 Sample = tuple[str, str, float | list[dict[str, str]]]
 
 
-def count_failure(reply: Retry | Rejected | Refused) -> None:
-    if isinstance(reply, Retry):
-        _RETRIES.labels(reply.cause).inc()
-    elif isinstance(reply, Rejected):
-        _REJECTIONS.labels(reply.code).inc()
-    else:
-        for refusal in reply.refusals:
-            _REFUSALS.labels(refusal.reason).inc()
+class WorkerMetrics:
+    """The counters of one partition. The workers of a process are scraped separately."""
+
+    def __init__(self) -> None:
+        self._registry = registry = CollectorRegistry()
+        self.commit_duration = Histogram(
+            "joulefed_commit_duration_seconds", "Duration of a group commit.", registry=registry
+        )
+        self.queued_items = Gauge(
+            "joulefed_queued_items", "Check-ins and updates that wait for a commit.", registry=registry
+        )
+        self.takeovers = Counter(
+            "joulefed_takeovers", "Times that this worker has claimed its partition.", registry=registry
+        )
+        self.forwarded_requests = Counter(
+            "joulefed_forwarded_requests", "Gateway requests passed to the owner.", registry=registry
+        )
+        self._refusals = self._create_counter(
+            "joulefed_refused_updates", "Refused updates.", "reason", RefusalReason
+        )
+        self._rejections = self._create_counter(
+            "joulefed_rejected_requests", "Invalid gateway requests.", "code", ErrorCode
+        )
+        self._retries = self._create_counter(
+            "joulefed_retried_requests", "Gateway requests that were told to retry.", "cause", RetryCause
+        )
+
+    def count_failure(self, reply: Retry | Rejected | Refused) -> None:
+        if isinstance(reply, Retry):
+            self._retries.labels(reply.cause).inc()
+        elif isinstance(reply, Rejected):
+            self._rejections.labels(reply.code).inc()
+        else:
+            for refusal in reply.refusals:
+                self._refusals.labels(refusal.reason).inc()
+
+    def render_metrics(self, samples: Sequence[Sample]) -> bytes:
+        return b"".join(map(generate_latest, (REGISTRY, self._registry, _Gauges(samples))))
+
+    def _create_counter(self, name: str, documentation: str, label: str, values: Iterable[str]) -> Counter:
+        """Return a counter that exports 0 for each of `values`: `increase` misses a series' first sample."""
+        counter = Counter(name, documentation, [label], registry=self._registry)
+        for value in values:
+            counter.labels(value)
+        return counter
 
 
 def sample_worker(
@@ -135,7 +153,3 @@ class _Gauges(Collector):
             else:
                 family.add_metric([], value)
             yield family
-
-
-def render_metrics(samples: Sequence[Sample]) -> bytes:
-    return generate_latest(REGISTRY) + generate_latest(_Gauges(samples))

@@ -2,6 +2,8 @@
 
 import asyncio
 import time
+from collections.abc import Callable
+from contextlib import suppress
 
 import aiohttp
 import structlog
@@ -9,7 +11,7 @@ from msgspec.structs import astuple, replace
 
 from joulefed.client.calls import call_endpoint
 from joulefed.config import ReplicaConfig
-from joulefed.coordinator.api.metrics import TAKEOVERS
+from joulefed.coordinator.api.metrics import WorkerMetrics
 from joulefed.coordinator.log.records import View, get_head_key
 from joulefed.coordinator.log.replay import replay_log
 from joulefed.coordinator.log.writer import HEARTBEATS_PER_TIMEOUT, LogWriter, OwnershipLostError
@@ -18,17 +20,17 @@ from joulefed.coordinator.state.takeover import TakeoverPolicy
 from joulefed.coordinator.worker.leader import Leader
 from joulefed.coordinator.worker.owner import PartitionOwner
 from joulefed.coordinator.worker.quality_monitor import QualityMonitor
-from joulefed.coordinator.worker.views import ViewTracker
+from joulefed.coordinator.worker.views import MetadataUnavailableError, ViewTracker
 from joulefed.errors import UnavailableError
 from joulefed.learning.aggregation import Accumulator
 from joulefed.protocol.endpoints import PARTITION_FIGURES, PARTITION_SUMS, Endpoint, ParametersT, ResultT
 from joulefed.protocol.operator import BlobQuery, Parameters
+from joulefed.runtime.tasks import wait_for_first
+from joulefed.runtime.timeouts import wait_for_event
 from joulefed.storage.refs import LOG_KINDS, BlobKind, BlobRef
 from joulefed.storage.replication import ReplicatedBlobStore
 
 RETRY_INTERVAL_S = 0.1
-PRELOAD_FRACTION = 0.4  # Of the failover timeout: how long before a takeover the replay starts.
-MAX_VIEW_AGE_FRACTION = 0.8  # Of the failover timeout.
 CLAIM_ATTEMPT_COUNT = 5
 SUMS_TIMEOUT_S = 2.0
 
@@ -49,16 +51,19 @@ class Worker:
         self.tracker = tracker
         self.blobs = blobs
         self.owner: PartitionOwner | None = None
+        self.metrics = WorkerMetrics()
+        self.on_takeover: Callable[[], None] = lambda: None
         self._session = session
         self._partition: Partition | None = None
         replica_names = [replica.name for replica in config.replicas]
-        self._takeover = TakeoverPolicy(config.name, replica_names, index, config.failover_timeout_s)
+        self._takeover = TakeoverPolicy(
+            config.name, replica_names, index, config.failover_timeout_s, config.time_scale
+        )
 
     async def run_partition(self) -> None:
         while True:
             try:
-                # Python 3.11 leaves a cancellation request on the task of a TaskGroup that fails.
-                await asyncio.create_task(self._own_partition(await self._wait_for_takeover()))
+                await self._own_partition(await self._wait_for_takeover())
             except* OwnershipLostError:
                 logger.info("ownership_lost", owner=self.tracker.view.heads[self.index].owner)
             except* UnavailableError as group:
@@ -116,32 +121,30 @@ class Worker:
         return Accumulator.from_bytes(data, view.control.model.layout)
 
     async def _wait_for_takeover(self) -> LogWriter:
-        timeout_s = self.config.failover_timeout_s
         while True:
-            view = await self.tracker.read_view()
-            due_s = self._takeover.schedule_takeover(view, time.monotonic())
-            if due_s <= time.monotonic():
-                if log := await self._claim_head(view):
-                    return log
-            elif due_s <= time.monotonic() + PRELOAD_FRACTION * timeout_s:
-                await self._replay_to_head(view)
-            else:
-                self._partition = None
-            await self._wait_for_next_read(due_s)
+            followers = [self._follow_log()] if self._takeover.is_warm_standby else []
+            await wait_for_first(self._watch_owner(), *followers)
+            if log := await self._claim_head(self.tracker.view):
+                return log
 
-    async def _wait_for_next_read(self, takeover_due_s: float) -> None:
-        """Wait one heartbeat interval, or longer while arriving segments show that the owner is alive."""
-        timeout_s, started_at_s = self.config.failover_timeout_s, time.monotonic()
-        latest_s = min(
-            max(takeover_due_s, started_at_s + 0.01), started_at_s + MAX_VIEW_AGE_FRACTION * timeout_s
-        )
-        while True:
-            read_at_s = (
-                max(started_at_s, self.blobs.get_last_receive_time()) + timeout_s / HEARTBEATS_PER_TIMEOUT
+    async def _watch_owner(self) -> None:
+        """Return when a takeover is due. That takes a fresh read: this process may have stalled."""
+        tracker, interval_s = self.tracker, self.config.failover_timeout_s / HEARTBEATS_PER_TIMEOUT
+        view = await tracker.read_view()
+        while (due_s := self._takeover.schedule_takeover(view, time.monotonic())) >= tracker.current_at_s:
+            await wait_for_event(
+                tracker.view_changed, min(due_s, tracker.current_at_s + interval_s) - time.monotonic()
             )
-            if (delay_s := min(read_at_s, latest_s) - time.monotonic()) <= 0:
-                return
-            await asyncio.sleep(max(delay_s, 0.001))
+            time_s = time.monotonic()
+            view = await tracker.read_view(due_s if due_s <= time_s else time_s - interval_s)
+
+    async def _follow_log(self) -> None:
+        """Apply each committed segment, so that a takeover has little to replay."""
+        while True:
+            changed = self.tracker.view_changed
+            with suppress(UnavailableError):
+                await self._replay_to_head(self.tracker.view)
+            await changed.wait()
 
     async def _claim_head(self, view: View) -> LogWriter | None:
         """Replay first and swap last, so that the head is never held by a worker that cannot serve."""
@@ -149,16 +152,37 @@ class Worker:
         # A worker that reaches the metadata store but no majority of disks must leave the head to others.
         await self.blobs.write_to_majority(BlobKind.SEGMENT, position.round_id, b"")
         await self._replay_to_head(view)
-        key = get_head_key(self.index)
         for _ in range(CLAIM_ATTEMPT_COUNT):
             view = self.tracker.view
             if self._takeover.schedule_takeover(view, time.monotonic()) > time.monotonic():
                 break
-            head = replace(view.heads[self.index], owner=self.config.name)
-            if claimed := await self.tracker.swap_values(view.select_revisions(key), {key: head}):
-                partition = await self._replay_to_head(claimed)
-                return LogWriter(self.config, self.tracker, self.blobs, partition, claimed.revisions[key])
+            if log := await self._swap_owner(view):
+                return log
         return None
+
+    async def _swap_owner(self, view: View) -> LogWriter | None:
+        """Name this replica in the head of `view`. Every earlier swap has then either landed or failed."""
+        key, head = get_head_key(self.index), replace(view.heads[self.index], owner=self.config.name)
+        claimed = await self.tracker.swap_values(view.select_revisions(key), {key: head})
+        if claimed is None:
+            return None
+        partition = await self._replay_to_head(claimed)
+        return LogWriter(self.config, self.tracker, self.blobs, partition, claimed.revisions[key])
+
+    async def _reopen_log(self) -> LogWriter:
+        """Settle a swap of unknown outcome, unless the metadata store fails for the failover timeout."""
+        deadline_s = time.monotonic() + self.config.failover_timeout_s
+        while True:
+            try:
+                view = await self.tracker.read_view()
+                if view.heads[self.index].owner != self.config.name:
+                    raise OwnershipLostError
+                if log := await self._swap_owner(view):
+                    return log
+            except MetadataUnavailableError:
+                if time.monotonic() > deadline_s:
+                    raise
+            await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _replay_to_head(self, view: View) -> Partition:
         partition = self._partition or Partition(self.index, view.control.model.layout)
@@ -169,18 +193,28 @@ class Worker:
 
     async def _own_partition(self, log: LogWriter) -> None:
         logger.info("ownership_acquired", sequence=log.partition.position.sequence)
-        TAKEOVERS.inc()
-        self.owner = owner = PartitionOwner(self.config, self.tracker, self.blobs.read_blob, log)
+        self.metrics.takeovers.inc()
+        self.owner = owner = PartitionOwner(
+            self.config, self.tracker, self.blobs.read_blob, log, self.metrics
+        )
         try:
-            async with asyncio.TaskGroup() as group:
-                group.create_task(owner.run_commits())
-                group.create_task(owner.forward_status_changes())
-                if self.index == 0:
-                    monitor = QualityMonitor(self.tracker, self._fetch_figures)
-                    group.create_task(monitor.follow_rounds())
-                    group.create_task(
-                        Leader(self.tracker, self.blobs, self._fetch_sums, monitor).run_rounds()
-                    )
+            self.on_takeover()
+            while True:
+                try:
+                    # Python 3.11 leaves a cancellation request on the task of a TaskGroup that fails.
+                    await asyncio.create_task(self._run_owner(owner))
+                except* MetadataUnavailableError as group:
+                    logger.warning("commits_interrupted", cause=str(group.exceptions[0]))
+                owner.log = await self._reopen_log()
         finally:
             self.owner = None
             owner.release_requests()
+
+    async def _run_owner(self, owner: PartitionOwner) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(owner.run_commits())
+            group.create_task(owner.follow_view())
+            if self.index == 0:
+                monitor = QualityMonitor(self.tracker, self._fetch_figures)
+                group.create_task(monitor.follow_rounds())
+                group.create_task(Leader(self.tracker, self.blobs, self._fetch_sums, monitor).run_rounds())

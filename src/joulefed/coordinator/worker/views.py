@@ -1,4 +1,4 @@
-"""A worker's newest view of the metadata store."""
+"""A worker process's newest view of the metadata store."""
 
 import asyncio
 import math
@@ -9,6 +9,8 @@ from msgspec.structs import replace
 
 from joulefed.coordinator.log.records import ROUND_KEY, RoundEntry, Stored, View, encode_stored, parse_view
 from joulefed.coordinator.worker.cluster_clock import ClusterClock
+from joulefed.coordinator.worker.transactions import SwapBatcher
+from joulefed.errors import UnavailableError
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.storage.metadata import MetadataStore, Snapshot
 
@@ -17,11 +19,17 @@ MAX_READ_INTERVAL_S = 0.3  # An owner that waits for a read sends no heartbeat.
 READ_INTERVAL_FACTOR = 4  # Of the last read's duration, so that reads leave a busy machine CPU for commits.
 
 
+class MetadataUnavailableError(UnavailableError):
+    """The metadata store failed, as it does for every replica during an election."""
+
+
 class ViewTracker:
-    """Every read and swap of the worker goes through this object, and refreshes `view`."""
+    """Every read and swap of the process's partitions goes through this object, and refreshes `view`."""
 
     def __init__(self, store: MetadataStore, snapshot: Snapshot, time_scale: float) -> None:
         self._store = store
+        self.created_at_s = time.monotonic()
+        self._batcher = SwapBatcher(store, self._record_snapshot)
         self._tasks = BackgroundTasks()
         self._read: asyncio.Task[None] | None = None
         self._read_interval_s = MIN_READ_INTERVAL_S
@@ -44,16 +52,19 @@ class ViewTracker:
         while self.current_at_s <= since_s:
             if self._read is None or self._read.done():
                 self._read = self._tasks.start_task(self._read_snapshot())
-            await asyncio.shield(self._read)
+            try:
+                await asyncio.shield(self._read)
+            except UnavailableError as error:
+                raise MetadataUnavailableError(str(error)) from error
         return self.view
 
     async def swap_values(self, expected: Mapping[str, int], values: Mapping[str, Stored]) -> View | None:
         """Return the view right after the swap, or None if a revision differs from `expected`."""
         encoded = {key: encode_stored(self._add_timestamps(value)) for key, value in values.items()}
-        started_at_s = time.monotonic()
-        result = await self._store.compare_and_swap(expected, encoded)
-        view = self._record_snapshot(result.snapshot, started_at_s)
-        return view if result.succeeded else None
+        try:
+            return await self._batcher.swap_values(expected, encoded)
+        except UnavailableError as error:
+            raise MetadataUnavailableError(str(error)) from error
 
     def _add_timestamps(self, value: Stored) -> Stored:
         if isinstance(value, RoundEntry):

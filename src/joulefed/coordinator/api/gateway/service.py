@@ -11,7 +11,6 @@ import structlog
 
 from joulefed.coordinator.api.gateway.fetches import FetchService
 from joulefed.coordinator.api.gateway.replies import ReplyCallback, ServiceReply
-from joulefed.coordinator.api.metrics import count_failure
 from joulefed.coordinator.log.blob_cache import BlobCache
 from joulefed.coordinator.log.formats import BlobReader, RoundReceipts
 from joulefed.coordinator.log.records import View, decode_stored
@@ -83,7 +82,8 @@ class GatewayService:
     def _finish_request(self, sender: Identity, send_reply: ReplyCallback, reply: ServiceReply) -> None:
         self._request_counts[sender.serial] -= 1
         if isinstance(reply, _FAILURE_TYPES):
-            _record_failure(sender, reply)
+            self._worker.metrics.count_failure(reply)
+            _log_invalid_update(sender, reply)
         send_reply(reply)
 
     def _route_request(self, sender: Identity, request: Request, send_reply: ReplyCallback) -> None:
@@ -164,8 +164,7 @@ def require_version(view: View, min_version: int) -> View:
     return view
 
 
-def _record_failure(sender: Identity, reply: Retry | Rejected | Refused) -> None:
-    count_failure(reply)
+def _log_invalid_update(sender: Identity, reply: Retry | Rejected | Refused) -> None:
     refusals = reply.refusals if isinstance(reply, Refused) else ()
     if refusals and any(refusal.reason is RefusalReason.INVALID_UPDATE for refusal in refusals):
         structlog.get_logger().warning("invalid_update", farm_id=sender.farm_id, gateway_id=sender.name)

@@ -57,7 +57,7 @@ class Queries:
             samples += metrics.sample_quality(
                 await self._find_quality(record), view.control.quarantined_farm_ids
             )
-        return metrics.render_metrics(samples)
+        return worker.metrics.render_metrics(samples)
 
     async def _find_quality(self, newest: RoundRecord) -> Quality:
         """Look past the rounds that have none, such as a rollback, so that an alert does not resolve."""
