@@ -22,6 +22,7 @@ class Backhaul:
         self._byte_s = 8 / world.gateways.backhaul_bps
         self.latency_s: Floats = world.gateways.backhaul_rtt_s / 2
         gateway_count, scenario = len(self.latency_s), world.scenario
+        self.acknowledgement_delay_s = scenario.coordinator.commit_s + self.latency_s
         self.decision_latency_s = np.full(gateway_count, INITIAL_LATENCY_S)  # Each gateway's own estimate.
         self.model_ready_s: Floats = np.zeros(gateway_count)  # When each holds the newest version.
         self._uplink_free_s = np.zeros(gateway_count)
@@ -29,24 +30,17 @@ class Backhaul:
         bits = scenario.round.precision_bits
         self._block_bytes = scenario.model.block_size * bits / 8 + BLOCK_SCALE_BYTES * (bits < 32)
 
-    def send_check_ins(self, gateways: Indexes, now_s: float) -> Floats:
-        """Return when check-ins reach the coordinator if `gateways`, one per check-in, send them now."""
-        return self._send_messages(
-            self._uplink_free_s, gateways, CHECK_IN_BYTES * _count_equal(gateways), now_s
-        )
+    def send_requests(self, gateways: Indexes, byte_counts: Floats, now_s: float) -> Floats:
+        """Return when a request of each distinct gateway, sent at `now_s`, reaches the coordinator."""
+        return self._send_messages(self._uplink_free_s, gateways, byte_counts, now_s)
 
-    def send_lost_jobs(self, gateways: Indexes, now_s: float) -> Floats:
-        return self._send_messages(
-            self._uplink_free_s, gateways, LOST_JOB_BYTES * _count_equal(gateways), now_s
-        )
+    def send_items(self, gateways: Indexes, item_bytes: int, now_s: float) -> Floats:
+        """Return when items reach the coordinator if `gateways`, one per item, send them at `now_s`."""
+        return self.send_requests(gateways, item_bytes * _count_equal(gateways), now_s)
 
-    def send_batches(self, gateways: Indexes, now_s: float) -> Floats:
-        """Return when updates reach the coordinator if `gateways`, one per update, seal them at `now_s`."""
-        member_counts = _count_equal(gateways)
-        byte_counts = (self._block_bytes + BLOCK_HEADER_BYTES) * self._count_blocks(member_counts)
-        return self._send_messages(
-            self._uplink_free_s, gateways, byte_counts + MEMBER_BYTES * member_counts, now_s
-        )
+    def count_batch_bytes(self, member_counts: Indexes) -> Floats:
+        block_bytes = self._block_bytes + BLOCK_HEADER_BYTES
+        return block_bytes * self.count_blocks(member_counts) + MEMBER_BYTES * member_counts
 
     def send_decisions(self, gateways: Indexes, committed_s: Floats) -> Floats:
         """Return when the decisions that are committed at `committed_s` reach `gateways`."""
@@ -65,7 +59,7 @@ class Backhaul:
         A gateway that is behind fetches the step after the earlier ones, or a full copy if that is faster.
         """
         world = self._world
-        block_counts = self._count_blocks(world.farms.sensor_count[world.gateways.farm].astype(np.float64))
+        block_counts = self.count_blocks(world.farms.sensor_count[world.gateways.farm])
         gateways = np.arange(len(block_counts))
         requested_s = np.maximum(published_s + 2 * self.latency_s, self._downlink_free_s)
         step_s = self._send_messages(
@@ -74,7 +68,7 @@ class Backhaul:
         copy_s = self._send_messages(requested_s, gateways, world.scenario.block_bytes * block_counts, 0.0)
         self.model_ready_s[:] = np.minimum(step_s, copy_s)
 
-    def _count_blocks(self, slice_counts: Floats) -> Floats:
+    def count_blocks(self, slice_counts: Indexes) -> Floats:
         """Return the expected number of distinct blocks in so many slices."""
         scenario = self._world.scenario
         pool_size = scenario.model.layout.block_count - 1

@@ -8,7 +8,7 @@ import numpy as np
 from joulefed.planner.types import REPORT_DTYPE, Floats, Indexes, Records, Reports
 from joulefed.protocol.outcomes import Mode
 from joulefed.protocol.sensor_timing import choose_poll_time, update_latency
-from joulefed.simulation.virtual.backhaul import Backhaul
+from joulefed.simulation.virtual.backhaul import CHECK_IN_BYTES, Backhaul
 from joulefed.simulation.virtual.due_queue import DueQueue
 from joulefed.simulation.virtual.energy_meter import EnergyMeter
 from joulefed.simulation.virtual.sensor_messages import CheckInSender
@@ -81,7 +81,7 @@ class CheckInRelay:
             is_first = self._sent_s[sensors] == 0
             sensors = sensors[(is_open | is_first) & (now_s < self._outage_s[sensors])]
             self._sent_s[sensors] = now_s
-            arrival_s = self._backhaul.send_check_ins(self._gateways[sensors], now_s)
+            arrival_s = self._backhaul.send_items(self._gateways[sensors], CHECK_IN_BYTES, now_s)
             is_delivered = arrival_s < self._outage_s[sensors]
             self._arrivals.push_events(sensors[is_delivered], arrival_s[is_delivered])
 
