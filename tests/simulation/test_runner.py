@@ -247,6 +247,16 @@ def test_deferred_energy_accounting_equals_immediate_accounting(monkeypatch):
     assert deferred["reported_j"] == pytest.approx(immediate["reported_j"], abs=0.01)
 
 
+def test_running_offloads_together_changes_no_job(monkeypatch):
+    world = build_world("fleet.farm_sizes = [60, 20]\nround.quorum = 50\ngateway.capacity = 25")
+    _, together = run_rounds(world, PolicyName.INCREMENTAL, 1)
+    monkeypatch.setattr("joulefed.simulation.virtual.jobs.UPLOAD_IDLE_TIMEOUT_S", 0.0)
+    _, separate = run_rounds(world, PolicyName.INCREMENTAL, 1)
+    assert set(together["mode"]) == {Mode.LOCAL, Mode.OFFLOAD}
+    assert np.array_equal(together[["sensor", "outcome"]], separate[["sensor", "outcome"]])
+    assert together["ended_s"] == pytest.approx(separate["ended_s"])
+
+
 def test_planner_learns_of_a_sensor_only_at_its_first_check_in():
     outage = "event = [{kind = 'gateway_outage', duration_s = 900, farm_fraction = 0.5}]"
     simulation = Simulation(build_world("fleet.farm_sizes = [5, 5]", outage))

@@ -43,9 +43,19 @@ class CheckInRelay:
         self._wake_s = np.zeros(sensor_count)  # The decision's time, by the gateway's clock.
         self._has_job = np.zeros(sensor_count, dtype=np.bool_)
         ledger.advance_time(world.all_sensors, self.times.wake_s)
-        self.reported_j, self._last_job_round_ids = ledger.get_report(world.all_sensors, round_index)
-        self._boot_counts = ledger.boot_count.copy()
-        self._observation_tags = world.count_observations(world.all_sensors, self.times.wake_s)
+        self.reported_j, last_job_round_ids = ledger.get_report(world.all_sensors, round_index)
+        self._rows = rows = np.zeros(sensor_count, dtype=REPORT_DTYPE)
+        rows["sensor"], rows["boot_count"], rows["sequence"] = (
+            world.all_sensors,
+            ledger.boot_count,
+            round_index + 1,
+        )
+        rows["energy_j"], rows["last_job_round_id"], rows["has_labels"] = (
+            self.reported_j,
+            last_job_round_ids,
+            1,
+        )
+        rows["observation_tag"] = world.count_observations(world.all_sensors, self.times.wake_s)
         live = np.flatnonzero(ledger.is_live)
         self.sender.requests.push_events(live, self.times.wake_s[live])
 
@@ -92,24 +102,13 @@ class CheckInRelay:
         sensors, arrival_s = self._arrivals.pop_due(now_s + self._interval_s)
         # A sensor that has changed its gateway can have two reports in transit.
         sensors, first_rows = np.unique(sensors, return_index=True)
-        gateways = self._gateways[sensors]
-        missing_bytes = self._state.uploads.count_missing_bytes(sensors, gateways, self._round_index)
-        columns = {
-            "sensor": sensors,
-            "gateway": gateways,
-            "boot_count": self._boot_counts[sensors],
-            "sequence": self._round_index + 1,
-            "energy_j": self.reported_j[sensors],
-            "age_s": self._sent_s[sensors] - self.times.measured_s[sensors],
-            "last_job_round_id": self._last_job_round_ids[sensors],
-            "has_labels": 1,
-            "observation_tag": self._observation_tags[sensors],
-            "missing_bytes": np.maximum(missing_bytes, 1),  # 0 would mean all of `raw_bytes`.
-        }
-        rows = np.empty(len(sensors), dtype=REPORT_DTYPE)
-        for name in REPORT_DTYPE.names or ():
-            rows[name] = columns[name]
-        return Reports(rows, self._world.get_goodput(sensors, self._sent_s[sensors])), arrival_s[first_rows]
+        rows, sent_s = self._rows.take(sensors), self._sent_s[sensors]
+        rows["gateway"] = gateways = self._gateways[sensors]
+        rows["age_s"] = sent_s - self.times.measured_s[sensors]
+        if self._world.scenario.sensor.reading_bytes is not None:
+            missing_bytes = self._state.uploads.count_missing_bytes(sensors, gateways, self._round_index)
+            rows["missing_bytes"] = np.maximum(missing_bytes, 1)  # 0 stands for `raw_bytes`.
+        return Reports(rows, self._world.get_goodput(sensors, sent_s)), arrival_s[first_rows]
 
     def receive_decisions(self, decisions: Records, now_s: float, committed_s: Floats) -> None:
         """Send to the gateways the `decisions` (DECISION_DTYPE) that were made at `now_s`."""

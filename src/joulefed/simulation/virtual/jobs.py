@@ -4,7 +4,11 @@ import numpy as np
 
 from joulefed.planner.types import Floats, Indexes, Mask, Records
 from joulefed.protocol.outcomes import Mode
-from joulefed.protocol.sensor_timing import compute_upload_timeout, increase_retry_delay
+from joulefed.protocol.sensor_timing import (
+    UPLOAD_IDLE_TIMEOUT_S,
+    compute_upload_timeout,
+    increase_retry_delay,
+)
 from joulefed.simulation.reporting.measures import Outcome
 from joulefed.simulation.virtual.due_queue import DueQueue
 from joulefed.simulation.virtual.energy_meter import EnergyMeter
@@ -14,7 +18,11 @@ from joulefed.simulation.world.model import DOWNLOAD, TRAINING, UPLOAD, World
 
 
 class JobRunner:
-    """Runs each job from the moment at which its sensor hears the decision, until `end_s` at the latest."""
+    """Runs each job from the moment at which its sensor hears the decision, until `end_s` at the latest.
+
+    An offload has no result for some seconds after it requests airtime. Those of several batching intervals
+    therefore run together, which saves most array operations and changes no time.
+    """
 
     def __init__(
         self,
@@ -36,7 +44,9 @@ class JobRunner:
         scales = world.events.link_scale.list_values(round_index * world.period_s, end_s)
         self._lowest_link_scale = scales.min(axis=0, where=scales > 0, initial=1.0)
         self._link_changes_s = world.events.link_scale.list_changes(round_index * world.period_s, end_s)
-        self._airtime_requests, self._downloads = DueQueue(), DueQueue()
+        self._offload_requests, self._local_requests, self._downloads = DueQueue(), DueQueue(), DueQueue()
+        self._collected = DueQueue()  # The jobs that are not yet prepared.
+        self._offload_lookahead_s = min(float(world.gateways.job_cpu_s.min()), UPLOAD_IDLE_TIMEOUT_S)
         sensor_count = len(world.all_sensors)
         self._is_local = np.zeros(sensor_count, dtype=np.bool_)
         self._next_transfer = np.zeros(sensor_count, dtype=np.int8)
@@ -49,14 +59,14 @@ class JobRunner:
         self.outcomes = np.full(sensor_count, Outcome.CANCELLED, dtype=np.int8)
 
     def get_next_time(self) -> float:
-        return min(self._airtime_requests.next_due_s, self._downloads.next_due_s)
+        offload_s = self._offload_requests.next_due_s + self._offload_lookahead_s
+        return min(offload_s, self._local_requests.next_due_s, self._downloads.next_due_s)
 
     def record_assignments(self, assignments: Records) -> None:
         """Record the mode and gateway of `assignments` (DECISION_DTYPE), which start when collected."""
         world, sensors, gateways = self._world, assignments["sensor"], assignments["gateway"]
-        if (
-            is_foreign := (world.gateways.farm[gateways] != world.sensors.farm[sensors]) | (gateways < 0)
-        ).any():
+        is_foreign = (world.gateways.farm[gateways] != world.sensors.farm[sensors]) | (gateways < 0)
+        if is_foreign.any():
             raise ValueError(f"sensors {sensors[is_foreign]} were assigned gateways outside their farms")
         self._gateways.job_gateways[sensors] = gateways
         # A gateway learns a hold from the decision that it relays.
@@ -66,6 +76,27 @@ class JobRunner:
 
     def start_jobs(self, sensors: Indexes, start_s: Floats, now_s: float) -> None:
         """Start the jobs of `sensors`, which wake at `start_s`."""
+        self._collected.push_events(sensors, np.full(len(sensors), now_s))
+        self._schedule_requests(sensors, start_s)
+
+    def advance_time(self, now_s: float) -> None:
+        if self.get_next_time() > now_s and now_s < self._end_s:
+            return
+        if self._collected.next_due_s <= now_s:
+            self._prepare_jobs(*self._collected.pop_due(now_s))
+        queues = self._offload_requests, self._local_requests
+        while min(queue.next_due_s for queue in (*queues, self._downloads)) <= now_s:
+            if requests := [queue.pop_due(now_s) for queue in queues if queue.next_due_s <= now_s]:
+                self._request_airtime(*map(np.concatenate, zip(*requests, strict=True)))
+            if self._downloads.next_due_s <= now_s:
+                self._download_and_train(*self._downloads.pop_due(now_s))
+
+    def _schedule_requests(self, sensors: Indexes, request_s: Floats) -> None:
+        is_local = self._is_local[sensors]
+        self._local_requests.push_events(sensors[is_local], request_s[is_local])
+        self._offload_requests.push_events(sensors[~is_local], request_s[~is_local])
+
+    def _prepare_jobs(self, sensors: Indexes, collected_s: Floats) -> None:
         world, noise = self._world, self._noise
         gateways, is_local = self._gateways.job_gateways[sensors], self._is_local[sensors]
         farms = world.sensors.farm[sensors]
@@ -76,25 +107,16 @@ class JobRunner:
         durations_s *= noise.cost_factor[sensors, None]
         self._durations_s[sensors] = durations_s
         cost_j = np.vecdot(durations_s, world.phase_power_w[sensors]) / self._lowest_link_scale[farms]
-        self.outage_s[sensors] = outage_s = world.events.gateway_power.find_next_zero(
-            gateways, now_s, self._end_s
-        )
-        cost_j[(outage_s < np.inf) | (is_local & (start_s < self._gateways.model_ready_s[gateways]))] = (
-            np.inf
-        )  # Retries.
+        outage_s = world.events.gateway_power.find_next_zero(gateways, collected_s, self._end_s)
+        self.outage_s[sensors] = outage_s
+        may_retry = (outage_s < np.inf) | (is_local & (collected_s < self._gateways.model_ready_s[gateways]))
+        cost_j[may_retry] = np.inf
         self._meter.admit_jobs(sensors, cost_j + 2 * world.sensors.message_j[sensors])
-        is_dropped = noise.dropout_draw[sensors] < world.events.dropout_probability.get_values(farms, now_s)
+        probabilities = world.events.dropout_probability.get_values(farms, collected_s)
+        is_dropped = noise.dropout_draw[sensors] < probabilities
         active_s = noise.dropout_point[sensors] * durations_s.sum(axis=1)
         self._dropout_after_s[sensors] = np.where(is_dropped, active_s, np.inf)
-        self.ended_s[sensors] = now_s
-        self._airtime_requests.push_events(sensors, start_s)
-
-    def advance_time(self, now_s: float) -> None:
-        while self.get_next_time() <= now_s:
-            if self._airtime_requests.next_due_s <= now_s:
-                self._request_airtime(*self._airtime_requests.pop_due(now_s))
-            if self._downloads.next_due_s <= now_s:
-                self._download_and_train(*self._downloads.pop_due(now_s))
+        self.ended_s[sensors] = collected_s
 
     def _request_airtime(self, sensors: Indexes, request_s: Floats) -> None:
         """Reserve each sensor's next transfer. A job that is lost later keeps its reservation."""
@@ -132,7 +154,7 @@ class JobRunner:
     def _retry_requests(self, sensors: Indexes, failed_s: Floats) -> None:
         self._retry_delay_s[sensors] = delay_s = increase_retry_delay(self._retry_delay_s[sensors])
         is_in_time = failed_s + delay_s < self._deadline_s
-        self._airtime_requests.push_events(sensors[is_in_time], (failed_s + delay_s)[is_in_time])
+        self._schedule_requests(sensors[is_in_time], (failed_s + delay_s)[is_in_time])
 
     def _reserve_varying_airtime(self, sensor: int, request_s: float) -> float:
         """Reserve one transfer at a goodput that changes during the round, and return its start."""
@@ -152,7 +174,7 @@ class JobRunner:
         sensors = sensors[self._run_phase(sensors, DOWNLOAD, start_s[is_open])]
         sensors = sensors[self._run_phase(sensors, TRAINING, self.ended_s[sensors])]
         self._next_transfer[sensors] = UPLOAD
-        self._airtime_requests.push_events(sensors, self.ended_s[sensors])
+        self._local_requests.push_events(sensors, self.ended_s[sensors])
 
     def _run_uploads(self, sensors: Indexes, start_s: Floats) -> None:
         is_complete, is_local = self._run_phase(sensors, UPLOAD, start_s), self._is_local[sensors]

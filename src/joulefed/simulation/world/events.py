@@ -46,6 +46,8 @@ class StepFunction:
         return self._values.item(bisect_right(self.change_times_s, time_s), column)
 
     def get_values(self, columns: Indexes, times_s: Floats | float) -> Floats:
+        if not self.change_times_s:
+            return self._values.take(columns)
         return self._values[self._times_s.searchsorted(times_s, side="right"), columns]
 
     def find_finish_time(self, column: int, start_s: float, duration_s: float) -> float:
