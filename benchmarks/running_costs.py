@@ -58,8 +58,6 @@ async def measure_running_costs(options: argparse.Namespace) -> dict:
     settings = replace(
         scenario.build_round_settings(), batch_interval_s=choose_batch_interval(options.sensors)
     )
-    if options.precision_bits:
-        settings = replace(settings, precision_bits=options.precision_bits)
     partition_count = choose_partition_count(options.sensors)
     async with start_testbed(options, settings, scenario.model, partition_count) as testbed:
         await connect_fleet(testbed, scenario, StormGateway)
@@ -96,6 +94,5 @@ if __name__ == "__main__":
     parser.add_argument("--sensors", type=parse_count, default=40_000)
     parser.add_argument("--rounds", type=parse_count, default=3)
     parser.add_argument("--seed", type=parse_count, default=1)
-    parser.add_argument("--precision-bits", type=int, choices=[32, 8, 4], help="default: as in cluster init")
     add_testbed_options(parser)
     run_benchmark(parser, measure_running_costs)

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+import zstandard
 from msgspec.structs import replace
 
 from joulefed.protocol import messages
@@ -151,3 +152,17 @@ def test_correct_history_has_no_violation(history):
 def test_breach_is_reported(history, rule, add_breach):
     add_breach(history)
     assert rule in {violation.rule for violation in check_history(history)}
+
+
+@pytest.mark.parametrize(("level", "expected_rules"), [(1, set()), (2, {"forward.changed_version"})])
+def test_fetched_step_must_lead_to_the_exported_version(history, level, expected_rules):
+    history.models[2] = (np.frombuffer(VERSION_1, "<f4") + np.float32(0.5)).tobytes()
+    step = messages.Step(8, zstandard.compress(np.float32(0.5).tobytes() + bytes([1, level])))
+    add_exchange(history, replace(FETCH, base_id=0), messages.ModelBlocks(1, VERSION_1, 11, 1))
+    add_exchange(history, replace(FETCH, base_id=11), messages.ModelBlocks(2, b"", 22, 1, (step,)))
+    assert {violation.rule for violation in check_history(history)} == expected_rules
+
+
+def test_exact_version_is_wrong_in_a_rounded_round(history):
+    history.settings = replace(history.settings, precision_bits=4)
+    assert [violation.rule for violation in check_history(history)] == ["saved.wrong_version"]

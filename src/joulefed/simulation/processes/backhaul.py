@@ -1,22 +1,17 @@
 """The scenario's backhaul, between a real gateway and its real client."""
 
-import math
-
 from joulefed.gateway.hooks import Backhaul
 from joulefed.protocol.codec import encode_message
-from joulefed.protocol.messages import Accepted, Batch, Declare, FetchModel, Refused, Reply, Request
+from joulefed.protocol.messages import Accepted, Batch, Declare, Refused, Reply, Request
 from joulefed.simulation.processes.reports import Reporter, Stage
 from joulefed.simulation.processes.scenario_clock import ScenarioClock
 from joulefed.simulation.world.model import World
-
-FETCH_PACKET_BYTES = 1500
-MIN_FETCH_STEP_S = 0.05  # Limits the timers of a fetch on a fast link.
 
 
 class SimulatedBackhaul:
     """Delays each message by its transfer time and half the round trip, and reports what it carried.
 
-    As in virtual time, each direction is FIFO, and other replies interrupt a fetch. Start-up is not delayed.
+    Each direction is FIFO, so a reply also waits for the requested parts of a fetch. Start-up is not delayed.
     """
 
     def __init__(
@@ -33,27 +28,23 @@ class SimulatedBackhaul:
         self._capacity_bound = 0
 
     async def send_request(self, request: Request) -> Reply:
-        await self._transfer_message(request, "up", math.inf)
+        await self._transfer_message(request, "up")
         sent_s = self._clock.get_time()
         if isinstance(request, Declare):
             self._record_capacity(max(self._capacity_bound, request.profile.capacity))
         reply = await self._client.send_request(request)
         self._record_reply(request, reply, sent_s)
-        step_s = max(FETCH_PACKET_BYTES * self._byte_s, MIN_FETCH_STEP_S)
-        await self._transfer_message(reply, "down", step_s if isinstance(request, FetchModel) else math.inf)
+        await self._transfer_message(reply, "down")
         return reply
 
-    async def _transfer_message(self, message: Request | Reply, direction: str, step_s: float) -> None:
-        """Occupy the link for at most `step_s` at a time, counted at its full rate."""
-        if (end_s := self._clock.get_time()) < 0:
+    async def _transfer_message(self, message: Request | Reply, direction: str) -> None:
+        if (now_s := self._clock.get_time()) < 0:
             return
-        remaining_s = len(encode_message(message)) * self._byte_s
-        while remaining_s > 0:
-            await self._clock.sleep_until(end_s)
-            start_s = max(end_s, self._free_at_s[direction])
-            end_s = self._scale.find_finish_time(self._gateway, start_s, min(remaining_s, step_s))
-            self._free_at_s[direction] = end_s
-            remaining_s -= step_s
+        start_s, duration_s = (
+            max(now_s, self._free_at_s[direction]),
+            len(encode_message(message)) * self._byte_s,
+        )
+        self._free_at_s[direction] = end_s = self._scale.find_finish_time(self._gateway, start_s, duration_s)
         await self._clock.sleep_until(end_s + self._latency_s)
 
     def _record_reply(self, request: Request, reply: Reply, sent_s: float) -> None:
