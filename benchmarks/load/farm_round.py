@@ -9,6 +9,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from joulefed.gateway.backhaul.waiting_updates import WaitingUpdates
 from joulefed.protocol.messages import CheckIns, LostJob, RoundStatus
 from joulefed.protocol.outcomes import Mode, RoundPhase
 from joulefed.protocol.sensor_timing import INITIAL_LATENCY_S, choose_poll_time, update_latency
@@ -22,7 +23,7 @@ class RoundRecord:
     """What one gateway observed. Times are on the monotonic clock, which all processes share."""
 
     check_in_times_s: array = field(default_factory=partial(array, "d"))  # Pairs: arrival, answer.
-    update_times_s: array = field(default_factory=partial(array, "d"))  # Pairs: arrival, acknowledgement.
+    update_times_s: array = field(default_factory=partial(array, "d"))  # Pairs: due time, acknowledgement.
     late_update_count: int = 0
     request_count: int = 0
     version_fetched_at_s: float = math.nan
@@ -36,6 +37,8 @@ class StormGateway(FarmGateway):
         self.farm.start_period()
         self._jobs = JobTimeline(self.farm, self._add_update)
         self._record = RoundRecord()
+        self._waiting = WaitingUpdates()
+        self._hold_ends_s: dict[int, float] = {}
         self._open_status: RoundStatus
 
     async def run_round(self, round_id: int, opening_s: float) -> RoundRecord:
@@ -56,7 +59,26 @@ class StormGateway(FarmGateway):
         return record
 
     def _add_update(self, finish_s: float, sensor: int) -> None:
-        self._batches.add_arrivals([(finish_s, sensor)])
+        asyncio.get_running_loop().call_later(
+            finish_s - time.monotonic(), self._store_update, self._jobs, finish_s, sensor
+        )
+
+    def _store_update(self, jobs: JobTimeline, finish_s: float, sensor: int) -> None:
+        if not jobs.is_cancelled:
+            blocks = self.updates.slices[sensor].tobytes()
+            self._waiting.add_update(0, 0, str(sensor), blocks, self._hold_ends_s[sensor])
+            self._release_updates(jobs, finish_s)
+
+    def _release_updates(self, jobs: JobTimeline, now_s: float) -> None:
+        if jobs.is_cancelled or (due_s := self._waiting.get_due_time()) == math.inf:
+            return
+        if due_s > now_s:
+            asyncio.get_running_loop().call_later(
+                due_s - time.monotonic(), self._release_updates, jobs, due_s
+            )
+            return
+        for *_, sensors in self._waiting.take_groups():
+            self._batches.add_arrivals((now_s, int(sensor)) for sensor in sensors)
 
     async def _send_check_ins(self, arrivals: list[Arrival]) -> None:
         farm, lost_offloads = self.farm, self._jobs.lost_offloads
@@ -77,6 +99,7 @@ class StormGateway(FarmGateway):
                     polls.append((now_s + max(decision.wait_s, collection_delay_s), sensor))
             elif reply.status.phase is RoundPhase.OPEN:
                 self._open_status = reply.status
+                self._hold_ends_s[sensor] = sent_s + (reply.hold_s or 0.0)
                 farm.charge_job(sensor, reply.status.round_id, decision.estimated_j)
                 wait_s = max(decision.wait_s or 0.0, collection_delay_s)
                 self._jobs.start_job(sensor, replace(decision, wait_s=wait_s))

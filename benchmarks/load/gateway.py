@@ -30,6 +30,8 @@ def get_preferred_owner_url(config: ClientConfig, farm_id: str) -> str:
 class GeneratedGateway(ScriptedGateway):
     """A gateway with its own certificate and its own connections."""
 
+    protocol_version = messages.PROTOCOL_VERSION
+
     def __init__(
         self,
         config: ClientConfig,

@@ -28,7 +28,7 @@ class UpdateSource(ABC):
     def __init__(self, sensor_ids: Sequence[str], slices: np.ndarray, layout: ModelLayout, seed: int) -> None:
         self.used_blocks = np.unique(slices)
         self._sensor_ids = sensor_ids
-        self._slices = slices
+        self.slices = slices
         self._layout = layout
         self._random = np.random.default_rng(seed)
 
@@ -38,7 +38,7 @@ class UpdateSource(ABC):
 
     def build_batch(self, status: RoundStatus, sensors: list[int], precision_bits: int) -> Batch:
         """Return the batch of `sensors` for the open round that `status` describes."""
-        updates = {self._sensor_ids[sensor]: self.create_update(self._slices[sensor]) for sensor in sensors}
+        updates = {self._sensor_ids[sensor]: self.create_update(self.slices[sensor]) for sensor in sensors}
         batch = build_batch(status.round_id, status.version, updates)
         return round_batch(batch, self._layout, precision_bits, status.clip_norm)
 

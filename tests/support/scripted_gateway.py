@@ -5,7 +5,6 @@ import time
 from collections.abc import Callable
 
 from joulefed.protocol.messages import (
-    PROTOCOL_VERSION,
     Connect,
     Declare,
     GatewayProfile,
@@ -16,6 +15,8 @@ from joulefed.protocol.settings import ModelLayout
 
 
 class ScriptedGateway:
+    protocol_version = 1
+
     def __init__(self, client, layout: ModelLayout) -> None:
         self.client = client
         self.layout = layout
@@ -24,7 +25,7 @@ class ScriptedGateway:
         self._status_changed = asyncio.Event()
 
     async def declare_profile(self, profile: GatewayProfile) -> Declare:
-        connected = await self.client.send_request(Connect(self.layout))
+        connected = await self.client.send_request(Connect(self.layout, self.protocol_version))
         declaration = Declare(connected.connection_number, 1, profile)
         await self.client.send_request(declaration)
         return declaration
@@ -32,7 +33,9 @@ class ScriptedGateway:
     async def watch_rounds(self, timeout_s: float = 25.0) -> None:
         while True:
             version, revision = (self.status.version, self.status.revision) if self.status else (0, 0)
-            reply = await self.client.send_request(WatchRound(version, revision, timeout_s, PROTOCOL_VERSION))
+            reply = await self.client.send_request(
+                WatchRound(version, revision, timeout_s, self.protocol_version)
+            )
             self.precision_bits = reply.precision_bits
             self.record_status(reply.status)
 

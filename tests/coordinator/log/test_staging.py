@@ -47,8 +47,8 @@ def build_update_segment(log):
 async def test_staged_batch_is_stored_outside_its_segment_and_audited(log):
     stager, segment = BatchStager(log.partition, MemoryBlobStore(log.blobs)), build_update_segment(log)
     await stager.stage_batch(BATCH, log.view)
-    stored = stager.remove_staged_sums(segment, log.view)
-    assert [bool(accepted.batch.sums) for accepted in stored.batches] == [False, True]
+    stored = stager.build_stored_segment(segment, log.view)
+    assert [accepted.batch is not None for accepted in stored.batches] == [False, True]
 
     ref = log.store_blob(BlobKind.SEGMENT, 1, stored)
     assert await read_segment(log.read_blob, ref) == segment
@@ -62,9 +62,8 @@ async def test_staged_batch_is_stored_outside_its_segment_and_audited(log):
 async def test_segment_keeps_the_sums_after_a_failed_write_or_a_new_epoch(log, is_available, epoch_revision):
     stager, segment = BatchStager(log.partition, MemoryBlobStore({}, is_available)), build_update_segment(log)
     await stager.stage_batch(BATCH, log.view)
-    assert (
-        stager.remove_staged_sums(segment, replace(log.view, revisions={"epoch": epoch_revision})) == segment
-    )
+    stored = stager.build_stored_segment(segment, replace(log.view, revisions={"epoch": epoch_revision}))
+    assert stored.batches == segment.batches
 
 
 async def test_staged_batches_of_the_largest_model_leave_backlog_for_a_segment(log):

@@ -26,11 +26,11 @@ def install_counters(log_path: Path) -> None:
 
     @wrap_method(LogWriter)
     async def commit_segment(original, writer, segment, view):
-        stored = writer.stager.remove_staged_sums(segment, view)
+        stored = writer.stager.build_stored_segment(segment, view)
         staged_digests = set(writer.stager._epoch_revisions)
         await original(writer, segment, view)
         for accepted in stored.batches:
-            if not accepted.batch.sums:
+            if accepted.batch is None:
                 increment_counter("batches.committed_staged")
             elif accepted.receipt.batch_digest in staged_digests:
                 increment_counter("batches.committed_inline_after_epoch_change")

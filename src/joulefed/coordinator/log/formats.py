@@ -2,7 +2,9 @@
 
 from collections.abc import Awaitable, Callable
 from functools import cache
+from typing import TypeVar
 
+import msgspec
 import numpy as np
 import zstandard
 from numpy.lib.recfunctions import require_fields
@@ -16,6 +18,7 @@ from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.protocol.settings import ModelLayout, RoundSettings
 from joulefed.storage.refs import BlobRef
 
+StructT = TypeVar("StructT", bound=msgspec.Struct)
 BlobReader = Callable[[BlobRef], Awaitable[bytes]]
 
 MIN_COMPRESSED_REPORT_COUNT = 32
@@ -58,12 +61,16 @@ class SensorEntry(Row, frozen=True):
     profile: SensorProfile
 
 
-class AcceptedBatch(Row, frozen=True):
+class StoredBatch(Row, frozen=True):
     receipt: Receipt
     gateway: int
     sensors: list[int]
-    batch: Batch  # Stored without its sums if the blob with the receipt's digest holds the whole batch.
+    batch: Batch | None  # None if it was staged: the blob with the receipt's digest holds it.
     farm: int = -1  # Unknown in a log of release 0.1.0.
+
+
+class AcceptedBatch(StoredBatch, frozen=True):
+    batch: Batch
 
 
 class RoundEnd(Row, frozen=True):
@@ -123,23 +130,34 @@ class LogEntry(Stored, frozen=True, kw_only=True):
     previous: BlobRef | None
 
 
-class Segment(LogEntry, frozen=True, kw_only=True):
+class StoredSegment(LogEntry, frozen=True, kw_only=True):
     """One group commit. Its parts take effect in the order of the fields."""
 
     now_s: float
     opened: RoundSpec | None = None
     plan: PlanEntry | None = None
     first_check_in_count: int = 0  # Sensors of `plan` that had not yet checked in during the round.
-    batches: tuple[AcceptedBatch, ...] = ()
+    batches: tuple[StoredBatch, ...] = ()
     lost_sensors: tuple[int, ...] = ()
     gateways: tuple[GatewayEntry, ...] = ()
     forgotten_sensors: tuple[int, ...] = ()
     sensors: tuple[SensorEntry, ...] = ()
     ended: RoundEnd | None = None
 
+
+class Segment(StoredSegment, frozen=True, kw_only=True):
+    """A segment with the content of all its batches."""
+
+    batches: tuple[AcceptedBatch, ...] = ()
+
     @property
     def is_empty(self) -> bool:
         return self == Segment(round_id=self.round_id, previous=self.previous, now_s=self.now_s)
+
+
+def convert_struct(source: msgspec.Struct, target_type: type[StructT], **changes: object) -> StructT:
+    """Return a `target_type` with the fields of `source` and `changes`."""
+    return target_type(**msgspec.structs.asdict(source) | changes)
 
 
 class RetainedRound(Row, frozen=True):

@@ -4,9 +4,16 @@ from collections.abc import Callable, Mapping
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
 
-from joulefed.coordinator.log.formats import BlobReader, Checkpoint, LogEntry, Segment
+from joulefed.coordinator.log.formats import (
+    AcceptedBatch,
+    BlobReader,
+    Checkpoint,
+    LogEntry,
+    Segment,
+    StoredSegment,
+    convert_struct,
+)
 from joulefed.coordinator.log.records import decode_stored
 from joulefed.coordinator.state.partition import Partition, accumulate_batches
 from joulefed.learning.aggregation import Accumulator
@@ -39,18 +46,17 @@ async def list_log(
 
 
 async def read_segment(read_blob: BlobReader, ref: BlobRef) -> Segment:
-    """Return the segment with the sums of its staged batches."""
-    segment = decode_stored(await read_blob(ref), Segment)
-    batches = list(segment.batches)
-    for index, accepted in enumerate(batches):
-        if not accepted.batch.sums:
+    """Return the segment with its staged batches."""
+    segment, batches = decode_stored(await read_blob(ref), StoredSegment), []
+    for stored in segment.batches:
+        batch = stored.batch
+        if batch is None or not batch.sums:  # Release 0.1.0 stored a staged batch with empty sums.
             batch_ref = BlobRef(
-                ref.partition, BlobKind.BATCH, ref.round_id, accepted.receipt.batch_digest.hex()
+                ref.partition, BlobKind.BATCH, ref.round_id, stored.receipt.batch_digest.hex()
             )
-            batches[index] = replace(
-                accepted, batch=msgspec.msgpack.decode(await read_blob(batch_ref), type=Batch)
-            )
-    return replace(segment, batches=tuple(batches))
+            batch = msgspec.msgpack.decode(await read_blob(batch_ref), type=Batch)
+        batches.append(convert_struct(stored, AcceptedBatch, batch=batch))
+    return convert_struct(segment, Segment, batches=tuple(batches))
 
 
 async def replay_log(read_blob: BlobReader, partition: Partition, newest: BlobRef | None) -> Partition:

@@ -4,9 +4,8 @@ import asyncio
 from contextlib import suppress
 
 import numpy as np
-from msgspec.structs import replace
 
-from joulefed.coordinator.log.formats import Segment
+from joulefed.coordinator.log.formats import Segment, StoredBatch, StoredSegment, convert_struct
 from joulefed.coordinator.log.records import View
 from joulefed.coordinator.state.batches import find_member_indexes
 from joulefed.coordinator.state.partition import Partition
@@ -64,17 +63,17 @@ class BatchStager:
                 )
             self._epoch_revisions[bytes.fromhex(ref.digest)] = view.revisions.get(EPOCH_KEY, 0)
 
-    def remove_staged_sums(self, segment: Segment, view: View) -> Segment:
+    def build_stored_segment(self, segment: Segment, view: View) -> StoredSegment:
         """Return the stored form of `segment`, whose swap compares the `epoch` of `view`.
 
-        A batch that was staged in an earlier epoch keeps its sums, since a replica may have lost its copy.
+        A batch that was staged in an earlier epoch stays in it, since a replica may have lost its copy.
         """
         if not self._epoch_revisions:
             return segment
         batches = (
-            replace(accepted, batch=replace(accepted.batch, sums=b""))
+            convert_struct(accepted, StoredBatch, batch=None)
             if self._epoch_revisions.get(accepted.receipt.batch_digest) == view.revisions.get(EPOCH_KEY, 0)
             else accepted
             for accepted in segment.batches
         )
-        return replace(segment, batches=tuple(batches))
+        return convert_struct(segment, StoredSegment, batches=tuple(batches))

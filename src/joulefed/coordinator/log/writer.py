@@ -78,7 +78,7 @@ class LogWriter:
             await self._advance_head(self.partition.position, view)
             return
         ref = await self._write_blob(
-            BlobKind.SEGMENT, segment.round_id, self.stager.remove_staged_sums(segment, view)
+            BlobKind.SEGMENT, segment.round_id, self.stager.build_stored_segment(segment, view)
         )
         await self._advance_head(advance_position(self.partition.position, segment, ref), view)
         self.partition.apply_segment(segment, ref)

@@ -137,7 +137,8 @@ class GatewayService:
         if self._tracker.view.status_revision == request.revision:
             await wait_for_event(self._tracker.status_changed, request.timeout_s)
         view = require_version(await self._tracker.read_view(arrived_at_s), request.min_version)
-        return RoundChanged(build_round_status(view, self._tracker.clock.get_time()))
+        precision_bits = view.round.settings.precision_bits if request.protocol_version > 1 else 32
+        return RoundChanged(build_round_status(view, self._tracker.clock.get_time()), precision_bits)
 
     async def _refuse_archived_batch(
         self, partition: Partition, sender: Identity, batch: Batch
