@@ -18,13 +18,13 @@ from contextlib import ExitStack, chdir
 from pathlib import Path
 
 import numpy as np
-from joulefed.learning.block_sums import decode_block_sums
 
 from joulefed.audit.auditor import RemoteLog
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig, load_config
 from joulefed.coordinator.log.replay import list_log, read_segment
 from joulefed.deployment.ports import reserve_ports
+from joulefed.learning.block_sums import decode_block_sums
 from joulefed.learning.blocks import ModelSlice
 from joulefed.storage.refs import BlobKind
 from quality.farm_processes import run_daemon, wait_for_rounds

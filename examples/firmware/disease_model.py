@@ -87,6 +87,8 @@ def build_vectors():
     start_s = 1_750_000_000
     rows = [(start_s + 10800 * step, 12 + (5 * step) % 13, 84 + (step * step) % 14) for step in range(1, 25)]
     labels = [(start_s + WINDOW_S * day, label) for day, label in ((1, 1), (2, 0), (3, 0.5), (9, 1))]
+    # A gateway sends labels below 0 and above 1. Clamping them would bias the model.
+    randomized_labels = [(time_s, 1.15625 if label else -0.15625) for time_s, label in labels]
     edge_rows = [
         (start_s, 20, 99),  # Just outside the first window.
         (start_s + 3600, math.nan, 95),
@@ -103,6 +105,7 @@ def build_vectors():
         build_vector("default_layout", 4, 256, rows, labels),
         build_vector("edge_cases", 3, 7, edge_rows, labels),
         build_vector("no_readings", 2, 4, [], labels),
+        build_vector("randomized_labels", 2, 9, rows, randomized_labels),
     ]
 
 
