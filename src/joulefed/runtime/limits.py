@@ -1,8 +1,10 @@
 """Resource limits of a process."""
 
+import ctypes
 import resource
 
 MAX_OPEN_FILE_COUNT = 2**20
+_M_ARENA_MAX = -8  # From glibc's malloc.h.
 
 
 def raise_open_file_limit() -> None:
@@ -10,3 +12,9 @@ def raise_open_file_limit() -> None:
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     soft_limit = MAX_OPEN_FILE_COUNT if hard_limit == resource.RLIM_INFINITY else hard_limit
     resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, hard_limit))
+
+
+def limit_malloc_arenas() -> None:
+    """Make threads share one heap. With glibc each would otherwise retain the peak of its own allocations."""
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        mallopt(_M_ARENA_MAX, 1)

@@ -14,7 +14,7 @@ from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.daemon import Gateway
 from joulefed.gateway.forecast.server import ForecastServer
 from joulefed.gateway.http_site import serve_routes
-from joulefed.runtime.limits import raise_open_file_limit
+from joulefed.runtime.limits import limit_malloc_arenas, raise_open_file_limit
 from joulefed.runtime.logs import configure_logging
 
 
@@ -31,6 +31,7 @@ def run_command(
         config = replace(config, forecast_port=forecast_port)
     configure_logging(farm_id=config.farm_id, gateway_id=config.gateway_id)
     raise_open_file_limit()
+    limit_malloc_arenas()
     run_until_signal(_run_gateway(config))
 
 

@@ -25,6 +25,8 @@ from joulefed.learning.series import MAX_OBSERVATION_COUNT, Observations, Readin
 from joulefed.learning.trainer import Trainer
 
 MAX_EXAMPLE_COUNT = 16384  # Per farm, unless that leaves a sensor fewer observations than a job has.
+MAX_ROW_COUNT = 2**21  # Readings per farm, unless that leaves a sensor under MIN_SAMPLE_COUNT observations.
+MIN_SAMPLE_COUNT = 8
 MIN_GROUP_COUNT = 32  # Of observations whose losses are summed separately, which gives their spread.
 
 logger = structlog.get_logger()
@@ -61,7 +63,15 @@ def collect_evidence(
             continue
         history = farm_store.read_observations(sensor.plot_id)
         history = history.select_range(span_s.min() - 1, span_s.max() + trainer.history_s)
-        if len(rows := choose_sample(len(history.times_s), sensor.plot_id, 0, max_count)):
+        window_row_count = len(readings_store.read_newest(sensor.sensor_id, trainer.history_s).times_s)
+        affordable_count = max(MAX_ROW_COUNT // max(len(sensors) * window_row_count, 1), MIN_SAMPLE_COUNT)
+        # Where memory limits the sample, a plot's sensors take different ones, so the plot loses less.
+        key, count = (
+            (sensor.sensor_id, affordable_count)
+            if affordable_count < max_count
+            else (sensor.plot_id, max_count)
+        )
+        if len(rows := choose_sample(len(history.times_s), key, 0, count)):
             observations = Observations(history.times_s[rows], history.values[rows])
             stored = readings_store.read_windows(sensor.sensor_id, observations.times_s, trainer.history_s)
             readings = screen_readings(trainer, merge_readings(stored, *extra)).readings
