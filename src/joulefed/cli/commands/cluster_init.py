@@ -39,6 +39,9 @@ def run_command(
     ] = None,
     block_size: Annotated[int | None, typer.Option(help="Parameters per block. Default: 256.")] = None,
     initial_weights: Annotated[Path | None, typer.Option(help="A .safetensors or .npz file.")] = None,
+    precision_bits: Annotated[
+        int | None, typer.Option(help="32, 8 or 4 per parameter sent. Default: 4.")
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Write a new cluster's certificate authority, and a kit for each replica and for the operator."""
@@ -55,6 +58,7 @@ def run_command(
             period_s=period_s,
             deadline_s=deadline_s,
             reserve_j=reserve_j,
+            precision_bits=precision_bits,
             batch_interval_s=choose_batch_interval(sensor_count),
         ),
         "model": select_given_options(

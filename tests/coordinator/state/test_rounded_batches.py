@@ -1,0 +1,64 @@
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from joulefed.audit.auditor import audit_log
+from joulefed.coordinator.state.segments import build_segment
+from joulefed.learning.block_sums import round_batch
+from joulefed.protocol.messages import PROTOCOL_VERSION, Accepted, Connect, Declare
+from tests.support.memory_log import GATEWAY, MemoryLog
+from tests.support.messages import GATEWAY_PROFILE, MODEL, build_check_ins, build_constant_batch
+
+
+def start_round(precision_bits):
+    log = MemoryLog()
+    log.control = replace(log.control, settings=replace(log.control.settings, precision_bits=precision_bits))
+    log.connect_gateway()
+    log.open_round()
+    log.assign_jobs("abc")
+    return log
+
+
+def build_rounded_batch(sensor_ids, precision_bits):
+    return round_batch(build_constant_batch(1, 0, sensor_ids), MODEL.layout, precision_bits, 10.0)
+
+
+async def test_batches_of_mixed_precisions_are_stored_as_sent_and_audited():
+    log = start_round(4)
+    batches = list(map(build_rounded_batch, "abc", (4, 8, 32)))
+    assert all(isinstance(reply, Accepted) for reply in log.send_requests(batches))
+    assert all(batch.sums in log.blobs[log.partition.position.newest] for batch in batches)
+    np.testing.assert_allclose(log.partition.accumulator.compute_mean()[0], 0.25, rtol=1e-6)
+    await log.end_round()
+    report = await audit_log(log.read_blob, log.view)
+    assert (report.update_count, report.violations) == (3, [])
+
+
+@pytest.mark.parametrize(("round_bits", "batch_bits"), [(32, 8), (8, 4)])
+async def test_batch_below_the_precision_of_its_round_is_refused_or_fails_the_audit(round_bits, batch_bits):
+    log, batch = start_round(round_bits), build_rounded_batch("abc", batch_bits)
+    assert {refusal.reason for refusal in log.send_request(batch).refusals} == {"invalid_update"}
+
+    view = replace(log.view, round=replace(log.entry, settings=replace(log.entry.settings, precision_bits=4)))
+    log.commit_segment(build_segment(log.partition, view, [(GATEWAY, batch)], log.now_s)[0])
+    await log.end_round()
+    (violation,) = (await audit_log(log.read_blob, log.view)).violations
+    assert f"below precision_bits={round_bits}" in violation
+
+
+@pytest.mark.parametrize(("protocol_version", "expected_hold_s"), [(1, None), (PROTOCOL_VERSION, 7.0)])
+def test_reply_has_the_shortest_hold_of_its_jobs(monkeypatch, protocol_version, expected_hold_s):
+    log = MemoryLog()
+    number = log.send_request(Connect(MODEL.layout, protocol_version)).connection_number
+    log.send_request(Declare(number, 0, GATEWAY_PROFILE))
+    log.open_round()
+    build_plan = log.partition.planner.build_plan
+
+    def build_plan_with_holds(*arguments, **options):
+        plan = build_plan(*arguments, **options)
+        for jobs in (plan.assignments, plan.decisions):
+            jobs["hold_until_s"] = log.now_s + np.array([9.0, 7.0, 8.0])[jobs["sensor"]]
+        return plan
+
+    monkeypatch.setattr(log.partition.planner, "build_plan", build_plan_with_holds)
+    assert log.send_request(build_check_ins("abc")).hold_s == expected_hold_s
