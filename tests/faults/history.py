@@ -47,6 +47,7 @@ class DeviceSensor(msgspec.Struct):
     last_reading: float
     job_statuses: list[tuple[float, JobStatus]] = []  # From each answer to a check-in, with its time.
     power_loss_count: int = 0
+    decided_at_s: float = 0.0  # When it last got a decision, as opposed to the gateway's interim answer.
 
 
 class History(msgspec.Struct):

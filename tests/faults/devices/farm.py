@@ -65,10 +65,10 @@ class DeviceFarm:
         await self.wait_for_check_ins()
 
     async def wait_for_check_ins(self) -> None:
-        """Wait until every sensor has had a new check-in answered, which shows that none is locked out."""
+        """Wait until every sensor has had a new check-in decided, which shows that none is locked out."""
         start_s = time.monotonic()
         for sensor in self._history.device_sensors.values():
-            while not sensor.job_statuses or sensor.job_statuses[-1][0] < start_s:
+            while sensor.decided_at_s < start_s:
                 await asyncio.sleep(0.05)
 
     async def close(self) -> None:
