@@ -16,6 +16,7 @@ from blake3 import blake3
 
 from joulefed.gateway.forecast.evidence import fit_model
 from joulefed.gateway.forecast.guard import choose_version
+from joulefed.gateway.store.model_cache import CachedModel
 from joulefed.learning.aggregation import Accumulator, sum_updates
 from joulefed.learning.blocks import ModelSlice
 from joulefed.learning.history_sample import sample_history
@@ -149,8 +150,18 @@ def measure_forgetting(seed: int) -> dict:
     """The summer's loss after a week on 7 new healthy labels per plot, or on 32, in September's weather."""
     fleet = PlotFleet(10, 8, seed)
     season = fleet.generate_examples(SCOUTED_DAYS)
-    trained = fleet.train_rounds(UNTRAINED_MODEL, fleet.randomize_examples(season), ROUNDS_PER_DAY)
-    result = {"before": fleet.compute_shared_loss(trained, fleet.plots)}
+
+    def train_days(
+        model: CachedModel, labels: list[Examples], day_count: int, sample
+    ) -> tuple[CachedModel, float]:
+        """Return the last version, and the mean loss of the last 24: each comes from only 20 sensors."""
+        models = [model]
+        for _ in range(day_count * ROUNDS_PER_DAY):
+            models.append(fleet.train_round(models[-1], labels, sample))
+        return models[-1], np.mean([fleet.compute_shared_loss(item, fleet.plots) for item in models[-24:]])
+
+    trained, loss = train_days(UNTRAINED_MODEL, fleet.randomize_examples(season), 1, sample_history)
+    result = {"before": loss}
     for healthy_count in (7, 32):
         examples = fleet.generate_examples(
             np.append(SCOUTED_DAYS, SEASON_DAYS[-1] + 1 + np.arange(healthy_count))
@@ -159,15 +170,15 @@ def measure_forgetting(seed: int) -> dict:
             observations.values[-healthy_count:] = 0
         labels = fleet.randomize_examples(examples)
         for name, sample in (("sampled", sample_history), ("newest", select_newest)):
-            model = trained
-            for _ in range(7 * ROUNDS_PER_DAY):
-                model = fleet.train_round(model, labels, sample)
-            result[f"{name}_{healthy_count}"] = fleet.compute_shared_loss(model, fleet.plots)
+            result[f"{name}_{healthy_count}"] = train_days(trained, labels, 7, sample)[1]
     return result
 
 
 def measure_drift(seed: int) -> dict:
-    """The forecast's loss on 5 farms, while the other 15 invert one more plot's labels in each round."""
+    """The forecast's loss on 5 farms, while the other 15 invert one more plot's labels in each round.
+
+    Their gateways have readings of only the last 6 days, so corrections cannot make up for a bad version.
+    """
     fleet = PlotFleet(20, 8, seed)
     examples = fleet.generate_examples(SCOUTED_DAYS)
     labels, farms = fleet.randomize_examples(examples), fleet.farms[-5:]
@@ -175,9 +186,9 @@ def measure_drift(seed: int) -> dict:
     for plot in range(farms[0].start):
         labels[plot] = invert_labels(labels[plot])
         models.append(fleet.train_round(models[-1], labels))
-    losses = []
+    losses, recent = [], fleet.generate_examples(SCOUTED_DAYS[-6:])
     for plots in farms:
-        evidence, versions = list_evidence(examples, plots), None
+        evidence, versions = list_evidence(recent, plots), None
         for model in models:
             served, versions = choose_version(TRAINER, evidence, versions, model)
         first, last = (fit_model(TRAINER, models[index], evidence) for index in (0, -1))

@@ -1,6 +1,5 @@
 """A version's corrections and its loss, from the farm's true observations. Neither leaves the gateway."""
 
-import math
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -10,7 +9,7 @@ import structlog
 from joulefed.client.versions import CachedModel
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
 from joulefed.gateway.store.readings import ReadingsStore
-from joulefed.learning.blocks import BLOCK_DTYPE, Floats
+from joulefed.learning.blocks import BLOCK_DTYPE
 from joulefed.learning.corrections import (
     UNSCOUTED_PLOT_ID,
     Corrections,
@@ -27,7 +26,6 @@ from joulefed.learning.trainer import Trainer
 MAX_EXAMPLE_COUNT = 16384  # Per farm, unless that leaves a sensor fewer observations than a job has.
 MAX_ROW_COUNT = 2**21  # Readings per farm, unless that leaves a sensor under MIN_SAMPLE_COUNT observations.
 MIN_SAMPLE_COUNT = 8
-MIN_GROUP_COUNT = 32  # Of observations whose losses are summed separately, which gives their spread.
 
 logger = structlog.get_logger()
 
@@ -38,10 +36,16 @@ class SensorEvidence(NamedTuple):
     observations: Observations
 
 
+class Losses(NamedTuple):
+    forecast_sum: float  # With the corrections.
+    shared_sum: float  # Without them.
+    observation_count: float
+
+
 class FittedModel(NamedTuple):
     model: CachedModel
     corrections: Corrections
-    losses: Floats | None  # (group_count, 2): with and without the corrections. None if the trainer failed.
+    losses: Losses | None  # None if the trainer failed.
 
 
 def collect_evidence(
@@ -87,24 +91,19 @@ def fit_model(trainer: Trainer, model: CachedModel, evidence: Sequence[SensorEvi
             plots.setdefault(sensor.plot_id, []).append(SensorExamples(model_slice, readings, observations))
     try:
         corrections = fit_corrections(trainer, plots, model.values.shape[1])
-        losses = _compute_group_losses(trainer, plots, corrections)
+        losses = _compute_losses(trainer, plots, corrections)
     except Exception as error:  # A fault in the user's trainer must not stop the forecast.
         logger.warning("version_not_evaluated", version=model.version, error=str(error))
         return FittedModel(model, {}, None)
     return FittedModel(model, corrections, losses if np.isfinite(losses).all() else None)
 
 
-def _compute_group_losses(trainer: Trainer, plots: PlotExamples, corrections: Corrections) -> Floats:
-    scouted = {plot_id: sensors for plot_id, sensors in plots.items() if sensors}
-    group_count = math.ceil(MIN_GROUP_COUNT / max(len(scouted), 1))
-    totals = np.zeros((len(scouted), group_count, 3))
-    for plot, (plot_id, sensors) in enumerate(scouted.items()):
-        for model_slice, readings, (times_s, values) in sensors:
+def _compute_losses(trainer: Trainer, plots: PlotExamples, corrections: Corrections) -> Losses:
+    totals = np.zeros(3)
+    for plot_id, sensors in plots.items():
+        for model_slice, readings, observations in sensors:
             corrected = apply_correction(model_slice, corrections, plot_id)
-            for group in range(min(group_count, len(times_s))):
-                observations = Observations(times_s[group::group_count], values[group::group_count])
-                loss_sum, example_count = trainer.evaluate_slice(corrected, readings, observations)
-                shared_loss_sum, _ = trainer.evaluate_slice(model_slice, readings, observations)
-                totals[plot, group] += loss_sum, shared_loss_sum, example_count
-    losses: Floats = totals[totals[..., 2] > 0, :2]
-    return losses
+            loss_sum, example_count = trainer.evaluate_slice(corrected, readings, observations)
+            shared_loss_sum, _ = trainer.evaluate_slice(model_slice, readings, observations)
+            totals += np.divide((loss_sum, shared_loss_sum, example_count), len(sensors))
+    return Losses(*totals.tolist())

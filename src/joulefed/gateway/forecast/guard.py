@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from joulefed.client.versions import CachedModel
-from joulefed.gateway.forecast.evidence import FittedModel, SensorEvidence, fit_model
+from joulefed.gateway.forecast.evidence import FittedModel, Losses, SensorEvidence, fit_model
 from joulefed.gateway.store.model_cache import load_cached_model, save_cached_model
 from joulefed.learning.trainer import Trainer
 from joulefed.protocol.settings import ModelSettings
@@ -16,7 +16,8 @@ from joulefed.protocol.settings import ModelSettings
 # Fractions of the reference's loss, with and without the corrections. Corrections can hide a bad version on
 # the observations that they were fitted to, but not in other weather.
 MAX_LOSS_INCREASES = (0.02, 0.1)
-MIN_COMPARED_GROUP_COUNT = 8
+MIN_OBSERVATION_COUNT = 8
+SUFFICIENT_OBSERVATION_COUNT = 128  # With fewer, those limits grow as the standard error does.
 SERVED_FILE_NAME = "model-forecast.bin"
 REFERENCE_FILE_NAME = "model-reference.bin"
 
@@ -39,12 +40,12 @@ def choose_version(
     models = {model.version: _select_blocks(model, newest) for model in (*previous, newest)}
     fitted = {version: fit_model(trainer, model, evidence) for version, model in models.items()}
     served, reference, candidate = (fitted[model.version] for model in (*previous, newest))
-    reference = min(served, reference, key=_sum_losses)
-    is_acceptable = not _is_clearly_worse(candidate, reference) or _sum_losses(candidate) <= _sum_losses(
-        served
-    )
+    reference = min(served, reference, key=_rank_model)
+    is_acceptable = not _is_clearly_worse(candidate.losses, reference.losses) or _rank_model(
+        candidate
+    ) <= _rank_model(served)
     if is_acceptable and newest.version > served.model.version:
-        served, reference = candidate, min(candidate, reference, key=_sum_losses)
+        served, reference = candidate, min(candidate, reference, key=_rank_model)
     return served, ForecastVersions(served.model, reference.model)
 
 
@@ -64,22 +65,22 @@ def save_versions(data_directory: Path, settings: ModelSettings, versions: Forec
     save_cached_model(data_directory, settings, versions.reference, REFERENCE_FILE_NAME)
 
 
-def _sum_losses(fitted: FittedModel) -> float:
-    return math.inf if fitted.losses is None else float(fitted.losses[:, 0].sum())
+def _rank_model(fitted: FittedModel) -> tuple[float, float]:
+    """Return a key that is lowest for the best model. One that predicts fewer observations is worse."""
+    losses = fitted.losses
+    return (math.inf, math.inf) if losses is None else (-losses.observation_count, losses.forecast_sum)
 
 
-def _is_clearly_worse(candidate: FittedModel, reference: FittedModel) -> bool:
-    """Return True if the forecast's loss rises, and either loss beyond its limit and its standard error."""
-    if reference.losses is None:
+def _is_clearly_worse(candidate: Losses | None, reference: Losses | None) -> bool:
+    """Return True if the forecast's loss rises, and either loss by more than its limit."""
+    if reference is None or reference.observation_count < MIN_OBSERVATION_COUNT:
         return False
-    if candidate.losses is None or len(candidate.losses) < len(reference.losses):
+    if candidate is None or candidate.observation_count < reference.observation_count:
         return True  # Its predictions fail where those of `reference` do not.
-    if not MIN_COMPARED_GROUP_COUNT <= len(candidate.losses) == len(reference.losses):
-        return False
-    increases = candidate.losses - reference.losses
-    standard_errors = np.sqrt(len(increases) * increases.var(axis=0, ddof=1))
-    limits = np.maximum(np.abs(reference.losses.sum(axis=0)) * MAX_LOSS_INCREASES, standard_errors)
-    return _sum_losses(candidate) > _sum_losses(reference) and bool((increases.sum(axis=0) > limits).any())
+    increases = np.subtract(candidate[:2], reference[:2])
+    noise_factor = math.sqrt(max(SUFFICIENT_OBSERVATION_COUNT / reference.observation_count, 1))
+    limits = noise_factor * np.abs(reference[:2]) * MAX_LOSS_INCREASES
+    return bool(increases[0] > 0 and (increases > limits).any())
 
 
 def _select_blocks(model: CachedModel, newest: CachedModel) -> CachedModel:
