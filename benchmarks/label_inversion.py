@@ -34,6 +34,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from tests.support.inversion import compute_accuracy_limit, create_plot, estimate_labels
 
 LABELS_PER_PLOT = 24
+TIME_SCALE = 100.0
 REPLICA = ("--config", "cluster/replicas/replica-1/replica.toml")
 GATEWAY = ("--config", "cluster/gateways/farm/shed/gateway.toml")
 
@@ -48,11 +49,13 @@ def run_command(environment: dict | None, *arguments: str, rows: list | None = N
 
 
 def enroll_farm(release: dict, plots: dict, port: int) -> None:
-    options = f"--sensors {len(plots)} --quorum 1 --period-s 0.5 --deadline-s 0.5 --replica 127.0.0.1:{port}"
+    options = f"--sensors {len(plots)} --quorum 1 --period-s 30 --deadline-s 30 --replica 127.0.0.1:{port}"
     run_command(release, "cluster", "init", "cluster", *options.split())
     run_command(release, "cluster", "bootstrap", *REPLICA)
     options = f"--cluster cluster --farm farm --gateway shed --listen-port {port + 12} --job-cpu-s 0.01"
     run_command(release, "gateway", "enroll", *options.split())
+    for path in (Path(REPLICA[1]), Path(GATEWAY[1])):
+        path.write_text(path.read_text().replace("time_scale = 1.0", f"time_scale = {TIME_SCALE}"))
     with Path("readings.csv").open("w", newline="") as file:
         rows = [
             (name, time_s, *values)
