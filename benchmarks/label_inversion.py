@@ -52,7 +52,7 @@ def enroll_farm(release: dict, plots: dict, port: int) -> None:
     options = f"--sensors {len(plots)} --quorum 1 --period-s 30 --deadline-s 30 --replica 127.0.0.1:{port}"
     run_command(release, "cluster", "init", "cluster", *options.split())
     run_command(release, "cluster", "bootstrap", *REPLICA)
-    options = f"--cluster cluster --farm farm --gateway shed --listen-port {port + 12} --job-cpu-s 0.01"
+    options = f"--cluster cluster --farm farm --gateway shed --listen-port {port + 12} --job-cpu-s 3"
     run_command(release, "gateway", "enroll", *options.split())
     for path in (Path(REPLICA[1]), Path(GATEWAY[1])):
         path.write_text(path.read_text().replace("time_scale = 1.0", f"time_scale = {TIME_SCALE}"))
@@ -63,10 +63,9 @@ def enroll_farm(release: dict, plots: dict, port: int) -> None:
             for time_s, values in zip(*readings, strict=True)
         ]
         csv.writer(file).writerows([("sensor_id", "time", *TRAINER.channel_names), *rows])
-    # A sensor can afford either only a local job, or only an offload.
-    costs = [(1, 10**9), (100, 10_000)]
-    rows = [("sensor_id", "train_s", "wake_window_s", "goodput_bps", "train_j", "raw_bytes")]
-    rows += [(name, 0.01, 0.02, 10**8, *costs[index % 2]) for index, name in enumerate(plots)]
+    costs_j = (0.0001, 100)  # A local job is either the cheapest and fastest option, or unaffordable.
+    rows = [("sensor_id", "train_s", "wake_window_s", "goodput_bps", "train_j")]
+    rows += [(name, 0.01, 0.02, 10**8, costs_j[index % 2]) for index, name in enumerate(plots)]
     run_command(release, "sensor", "import", *GATEWAY, "--readings", "readings.csv", "sensors.csv", rows=rows)
 
 
