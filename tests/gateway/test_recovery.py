@@ -6,6 +6,7 @@ from contextlib import closing
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from joulefed.client.gateway import RequestRejectedError
 from joulefed.errors import InputError, JoulefedError
@@ -173,10 +174,11 @@ async def test_model_survives_a_restart_during_an_outage_and_never_goes_backward
     assert gateway.model.version == farm.coordinator.list_requests(FetchModel)[-1].min_version == 5
 
 
-async def test_damaged_model_file_is_ignored(farm):
+async def test_model_file_is_ignored_if_damaged_or_of_another_trainer(farm):
     await farm.start_gateway()
     await wait_until(lambda: load_cached_model(farm.directory / "gateway", MODEL))
     path = farm.directory / "gateway" / "model.bin"
+    assert load_cached_model(path.parent, replace(MODEL, trainer="other:create_trainer")) is None
     path.write_bytes(path.read_bytes()[:-1] + b"\x7f")
     assert load_cached_model(path.parent, MODEL) is None
 
@@ -193,6 +195,13 @@ async def test_rejected_layout_stops_the_gateway_with_the_reason(farm):
         ErrorCode.LAYOUT_MISMATCH, "block_size=256"
     )
     with pytest.raises(RequestRejectedError, match="block_size=256"):
+        await farm.create_gateway().run()
+
+
+async def test_older_cluster_stops_the_gateway_with_the_upgrade_order(farm):
+    rejection = RequestRejectedError(ErrorCode.MALFORMED, "Object contains unknown field `protocol_version`")
+    farm.coordinator.scripted_replies[Connect] = rejection
+    with pytest.raises(RequestRejectedError, match="upgrade the replicas to this gateway's release"):
         await farm.create_gateway().run()
 
 
