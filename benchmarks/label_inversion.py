@@ -108,6 +108,7 @@ async def invert_log(operator: OperatorClient, round_ids: range, plots: dict, la
     summaries = await operator.list_rounds(len(round_ids), round_ids.stop)
     return {
         "round_count": len(round_ids),
+        "job_count": sum(summary.assigned_count for summary in summaries),
         "offload_count": sum(summary.offload_count for summary in summaries),
         "inverted_update_count": sum(map(len, updates.values())),
         "block_count": len(blocks_seen),

@@ -13,11 +13,12 @@ from joulefed.gateway.store.model_cache import load_cached_model, save_cached_mo
 from joulefed.learning.trainer import Trainer
 from joulefed.protocol.settings import ModelSettings
 
-# Fractions of the reference's loss, with and without the corrections. Corrections can hide a bad version on
-# the observations that they were fitted to, but not in other weather.
-MAX_LOSS_INCREASES = (0.02, 0.1)
+MAX_LOSS_INCREASE = 0.02  # A fraction of the reference's loss.
+# Corrections can hide a bad version on the observations that they were fitted to, but not in other weather.
+# So the loss without them counts too (journal/model-quality.md).
+SHARED_LOSS_WEIGHT = 0.25
 MIN_OBSERVATION_COUNT = 8
-SUFFICIENT_OBSERVATION_COUNT = 128  # With fewer, those limits grow as the standard error does.
+SUFFICIENT_OBSERVATION_COUNT = 128  # With fewer, the limit grows as the standard error does.
 SERVED_FILE_NAME = "model-forecast.bin"
 REFERENCE_FILE_NAME = "model-reference.bin"
 
@@ -65,22 +66,26 @@ def save_versions(data_directory: Path, settings: ModelSettings, versions: Forec
     save_cached_model(data_directory, settings, versions.reference, REFERENCE_FILE_NAME)
 
 
+def _combine_losses(losses: Losses) -> float:
+    return losses.forecast_sum + SHARED_LOSS_WEIGHT * losses.shared_sum
+
+
 def _rank_model(fitted: FittedModel) -> tuple[float, float]:
     """Return a key that is lowest for the best model. One that predicts fewer observations is worse."""
     losses = fitted.losses
-    return (math.inf, math.inf) if losses is None else (-losses.observation_count, losses.forecast_sum)
+    return (math.inf, math.inf) if losses is None else (-losses.observation_count, _combine_losses(losses))
 
 
 def _is_clearly_worse(candidate: Losses | None, reference: Losses | None) -> bool:
-    """Return True if the forecast's loss rises, and either loss by more than its limit."""
     if reference is None or reference.observation_count < MIN_OBSERVATION_COUNT:
         return False
     if candidate is None or candidate.observation_count < reference.observation_count:
         return True  # Its predictions fail where those of `reference` do not.
-    increases = np.subtract(candidate[:2], reference[:2])
     noise_factor = math.sqrt(max(SUFFICIENT_OBSERVATION_COUNT / reference.observation_count, 1))
-    limits = noise_factor * np.abs(reference[:2]) * MAX_LOSS_INCREASES
-    return bool(increases[0] > 0 and (increases > limits).any())
+    reference_loss = _combine_losses(reference)
+    return _combine_losses(candidate) - reference_loss > noise_factor * MAX_LOSS_INCREASE * abs(
+        reference_loss
+    )
 
 
 def _select_blocks(model: CachedModel, newest: CachedModel) -> CachedModel:
