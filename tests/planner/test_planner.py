@@ -31,13 +31,22 @@ def test_retry_repeats_the_job_and_charges_it_once(policy):
 
 
 @both_policies
-def test_discarded_plan_leaves_the_checkpoint_unchanged(policy):
-    planner, reports = create_planner(20), build_reports(np.arange(20))
-    open_round(planner, 5, policy)
-    checkpoint = planner.export_state()
-    assert len(planner.build_plan(reports, 0.0).assignments) >= 5
-    assert planner.export_state() == checkpoint
-    assert len(commit_reports(planner, reports, 1.0).assignments) >= 5
+def test_discarded_plans_change_no_outlook_and_no_later_decision(policy):
+    planners, random = [create_planner(200, 2) for _ in range(2)], np.random.default_rng(0)
+    for round_id in (1, 2):
+        for planner in planners:
+            open_round(planner, 40, policy, round_id, 900.0 * round_id)
+        for step, sensors in enumerate(np.split(random.permutation(200), 20)):
+            now_s = 900.0 * round_id + step
+            planners[0].build_plan(build_reports(np.arange(200), 4e6, 2, gateway=1, sequence=9), now_s)
+            assert planners[0].get_outlook(now_s) == planners[1].get_outlook(now_s)
+            reports = build_reports(sensors, random.uniform(2e5, 2e6, (10, 2)), 2, sequence=round_id)
+            left, right = (commit_reports(planner, reports, now_s) for planner in planners)
+            np.testing.assert_array_equal(left.decisions, right.decisions)
+        for planner in planners:
+            assert planner.round_state.jobs.row_count >= 30
+            planner.end_round(True, now_s)
+        assert planners[0].export_state() == planners[1].export_state()
 
 
 @both_policies

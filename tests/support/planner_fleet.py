@@ -61,3 +61,20 @@ def commit_reports(planner, reports, now_s, peers=()):
     check_plan(planner, reports, plan, now_s)
     planner.apply_plan(reports, plan, now_s)
     return plan
+
+
+def run_round(planner, round_id, quorum, reports, policy="incremental", close_s=60.0, **settings):
+    """Plan `reports` at the opening, and publish with an update from every job. Return the plan."""
+    opened_at_s = 900.0 * (round_id - 1)
+    open_round(planner, quorum, policy, round_id, opened_at_s, **settings)
+    reports.rows["sequence"], reports.rows["last_job_round_id"] = round_id, round_id - 1
+    plan = commit_reports(planner, reports, opened_at_s)
+    for job in np.sort(plan.assignments, order="finish_at_s"):
+        planner.record_updates(np.array([job["sensor"]]), float(job["finish_at_s"]))
+    planner.end_round(len(plan.assignments) >= quorum, opened_at_s + close_s)
+    return plan
+
+
+def build_options(planner, reports):
+    """Return the options of `reports` at the opening of the planner's round."""
+    return planner.round_state.build_opening_options(planner.ledger.build_update(reports, 0.0).balances)

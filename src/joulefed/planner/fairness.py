@@ -3,11 +3,11 @@
 import numpy as np
 
 from joulefed.planner.arrays import find_group_starts, hash_to_unit_interval, sum_preceding
+from joulefed.planner.history import CYCLE_ROUND_COUNT
 from joulefed.planner.options import Options
 from joulefed.planner.round_state import RoundState
 from joulefed.planner.types import Indexes
 
-CYCLE_ROUND_COUNT = 96  # Every sensor should have an update applied within this many rounds.
 # Overdue sensors are spread over this many rounds. One that was served more recently is among the fastest.
 CATCH_UP_ROUND_COUNT = 3
 MAX_OBSERVATION_FRACTION = 0.04  # Of the sensors: at most so many go first for a new observation.

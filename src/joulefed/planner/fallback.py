@@ -2,14 +2,14 @@
 
 import numpy as np
 
-from joulefed.planner.decisions import NO_JOBS
+from joulefed.planner.decisions import concatenate_decisions
 from joulefed.planner.history import DEFAULT_SUCCESS_RATE
 from joulefed.planner.options import Options
+from joulefed.planner.queues import Queues
 from joulefed.planner.repair import repair_jobs
-from joulefed.planner.schedule import simulate_jobs
 from joulefed.planner.standby import compute_horizons
 from joulefed.planner.tally import FORECAST_FRACTION, PEER_TIMEOUT_S, Tally
-from joulefed.planner.types import Floats, Indexes, Mask, Records
+from joulefed.planner.types import Floats, Mask, Records
 
 
 def compute_urgencies(tally: Tally, options: Options) -> Floats:
@@ -24,12 +24,11 @@ def compute_urgencies(tally: Tally, options: Options) -> Floats:
     return np.minimum(state.get_elapsed_time(tally.batch.now_s) / FORECAST_FRACTION / horizons_s - 1, 1.0)
 
 
-def fill_quorum(tally: Tally, options: Options, urgencies: Floats) -> Records:
-    """Return the jobs for sensors of `options` that `urgencies` require, by declared speeds alone."""
+def fill_quorum(tally: Tally, options: Options, urgencies: Floats, jobs: Records, queues: Queues) -> Records:
+    """Return `jobs`, which `queues` contain, and those that `urgencies` require for the rest of `options`."""
     if urgencies.max() <= 0:
-        return NO_JOBS
+        return jobs
     state, now_s, peers = tally.state, tally.batch.now_s, tally.current_peers
-    missing_count = state.spec.quorum - state.accepted_count - sum(peer.accepted_count for peer in peers)
     pending_count = tally.pending_count + sum(
         peer.pending_count for peer in peers if now_s - peer.created_at_s < PEER_TIMEOUT_S
     )
@@ -37,24 +36,24 @@ def fill_quorum(tally: Tally, options: Options, urgencies: Floats) -> Records:
     margin = max(
         FORECAST_FRACTION * state.spec.settings.close_after_s / max(state.limit_at_s - now_s, 1e-9), 1
     )
-    update_counts = margin * missing_count - (1 - urgencies) * state.spec.quorum
-    update_counts -= DEFAULT_SUCCESS_RATE * pending_count
-    if not len(rows := (update_counts > 0).nonzero()[0]):
-        return NO_JOBS
+    update_counts = margin * tally.missing_update_count - (1 - urgencies) * state.spec.quorum
+    update_counts -= DEFAULT_SUCCESS_RATE * (pending_count + len(jobs))
+    if not len(rows := ((update_counts > 0) & ~np.isin(options.sensors, jobs["sensor"])).nonzero()[0]):
+        return jobs
     # The jobs of sensors that wake late could not make up for those withheld until then.
     is_fleet_counted = len(peers) == len(tally.peers) and not tally.batch.expects_unknown_sensors
     lossless_count = tally.lossless_count + len(tally.missing_sensors)
     if is_fleet_counted and not tally.is_quorum_reachable(
         lossless_count, [peer.tallied_counts for peer in peers]
     ):
-        return NO_JOBS
+        return jobs
 
-    options, table = options.select_rows(rows), state.fleet.gateways.copy_without_latencies()
+    options = options.select_rows(rows)
     prefers_local = options.local_airtime_s + options.train_s <= options.duration_s
-    queues = simulate_jobs(state.jobs, table).queues
-    jobs, _ = repair_jobs(options, prefers_local, queues, now_s, state.limit_at_s)
-    jobs = np.delete(jobs, tally.find_excess_jobs(table.farm[jobs["gateway"]], jobs["finish_at_s"]))
-    rates = np.minimum(tally.farm_success_rates, DEFAULT_SUCCESS_RATE)[table.farm[jobs["gateway"]]]
-    order: Indexes = jobs["finish_at_s"].argsort(kind="stable")
-    is_needed: Mask = rates[order].cumsum() - rates[order] < update_counts.max()
-    return jobs.take(order[is_needed])
+    added, _ = repair_jobs(options, prefers_local, queues, now_s, state.limit_at_s)
+    all_jobs = concatenate_decisions((jobs, added.take(added["finish_at_s"].argsort(kind="stable"))))
+    farms = state.fleet.gateways.farm[all_jobs["gateway"]]
+    rows = np.delete(np.arange(len(farms)), tally.find_excess_jobs(farms, np.arange(float(len(farms)))))
+    rates = np.minimum(tally.farm_success_rates, DEFAULT_SUCCESS_RATE)[farms[rows]] * (rows >= len(jobs))
+    is_needed: Mask = rates.cumsum() - rates < update_counts.max()
+    return all_jobs.take(rows[is_needed])

@@ -36,8 +36,7 @@ class GatewayTable(Table):
         "job_count": ("i8", 0),
         "previous_job_count": ("i8", 0),
         "latency_s": ("f8", DEFAULT_LATENCY_S),
-        "send_s": ("f8", 0.0),
-        "observed_send_s": ("f8", 0.0),
+        "latency_sample_s": ("f8", np.inf),
         "down_at_s": ("f8", np.inf),
         "contact_at_s": ("f8", -np.inf),
     }
@@ -49,8 +48,7 @@ class GatewayTable(Table):
     job_count: Indexes  # Offloads assigned in the current or last round.
     previous_job_count: Indexes
     latency_s: Floats  # Learned delay that batching, the backhaul and commits add to a job.
-    send_s: Floats  # Learned backhaul time per update, where the backhaul is the bottleneck; otherwise 0.
-    observed_send_s: Floats  # The last round's sample of `send_s`.
+    latency_sample_s: Floats  # Of the last round.
     down_at_s: Floats  # See liveness.py.
     contact_at_s: Floats  # Of the last check-in, update or loss since the newest opening.
 
@@ -60,14 +58,9 @@ class GatewayTable(Table):
         return counts
 
     def copy_without_jobs(self) -> "GatewayTable":
-        return self._copy_with_zeros("job_count")
-
-    def copy_without_latencies(self) -> "GatewayTable":
-        return self._copy_with_zeros("latency_s", "send_s")
-
-    def _copy_with_zeros(self, *names: str) -> "GatewayTable":
         table = GatewayTable()
-        table.load_columns(self.get_columns() | dict.fromkeys(names, np.zeros(self.row_count)))
+        table.load_columns(self.get_columns())
+        table.job_count[:] = 0
         return table
 
 

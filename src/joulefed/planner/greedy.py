@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from joulefed.planner.arrays import rank_within_groups
 from joulefed.planner.options import Options
 from joulefed.planner.queues import Queues
 from joulefed.planner.types import Floats, Indexes, Mask
@@ -77,8 +78,8 @@ class Ranking:
         self._upload_survival = upload_survival
         self._channel_at_s = np.maximum(queues.channel_free_at_s, now_s)
         self._slices_at_s = np.maximum(queues.slices_free_at_s, now_s)
-        self._free_slot_counts = table.count_free_slots()
-        self.offload_tail_s = queues.service_s + queues.delivery_s
+        self._free_slot_counts = queues.free_slot_counts
+        self.offload_tail_s = table.job_cpu_s + table.latency_s
         self._local_overhead_s = queues.estimate_local_overhead(gateways, now_s)
 
         classes = self._classify_sensors(pool)
@@ -102,6 +103,12 @@ class Ranking:
         self._used_airtime_s = np.bincount(pool.gateways, airtime_s, queues.gateways.row_count)
         self._used_counts = np.diff(self._counts[self._starts])
         self.finish_times = self._estimate_at_positions(pool, classes, positions)
+        # A sensor that is ready too late is ahead of no other, so several may have counted on the same slot.
+        offload_at_s = self.finish_times.offload_at_s
+        if ((has_slot := offload_at_s < np.inf) & (classes.offload_at_s > target_at_s)).any():
+            rows = has_slot.nonzero()[0]
+            ranks = rank_within_groups(pool.gateways[rows], offload_at_s[rows])
+            offload_at_s[rows[ranks >= self._free_slot_counts[pool.gateways[rows]]]] = np.inf
 
     def estimate_finish_times(self, pool: Pool) -> FinishTimes:
         """Rank the sensors of `pool` among those of the ranking, in time proportional to `pool`."""
@@ -165,7 +172,7 @@ class Ranking:
 
     def _estimate_offloads(self, gateways: Indexes, count_ahead: Floats, total_airtime_s: Floats) -> Floats:
         queues = self._queues
-        core_count = queues.core_count[gateways]
+        core_count = queues.cores.server_counts[gateways]
         ranks = np.rint(count_ahead * self._upload_survival)
         turns = np.floor(ranks / core_count)
         offsets = ranks - turns * core_count
@@ -175,7 +182,7 @@ class Ranking:
             queues.cores.free_at_s[queues.cores.get_servers(gateways, offsets.astype(np.int64))],
             first_input_at_s,
         )
-        core_at_s += turns * queues.service_s[gateways]
+        core_at_s += turns * queues.gateways.job_cpu_s[gateways]
         finish_at_s = np.maximum(channel_at_s + total_airtime_s, core_at_s) + self.offload_tail_s[gateways]
         return np.where(count_ahead < self._free_slot_counts[gateways], finish_at_s, np.inf)
 

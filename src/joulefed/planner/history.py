@@ -10,6 +10,7 @@ from joulefed.planner.types import Floats, Indexes, Mask, Records
 from joulefed.protocol.outcomes import DecisionReason
 
 UNDECLARED = np.iinfo(np.int32).min
+CYCLE_ROUND_COUNT = 96  # A day: every sensor should have an update applied, and a shortage of energy recurs.
 KNOWN_ROUND_COUNT = 2  # A sensor is expected to check in if it was seen within this many rounds.
 DEFAULT_SUCCESS_RATE = 0.9  # The probability that a job yields an update.
 # Earlier rounds count as this many jobs, so a large fleet notices a jump in loss within seconds.
@@ -104,7 +105,6 @@ class Statistics(msgspec.Struct):
     known_count: int = 0  # The sensors that this forecast covers.
 
 
-def update_rate(prior: float, is_success: Mask) -> float:
-    return float(
-        (np.count_nonzero(is_success) + PRIOR_JOB_COUNT * prior) / (len(is_success) + PRIOR_JOB_COUNT)
-    )
+def update_rate(prior: float, is_success: Mask, prior_weight: float = 1.0) -> float:
+    prior_count = prior_weight * PRIOR_JOB_COUNT
+    return float((np.count_nonzero(is_success) + prior_count * prior) / (len(is_success) + prior_count))

@@ -21,22 +21,15 @@ class Queues:
 
     def __init__(self, table: GatewayTable) -> None:
         self.gateways = table
-        # Of two FIFO stages in series only the slower queues, so a slow backhaul is modelled as one core.
-        is_backhaul_bound = table.send_s * table.core_count > table.job_cpu_s
-        self.core_count = np.where(
-            is_backhaul_bound, 1, np.minimum(table.core_count, MAX_MODELLED_CORE_COUNT)
-        )
-        self.service_s = np.where(is_backhaul_bound, table.send_s, table.job_cpu_s)  # Of a job on one core.
-        # From the end of service to the update's arrival.
-        self.delivery_s = np.maximum(table.job_cpu_s + table.latency_s - self.service_s, 0.0)
+        self.free_slot_counts = table.count_free_slots()
         self.channel_free_at_s: Floats = np.full(table.row_count, -np.inf)
         # The end of the local jobs' downloads, which pass the waiting offloads.
         self.slices_free_at_s: Floats = np.full(table.row_count, -np.inf)
-        self.cores = FifoQueues(self.core_count)
+        self.cores = FifoQueues(np.minimum(table.core_count, MAX_MODELLED_CORE_COUNT))
 
     def copy(self) -> "Queues":
         queues = copy.copy(self)
-        for name in ("channel_free_at_s", "slices_free_at_s", "cores"):
+        for name in ("free_slot_counts", "channel_free_at_s", "slices_free_at_s", "cores"):
             setattr(queues, name, getattr(self, name).copy())
         return queues
 
@@ -77,13 +70,14 @@ class Queues:
         sent_at_s = simulate_fifo(gateways, np.maximum(self.channel_free_at_s[gateways], now_s), airtime_s)
         is_admitted, finish_at_s = self.admit_core_jobs(gateways, sent_at_s, limit_at_s)
         np.maximum.at(self.channel_free_at_s, gateways[is_admitted], sent_at_s[is_admitted])
+        np.subtract.at(self.free_slot_counts, gateways[is_admitted], 1)
         wait_s = (sent_at_s - airtime_s - now_s) * (1 - REQUEST_LEAD_FRACTION) - REQUEST_LEAD_S
         return is_admitted, now_s + np.maximum(wait_s, 0.0), finish_at_s
 
     def admit_core_jobs(self, gateways: Indexes, sent_at_s: Floats, limit_at_s: float) -> tuple[Mask, Floats]:
         """Enqueue the uploaded jobs that finish by `limit_at_s`. Return which, and all finish times."""
-        cores, done_at_s = self.cores.schedule_jobs(gateways, sent_at_s, self.service_s[gateways])
-        finish_at_s = done_at_s + self.delivery_s[gateways]
+        cores, done_at_s = self.cores.schedule_jobs(gateways, sent_at_s, self.gateways.job_cpu_s[gateways])
+        finish_at_s = done_at_s + self.gateways.latency_s[gateways]
         is_admitted = finish_at_s <= limit_at_s
         self.cores.add_jobs(gateways[is_admitted], cores[is_admitted], done_at_s[is_admitted])
         return is_admitted, finish_at_s

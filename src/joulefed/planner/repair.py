@@ -52,30 +52,27 @@ class _Repair:
     def admit_offloads(self) -> None:
         options, queues = self._options, self.queues
         untried_s = options.offload_airtime_s.copy()
-        free_slot_counts = queues.gateways.count_free_slots()
         for attempt in range(untried_s.shape[1]):
             rows = self._is_unassigned.nonzero()[0]
             if attempt:
-                untried_s[free_slot_counts[options.gateways] == 0] = np.inf
+                untried_s[queues.free_slot_counts[options.gateways] == 0] = np.inf
             slots = untried_s[rows].argmin(axis=1) if attempt else options.home_slots[rows]
             is_feasible = untried_s[rows, slots] < np.inf
             untried_s[rows, slots] = np.inf
             if is_feasible.any():
-                self._admit_to_slots(rows[is_feasible], slots[is_feasible], free_slot_counts)
+                self._admit_to_slots(rows[is_feasible], slots[is_feasible])
             elif attempt:
                 return
 
-    def _admit_to_slots(self, rows: Indexes, slots: Indexes, free_slot_counts: Indexes) -> None:
+    def _admit_to_slots(self, rows: Indexes, slots: Indexes) -> None:
         options = self._options
         gateways, airtime_s = options.gateways[rows, slots], options.offload_airtime_s[rows, slots]
         order = np.lexsort((airtime_s, gateways))
         ranks = np.arange(len(order)) - find_group_starts(gateways[order])
-        order = order[ranks < free_slot_counts[gateways[order]]]
+        order = order[ranks < self.queues.free_slot_counts[gateways[order]]]
         is_admitted, wake_at_s, finish_at_s = self.queues.admit_offloads(
             gateways[order], airtime_s[order], self._now_s, self._limit_at_s
         )
         jobs = build_offloads(options, rows[order], slots[order], wake_at_s, finish_at_s)
         self.jobs.append(jobs.compress(is_admitted))
-        admitted = order[is_admitted]
-        self._is_unassigned[rows[admitted]] = False
-        np.subtract.at(free_slot_counts, gateways[admitted], 1)
+        self._is_unassigned[rows[order[is_admitted]]] = False

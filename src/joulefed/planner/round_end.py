@@ -4,10 +4,10 @@ import numpy as np
 
 from joulefed.planner.arrivals import HISTORY_ROUND_COUNT
 from joulefed.planner.energy import Measurements
-from joulefed.planner.forecast.backhaul import store_backhaul_estimates
 from joulefed.planner.forecast.errors import suppress_forecast_error
 from joulefed.planner.forecast.next_round import store_next_round_forecast
-from joulefed.planner.forecast.progress import estimate_progress, store_success_rates
+from joulefed.planner.forecast.progress import estimate_progress, store_latencies, store_success_rates
+from joulefed.planner.history import DEFAULT_SUCCESS_RATE
 from joulefed.planner.liveness import cancel_expectations
 from joulefed.planner.round_state import RoundState
 from joulefed.planner.schedule import JobPhase
@@ -25,10 +25,8 @@ def learn_from_round(tally: Tally, is_published: bool, allows_offload: bool) -> 
     is_probe_due = not jobs.row_count and statistics.round_number % PROBE_ROUND_COUNT == 0
     statistics.success_rate = 1.0 if is_probe_due else tally.success_rate
     # Energy is short once more sensors lack it than the round left to spare.
-    low_count = np.count_nonzero(
-        state.sensors.has_arrived & (history.reason == DecisionReason.LOW_ENERGY.value)
-    )
-    if low_count > is_published * (len(tally.waiting.sensors) + len(tally.missing_sensors)):
+    is_low = state.sensors.has_arrived & (history.reason == DecisionReason.LOW_ENERGY.value)
+    if np.count_nonzero(is_low) > is_published * (len(tally.waiting.sensors) + len(tally.missing_sensors)):
         statistics.scarce_round_number = statistics.round_number
     if is_published:
         statistics.close_delay_s = float(state.get_elapsed_time(tally.batch.now_s))
@@ -44,7 +42,9 @@ def learn_from_round(tally: Tally, is_published: bool, allows_offload: bool) -> 
     with suppress_forecast_error():
         progress = estimate_progress(tally)
         store_success_rates(tally, progress)
-        store_backhaul_estimates(state, progress.schedule)
+        if not is_published:  # A rate that failed must not give every sensor a job in the next round.
+            statistics.offload_success_rate = statistics.local_success_rate = DEFAULT_SUCCESS_RATE
+        store_latencies(tally)
         if settings.lowest_quorum < settings.quorum:
             store_next_round_forecast(state, allows_offload)
 

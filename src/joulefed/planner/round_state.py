@@ -9,7 +9,7 @@ from joulefed.planner.arrivals import Arrivals
 from joulefed.planner.budget import Balances, Ledger
 from joulefed.planner.decisions import overwrite_decisions
 from joulefed.planner.fleet import DeclaredFleet
-from joulefed.planner.history import SensorHistory, Statistics
+from joulefed.planner.history import CYCLE_ROUND_COUNT, SensorHistory, Statistics
 from joulefed.planner.liveness import Liveness, expect_contact, record_contact
 from joulefed.planner.options import Options, build_options
 from joulefed.planner.queues import Queues
@@ -71,6 +71,10 @@ class RoundState:
         self.history, self.statistics = history, statistics
         self.limit_at_s = spec.opened_at_s + spec.settings.close_after_s
         self.salt = statistics.seed * 1_000_003 + spec.round_id
+        scarce_number = statistics.scarce_round_number
+        self.is_energy_scarce = bool(
+            scarce_number and statistics.round_number - scarce_number <= CYCLE_ROUND_COUNT
+        )
         self.jobs = JobTable()
         self.accepted_count = 0
         self.sensors = RoundSensors(fleet.sensors.row_count)
@@ -152,9 +156,10 @@ class RoundState:
         is_waiting = table.poll_at_s < np.inf
         is_waiting[options.sensors] = False
         others, rows = is_waiting.nonzero()[0], self.find_jobless_rows(options)
+        has_time = self.fleet.sensors.train_s[others] < self.limit_at_s - batch.now_s
         return WaitingSensors(
             np.concatenate((others, options.sensors[rows])),
-            np.concatenate((table.can_train[others], options.local_airtime_s[rows] < np.inf)),
+            np.concatenate((table.can_train[others] & has_time, options.local_airtime_s[rows] < np.inf)),
             np.concatenate((table.poll_at_s[others], np.full(len(rows), batch.now_s))),
         )
 

@@ -31,6 +31,11 @@ class Tally:
         self.state, self.batch, self.peers = state, batch, peers
         self.current_peers = [peer for peer in peers if peer.round_id == state.spec.round_id]
 
+    @property
+    def missing_update_count(self) -> int:
+        peer_count = sum(peer.accepted_count for peer in self.current_peers)
+        return self.state.spec.quorum - self.state.accepted_count - peer_count
+
     @cached_property
     def waiting(self) -> WaitingSensors:
         return self.state.find_waiting_sensors(self.batch)
@@ -81,7 +86,11 @@ class Tally:
         is_success = jobs.status[is_trial] == JobPhase.ACCEPTED.value
         if self.farm_count > 1 and not is_success.all():
             is_success = is_success[farms != np.bincount(farms[~is_success]).argmax()]
-        return update_rate(max(state.statistics.success_rate, DEFAULT_SUCCESS_RATE), is_success)
+        # Losses may have ended, so every round tries. After a round of losses, it gives up sooner.
+        prior = state.statistics.success_rate
+        return update_rate(
+            max(prior, DEFAULT_SUCCESS_RATE), is_success, max(prior**2, 1 - DEFAULT_SUCCESS_RATE)
+        )
 
     @cached_property
     def farm_count(self) -> int:
@@ -106,12 +115,11 @@ class Tally:
         ]
         job_counts = state.fleet.count_possible_jobs(waiting.sensors[rows], waiting.can_train[rows])
         job_counts += np.bincount(state.fleet.sensors.farm[self.missing_sensors], minlength=len(job_counts))
-        job_count = np.minimum(job_counts, np.maximum(self.farm_share - state.farm_job_counts, 0)).sum()
+        job_counts = np.minimum(job_counts, np.maximum(self.farm_share - state.farm_job_counts, 0))
         # Sensors that still have no job late in the round may not fit their gateways' queues.
-        job_count *= min(max(2 - elapsed_s / forecast_s, 0), 1)
-        return state.accepted_count + min(self.success_rate, DEFAULT_SUCCESS_RATE) * float(
-            self.pending_count + job_count
-        )
+        job_count = job_counts.sum() * min(max(2 - elapsed_s / forecast_s, 0), 1)
+        job_count += self.pending_count - np.maximum(state.farm_job_counts - self.farm_share, 0).sum()
+        return state.accepted_count + min(self.success_rate, DEFAULT_SUCCESS_RATE) * float(job_count)
 
     @cached_property
     def has_binding_shares(self) -> bool:
@@ -122,7 +130,8 @@ class Tally:
             for peer in self.peers
             if peer.farm_count
         )
-        return self.shared_count + sum(counts) >= spec.quorum
+        # The square root is three standard deviations of the loss.
+        return self.shared_count + sum(counts) >= spec.quorum + math.sqrt(max(self.missing_update_count, 0))
 
     def find_excess_jobs(self, farms: Indexes, priorities: Floats) -> Indexes:
         """Return which proposed jobs of `farms` exceed a share: those with the highest `priorities`."""

@@ -37,6 +37,17 @@ def test_discarded_segment_leaves_no_trace():
     )
 
 
+def test_discarded_check_ins_do_not_count_as_arrivals():
+    log = MemoryLog()
+    log.connect_gateway()
+    log.send_request(build_check_ins("abc"))
+    log.open_round()
+    before = log.view
+    segment, _ = build_segment(log.partition, before, [(GATEWAY, build_check_ins("abc", profile=None))], 0.0)
+    assert len(segment.plan.unpack_assignments()) == 3
+    assert log.view == before
+
+
 def test_delayed_declaration_replaces_nothing_newer():
     log = MemoryLog()
     old_number, number = log.connect_gateway(), log.connect_gateway()

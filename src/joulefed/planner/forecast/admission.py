@@ -9,9 +9,9 @@ from joulefed.planner.arrays import find_row_minimums, match_keys
 from joulefed.planner.decisions import NO_JOBS, keep_best_jobs
 from joulefed.planner.forecast.candidates import Candidate, Candidates
 from joulefed.planner.forecast.round_forecast import Forecast
-from joulefed.planner.greedy import choose_modes
+from joulefed.planner.greedy import Pool, choose_modes
 from joulefed.planner.options import Options
-from joulefed.planner.queues import Queues
+from joulefed.planner.queues import REQUEST_LEAD_S, Queues
 from joulefed.planner.repair import repair_jobs
 from joulefed.planner.standby import MIN_INTERVAL_S
 from joulefed.planner.tally import FORECAST_FRACTION, Tally
@@ -22,6 +22,8 @@ from joulefed.protocol.outcomes import Mode
 # target waits on standby until the target is better known.
 DEFERRAL_FRACTION = 0.2
 DEFERRAL_LEAD_S = 5.0
+# Airtime on an idle channel is otherwise lost, so there a sensor ranks as if its airtime were this fraction.
+IDLE_PRIORITY_SCALE = 0.65
 OFFLOAD_WAIT_FRACTION = 0.7  # Of the time until the sensor's turn, which losses bring forward.
 LOCAL_WAIT_FRACTION = 0.4  # Of the job's duration plus its lateness.
 HOLD_FRACTION = 0.8  # Of the round's duration: earlier updates are not urgent.
@@ -29,9 +31,10 @@ HOLD_FRACTION = 0.8  # Of the round's duration: earlier updates are not urgent.
 
 class Admission(NamedTuple):
     jobs: Records
-    queues: Queues | None  # With the jobs, if known.
+    queues: Queues  # With the jobs.
     wait_s: Floats  # By sensor: until it would be worth a job.
     forecast: Forecast  # With the remaining quota.
+    has_dropped_jobs: bool = False  # Which `queues` still contain.
 
 
 def admit_check_ins(
@@ -53,7 +56,8 @@ def admit_check_ins(
             options.offload_j.ravel(),
         )
     priced = candidates.price_sensors(sensors, values, np.full(len(sensors), now_s))
-    local_at_s, offload_at_s = forecast.ranking.estimate_finish_times(priced.pool)
+    pool = _favor_idle_channels(priced.pool, queues, now_s)
+    local_at_s, offload_at_s = forecast.ranking.estimate_finish_times(pool)
 
     # A job above the price is needed only if the round outlasts the target.
     after_limit_s = math.nextafter(target.limit_at_s, math.inf)
@@ -107,7 +111,19 @@ def admit_check_ins(
             quota=target.quota - update_count, committed_count=target.committed_count + update_count
         )
     )
-    return Admission(jobs, queues if jobs is repaired else None, wait_s, forecast)
+    return Admission(jobs, queues, wait_s, forecast, len(jobs) < len(repaired))
+
+
+def _favor_idle_channels(pool: Pool, queues: Queues, now_s: float) -> Pool:
+    """Raise the priority of each gateway's best sensor, the more the shorter the channel's backlog is."""
+    priorities_s = pool.offload_airtime_s * pool.priority_scales
+    best_s = np.full(len(queues.channel_free_at_s), np.inf)
+    np.minimum.at(best_s, pool.gateways, priorities_s)
+    free_at_s = np.where(
+        priorities_s == best_s[pool.gateways], queues.channel_free_at_s[pool.gateways], np.inf
+    )
+    scales = np.interp(free_at_s, (now_s, now_s + REQUEST_LEAD_S), (IDLE_PRIORITY_SCALE, 1.0))
+    return pool._replace(priority_scales=pool.priority_scales * scales)
 
 
 def _set_holds(tally: Tally, forecast: Forecast, jobs: Records) -> None:

@@ -17,7 +17,7 @@ from joulefed.planner.types import Floats, Indexes
 
 # A scale multiplies a sensor's prices, and its airtime in the order of service.
 OVERDUE_SCALE = 1e-3  # Also the range of the random tie-break between equal sensors.
-NEW_OBSERVATION_SCALE = 0.5
+NEW_OBSERVATION_SCALE = 0.9
 BROWNOUT_PRICE = 10.0  # In multiples of the sensor's `storage_j`.
 FARM_PRIOR_COUNT = 2.0  # The weight, in check-ins, of the whole fleet's evidence on one farm.
 # A fleet without history has this multiple of the quorum, or of the sensors seen so far if that is more. Too
@@ -55,7 +55,7 @@ class CandidateTable(Table):
 
 
 class Candidates:
-    """A sensor is expected as at its last check-in, changed as its farm's sensors have changed since."""
+    """A sensor is expected with its last link and its usual harvest, corrected by its farm's check-ins."""
 
     def __init__(self, state: RoundState) -> None:
         self._state, self._table = state, CandidateTable()
@@ -72,10 +72,13 @@ class Candidates:
         )
         self.add_declared_sensors()
 
-        ledger, spec = state.ledger, state.spec
+        ledger, spec, table = state.ledger, state.spec, state.fleet.sensors
         sensors = (state.sensors.is_known & ~np.isnan(ledger.reports.energy_j)).nonzero()[0]
         balances = ledger.get_balances(sensors, spec.opened_at_s)
-        budget_j = np.fmin(state.history.budget_j, ledger.reports.energy_j)[sensors]
+        harvest_j = np.maximum(ledger.energy.income_w + table.idle_power_w, 0.0) * spec.settings.period_s
+        budget_j = np.minimum(
+            balances.budget_j + harvest_j[sensors], np.maximum(table.storage_j[sensors], balances.budget_j)
+        )
         options = state.build_opening_options(balances._replace(budget_j=np.full(len(sensors), 1e30)))
         options = options._replace(budget_j=budget_j)
         overdue = choose_overdue_sensors(state, options.limit_to_budget(spec.settings.reserve_j))
@@ -106,7 +109,7 @@ class Candidates:
         self._table.values[batch.options.sensors] = values.T
 
     def build_pool(self, tally: Tally, batch_values: Floats) -> PricedPool:
-        """Return every sensor that may still get a job."""
+        """Return every sensor that may still get a job, beginning with the waiting ones."""
         state, batch, waiting = self._state, tally.batch, tally.waiting
         values, rows = self._read_values(waiting.sensors), state.find_jobless_rows(batch.options)
         values[:, len(waiting.sensors) - len(rows) :] = batch_values[:, rows]

@@ -6,15 +6,11 @@ import numpy as np
 
 from joulefed.planner.arrays import hash_to_unit_interval
 from joulefed.planner.budget import Balances
+from joulefed.planner.forecast.target import MARGIN_SIGMA_COUNT
 from joulefed.planner.greedy import Ranking, build_pool
 from joulefed.planner.queues import Queues
 from joulefed.planner.round_state import RoundState
 
-REACHABLE_SIGMA_COUNT = 0.5
-SUSTAINABLE_SIGMA_COUNT = 2.5
-SUSTAINABLE_FRACTION = 0.95
-# The part of the supply that the ledger does not show, mostly harvest, is the least certain.
-UNRECORDED_SUPPLY_FRACTION = 0.8
 # While the supply falls, a lowered quorum is less than it by this many times the fall, which spreads the
 # remaining energy over more rounds.
 DECLINE_ROUND_COUNT = 4.0
@@ -37,17 +33,13 @@ def store_next_round_forecast(state: RoundState, allows_offload: bool) -> None:
         if statistics.ledger_fraction is None
         else actual_count - statistics.ledger_fraction * len(sensors)
     )
-    job_count = min(
-        ledger_count + min(error, UNRECORDED_SUPPLY_FRACTION * error), max(ledger_count, actual_count)
-    )
-    sustainable_count = SUSTAINABLE_FRACTION * (
-        job_count - DECLINE_ROUND_COUNT * max(actual_count - job_count, 0)
-    )
-    sustainable_count = _estimate_updates(state, sustainable_count, SUSTAINABLE_SIGMA_COUNT)
+    job_count = min(ledger_count + error, max(ledger_count, actual_count))
+    sustainable_count = job_count - DECLINE_ROUND_COUNT * max(actual_count - job_count, 0)
+    sustainable_count = _estimate_updates(state, sustainable_count, MARGIN_SIGMA_COUNT)
     if job_count < actual_count and spec.quorum <= state.accepted_count < spec.settings.quorum:
         sustainable_count = min(sustainable_count, state.accepted_count)
     statistics.ledger_fraction = ledger_count / len(sensors) if len(sensors) else None
-    statistics.reachable_count = _estimate_updates(state, job_count, REACHABLE_SIGMA_COUNT)
+    statistics.reachable_count = _estimate_updates(state, job_count, 0.0)
     statistics.sustainable_count, statistics.known_count = sustainable_count, len(sensors)
 
 

@@ -1,12 +1,13 @@
-"""Predicts how many of the assigned jobs yield an update."""
+"""Predicts how many of the assigned jobs yield an update, and learns how late."""
 
 from typing import NamedTuple
 
 import numpy as np
 
+from joulefed.planner.fleet import DEFAULT_LATENCY_S
 from joulefed.planner.history import DEFAULT_SUCCESS_RATE, update_rate
 from joulefed.planner.schedule import OVERDUE_AFTER_S, JobPhase, Schedule
-from joulefed.planner.tally import Tally
+from joulefed.planner.tally import FORECAST_FRACTION, Tally
 from joulefed.planner.types import Floats, Mask
 from joulefed.protocol.sensor_timing import compute_upload_timeout
 
@@ -59,8 +60,24 @@ def store_success_rates(tally: Tally, progress: Progress) -> None:
         (offload_rate + DEFAULT_SUCCESS_RATE) / 2 if is_local.all() else offload_rate
     )
     statistics.local_success_rate = local_rate if is_local.any() else (local_rate + offload_rate) / 2
-    statistics.offload_success_rate = max(statistics.offload_success_rate, 1 - DEFAULT_SUCCESS_RATE)
-    statistics.local_success_rate = max(statistics.local_success_rate, 1 - DEFAULT_SUCCESS_RATE)
+
+
+def store_latencies(tally: Tally) -> None:
+    """Learn each gateway's latency from the mean lateness of its offloads. One slow round is not enough."""
+    table, jobs, schedule = tally.state.fleet.gateways, tally.state.jobs, tally.schedule
+    is_sample = (jobs.status == JobPhase.ACCEPTED.value) & (jobs.ended_at_s >= jobs.decisions["hold_until_s"])
+    rows = (is_sample & ~schedule.is_local).nonzero()[0]
+    counts = np.bincount(schedule.gateways[rows], minlength=table.row_count)
+    errors_s = np.bincount(
+        schedule.gateways[rows], jobs.ended_at_s[rows] - schedule.due_at_s[rows], table.row_count
+    )
+    # Without a sample the estimate tends to the default, so that a gateway that was slow is tried again.
+    errors_s = np.where(counts, errors_s / np.maximum(counts, 1), (DEFAULT_LATENCY_S - table.latency_s) / 2)
+    # The plain rule relies on these estimates in the last third of a round.
+    max_latency_s = FORECAST_FRACTION / 2 * tally.state.spec.settings.close_after_s
+    samples_s = np.clip(table.latency_s + errors_s, 0.0, max_latency_s)
+    table.latency_s[:] = np.minimum(samples_s, table.latency_sample_s)
+    table.latency_sample_s[:] = samples_s
 
 
 def _find_live_gateways(tally: Tally, schedule: Schedule, is_overdue: Mask) -> Mask:

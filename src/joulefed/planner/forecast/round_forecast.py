@@ -5,7 +5,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from joulefed.planner.fairness import CYCLE_ROUND_COUNT
 from joulefed.planner.forecast.candidates import Candidates, PricedPool
 from joulefed.planner.forecast.curve import TimeGrid, accumulate_curve
 from joulefed.planner.forecast.progress import LOCAL_ON_TIME_PROBABILITY, Progress, estimate_progress
@@ -18,6 +17,9 @@ from joulefed.planner.types import Floats
 
 # A forecast serves for this fraction of the elapsed time, or of the time until the target if that is less.
 REFRESH_FRACTION = 0.5
+# While energy is short, a failed round spends what the next one needs. A sensor that has yet to check in then
+# counts this much towards reaching the quorum.
+SCARCE_PREDICTION_WEIGHT = 0.6
 MAX_RANKING_COUNT = 4  # The ranking depends on the target, and the target on the ranking.
 
 
@@ -45,7 +47,6 @@ def compute_forecast(
     statistics, opened_at_s = state.statistics, state.spec.opened_at_s
     progress, priced = estimate_progress(tally), candidates.build_pool(tally, batch_values)
     committed = _build_committed_curves(tally, grid, progress)
-    is_scarce = (statistics.scarce_round_number or -math.inf) >= statistics.round_number - CYCLE_ROUND_COUNT
     end_at_s = min(opened_at_s + (statistics.close_delay_s or math.inf), state.limit_at_s)
     if previous:
         end_at_s = previous.target.end_at_s
@@ -57,16 +58,24 @@ def compute_forecast(
         added = accumulate_curve(indexes, yields)
         loss_rate = 1 - min(progress.offload_rate, progress.local_rate)
         curves = Curves(committed.committed, committed.supply + added, committed.variance + loss_rate * added)
-        target = find_target(tally, grid, curves, is_scarce or candidates.has_drains)
+        target = find_target(tally, grid, curves, state.is_energy_scarce or candidates.has_drains)
         if abs(target.end_at_s - end_at_s) <= compute_tolerance(target.end_at_s - opened_at_s):
             break
         end_at_s = target.end_at_s
 
     lossless_count = int(np.count_nonzero(state.jobs.status != JobPhase.LOST.value))
     lossless_count += ranking.count_jobs(priced.pool, state.limit_at_s)
-    is_uncertain = batch.expects_unknown_sensors or batch.stalls.is_recovering(now_s)
+    if state.is_energy_scarce and target.end_at_s + batch.arrivals.window_s < state.limit_at_s:
+        airtime_s = np.minimum(priced.pool.offload_airtime_s, priced.pool.local_airtime_s)
+        predicted_count = np.count_nonzero(airtime_s[len(tally.waiting.sensors) :] < np.inf)
+        lossless_count = min(
+            lossless_count, tally.lossless_count + int(SCARCE_PREDICTION_WEIGHT * predicted_count)
+        )
+    is_uncertain = (
+        batch.expects_unknown_sensors and not state.is_energy_scarce
+    ) or batch.stalls.is_recovering(now_s)
     peer_counts = [(peer.reachable_count, peer.lossless_count) for peer in tally.current_peers]
-    is_reachable = is_uncertain or len(peer_counts) < len(tally.peers) or target.quota < math.inf
+    is_reachable = is_uncertain or len(peer_counts) < len(tally.peers)
     is_reachable = is_reachable or tally.is_quorum_reachable(lossless_count, peer_counts)
     interval_s = REFRESH_FRACTION * min(target.end_at_s - now_s, state.get_elapsed_time(now_s))
     interval_s = max(interval_s * (batch.evidence_at_s == now_s), compute_min_interval(state, now_s))
@@ -75,7 +84,7 @@ def compute_forecast(
         ranking,
         curves,
         target,
-        _find_max_price(priced, ranking, yields * (finish_at_s <= target.end_at_s), target),
+        _find_max_price(progress, priced, ranking, yields * (finish_at_s <= target.end_at_s), target),
         lossless_count,
         is_reachable,
         now_s,
@@ -117,7 +126,9 @@ def _estimate_yields(
     return yields
 
 
-def _find_max_price(priced: PricedPool, ranking: Ranking, yields: Floats, target: Target) -> float:
+def _find_max_price(
+    progress: Progress, priced: PricedPool, ranking: Ranking, yields: Floats, target: Target
+) -> float:
     """Return the lowest price up to which the candidates with `yields` fill the quota."""
     if yields.sum() <= target.quota or not len(rows := yields.nonzero()[0]):
         return math.inf
@@ -126,5 +137,5 @@ def _find_max_price(priced: PricedPool, ranking: Ranking, yields: Floats, target
     is_local = choose_modes(
         local_at_s[rows], offload_at_s[rows], local_prices < offload_prices, target.end_at_s
     )
-    index = min(max(math.ceil(target.quota / yields[rows].mean()), 1), len(rows)) - 1
+    index = min(max(math.ceil(target.quota / progress.estimate_yields(is_local).mean()), 1), len(rows)) - 1
     return float(np.partition(np.where(is_local, local_prices, offload_prices), index)[index])

@@ -12,7 +12,7 @@ from joulefed.planner.standby import compute_min_interval
 from joulefed.planner.tally import FORECAST_FRACTION, PEER_TIMEOUT_S, Tally
 from joulefed.planner.types import Floats
 
-MARGIN_SIGMA_COUNT = 3.0
+MARGIN_SIGMA_COUNT = 2.5
 # While energy is short or drains recur, a round may end this fraction of the wake window later, to choose
 # among more sensors.
 SAVING_WINDOW_FRACTION = 0.5
@@ -58,7 +58,9 @@ def find_target(tally: Tally, grid: TimeGrid, own: Curves, saves_energy: bool) -
     index, quota = GRID_POINT_COUNT - 1, math.inf
     if is_enough[first_index]:
         index = max(first_index, end_index)
-        need = spec.quorum + (needs[index] - spec.quorum) * math.sqrt(min(needs[index] / total[index], 1))
+        # Only `need` of the supply is assigned, so the margin solves need = quorum + scale * sqrt(need).
+        scale = (needs[index] - spec.quorum) / math.sqrt(total[index])
+        need = (scale / 2 + math.sqrt(scale**2 / 4 + spec.quorum)) ** 2
         # Partitions share what is missing in proportion to their candidates. The peers' curves are older, so
         # in the next seconds each partition would see only the others' candidates.
         soon_s = tally.batch.now_s + 2 * compute_min_interval(state, tally.batch.now_s)

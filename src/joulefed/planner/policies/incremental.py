@@ -43,10 +43,15 @@ class IncrementalPolicy(Policy):
             options = options.select_rows(rows)
         admission, values = self._ask_forecast(tally, options, rows)
         urgencies, elapsed_s = compute_urgencies(tally, options), state.get_elapsed_time(now_s)
-        jobs = fill_quorum(tally, options, urgencies if admission else np.maximum(urgencies, 1.0))
-        queues = None
-        if admission and len(admission.jobs) >= len(jobs):
-            jobs, queues = admission.jobs, admission.queues
+        if admission:
+            jobs = fill_quorum(tally, options, urgencies, admission.jobs, admission.queues)
+        else:
+            jobs = fill_quorum(tally, options, np.ones(len(rows)), NO_JOBS, tally.schedule.queues)
+        queues = (
+            admission.queues
+            if admission and jobs is admission.jobs and not admission.has_dropped_jobs
+            else None
+        )
         jobs["reason"][state.sensors.has_arrived[jobs["sensor"]]] = DecisionReason.TOP_UP.value
 
         if admission and admission.forecast.is_reachable:
@@ -55,8 +60,10 @@ class IncrementalPolicy(Policy):
             limit_s = limit_at_s - state.spec.opened_at_s + compute_min_interval(state, limit_at_s)
             poll_at_s[rows] = schedule_polls(state, options, admission.wait_s, limit_s, now_s)
         else:
-            limit_s = max(tally.batch.arrivals.window_s, 3 * elapsed_s)
-            poll_at_s[rows] = schedule_polls(state, options, np.inf, limit_s, now_s)
+            # The quorum may be within reach once every sensor has woken. After that, polls back off.
+            remaining_s = tally.batch.arrivals.window_s - elapsed_s
+            wait_s, limit_s = (remaining_s, np.inf) if remaining_s > 0 else (np.inf, 2 * elapsed_s)
+            poll_at_s[rows] = schedule_polls(state, options, wait_s, limit_s, now_s)
         if admission and not admission.forecast.is_reachable and not len(jobs):
             reasons[rows] = DecisionReason.QUORUM_UNREACHABLE.value
         else:

@@ -1,0 +1,74 @@
+import numpy as np
+import pytest
+
+from joulefed.planner.forecast.curve import GRID_POINT_COUNT, TimeGrid, decode_curve, encode_curve
+from joulefed.protocol.outcomes import DecisionReason, Mode
+from tests.support.planner_fleet import build_reports, commit_reports, create_planner, open_round
+
+FAST, SLOW = np.arange(40), np.arange(40, 80)
+
+
+def open_second_round(quorum=20):
+    """Return a planner that expects 40 sensors at 4 Mbit/s and 40 at 150 kbit/s within 20 s of time 900."""
+    planner = create_planner(80, train_s=400.0)
+    open_round(planner, 1000, "incremental")
+    commit_reports(planner, build_reports(SLOW, 150e3), 10.0)
+    commit_reports(planner, build_reports(FAST, 4e6), 20.0)
+    planner.end_round(True, 40.0)
+    open_round(planner, quorum, "incremental", round_id=2, opened_at_s=900.0)
+    return planner
+
+
+def test_slow_sensor_waits_for_faster_ones_that_have_yet_to_wake():
+    planner = open_second_round()
+    slow = commit_reports(planner, build_reports(SLOW[:3], 150e3, sequence=1), 900.5)
+    assert set(slow.decisions["reason"]) == {DecisionReason.STANDBY}
+    fast = commit_reports(planner, build_reports(FAST, 4e6, sequence=1), 901.0)
+    assert len(fast.assignments) >= 20
+
+
+def test_loss_of_energy_at_the_first_check_ins_is_expected_of_the_others():
+    def count_reachable_updates(energy_j):
+        planner = open_second_round()
+        commit_reports(planner, build_reports(SLOW[:20], 150e3, sequence=1, energy_j=energy_j), 900.5)
+        return planner.get_outlook(900.5).reachable_count
+
+    assert count_reachable_updates(10.0) > 70
+    assert count_reachable_updates(1.0) == 0
+
+
+def test_reported_losses_raise_the_number_of_jobs_per_missing_update():
+    planner, reports = create_planner(600, capacity=600), build_reports(np.arange(600), 1e9)
+    open_round(planner, 60, "incremental")
+    sensors = commit_reports(planner, reports, 0.0).assignments["sensor"]
+    planner.record_lost_jobs(sensors[30:], 0.5)
+    top_up_count = sum(
+        len(commit_reports(planner, reports, float(now_s)).assignments) for now_s in range(1, 30)
+    )
+    assert len(sensors) / 60 < 1.3 < top_up_count / 30
+
+
+def test_only_updates_well_before_the_close_may_be_held():
+    jobs = commit_reports(open_second_round(), build_reports(FAST, 4e6, sequence=1), 900.5).assignments
+    assert set(jobs["mode"]) == {Mode.OFFLOAD}
+    is_held, close_at_s = jobs["hold_until_s"] > 0, np.sort(jobs["finish_at_s"])[20]
+    assert 8 <= np.count_nonzero(is_held) <= 20
+    assert jobs["finish_at_s"][is_held].max() < jobs["hold_until_s"].max() < close_at_s - 1
+
+
+def test_grid_finds_the_first_point_at_or_after_each_time():
+    grid, times_s = TimeGrid(100.0, 670.0), np.linspace(100.1, 669.9, 500)
+    indexes = grid.find_indexes(times_s)
+    assert ((grid.times_s[indexes - 1] < times_s) & (times_s <= grid.times_s[indexes])).all()
+    assert grid.find_indexes(np.array([0.0, 671.0, np.inf])).tolist() == [
+        0,
+        GRID_POINT_COUNT,
+        GRID_POINT_COUNT,
+    ]
+
+
+def test_encoded_curve_is_exact_at_the_target_and_close_elsewhere():
+    curve = TimeGrid(0.0, 570.0).times_s
+    decoded = decode_curve(encode_curve(curve, 401))
+    assert decoded[401] == pytest.approx(curve[401])
+    assert decoded == pytest.approx(curve, rel=0.01, abs=0.02)
