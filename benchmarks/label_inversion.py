@@ -13,7 +13,6 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections import defaultdict
 from contextlib import ExitStack, chdir
 from pathlib import Path
 
@@ -24,6 +23,7 @@ from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig, load_config
 from joulefed.coordinator.log.replay import list_log, read_segment
 from joulefed.deployment.ports import reserve_ports
+from joulefed.deployment.sensors.sensor_files import SensorFiles
 from joulefed.learning.block_sums import decode_block_sums
 from joulefed.learning.blocks import ModelSlice
 from joulefed.storage.refs import BlobKind
@@ -82,7 +82,11 @@ def import_labels(environment: dict | None, plots: dict, random: np.random.Gener
 
 
 async def invert_log(operator: OperatorClient, round_ids: range, plots: dict, labels: dict) -> dict:
-    log, updates, blocks_seen = RemoteLog(operator), defaultdict(list), set()
+    log, batches, blocks_seen = RemoteLog(operator), [], set()
+    issued = {
+        name: np.frombuffer(SensorFiles(Path("sensors"), "farm").find_config(name).blocks, "<u4")
+        for name in plots
+    }
     view = await log.read_view()
     for ref in await list_log(
         log.read_blob,
@@ -94,23 +98,17 @@ async def invert_log(operator: OperatorClient, round_ids: range, plots: dict, la
             for accepted in (await read_segment(log.read_blob, ref)).batches:
                 blocks, weights, sums = decode_block_sums(accepted.batch, view.control.model.layout)
                 blocks_seen.update(blocks.tolist())
-                if len(accepted.batch.members) == 1:
-                    base = ModelSlice(
-                        blocks, (await operator.fetch_model(accepted.batch.base_version))[1][blocks]
-                    )
-                    updates[accepted.batch.members[0].sensor_id].append((base, sums / weights[:, None]))
-    is_correct = np.array(
-        [
-            (estimate_labels(TRAINER, *plots[name], pairs) > 0.5) == labels[name]
-            for name, pairs in updates.items()
-        ]
-    )
-    summaries = await operator.list_rounds(len(round_ids), round_ids.stop)
+                _, base = await operator.fetch_model(accepted.batch.base_version)
+                members = accepted.batch.members
+                slices = {item.sensor_id: np.intersect1d(issued[item.sensor_id], blocks) for item in members}
+                bases = {name: ModelSlice(rows, base[rows]) for name, rows in slices.items()}
+                batches.append((bases, sums[0] * len(members) / weights[0]))
+    estimates = estimate_labels(TRAINER, plots, batches)
+    is_correct = np.array([(values > 0.5) == labels[name] for name, values in estimates.items()])
     return {
         "round_count": len(round_ids),
-        "job_count": sum(summary.assigned_count for summary in summaries),
-        "offload_count": sum(summary.offload_count for summary in summaries),
-        "inverted_update_count": sum(map(len, updates.values())),
+        "local_update_count": sum(name in bases for bases, _ in batches for name in list(plots)[::2]),
+        "inverted_update_count": sum(len(bases) for bases, _ in batches),
         "block_count": len(blocks_seen),
         "label_count": is_correct.size,
         "recovered_count": int(is_correct.sum()),

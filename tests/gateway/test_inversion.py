@@ -21,7 +21,7 @@ ROUND_COUNT = 5
 
 
 async def send_update(farm, sensor_id, mode, readings):
-    """Run one job, and return its base slice and the delta that the coordinator receives."""
+    """Run one job, and return the batch that the coordinator receives, for `estimate_labels`."""
     channel, round_id = farm.open_channel(sensor_id), farm.coordinator.status.round_id
     farm.coordinator.assign_job(sensor_id, mode)
     served = await send_request(channel, SliceRequest(round_id, 0), SliceReply)
@@ -35,7 +35,7 @@ async def send_update(farm, sensor_id, mode, readings):
     await send_request(channel, upload, JobStatus)
     await wait_for_final_state(channel, round_id)
     batch = farm.coordinator.accepted_batches[-1]
-    return base, np.frombuffer(batch.sums, "<f4").reshape(-1, 256) / batch.members[0].weight
+    return {sensor_id: base}, np.frombuffer(batch.sums, "<f4")[:256] / batch.members[0].weight
 
 
 async def test_inversion_of_the_updates_is_exact_but_no_better_than_randomized_response(farm):
@@ -46,16 +46,14 @@ async def test_inversion_of_the_updates_is_exact_but_no_better_than_randomized_r
         farm.enroll_sensors(name, plot_id=name)
         with FarmStore(farm.directory / "gateway") as store:
             store.add_observations((name, *row) for row in zip(times_s, labels, strict=True))
-    gateway, updates = await farm.start_gateway(), {name: [] for name in plots}
+    gateway, updates = await farm.start_gateway(), []
     for version in range(1, ROUND_COUNT + 1):
         farm.coordinator.update_status(round_id=version, version=version)
         await wait_until(lambda expected=version: gateway.model and gateway.model.version == expected)
         for index, (name, (readings, _)) in enumerate(plots.items()):
-            updates[name].append(
-                await send_update(farm, name, (Mode.LOCAL, Mode.OFFLOAD)[index % 2], readings)
-            )
+            updates.append(await send_update(farm, name, (Mode.LOCAL, Mode.OFFLOAD)[index % 2], readings))
 
-    estimates = np.array([estimate_labels(TRAINER, *plots[name], updates[name]) for name in plots])
+    estimates = np.array(list(estimate_labels(TRAINER, plots, updates).values()))
     # The estimates take only two values, so their rounding loses nothing that the updates hold.
     assert np.ptp(np.abs(estimates - 0.5)) < 0.05
     for is_correct in np.reshape((estimates > 0.5) == true_labels, (-1, 2, 20)).swapaxes(0, 1):

@@ -1,4 +1,4 @@
-"""Recovery of a plot's labels from its updates, by a reader who knows its readings and scouting times."""
+"""Recovery of labels from the sums of updates, by a reader who knows the readings and scouting times."""
 
 import math
 
@@ -22,22 +22,35 @@ def create_plot(random, day_count, end_s):
     return Readings(times_s, values.astype(np.float32)), times_s[47::24]
 
 
-def estimate_labels(trainer, readings, times_s, updates):
-    """Return the labels that best explain the mean of `updates`: pairs of a base slice and its delta."""
+def estimate_labels(trainer, plots, batches):
+    """Return, for each of `plots` that has an update, the labels that best explain `batches`.
 
-    def train_first_block(model_slice, labels):
+    A batch is the base slice of each member by its name, and the sum of their updates of block 0.
+    """
+
+    def train_first_block(name, model_slice, labels):
+        readings, times_s = plots[name]
         trained = trainer.train_slice(model_slice, readings, Observations(times_s, labels))
         return trained.values[0].astype(float) - model_slice.values[0]
 
-    labels, last_slice = np.full(len(times_s), 0.5), updates[-1][0]
+    last_slices = {name: model_slice for slices, _ in batches for name, model_slice in slices.items()}
+    membership = [[float(name in slices) for name in last_slices] for slices, _ in batches]
+    labels = {name: np.full(len(plots[name][1]), 0.5) for name in last_slices}
     for _ in range(ITERATION_COUNT):  # Gauss-Newton.
-        residual = np.mean([delta[0] - train_first_block(base, labels) for base, delta in updates], axis=0)
-        changes = [
-            train_first_block(last_slice, labels + step) - train_first_block(last_slice, labels - step)
-            for step in LABEL_STEP * np.eye(len(labels))
+        residuals = [
+            total - sum(train_first_block(name, base, labels[name]) for name, base in slices.items())
+            for slices, total in batches
         ]
-        correction = np.linalg.lstsq(np.transpose(changes) / (2 * LABEL_STEP), residual)[0]
-        labels = (labels + correction).clip(-1, 2)
+        for (name, base), residual in zip(
+            last_slices.items(), np.linalg.lstsq(membership, residuals)[0], strict=True
+        ):
+            changes = [
+                train_first_block(name, base, labels[name] + step)
+                - train_first_block(name, base, labels[name] - step)
+                for step in LABEL_STEP * np.eye(len(labels[name]))
+            ]
+            correction = np.linalg.lstsq(np.transpose(changes) / (2 * LABEL_STEP), residual)[0]
+            labels[name] = (labels[name] + correction).clip(-1, 2)
     return labels
 
 
