@@ -11,6 +11,7 @@ from joulefed.protocol.messages import (
     RoundStatus,
     WatchRound,
 )
+from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.protocol.settings import ModelLayout
 
 
@@ -26,7 +27,7 @@ class ScriptedGateway:
 
     async def declare_profile(self, profile: GatewayProfile) -> Declare:
         connected = await self.client.send_request(Connect(self.layout, self.protocol_version))
-        declaration = Declare(connected.connection_number, 1, profile)
+        declaration = Declare(connected.connection_number, 1, profile, LabelPolicy.RANDOMIZED)
         await self.client.send_request(declaration)
         return declaration
 

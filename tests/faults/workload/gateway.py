@@ -18,7 +18,7 @@ from joulefed.protocol.messages import (
     Refused,
     RoundStatus,
 )
-from joulefed.protocol.outcomes import DecisionReason, LabelPolicy, Mode, RoundPhase
+from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 from joulefed.protocol.settings import ModelLayout
 from tests.faults.workload.batches import BatchFactory
 from tests.faults.workload.client import ProbingClient, ProductClient
@@ -73,7 +73,7 @@ class WorkloadGateway(ScriptedGateway):
         self._has_work = asyncio.Event()
 
     async def register(self, capacity: int) -> Declare:
-        return await self.declare_profile(GatewayProfile(capacity, 4, JOB_CPU_S), LabelPolicy.RANDOMIZED)
+        return await self.declare_profile(GatewayProfile(capacity, 4, JOB_CPU_S))
 
     def record_status(self, status: RoundStatus) -> None:
         if self.status is None:
