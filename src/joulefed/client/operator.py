@@ -32,7 +32,7 @@ class _ModelReply(msgspec.Struct):
     values: bytes
 
 
-def _check_parameters(parameters: Parameters) -> None:
+def check_parameters(parameters: Parameters) -> None:
     """Refuse invalid values before encoding alters them: JSON turns infinity into null, the default."""
     try:
         msgspec.msgpack.decode(msgspec.msgpack.encode(parameters), type=type(parameters))
@@ -58,7 +58,7 @@ class OperatorClient(AsyncClosable):
     async def call_endpoint(
         self, endpoint: Endpoint[ParametersT, ResultT], parameters: ParametersT
     ) -> ResultT:
-        _check_parameters(parameters)
+        check_parameters(parameters)
         deadline_s = time.monotonic() + self._timeout_s
         timeout_s = FIRST_ATTEMPT_TIMEOUT_S
         partition = parameters.partition if isinstance(parameters, operator.BlobQuery) else 0

@@ -6,8 +6,8 @@ import typer
 
 from joulefed.cli.connection import call_cluster, load_client_config, print_outcome
 from joulefed.cli.output import ConfigOption, JsonOption
-from joulefed.client.operator import OperatorClient
-from joulefed.protocol.operator import ClusterStatus
+from joulefed.client.operator import OperatorClient, check_parameters
+from joulefed.protocol.operator import ClusterStatus, Resumption
 
 
 def run_command(
@@ -21,6 +21,7 @@ def run_command(
     """Open rounds again."""
 
     async def resume_rounds(client: OperatorClient) -> ClusterStatus:
+        check_parameters(Resumption(after))
         if (await client.get_status(include_replicas=False)).awaits_revocations:
             from joulefed.deployment import revocation  # Slow to import, and needed only after a restore.
 

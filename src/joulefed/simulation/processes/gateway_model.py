@@ -32,6 +32,7 @@ class SimulatedGateway(GatewayHooks):
         self._config = deployment.gateway_configs[gateway]
         self._farm = self._world.gateways.farm.item(gateway)
         self._newest_times_s: dict[str, int] = {}  # Of the stored observations, by plot.
+        self._has_model = asyncio.Event()
         self._sensors = np.flatnonzero(self._world.sensors.farm == self._farm)
 
     async def run(self) -> None:
@@ -49,6 +50,7 @@ class SimulatedGateway(GatewayHooks):
 
     def record_version(self, version: int) -> None:
         self._reporter.report.held_versions.append((self._gateway, version, time.time()))
+        self._has_model.set()
 
     async def _follow_outages(self, backhaul: Backhaul) -> None:
         while True:
@@ -67,6 +69,8 @@ class SimulatedGateway(GatewayHooks):
     async def _follow_capacity(self, daemon: Gateway) -> None:
         capacity = self._get_capacity()
         await daemon.is_declared.wait()
+        if len(self._sensors):  # As in virtual time, the first round finds version 0 at every gateway.
+            await self._has_model.wait()
         self._reporter.report.declared_gateway_count += 1
         for time_s in [*self._world.events.capacity_override.change_times_s, math.inf]:
             await self._clock.sleep_until(time_s)
