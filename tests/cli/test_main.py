@@ -117,7 +117,7 @@ def test_invalid_npz_is_refused(run_main, tmp_path, defect):
 def test_safetensors_dtype_unknown_to_numpy_is_refused(run_main, tmp_path):
     header = json.dumps({"weights": {"dtype": "F8_E4M3", "shape": [2, 4], "data_offsets": [0, 8]}}).encode()
     (tmp_path / "bad.safetensors").write_bytes(struct.pack("<Q", len(header)) + header + bytes(8))
-    check_refusal(run_main("model", "predict", "readings.csv", "--model", "bad.safetensors"), "float8")
+    check_refusal(run_main("model", "predict", "readings.csv", "--model", "bad.safetensors"), "F8_E4M3")
 
 
 @pytest.mark.parametrize(
