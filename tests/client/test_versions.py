@@ -26,6 +26,7 @@ class Link:
         self.model = None
         self.before_reply = {}  # By the number of replies so far: a coroutine to await.
         self.now_s = self._free_at_s = 0.0
+        self._random = np.random.default_rng(0)
         self._delivery = asyncio.Lock()
         self.connect_to(VersionChain(LAYOUT))
 
@@ -36,7 +37,7 @@ class Link:
         return self.now_s
 
     async def send_request(self, request):
-        arrival_s = self.now_s + self.round_trip_s / 2
+        arrival_s = self.now_s + self.round_trip_s * self._random.uniform(0.5, 0.7)
         async with self._delivery:
             if action := self.before_reply.pop(len(self.reply_sizes), None):
                 await action
@@ -102,7 +103,9 @@ async def test_version_published_during_a_fetch_does_not_restart_it():
     assert max(link.reply_sizes) < 0.05 * COPY_BYTES  # A break loses only the reply that it interrupts.
 
 
-@pytest.mark.parametrize(("bytes_per_s", "round_trip_s"), [(250, 1.0), (8e3, 0.9), (64e3, 0.1), (1e6, 0.02)])
+@pytest.mark.parametrize(
+    ("bytes_per_s", "round_trip_s"), [(250, 1.0), (8e3, 0.9), (64e3, 0.9), (64e3, 0.1), (1e6, 0.02)]
+)
 async def test_fetch_during_a_round_keeps_the_queue_short_and_the_link_busy(bytes_per_s, round_trip_s):
     link = Link(1e7, 0.001)
     await link.fetch_and_check()
@@ -110,7 +113,7 @@ async def test_fetch_during_a_round_keeps_the_queue_short_and_the_link_busy(byte
     link.bytes_per_s, link.round_trip_s, link.idle_s = bytes_per_s, round_trip_s, 0.0
     size_bytes = await link.fetch_and_check()
     assert link.max_queue_delay_s < round_trip_s + MIN_QUEUE_DELAY_S + 3000 / bytes_per_s
-    assert link.now_s < 1.25 * size_bytes / bytes_per_s + 6 * round_trip_s
+    assert link.now_s < 1.25 * size_bytes / bytes_per_s + 8 * round_trip_s  # The window starts small.
 
 
 @pytest.mark.parametrize("fields", [{"block_gaps": (399, 0)}, {"block_gaps": (1,), "blocks": bytes(4)}])

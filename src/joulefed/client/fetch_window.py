@@ -48,8 +48,9 @@ class FetchWindow:
             window_s = self._round_trip_s + max(queue_delay_s, MIN_QUEUE_DELAY_S, self._round_trip_s)
             window_bytes = self._bytes_per_s * window_s
         max_bytes = int(min(max(window_bytes / MAX_REQUEST_COUNT, MIN_REQUEST_BYTES), MAX_FETCH_BYTES))
-        requested_bytes = sum(request.max_bytes for request in self._pending) + max_bytes
-        if len(self._pending) >= MAX_REQUEST_COUNT or (self._pending and requested_bytes > window_bytes):
+        # Requests and blocks are rounded up, or a window of a few blocks could never grow.
+        requested_bytes = sum(request.max_bytes for request in self._pending)
+        if len(self._pending) >= MAX_REQUEST_COUNT or (self._pending and requested_bytes >= window_bytes):
             return None
         self._pending.append(PendingRequest(max_bytes, now_s, self._delivered_bytes))
         return self._pending[-1]

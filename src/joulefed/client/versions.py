@@ -1,6 +1,7 @@
 """Fetching a gateway's blocks of the newest version, in parts that a break does not lose."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple, cast
 
@@ -73,7 +74,7 @@ class VersionFetcher:
                 ):
                     is_held = download.version_ids[rows[0]] != NO_VERSION_ID
                     block_bytes = self._step_block_bytes if is_held else self._copy_block_bytes
-                    rows = rows[: max(int(pending.max_bytes / block_bytes), 1)]
+                    rows = rows[: math.ceil(pending.max_bytes / block_bytes)]
                     request = download.build_request(rows, pending.max_bytes)
                     tasks.add(asyncio.create_task(self._fetch_part(download, rows, request, pending)))
                 if not tasks:

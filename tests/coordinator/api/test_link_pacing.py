@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from joulefed.coordinator.api.gateway import link_pacing
 from joulefed.coordinator.api.gateway.link_pacing import (
     MAX_QUEUED_COUNT,
     LinkPacer,
@@ -15,9 +16,10 @@ from tests.support.waiting import wait_until
 
 
 @pytest.fixture
-async def link():
+async def link(monkeypatch):
     """100 transfers to one gateway, whose packets stay queued until they are added to `sent`."""
-    link = SimpleNamespace(started=[], sent=set(), pacer=LinkPacer())
+    link = SimpleNamespace(started=[], sent=set(), pacer=LinkPacer(), time_s=0.0)
+    monkeypatch.setattr(link_pacing, "time", SimpleNamespace(monotonic=lambda: link.time_s))
     for index in range(100):
         transfer = ModelTransfer(partial(link.started.append, index), lambda i=index: i not in link.sent)
         link.pacer.add_transfer("a", transfer)
@@ -31,6 +33,12 @@ async def test_each_transfer_that_leaves_the_queue_starts_one_other(link):
     assert link.started == list(range(MAX_QUEUED_COUNT + 2))
     link.sent |= set(range(100))
     await wait_until(lambda: len(link.started) == 100)
+
+
+async def test_packets_that_never_leave_do_not_stop_the_others(link):
+    link.time_s = link_pacing.MAX_QUEUED_S
+    await wait_until(lambda: len(link.started) > MAX_QUEUED_COUNT)
+    assert link.started == list(range(2 * MAX_QUEUED_COUNT))
 
 
 async def test_gateway_with_many_transfers_does_not_delay_another(link):

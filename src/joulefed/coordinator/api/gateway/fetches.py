@@ -1,5 +1,6 @@
 """Answers to `FetchModel`: the steps since the gateway's version, or else its blocks in float32."""
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -43,7 +44,7 @@ class FetchService:
             links = await self._list_links(view, request.base_id, copy_bytes)
             block_bytes = copy_bytes if links is None else sum(link.block_bytes for link in links)
             if block_bytes:
-                blocks = blocks[: max(int((request.max_bytes or MAX_FETCH_BYTES) / block_bytes), 1)]
+                blocks = blocks[: math.ceil((request.max_bytes or MAX_FETCH_BYTES) / block_bytes)]
             if links is not None:
                 return StepSelection(version, [link.step for link in links], blocks, version_id)
         return ModelSelection(version, (await self._models.get_value(ref)).get_weights(), blocks, version_id)

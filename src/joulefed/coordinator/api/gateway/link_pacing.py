@@ -4,20 +4,33 @@ import asyncio
 import socket
 import struct
 import sys
+import time
 from collections import OrderedDict, deque
 from collections.abc import Callable
+from contextlib import suppress
+from functools import cache
+from pathlib import Path
 from typing import NamedTuple
 
 MAX_QUEUED_COUNT = 8
+MAX_QUEUED_S = 0.1  # Packets that wait longer are not waiting for the link: their neighbour may be gone.
 POLL_INTERVAL_S = 0.001  # The resolution of the event loop's timers.
 
 _SO_MEMINFO = 55  # Of Linux. The third counter, SK_MEMINFO_WMEM_ALLOC, covers the packets below TCP.
 _MEMINFO_PREFIX = struct.Struct("3I")
 
 
+@cache
+def _is_queue_observable() -> bool:
+    """The `fq` discipline holds packets at their own connection's pace. It needs no help from a pacer."""
+    with suppress(OSError):
+        return Path("/proc/sys/net/core/default_qdisc").read_text().strip() != "fq"
+    return sys.platform == "linux"
+
+
 def has_queued_packets(connection: socket.socket) -> bool:
     """Return whether packets of `connection` still wait in this machine for its network interface."""
-    if sys.platform != "linux":
+    if not _is_queue_observable():
         return False
     try:
         counters = connection.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _MEMINFO_PREFIX.size)
@@ -40,7 +53,7 @@ class LinkPacer:
 
     def __init__(self) -> None:
         self._waiting: OrderedDict[str, deque[ModelTransfer]] = OrderedDict()  # By gateway, round-robin.
-        self._queued: list[ModelTransfer] = []
+        self._queued: list[tuple[float, ModelTransfer]] = []  # With the time at which each stops counting.
         self._is_scheduled = False
 
     def add_transfer(self, gateway_serial: str, transfer: ModelTransfer) -> None:
@@ -52,7 +65,8 @@ class LinkPacer:
         self._is_scheduled = bool(self._waiting)
         if not self._is_scheduled:
             return
-        self._queued = [transfer for transfer in self._queued if transfer.is_queued()]
+        now_s = time.monotonic()
+        self._queued = [(end_s, item) for end_s, item in self._queued if now_s < end_s and item.is_queued()]
         # A transport writes at the end of a loop iteration, so no earlier call would see its packets.
         delay_s = POLL_INTERVAL_S if len(self._queued) >= MAX_QUEUED_COUNT else 0.0
         asyncio.get_running_loop().call_later(delay_s, self._start_transfers)
@@ -61,5 +75,5 @@ class LinkPacer:
             transfer = transfers.popleft()
             if transfers:
                 self._waiting[gateway_serial] = transfers
-            self._queued.append(transfer)
+            self._queued.append((now_s + MAX_QUEUED_S, transfer))
             transfer.start_sending()
