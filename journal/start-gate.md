@@ -60,7 +60,6 @@ It does not model terms, double votes, blobs, or the I/O in `etcd_driver.py`. Re
 ## Limits
 
 - If the only newest log is on a member that cannot start (a full disk, a port in use), the cluster waits.
-- Exits caused by the environment are told from rejections of the data by a list of error texts. Two consecutive
-  exits with another text count as a lost disk.
 - The keys are compared only at start. A value that is corrupted while etcd runs is not detected.
-- Only etcd 3.4.16 (conda-forge) and 3.4.23 (Debian) were available to test.
+
+Later decisions: [which errors erase data](etcd-errors.md), and [a clean restart with one replica gone](clean-restart.md).

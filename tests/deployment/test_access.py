@@ -78,6 +78,8 @@ async def test_etcd_accepts_only_replicas(cluster, listener):
         ("supervisor", "/v1/gate", None, {Role.REPLICA, Role.OPERATOR, Role.READ_ONLY}),
         ("supervisor", "/v1/gate/position", b"", {Role.REPLICA}),
         ("supervisor", "/v1/gate/grant", b'{"generation": 0}', {Role.REPLICA}),
+        ("supervisor", "/v1/gate/token/issue", b"", {Role.REPLICA}),
+        ("supervisor", "/v1/gate/token/take", b"", {Role.REPLICA}),
         ("supervisor", "/v1/gate/vouch", b"", set()),  # The replica's certificate here is a peer's.
         ("worker", "/v1/status", None, {Role.REPLICA, Role.OPERATOR, Role.READ_ONLY}),
         ("worker", "/v1/pause", b"{}", {Role.OPERATOR}),

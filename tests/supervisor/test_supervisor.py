@@ -114,6 +114,33 @@ async def test_vouched_replica_serves_while_another_is_gone(cluster, operator, g
     await check_recovery(cluster, operator, gateway, *await publish_round(operator, gateway))
 
 
+async def test_clean_restart_needs_no_operator_but_a_copy_of_that_disk_does(
+    cluster, operator, gateway, tmp_path
+):
+    async def stop_cleanly():
+        cluster.processes[SECOND].terminate()
+        assert await asyncio.to_thread(cluster.processes[SECOND].wait) == 0
+
+    data_directory = cluster.replica_configs[SECOND].data_directory
+    cluster.kill_replica(THIRD)
+    await publish_round(operator, gateway)
+    await stop_cleanly()
+    shutil.copytree(data_directory, tmp_path / "old")
+    cluster.start_replica(SECOND)
+    saved = await publish_round(operator, gateway)
+
+    while not (await operator.get_replicas())[1].is_ready:
+        await asyncio.sleep(0.1)
+    await stop_cleanly()
+    shutil.rmtree(data_directory)
+    shutil.move(tmp_path / "old", data_directory)
+    cluster.start_replica(SECOND)
+    await wait_for_gate(cluster, SECOND, Phase.WAITING, "joulefed cluster vouch --config")
+    await check_recovery(cluster, operator, gateway, *saved)
+    log = cluster.get_log_path(SECOND).read_text()
+    assert (log.count("stop_proof_saved"), log.count("STOP_PROVEN")) == (2, 1)
+
+
 async def test_incompatible_etcd_is_reported_and_keeps_its_member(cluster, operator, gateway, tmp_path):
     async def list_member_ids():
         members = (await call_member(cluster, FIRST, "/v3/cluster/member/list", {}))["members"]

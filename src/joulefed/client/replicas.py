@@ -28,11 +28,18 @@ async def inspect_replica(
         gate = msgspec.json.decode(content, type=_GateReply)
     except (UnavailableError, msgspec.DecodeError) as error:
         return ReplicaStatus(address.name, is_ready=False, state="unreachable", detail=str(error))
-    urls = map(address.get_worker_url, range(partition_count))
-    results = await asyncio.gather(
-        *(call_endpoint(session, url, HEALTH, Parameters(), TIMEOUT_S) for url in urls),
-        return_exceptions=True,
-    )
+    results = await fetch_worker_health(session, address, partition_count)
     errors = [str(result) for result in results if not isinstance(result, Health)]
     owned = tuple(result.partition for result in results if isinstance(result, Health) and result.is_owner)
     return ReplicaStatus(address.name, not errors, gate.state, gate.detail or "".join(errors[:1]), owned)
+
+
+async def fetch_worker_health(
+    session: aiohttp.ClientSession, address: ReplicaAddress, partition_count: int
+) -> list[Health | BaseException]:
+    """Return each worker's health, or the error if it has not caught up or is unreachable."""
+    urls = map(address.get_worker_url, range(partition_count))
+    return await asyncio.gather(
+        *(call_endpoint(session, url, HEALTH, Parameters(), TIMEOUT_S) for url in urls),
+        return_exceptions=True,
+    )

@@ -1,6 +1,7 @@
 """Resource limits of a process."""
 
 import ctypes
+import os
 import resource
 
 MAX_OPEN_FILE_COUNT = 2**20
@@ -18,3 +19,8 @@ def limit_malloc_arenas() -> None:
     """Make threads share one heap. With glibc each would otherwise retain the peak of its own allocations."""
     if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
         mallopt(_M_ARENA_MAX, 1)
+
+
+def count_cores() -> int:
+    """Return the number of cores that this process may run on."""
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1

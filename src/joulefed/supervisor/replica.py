@@ -10,7 +10,6 @@ from aiohttp import web
 
 from joulefed.config import ReplicaConfig
 from joulefed.errors import JoulefedError
-from joulefed.runtime.tasks import wait_for_first
 from joulefed.supervisor.directory_lock import lock_data_directory
 from joulefed.supervisor.etcd.member import EtcdMember
 from joulefed.supervisor.start_gate.api import GateApi
@@ -40,7 +39,7 @@ async def run_supervisor(config: ReplicaConfig, config_path: Path, stop_on_stdin
             await driver.close()
             raise JoulefedError(f"cannot listen on host={host} port={port}: {error}") from error
         try:
-            await wait_for_first(stop_requested.wait(), driver.run_gate())
+            await driver.run_until_stopped(stop_requested)
         finally:
             await runner.cleanup()
 

@@ -9,6 +9,7 @@ import structlog
 
 from joulefed.config import ReplicaConfig
 from joulefed.protocol.codec import rank_replicas
+from joulefed.runtime.limits import count_cores
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.supervisor.processes import set_parent_death_signal, stop_process
 from joulefed.supervisor.start_gate.gate import Signal
@@ -25,7 +26,7 @@ logger = structlog.get_logger()
 
 def assign_partitions(config: ReplicaConfig) -> list[list[int]]:
     """Return each process's partitions, balanced with all replicas up and after either peer has failed."""
-    core_count = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+    core_count = count_cores()
     process_count = min(config.worker_process_count or core_count, config.partition_count)
     names = [replica.name for replica in config.replicas]
 

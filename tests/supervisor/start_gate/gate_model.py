@@ -1,8 +1,9 @@
 """A finite model of three start gates around an abstract Raft, for exhaustive exploration.
 
 The gates run the product's transition function. Any replica may crash at any time, and messages may be
-delayed or lost. One replica at a time may have a damaged disk, until it serves again. Raft is reduced to its
-election rule: two running voters commit the log of the one that is more up to date.
+delayed or lost. A damaged disk may be a copy from any clean stop, with its token. One replica at a time may
+have a damaged disk, until it serves again. Raft is reduced to its election rule: two running voters commit
+the log of the one that is more up to date.
 """
 
 import functools
@@ -21,6 +22,7 @@ from joulefed.supervisor.start_gate.gate import Event, GateState, Inspected, Pha
 # Log levels, ordered like (term, index). A log from COMPLETE up contains every committed entry.
 OLD, LAGGING, COMPLETE, AHEAD = range(4)
 COLLECTOR = 0
+TOKEN = 1
 NAMES = ("a", "b", "c")
 
 
@@ -28,18 +30,21 @@ class LostWriteError(AssertionError):
     pass
 
 
-class Replica(msgspec.Struct, frozen=True, cache_hash=True):
+class Replica(msgspec.Struct, frozen=True, cache_hash=True, gc=False):
     gate: GateState = GateState(0)
     log: int = COMPLETE
     has_usable_data: bool = True
     is_running: bool = False
     is_voter: bool = True
     has_fault: bool = False
-    permissions: frozenset[Signal] = frozenset()  # In flight, and of the current generation.
+    permissions: frozenset[GateState] = frozenset()  # The results of this generation's signals in flight.
     report: tuple[RaftPosition | None, bool] | None = None  # At the collector; True if still current.
+    token_holder: int | None = None  # The peer whose token is on this disk.
+    disk_copies: frozenset[tuple[int, int]] = frozenset()  # (token_holder, log) at the earlier clean stops.
 
 
 World = tuple[Replica, ...]
+STOPPED_WORLD = (Replica(),) * 3
 
 
 class Exploration(NamedTuple):
@@ -69,7 +74,23 @@ def rescale_levels(replica: Replica, has_new_entry: bool) -> Replica:
         log=COMPLETE if has_new_entry else min(replica.log, LAGGING),
         gate=replace(replica.gate, position=lower_position(replica.gate.position)),
         report=replica.report and (lower_position(replica.report[0]), replica.report[1]),
+        disk_copies=frozenset((holder, min(log, LAGGING)) for holder, log in replica.disk_copies),
     )
+
+
+def normalize_state(state: GateState) -> GateState:
+    """Reset the generation, and the flags that affect only the blobs."""
+    return replace(state, generation=0, is_epoch_incremented=False, is_vouched=False)
+
+
+def drop_void_tokens(world: World, holder: int) -> World:
+    """Forget the disks' tokens that `holder` no longer has. No later token equals them."""
+    for index, replica in enumerate(world):
+        if replica.disk_copies and (NAMES[index], TOKEN) not in world[holder].gate.stop_tokens:
+            copies = frozenset(copy for copy in replica.disk_copies if copy[0] != holder)
+            token_holder = None if replica.token_holder == holder else replica.token_holder
+            world = update_replica(world, index, token_holder=token_holder, disk_copies=copies)
+    return world
 
 
 def clear_reports(world: World) -> World:
@@ -83,13 +104,21 @@ class GateModel:
     apply_event: Callable[[GateState, Event, int], GateState] = gate.apply_event
     list_starting_pairs: Callable[..., list[tuple[str, str]]] = gate.list_starting_pairs
     is_last_running_voter: Callable[..., bool] = gate.is_last_running_voter
+    take_stop_token: Callable[..., tuple[GateState, int | None]] = gate.take_stop_token
+    takes_tokens_before_rule_1: bool = True
+    stops_member_before_token: bool = True
+    confirms_first_position: bool = True
+    has_clean_stops: bool = True
 
     def __post_init__(self) -> None:
         self.apply_event = functools.cache(self.apply_event)
 
-    def explore_states(self) -> Exploration:
+    def explore_after_clean_stop(self) -> Exploration:
+        serving = (Replica(GateState(0, Phase.SERVING), is_running=True),) * 3
+        return self.explore_states(next(self._stop_cleanly(serving, index=1, holder=2)))
+
+    def explore_states(self, initial: World = STOPPED_WORLD) -> Exploration:
         """Visit every reachable state. Raise LostWriteError if one loses a committed entry."""
-        initial = (Replica(),) * 3
         predecessors: dict[World, list[World]] = {initial: []}
         queue = deque([initial])
         while queue:
@@ -112,12 +141,19 @@ class GateModel:
         state = self.apply_event(world[index].gate, event, 0)
         if state.generation == 0:
             return update_replica(world, index, gate=state)
-        return self._begin_generation(world, index, replace(state, generation=0))
+        return self._begin_generation(world, index, normalize_state(state))
+
+    def _send_permission(self, world: World, index: int, signal: Signal) -> World:
+        state = self.apply_event(world[index].gate, signal, 0)
+        if state.generation == 0:
+            return world
+        return update_replica(world, index, permissions=world[index].permissions | {normalize_state(state)})
 
     def _begin_generation(self, world: World, index: int, state: GateState) -> World:
         """Drop what names the old generation, which keeps the counter at 0 and the model finite."""
         report = world[index].report and (world[index].report[0], False)
         world = update_replica(world, index, gate=state, permissions=frozenset(), report=report)
+        world = drop_void_tokens(world, index)
         return clear_reports(world) if index == COLLECTOR else world
 
     def _run_steps(self, world: World) -> Iterator[World]:
@@ -135,13 +171,32 @@ class GateModel:
         if replica.gate.phase is Phase.STARTING and not replica.is_running:
             yield update_replica(world, index, is_running=True)
         if replica.gate.phase is Phase.JOINING and not replica.is_running:
-            yield update_replica(world, index, log=OLD, has_usable_data=False)
-        for signal in replica.permissions:
-            yield self._send_event(world, index, signal)
+            yield update_replica(world, index, log=OLD, has_usable_data=False, token_holder=None)
+        if replica.gate.phase is Phase.WAITING:
+            for holder, _ in replica.disk_copies:
+                yield self._take_token(world, index, holder)
+        for state in replica.permissions:
+            yield self._begin_generation(world, index, state)
         peer_phases = [peer.gate.phase for peer in world[:index] + world[index + 1 :]]
         can_time_out = replica.gate.phase in (Phase.STARTING, Phase.JOINING)
         if can_time_out or (replica.is_running and self.is_last_running_voter(peer_phases)):
             yield self._send_event(world, index, Signal.RESTART_NEEDED)
+
+    def _take_token(self, world: World, index: int, holder: int) -> World:
+        state, token = self.take_stop_token(world[holder].gate, NAMES[index])
+        if token is not None and world[index].token_holder == holder:
+            world = clear_reports(world) if index == COLLECTOR else world
+            world = self._send_permission(world, index, Signal.STOP_PROVEN)
+        return drop_void_tokens(update_replica(world, holder, gate=state), holder)
+
+    def _stop_cleanly(self, world: World, index: int, holder: int) -> Iterator[World]:
+        state = gate.store_stop_token(world[holder].gate, NAMES[index], TOKEN)
+        if state is world[holder].gate:
+            return
+        copies = frozenset((dict(world[index].disk_copies) | {holder: world[index].log}).items())
+        world = update_replica(world, index, token_holder=holder, disk_copies=copies)
+        world = update_replica(world, index, is_running=not self.stops_member_before_token)
+        yield self._begin_generation(update_replica(world, holder, gate=state), index, GateState(0))
 
     def _run_raft(self, world: World) -> Iterator[World]:
         voters = [index for index, replica in enumerate(world) if replica.is_running and replica.is_voter]
@@ -162,8 +217,10 @@ class GateModel:
             yield update_replica(world, index, log=COMPLETE)
             yield update_replica(world, index, is_voter=True)  # etcd promotes a learner that still lags.
         elif replica.gate.phase is Phase.WAITING:
+            for holder, _ in replica.disk_copies if self.takes_tokens_before_rule_1 else ():
+                world = self._take_token(world, index, holder)
             world = clear_reports(world) if index == COLLECTOR else world
-            yield update_replica(world, index, permissions=replica.permissions | {Signal.EPOCH_COMMITTED})
+            yield self._send_permission(world, index, Signal.EPOCH_COMMITTED)
         elif replica.gate.phase is Phase.JOINING and not replica.has_usable_data:
             yield update_replica(world, index, is_voter=False, is_running=True)
 
@@ -175,6 +232,13 @@ class GateModel:
                     answered = self._send_event(world, index, Signal.POSITION_REQUESTED)
                     yield update_replica(answered, index, report=(state.position, True))
                 return
+        if self.confirms_first_position:
+            position, is_current = world[1].report
+            if not is_current:
+                yield clear_reports(world)
+                return
+            world = self._send_event(world, 1, Signal.POSITION_REQUESTED)
+            world = update_replica(world, 1, report=(position, True))
         positions = [world[COLLECTOR].gate.position, world[1].report[0], world[2].report[0]]
         for names in self.list_starting_pairs(dict(zip(NAMES, positions, strict=True))):
             yield from self._send_grants(world, names)
@@ -182,8 +246,7 @@ class GateModel:
     def _send_grants(self, world: World, names: tuple[str, str]) -> Iterator[World]:
         for index in (1, 2):
             if NAMES[index] in names and world[index].report[1]:
-                permissions = world[index].permissions | {Signal.START_GRANTED}
-                world = update_replica(world, index, permissions=permissions)
+                world = self._send_permission(world, index, Signal.START_GRANTED)
         yield (world := clear_reports(world))  # A grant's reply was lost, so the collector does not start.
         if NAMES[COLLECTOR] in names:
             yield self._send_event(world, COLLECTOR, Signal.START_GRANTED)
@@ -197,7 +260,14 @@ class GateModel:
                 yield self._send_event(world, index, Signal.POSITION_REQUESTED)
             stopped = update_replica(world, index, is_running=False)
             yield (crashed := self._begin_generation(stopped, index, GateState(0)))
+            if self.has_clean_stops and replica.gate.phase is Phase.SERVING:
+                for holder in {0, 1, 2} - {index}:
+                    yield from self._stop_cleanly(world, index, holder)
+            yield (crashed := update_replica(crashed, index, token_holder=None))  # It was not saved.
             if is_fault_free or replica.has_fault:
+                for holder, log in replica.disk_copies:
+                    copy = {"log": log, "token_holder": holder, "has_usable_data": True}
+                    yield update_replica(crashed, index, has_fault=True, **copy)
                 yield update_replica(crashed, index, has_fault=True, log=OLD, has_usable_data=False)
                 for log in range(replica.log):
                     yield update_replica(crashed, index, has_fault=True, log=log)

@@ -40,6 +40,14 @@ def reply_while_running(state, event, generation):
     return apply_event(state, event, generation)
 
 
+def keep_tokens_after_a_transition(state, event, generation):
+    return replace(apply_event(state, event, generation), stop_tokens=state.stop_tokens)
+
+
+def read_token_without_taking(state, peer_name):
+    return state, dict(state.stop_tokens).get(peer_name)
+
+
 def choose_all_replicas(positions):
     return [tuple(positions)]
 
@@ -65,11 +73,27 @@ def choose_first_two_replicas(positions):
 )
 def test_exploration_finds_the_write_that_a_planted_bug_loses(function_name, planted_bug):
     with pytest.raises(LostWriteError):
-        GateModel(**{function_name: planted_bug}).explore_states()
+        GateModel(has_clean_stops=False, **{function_name: planted_bug}).explore_states()
+
+
+@pytest.mark.parametrize(
+    ("name", "planted_bug"),
+    [
+        ("apply_event", keep_tokens_after_a_transition),
+        ("take_stop_token", read_token_without_taking),
+        ("takes_tokens_before_rule_1", False),
+        ("confirms_first_position", False),
+        ("stops_member_before_token", False),
+    ],
+)
+def test_exploration_finds_the_write_that_a_bug_in_rule_4_loses(name, planted_bug):
+    with pytest.raises(LostWriteError):
+        GateModel(has_clean_stops=False, **{name: planted_bug}).explore_after_clean_stop()
 
 
 def test_exploration_finds_the_deadlock_if_the_last_voter_keeps_running():
-    assert GateModel(is_last_running_voter=lambda _: False).explore_states().unrecoverable_states
+    model = GateModel(has_clean_stops=False, is_last_running_voter=lambda _: False)
+    assert model.explore_states().unrecoverable_states
 
 
 def test_event_from_an_earlier_generation_is_ignored():

@@ -13,6 +13,7 @@ from joulefed.config import MAX_PARTITION_COUNT, MAX_PORT
 from joulefed.deployment.specification import choose_partition_count
 from joulefed.errors import InputError, JoulefedError
 from joulefed.protocol.outcomes import PolicyName
+from joulefed.runtime.limits import count_cores
 from joulefed.simulation.processes import sizing
 from joulefed.simulation.processes.demo import DemoOptions, DemoResult, run_demo
 from joulefed.simulation.reporting.summary import format_measure_rows
@@ -55,7 +56,7 @@ def run_command(
         raise InputError(f"--partitions={partitions} must be between 1 and {MAX_PARTITION_COUNT}")
     if not 0 <= dashboard_port <= MAX_PORT:
         raise InputError(f"--dashboard-port={dashboard_port} must be between 0 and {MAX_PORT}")
-    core_count = sizing.count_cores()
+    core_count = count_cores()
     options = DemoOptions(
         replica_count=replicas or _choose_replica_count(),
         partition_count=partitions or choose_partition_count(scenario.sensor_count),

@@ -1,7 +1,6 @@
 """The demo's defaults and limits for a scenario on this machine, and the placement of devices."""
 
 import math
-import os
 import resource
 from itertools import pairwise
 
@@ -24,10 +23,6 @@ PROCESS_BYTES = 25_000_000
 GATEWAY_FILE_COUNT = 24
 SPARE_FILE_COUNT = 64
 SENSORS_PER_PROCESS = 100
-
-
-def count_cores() -> int:
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
 
 
 def count_gateways(scenario: Scenario) -> int:

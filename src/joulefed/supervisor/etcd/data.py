@@ -8,9 +8,11 @@ import subprocess
 import tempfile
 import time
 
+import msgspec
+
 from joulefed.config import ReplicaConfig
 from joulefed.errors import JoulefedError, UnavailableError
-from joulefed.runtime.fsync import sync_path
+from joulefed.runtime.fsync import replace_file, sync_path
 from joulefed.supervisor.etcd.command import (
     build_environment,
     build_isolated_command,
@@ -36,6 +38,7 @@ class EtcdData:
         self._config = config
         # Present only while the data belongs to a member that is, or once was, a voter with a complete log.
         self._voter_marker = self.directory / "voter"
+        self._stop_proof_path = self.directory / "stop-proof"
 
     def create_first_entries(self, token: str) -> None:
         """Write the initial log of the cluster that `token` identifies. It is equal on all replicas."""
@@ -73,6 +76,15 @@ class EtcdData:
         self._voter_marker.touch()
         sync_path(self.directory)
         sync_path(self.directory.parent)
+
+    def write_stop_proof(self, token: int) -> None:
+        """Store a peer's `token` with the position, so that it is void for any other log."""
+        content = msgspec.json.encode((token, self.read_position()))
+        replace_file(self._stop_proof_path, content, self._stop_proof_path.with_suffix(".tmp"))
+
+    def has_stop_proof(self, token: int, position: RaftPosition) -> bool:
+        path = self._stop_proof_path
+        return path.exists() and path.read_bytes() == msgspec.json.encode((token, position))
 
     def _boot_isolated(self, new_token: str | None) -> str:
         """Run the member until it campaigns or exits. Return its log."""

@@ -1,5 +1,6 @@
 """The supervisor's HTTP API."""
 
+import secrets
 import time
 
 import msgspec
@@ -11,15 +12,18 @@ from joulefed.protocol.identity import Identity, Role
 from joulefed.supervisor.start_gate.client import (
     FIRST_RELEASE,
     GRANT_PATH,
+    ISSUE_TOKEN_PATH,
     POSITION_PATH,
     RELEASE_HEADER,
+    TAKE_TOKEN_PATH,
     VOUCH_PATH,
     GateStatus,
     Grant,
     PositionReport,
+    TokenReply,
 )
 from joulefed.supervisor.start_gate.driver import GateDriver
-from joulefed.supervisor.start_gate.gate import Signal
+from joulefed.supervisor.start_gate.gate import Signal, store_stop_token, take_stop_token
 from joulefed.tls import parse_identity
 
 MAX_REQUEST_BYTES = 1024
@@ -35,6 +39,8 @@ class GateApi:
         application.router.add_post(POSITION_PATH, self._handle_position)
         application.router.add_post(GRANT_PATH, self._handle_grant)
         application.router.add_post(VOUCH_PATH, self._handle_vouch)
+        application.router.add_post(ISSUE_TOKEN_PATH, self._handle_token_issue)
+        application.router.add_post(TAKE_TOKEN_PATH, self._handle_token_take)
         return application
 
     async def _handle_status(self, request: web.Request) -> web.Response:
@@ -56,6 +62,17 @@ class GateApi:
             raise web.HTTPBadRequest(text=str(error)) from error
         self._submit_signal(Signal.START_GRANTED, grant.generation)
         return await self._handle_status(request)
+
+    async def _handle_token_issue(self, request: web.Request) -> web.Response:
+        # The holder draws the token, so a delayed copy of this request can only store one that no disk has.
+        name = self._authorize_request(request, Role.REPLICA).name
+        self._driver.state = store_stop_token(self._driver.state, name, secrets.randbits(63))
+        return _build_response(TokenReply(dict(self._driver.state.stop_tokens).get(name)))
+
+    async def _handle_token_take(self, request: web.Request) -> web.Response:
+        name = self._authorize_request(request, Role.REPLICA).name
+        self._driver.state, token = take_stop_token(self._driver.state, name)
+        return _build_response(TokenReply(token))
 
     async def _handle_vouch(self, request: web.Request) -> web.Response:
         # Without a quorum the revocation list is unreadable, so an operator's certificate is not enough.

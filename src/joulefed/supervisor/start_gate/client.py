@@ -17,6 +17,8 @@ from joulefed.tls import create_client_context
 POSITION_PATH = "/v1/gate/position"
 GRANT_PATH = "/v1/gate/grant"
 VOUCH_PATH = "/v1/gate/vouch"
+ISSUE_TOKEN_PATH = "/v1/gate/token/issue"
+TAKE_TOKEN_PATH = "/v1/gate/token/take"
 RELEASE_HEADER = "Joulefed-Release"
 FIRST_RELEASE = "0.1.0"  # It states no release.
 ReplyT = TypeVar("ReplyT")
@@ -40,6 +42,12 @@ class Grant(msgspec.Struct, frozen=True):
     generation: int
 
 
+class TokenReply(msgspec.Struct, frozen=True):
+    """The calling replica's stop token for rule 4; None if the peer holds none."""
+
+    token: int | None
+
+
 class GateClient(AsyncClosable):
     """Every call makes one attempt, and raises UnavailableError if it fails or is refused."""
 
@@ -59,6 +67,12 @@ class GateClient(AsyncClosable):
     async def grant_start(self, replica: ReplicaAddress, generation: int) -> GateStatus:
         body = msgspec.json.encode(Grant(generation))
         return await self._send_request(replica, GRANT_PATH, GateStatus, body)
+
+    async def request_stop_token(self, replica: ReplicaAddress) -> int | None:
+        return (await self._send_request(replica, ISSUE_TOKEN_PATH, TokenReply, b"")).token
+
+    async def take_stop_token(self, replica: ReplicaAddress) -> int | None:
+        return (await self._send_request(replica, TAKE_TOKEN_PATH, TokenReply, b"")).token
 
     async def vouch_for_disk(self, replica: ReplicaAddress) -> GateStatus:
         return await self._send_request(replica, VOUCH_PATH, GateStatus)

@@ -70,6 +70,9 @@ class GateDriver(ABC):
         others = " and ".join(f"{name} runs {release}" for name, release in sorted(other_releases.items()))
         return f"{self.config.name} runs release {__version__}, but {others}: upgrade all replicas"
 
+    async def run_until_stopped(self, stop_requested: asyncio.Event) -> None:
+        await wait_for_first(stop_requested.wait(), self.run_gate())
+
     async def run_gate(self) -> None:
         """Run until cancelled, then stop every child process."""
         try:

@@ -8,9 +8,14 @@ from collections.abc import Callable, Coroutine
 from pathlib import Path
 from typing import Any, NoReturn
 
+import structlog
+
 from joulefed import __version__
+from joulefed.client.replicas import fetch_worker_health
 from joulefed.config import ReplicaAddress, ReplicaConfig
-from joulefed.errors import UnavailableError
+from joulefed.errors import JoulefedError, UnavailableError
+from joulefed.protocol.operator import Health
+from joulefed.runtime.http import create_session
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.storage.metadata import increment_epoch
 from joulefed.supervisor.etcd.admin import (
@@ -40,6 +45,7 @@ MAX_CATCH_UP_POLL_COUNT = 20
 REINSPECT_INTERVAL_S = 20.0
 MEMBERSHIP_TIMEOUT_S = 10.0  # etcd refuses a membership change until its peers have been connected for 5 s.
 DEFRAGMENT_INTERVAL_S = 60.0
+logger = structlog.get_logger()
 
 
 class EtcdGateDriver(GateDriver):
@@ -48,7 +54,8 @@ class EtcdGateDriver(GateDriver):
     ) -> None:
         super().__init__(config, workers)
         self._member = member
-        self._admin = EtcdAdmin(config, create_client_context(config.tls))
+        self._ssl_context = create_client_context(config.tls)
+        self._admin = EtcdAdmin(config, self._ssl_context)
         self._client = GateClient(config.tls)
         self._failed_grant_count = 0
         self._vouch_command = f"joulefed cluster vouch --config {shlex.quote(str(config_path))}"
@@ -76,10 +83,48 @@ class EtcdGateDriver(GateDriver):
                     lambda: self._supervise_workers(self._admin.own_store), self._run_defragmentation
                 )
 
+    async def run_until_stopped(self, stop_requested: asyncio.Event) -> None:
+        """With one peer gone, leave a proof for rule 4 once etcd and the workers have stopped."""
+        holder = await wait_for_first(self._choose_token_holder(stop_requested), self.run_gate())
+        if holder is None or self.state.phase is not Phase.SERVING:
+            return
+        try:
+            async with GateClient(self.config.tls) as client:
+                token = await client.request_stop_token(holder)
+            if token is not None:
+                await asyncio.to_thread(self._member.data.write_stop_proof, token)
+                logger.info("stop_proof_saved", holder=holder.name)
+        except (OSError, JoulefedError) as error:
+            logger.warning("stop_proof_failed", holder=holder.name, error=str(error))
+
     async def close(self) -> None:
         await self._admin.close()
         await self._client.close()
         await self._member.stop()
+
+    async def _choose_token_holder(self, stop_requested: asyncio.Event) -> ReplicaAddress | None:
+        """Wait for `stop_requested`. Return the only serving peer, if this replica has every blob."""
+        await stop_requested.wait()
+        async with create_session(self._ssl_context) as session:
+            phases, workers = await asyncio.gather(
+                self._fetch_peer_phases(),
+                fetch_worker_health(session, self.config.address, self.config.partition_count),
+            )
+        if not all(isinstance(item, Health) for item in workers) or phases.count(Phase.SERVING) != 1:
+            return None
+        return self.config.peers[phases.index(Phase.SERVING)]
+
+    async def _take_stop_tokens(self, state: GateState, phases: list[Phase | None]) -> bool:
+        """Void this replica's tokens at the serving peers, and return whether one matches the disk."""
+        for peer, phase in zip(self.config.peers, phases, strict=True):
+            token = await self._client.take_stop_token(peer) if phase is Phase.SERVING else None
+            if (
+                token is not None
+                and state.position
+                and self._member.data.has_stop_proof(token, state.position)
+            ):
+                return True
+        return False
 
     async def _wait_for_permission(self, state: GateState) -> Signal:
         deadline_s = time.monotonic() + REINSPECT_INTERVAL_S
@@ -91,6 +136,8 @@ class EtcdGateDriver(GateDriver):
             join_error = await self._find_join_error() if are_all_running else None
             self.set_detail(join_error or self._describe_wait(state, phases))
             with contextlib.suppress(UnavailableError):
+                if await self._take_stop_tokens(state, phases):
+                    return Signal.STOP_PROVEN
                 if are_all_running and join_error is None:
                     await increment_epoch(self._admin.any_peer_store)
                     return Signal.EPOCH_COMMITTED
@@ -111,6 +158,10 @@ class EtcdGateDriver(GateDriver):
     async def _grant_starts(self, state: GateState) -> tuple[str, ...]:
         """Apply rule 2, and return the names of the replicas that start."""
         reports = {peer: await self._client.request_position(peer) for peer in self.config.peers}
+        first_peer = self.config.peers[0]
+        earlier, reports[first_peer] = reports[first_peer], await self._client.request_position(first_peer)
+        if reports[first_peer].generation != earlier.generation + 1:
+            return ()
         peer_positions = {peer.name: report.position for peer, report in reports.items()}
         pairs = list_starting_pairs({self.config.name: state.position} | peer_positions)
         if not pairs:

@@ -5,7 +5,10 @@ write. A stopped member therefore starts only under one of these rules.
 
 1. The other two members committed this replica's epoch increment, so both hold every committed write.
 2. All three replicas reported their log position with etcd stopped. Two start, one with the newest log.
+   The first peer reports again after the second, because rule 4 could have restarted it in between.
 3. The operator vouches for the disk.
+4. The disk has the single-use token that a peer issued when this replica last stopped, and has kept in memory
+   since. A replica must take its token from both peers before it uses rule 1.
 """
 
 from collections import Counter
@@ -46,6 +49,7 @@ class Signal(Enum):
     POSITION_REQUESTED = auto()
     START_GRANTED = auto()  # Rule 2.
     VOUCHED = auto()  # Rule 3.
+    STOP_PROVEN = auto()  # Rule 4.
     CAUGHT_UP = auto()
     DATA_REJECTED = auto()
     RESTART_NEEDED = auto()
@@ -66,7 +70,8 @@ class GateState(msgspec.Struct, frozen=True):
     position: RaftPosition | None = None  # Only in WAITING.
     rejection_count: int = 0
     is_epoch_incremented: bool = False  # Only in STARTING.
-    is_vouched: bool = False
+    is_vouched: bool = False  # By rule 3 or 4: the blobs are complete without the unreachable peer's.
+    stop_tokens: frozenset[tuple[str, int]] = frozenset()  # (peer name, token). Only in SERVING.
 
 
 def apply_event(state: GateState, event: Event, generation: int) -> GateState:
@@ -89,6 +94,8 @@ def apply_event(state: GateState, event: Event, generation: int) -> GateState:
             return replace(base, phase=Phase.STARTING)
         case _, Signal.VOUCHED if has_data or state.phase in (Phase.STARTING, Phase.SERVING):
             return replace(base, phase=Phase.STARTING, is_vouched=True)
+        case Phase.WAITING, Signal.STOP_PROVEN if has_data:
+            return replace(base, phase=Phase.STARTING, is_vouched=True)
         case Phase.WAITING, Signal.RESTART_NEEDED:
             return replace(base, rejection_count=0)  # The cause of the rejections may have been transient.
         case Phase.STARTING | Phase.JOINING, Signal.CAUGHT_UP:
@@ -101,6 +108,20 @@ def apply_event(state: GateState, event: Event, generation: int) -> GateState:
             # etcd never stopped, so it needs no new permission. The blobs need a new epoch.
             return replace(base, phase=Phase.STARTING)
     return state
+
+
+def store_stop_token(state: GateState, peer_name: str, token: int) -> GateState:
+    """Return the state that holds `token` until its next transition; `state` itself if it does not serve."""
+    if state.phase is not Phase.SERVING:
+        return state
+    return replace(state, stop_tokens=frozenset((dict(state.stop_tokens) | {peer_name: token}).items()))
+
+
+def take_stop_token(state: GateState, peer_name: str) -> tuple[GateState, int | None]:
+    """Return the state without the token of `peer_name`, and that token."""
+    tokens = dict(state.stop_tokens)
+    token = tokens.pop(peer_name, None)
+    return replace(state, stop_tokens=frozenset(tokens.items())), token
 
 
 def list_starting_pairs(positions: Mapping[str, RaftPosition | None]) -> list[tuple[str, str]]:
