@@ -50,7 +50,7 @@ def describe_sensor(
 
     summary = describe_decision(sensor.round_id, sensor.mode, sensor.reason, sensor.decided_budget_j)
     if sensor.mode != Mode.SIT_OUT:
-        summary += " Its update was saved." if has_saved_update else " Its update has not arrived."
+        summary += " Its update was saved." if has_saved_update else " It has no saved update."
     notes = []
     if is_silent:
         notes.append(summary)
