@@ -1,6 +1,7 @@
 """The upgrade guide, followed on real processes of release 0.1.0."""
 
 import asyncio
+import json
 import os
 import subprocess
 
@@ -16,6 +17,7 @@ from tests.deployment.guide_steps import OPERATOR_CONFIG, SUBSTITUTIONS, deploy_
 from tests.support.guide_shell import REPOSITORY
 
 RELEASE_COMMIT = "7053786"
+READINGS, GATEWAY_CONFIG = "../../workstation/home/readings.csv", "/var/lib/joulefed/gateway/gateway.toml"
 # With one offloaded job per round, the quorum needs s1 to train locally and s2 to offload.
 GATEWAY_OPTIONS = {"gateways.csv --cluster": "gateways.csv --capacity 1 --job-cpu-s 2 --cluster"}
 
@@ -67,6 +69,21 @@ async def upgrade_replicas(guide, operator):
     guide.run_blocks(resume_block)
 
 
+async def wait_for_sit_out(guide, operator, log_path):
+    """Wait until the quarantined sensor s1 has decoded a decision, and its gateway holds a new version."""
+    version = (await operator.roll_back_model(1)).model_version
+    offset, line = (
+        log_path.stat().st_size,
+        f"joulefed model predict {READINGS} --config {GATEWAY_CONFIG} --json",
+    )
+    async with asyncio.timeout(120):
+        while b"not_needed" not in log_path.read_bytes()[offset:]:
+            await asyncio.sleep(0.2)
+        while json.loads(guide.run_line(GATEWAY, line))["model_version"] < version:
+            await asyncio.sleep(0.2)
+    assert (await operator.get_status(include_replicas=False)).model_version == version
+
+
 @pytest.mark.timeout(600)
 async def test_release_is_upgraded_whole_while_its_gateway_and_sensors_train(tmp_path, release_directory):
     page = release_directory / "docs/how-to/deploy.md"
@@ -80,7 +97,13 @@ async def test_release_is_upgraded_whole_while_its_gateway_and_sensors_train(tmp
             assert list(guide.source_directories) == [GATEWAY]
             await wait_for_training_round(operator)
 
+            await operator.quarantine_farm("hillside")
+            await wait_for_sit_out(guide, operator, tmp_path / "s1.log")
             guide.run_blocks(*read_blocks("upgrade.md", "Upgrade a gateway"))
+            guide.run_line((await operator.get_status()).leader, "systemctl restart joulefed-coordinator")
+            await operator.wait_until_ready()
+            await wait_for_sit_out(guide, operator, tmp_path / "s1.log")
+            await operator.release_farm("hillside")
             await wait_for_training_round(operator)  # The sensors' processes are still the release's.
             await operator.pause()
             update_count = sum(summary.update_count for summary in await operator.list_rounds(100))
