@@ -71,8 +71,11 @@ class Pilot(AsyncExitStack):
         async with asyncio.timeout(TIMEOUT_S), aiohttp.ClientSession() as session:
             while not self._gateway.done():
                 await asyncio.sleep(0.3)
-                async with session.get(f"http://{HOST}:{self.forecast_port}/forecast.json") as response:
-                    forecast = await response.json()
+                try:
+                    response = await session.get(f"http://{HOST}:{self.forecast_port}/forecast.json")
+                except aiohttp.ClientConnectorError:
+                    continue  # The gateway is still starting.
+                forecast = await response.json()
                 risks = {
                     plot["plot_id"]: plot["risk"]
                     for plot in forecast["plots"]
