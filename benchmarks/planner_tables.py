@@ -41,15 +41,15 @@ ABLATIONS = {
         "no_idle_bonus",
         "no_fairness",
         "no_deferral",
-        "no_standby",
+        "no_forecast",
         "no_quorum_margin",
     ),
-    ("stale_energy", None): ("no_drain_model",),
-    ("loss_jumps", None): ("fixed_survival", "no_standby"),
-    ("outages", None): ("no_outage_detection", "no_standby"),
-    ("slow_links", None): ("no_backhaul_model",),
+    ("frost_night", None): ("no_drain_model", "no_saving_tolerance", "no_learned_costs"),
+    ("loss_jumps", None): ("fixed_survival",),
+    ("outages", None): ("no_outage_detection",),
+    ("congested_farms", None): ("no_latency_estimate",),
     ("herding", None): ("nearest_gateway",),
-    ("tiny", None): ("no_quorum_margin", "no_standby", "energy_penalty"),
+    ("tiny", None): ("no_quorum_margin",),
 }
 UNLIMITED_CAPACITY = 100_000  # Bounds what reusing gateway slots within a round could gain.
 COLUMNS = {

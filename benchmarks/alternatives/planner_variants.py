@@ -7,20 +7,14 @@ from unittest.mock import patch
 
 import numpy as np
 
-from joulefed.planner.greedy import FinishTimes, Ranking
+from joulefed.planner.greedy import FinishTimes
 from tests.support.partitioned_planner import PartitionedPlanner
 
 
-def rank_without_competition(policy, options, ranking, now_s):
+def rank_without_competition(ranking, pool):
     """Admit first come, first served: a job only has to fit the live queues by the target time."""
-    return FinishTimes(now_s + options.local_airtime_s + options.train_s, now_s + options.offload_airtime_s)
-
-
-def rank_with_energy_penalty(ranking, pool, *arguments, estimate=Ranking._estimate_at_positions):
-    """Rank an offload later by three times its airtime, unless it is due for fairness."""
-    times = estimate(ranking, pool, *arguments)
-    penalty_s = np.where(pool.priority_scales > 0.1, 3 * pool.offload_airtime_s, 0.0)
-    return times._replace(offload_at_s=times.offload_at_s + penalty_s)
+    local_s = pool.local_airtime_s + pool.train_s
+    return FinishTimes(pool.ready_at_s + local_s, pool.ready_at_s + pool.offload_airtime_s)
 
 
 def choose_nearest_slots(table, sensors, gateways, airtime_s):
@@ -34,22 +28,21 @@ def replace_attribute(name: str, value: object) -> Callable[[], AbstractContextM
 VARIANTS = {
     "product": nullcontext,
     "first_come_first_served": replace_attribute(
-        "policies.incremental.IncrementalPolicy._rank_check_ins", rank_without_competition
+        "greedy.Ranking.estimate_finish_times", rank_without_competition
     ),
-    "replan_every_batch": replace_attribute(
-        "forecast.round_forecast.RoundForecast._is_stale", lambda *_: True
-    ),
-    "no_idle_bonus": replace_attribute("policies.incremental.IDLE_PRIORITY_SCALE", 1.0),
-    "no_deferral": replace_attribute("policies.incremental.DEFERRAL_FRACTION", 0.0),
-    "no_backhaul_model": replace_attribute("forecast.backhaul.MIN_QUEUEING_FRACTION", 1e9),
-    "energy_penalty": replace_attribute("greedy.Ranking._estimate_at_positions", rank_with_energy_penalty),
-    "no_fairness": replace_attribute("fairness.MAX_SHARE", 0.0),
-    "no_standby": replace_attribute("forecast.target.STANDBY_FACTOR", 0.0),
+    "replan_every_batch": replace_attribute("forecast.round_forecast.Forecast.is_current", lambda *_: False),
+    "no_forecast": replace_attribute("policies.incremental.Candidates", lambda _: None),
+    "no_idle_bonus": replace_attribute("forecast.admission.IDLE_PRIORITY_SCALE", 1.0),
+    "no_deferral": replace_attribute("forecast.admission.DEFERRAL_FRACTION", 0.0),
+    "no_latency_estimate": replace_attribute("round_end.store_latencies", lambda _: None),
+    "no_fairness": replace_attribute("forecast.candidates.choose_overdue_sensors", lambda *_: []),
     "no_quorum_margin": replace_attribute("forecast.target.MARGIN_SIGMA_COUNT", 0.0),
-    "no_straggler_margin": replace_attribute("forecast.supply.LOCAL_ON_TIME_PROBABILITY", 1.0),
-    "fixed_survival": replace_attribute("forecast.progress.PRIOR_JOB_COUNT", 1e12),
-    "no_outage_detection": replace_attribute("forecast.supply.OUTAGE_PRIOR_ODDS", 0.0),
-    "no_drain_model": replace_attribute("forecast.drains.TOLERATED_RISK", 1e9),
+    "no_saving_tolerance": replace_attribute("forecast.target.SAVING_WINDOW_FRACTION", 0.0),
+    "no_straggler_margin": replace_attribute("forecast.progress.LOCAL_ON_TIME_PROBABILITY", 1.0),
+    "fixed_survival": replace_attribute("forecast.progress.update_rate", lambda prior, _: prior),
+    "no_outage_detection": replace_attribute("forecast.progress.OUTAGE_EVIDENCE", np.inf),
+    "no_drain_model": replace_attribute("forecast.candidates.BROWNOUT_PRICE", 0.0),
+    "no_learned_costs": replace_attribute("energy.MAX_COST_RATIO", 1.0),
     "immediate_uploads": replace_attribute("queues.REQUEST_LEAD_FRACTION", 1.0),
     "nearest_gateway": replace_attribute("options._choose_home_slots", choose_nearest_slots),
     "four_partitions": partial(

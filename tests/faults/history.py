@@ -38,6 +38,7 @@ class RoundOutcome(msgspec.Struct):
     update_count: int
     source_version: int | None = None  # Set if the round is a rollback.
     farm_count: int = 0
+    assigned_count: int = 0
 
 
 class DeviceSensor(msgspec.Struct):

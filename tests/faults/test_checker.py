@@ -72,6 +72,12 @@ def assign_from_replaced_report(history):
     add_check_in(history, 2, JOB, sequence=2, energy_j=9.0, last_job_round_id=1)
 
 
+def abandon_round_with_standbys(history):
+    for sensor_id in ("first", "second"):
+        add_check_in(history, 2, STANDBY, sensor_id=sensor_id)
+    history.rounds.insert(0, RoundOutcome(2, RoundPhase.ABANDONED, version=1, quorum=1, update_count=0))
+
+
 @pytest.fixture
 def history():
     """One round with one offloaded job, which keeps every promise."""
@@ -124,6 +130,7 @@ BREACHES = [
     ("whole.wrong_update_count", lambda history: change_outcome(history, update_count=2)),
     ("forward.lost_round", lambda history: add_status(history, 2, RoundPhase.OPEN, 1)),
     ("whole.quorum_abandoned", lambda history: change_outcome(history, phase=RoundPhase.ABANDONED)),
+    ("whole.standbys_unused", abandon_round_with_standbys),
     ("whole.invalid_accepted", lambda history: add_acceptance(history, sums=b"\xff" * 8)),
     ("whole.unassigned_accepted", lambda history: add_acceptance(history, round_id=2)),
     ("whole.refused_and_accepted", refuse_before_acceptance),

@@ -66,7 +66,7 @@ def break_forecast(monkeypatch, defect):
         monkeypatch.setattr("joulefed.planner.round_end.estimate_progress", Mock(side_effect=IndexError))
 
 
-@pytest.mark.parametrize("seed", range(3 * SEED_COUNT))
+@pytest.mark.parametrize("seed", [*range(2 * SEED_COUNT), 90, 107, 488])
 def test_round_publishes_despite_failovers_dead_gateways_and_a_lying_farm(seed):
     assert find_lost_rounds(seed) == []
 

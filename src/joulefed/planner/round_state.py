@@ -81,7 +81,7 @@ class RoundState:
         self.sensors.is_known[:] = history.find_known_sensors(statistics.round_number)
         self.farm_job_counts: Indexes = np.zeros(fleet.farms.row_count, np.int64)
         self.arrivals = Arrivals(int(self.sensors.is_known.sum()), statistics.wake_windows_s)
-        self._stalls = StallDetector(spec.opened_at_s, spec.settings.batch_interval_s)
+        self._stalls = StallDetector(spec.opened_at_s, spec.settings)
         self._queues: Queues | None = None
 
     def get_elapsed_time(self, now_s: float) -> float:
@@ -105,7 +105,8 @@ class RoundState:
         """Return the options at the opening of a round with the same settings."""
         settings, table = self.spec.settings, self.fleet.gateways
         is_live = table.down_at_s == np.inf
-        is_live[balances.relays[balances.relays >= 0]] = True  # Or the sensor would not check in.
+        # A farm whose gateways are all down has one back by the time that its sensors check in.
+        is_live |= np.bincount(table.farm + 1, is_live)[table.farm + 1] == 0
         return build_options(
             self.fleet, balances, table.capacity, is_live, is_live, settings.reserve_j, settings.close_after_s
         )

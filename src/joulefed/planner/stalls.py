@@ -2,22 +2,26 @@
 
 import math
 
+from joulefed.protocol.settings import RoundSettings
+
 MIN_STALL_S = 1.0
 MIN_MISSED_MESSAGE_COUNT = 20
 RATE_AVERAGING_S = 3.0
 RECOVERY_S = 6.0  # Gateways reconnect and resend their backlog within this time.
+MAX_RECOVERY_FRACTION = 0.1  # Of a round, which must leave time to replace jobs that were really lost.
 
 
 class StallDetector:
-    def __init__(self, opened_at_s: float, batch_interval_s: float) -> None:
+    def __init__(self, opened_at_s: float, settings: RoundSettings) -> None:
         self._contact_at_s = self._stalled_at_s = opened_at_s
         self._recovered_at_s = -math.inf
-        self._min_stall_s = MIN_STALL_S + batch_interval_s
+        self._min_stall_s = MIN_STALL_S + settings.batch_interval_s
+        self._recovery_s = min(RECOVERY_S, MAX_RECOVERY_FRACTION * settings.close_after_s)
         self._recent_count = 0.0  # Messages, decayed exponentially to the last contact.
 
     def record_messages(self, message_count: int, now_s: float) -> None:
         if now_s >= self._recovered_at_s and self._is_stalled(now_s):
-            self._stalled_at_s, self._recovered_at_s = self._contact_at_s, now_s + RECOVERY_S
+            self._stalled_at_s, self._recovered_at_s = self._contact_at_s, now_s + self._recovery_s
         self._recent_count *= math.exp(min(self._contact_at_s - now_s, 0.0) / RATE_AVERAGING_S)
         self._recent_count += message_count
         self._contact_at_s = now_s
@@ -29,7 +33,7 @@ class StallDetector:
         """Return the time up to which a message that has not arrived counts as missing."""
         if self.is_recovering(now_s):
             return self._stalled_at_s
-        if self._is_stalled(now_s) and now_s < self._contact_at_s + 2 * RECOVERY_S:
+        if self._is_stalled(now_s) and now_s < self._contact_at_s + 2 * self._recovery_s:
             return self._contact_at_s
         return now_s
 

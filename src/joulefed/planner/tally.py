@@ -66,7 +66,7 @@ class Tally:
     def pending_count(self) -> float:
         """The running jobs that are not overdue. Those of a farm that fails to deliver count for less."""
         is_pending = (self.state.jobs.status == JobPhase.RUNNING.value) & ~self.is_due
-        weights = np.minimum(self.farm_success_rates / DEFAULT_SUCCESS_RATE, 1.0)
+        weights = np.minimum(self.farm_success_rates / DEFAULT_SUCCESS_RATE, 1.0) ** 2
         return float(weights[self.state.fleet.gateways.farm[self.schedule.gateways[is_pending]]].sum())
 
     @cached_property

@@ -16,6 +16,7 @@ from tests.faults.checker.whole import (
     check_final_answers,
     check_quorums,
     check_refusals,
+    check_standbys,
 )
 from tests.faults.history import History
 
@@ -34,6 +35,7 @@ _CHECKS = (
     check_duplicates,
     check_acceptances,
     check_refusals,
+    check_standbys,
     check_final_answers,
     check_job_states,
     check_device_batches,

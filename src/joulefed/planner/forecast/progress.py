@@ -23,6 +23,10 @@ class Progress(NamedTuple):
     probabilities: Floats  # By job: that it has yet to yield an update, and will.
     is_live: Mask  # By gateway.
 
+    def estimate_job_yields(self) -> Floats:
+        """Return the updates that each assigned job is expected to yield by its predicted end."""
+        return self.probabilities * np.where(self.schedule.is_local, LOCAL_ON_TIME_PROBABILITY, 1.0)
+
     def estimate_yields(self, is_local: Mask) -> Floats:
         """Return the updates that each new job is expected to yield by its predicted end."""
         return np.where(is_local, LOCAL_ON_TIME_PROBABILITY * self.local_rate, self.offload_rate)

@@ -7,7 +7,7 @@ import numpy as np
 
 from joulefed.planner.forecast.candidates import Candidates, PricedPool
 from joulefed.planner.forecast.curve import TimeGrid, accumulate_curve
-from joulefed.planner.forecast.progress import LOCAL_ON_TIME_PROBABILITY, Progress, estimate_progress
+from joulefed.planner.forecast.progress import Progress, estimate_progress
 from joulefed.planner.forecast.target import Curves, Target, assumes_peers, find_target
 from joulefed.planner.greedy import Ranking, choose_modes, compute_tolerance
 from joulefed.planner.schedule import JobPhase
@@ -71,9 +71,8 @@ def compute_forecast(
         lossless_count = min(
             lossless_count, tally.lossless_count + int(SCARCE_PREDICTION_WEIGHT * predicted_count)
         )
-    is_uncertain = (
-        batch.expects_unknown_sensors and not state.is_energy_scarce
-    ) or batch.stalls.is_recovering(now_s)
+    is_uncertain = batch.expects_unknown_sensors and not state.is_energy_scarce
+    is_uncertain |= batch.stalls.is_recovering(now_s) and state.jobs.row_count > 0
     peer_counts = [(peer.reachable_count, peer.lossless_count) for peer in tally.current_peers]
     is_reachable = is_uncertain or len(peer_counts) < len(tally.peers)
     is_reachable = is_reachable or tally.is_quorum_reachable(lossless_count, peer_counts)
@@ -107,7 +106,7 @@ def _get_conditions(tally: Tally) -> tuple[int, ...]:
 def _build_committed_curves(tally: Tally, grid: TimeGrid, progress: Progress) -> Curves:
     schedule, probabilities = progress.schedule, progress.probabilities
     indexes = grid.find_indexes(np.maximum(schedule.finish_at_s, tally.batch.now_s))
-    yields = np.where(schedule.is_local, LOCAL_ON_TIME_PROBABILITY * probabilities, probabilities)
+    yields = progress.estimate_job_yields()
     curve = tally.state.accepted_count + accumulate_curve(indexes, yields)
     return Curves(curve, curve, accumulate_curve(indexes, yields * (1 - probabilities)))
 

@@ -20,6 +20,9 @@ from joulefed.planner.tally import Tally
 from joulefed.planner.types import Floats, Indexes, PartitionForecast
 from joulefed.protocol.outcomes import DecisionReason
 
+# While the fleet's size is unknown, a sensor polls by this multiple of the time for which it was sampled.
+UNKNOWN_FLEET_WAIT_FACTOR = 6.0
+
 
 class IncrementalPolicy(Policy):
     def __init__(self, state: RoundState) -> None:
@@ -58,6 +61,8 @@ class IncrementalPolicy(Policy):
             # The forecast can be wrong about the sensors ahead, so every wait ends soon after the target.
             limit_at_s = admission.forecast.target.limit_at_s
             limit_s = limit_at_s - state.spec.opened_at_s + compute_min_interval(state, limit_at_s)
+            if tally.batch.expects_unknown_sensors:
+                limit_s = min(limit_s, UNKNOWN_FLEET_WAIT_FACTOR * elapsed_s)
             poll_at_s[rows] = schedule_polls(state, options, admission.wait_s, limit_s, now_s)
         else:
             # The quorum may be within reach once every sensor has woken. After that, polls back off.
