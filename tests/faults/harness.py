@@ -19,7 +19,7 @@ from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.messages import Decisions, RoundChanged, RoundStatus
 from joulefed.protocol.outcomes import PolicyName, RoundPhase
 from joulefed.protocol.settings import ModelSettings, RoundSettings
-from tests.faults.devices.farm import DeviceFarm
+from tests.faults.devices.farm import DEVICE_TRAINER, DeviceFarm
 from tests.faults.history import History, RoundOutcome
 from tests.faults.injection.disk import Disk
 from tests.faults.injection.image_disk import ImageDisk
@@ -187,7 +187,8 @@ async def open_harness(directory: Path, setup: Setup) -> AsyncIterator[Harness]:
         policy=setup.policy,
         precision_bits=setup.precision_bits,
     )
-    model = ModelSettings(parameter_count=setup.parameter_count)
+    trainer = DEVICE_TRAINER if setup.device_transports else ModelSettings().trainer
+    model = ModelSettings(trainer=trainer, parameter_count=setup.parameter_count)
     cluster = (ProxiedCluster if setup.uses_proxies else LocalCluster)(
         directory,
         settings,

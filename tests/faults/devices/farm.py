@@ -6,7 +6,7 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 
 import numpy as np
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict
 
 from joulefed.deployment.local import LOOPBACK_HOST, LocalCluster
 from joulefed.deployment.ports import reserve_ports
@@ -24,6 +24,7 @@ from tests.faults.history import DeviceSensor, History
 from tests.faults.workload.fleet import ScriptedFleet
 from tests.support.gateway_farm import LABEL_KEY, OBSERVATIONS, get_secret
 
+DEVICE_TRAINER = f"{RecomputableTrainer.__module__}:{RecomputableTrainer.__name__}"
 _FARM_ID = "device-farm"
 _SENSOR_COUNT = 16
 
@@ -36,8 +37,7 @@ class DeviceFarm:
         self._fleet = fleet
         self._addresses: list[GatewayAddress] = []
         self._stack = contextlib.AsyncExitStack()
-        trainer = f"{RecomputableTrainer.__module__}:{RecomputableTrainer.__name__}"
-        self._model = replace(next(iter(cluster.replica_configs.values())).model, trainer=trainer)
+        self._model = next(iter(cluster.replica_configs.values())).model
 
     async def start(self, transports: Sequence[str], wait_for_opening: Callable[[], Awaitable]) -> None:
         context = self._fleet.context
