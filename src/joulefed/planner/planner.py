@@ -23,6 +23,7 @@ from joulefed.planner.policies.local_only import FedCsPolicy, RandomPolicy
 from joulefed.planner.round_end import learn_from_round
 from joulefed.planner.round_state import CheckInBatch, RoundState
 from joulefed.planner.schedule import JobPhase
+from joulefed.planner.standby import compute_min_interval
 from joulefed.planner.table import Table
 from joulefed.planner.tally import Tally
 from joulefed.planner.types import (
@@ -38,9 +39,8 @@ from joulefed.planner.types import (
 )
 from joulefed.protocol.outcomes import DecisionReason, PolicyName
 
-OUTLOOK_INTERVAL_S = (
-    4e-6  # Per sensor: counting takes a pass over all, so a large partition does it less often.
-)
+# Per sensor: counting takes a pass over all sensors and jobs, so a large partition does it less often.
+TALLY_INTERVAL_S = 1e-4
 
 
 class _Proposal(NamedTuple):
@@ -74,6 +74,7 @@ class Planner:
         self._proposal: _Proposal | None = None
         self._peers: Sequence[PartitionForecast] = ()  # At the last plan that was built here and applied.
         self._outlook: PartitionForecast | None = None
+        self._tallied_job_count = 0  # When `_outlook` was built.
 
     @property
     def round_state(self) -> RoundState | None:
@@ -276,14 +277,21 @@ class Planner:
         }
 
     def _get_round_outlook(self, policy: Policy, now_s: float) -> PartitionForecast:
-        state, outlook = policy.state, self._outlook
-        if not outlook or not 0 < now_s - outlook.created_at_s < OUTLOOK_INTERVAL_S * state.sensors.row_count:
-            outlook = self._outlook = policy.build_outlook(
-                Tally(state, state.build_empty_batch(now_s), self._peers)
-            )
-        pending_count = max(outlook.pending_count + outlook.accepted_count - state.accepted_count, 0)
+        state = policy.state
+        interval_s = min(TALLY_INTERVAL_S * state.sensors.row_count, compute_min_interval(state, now_s))
+        if not self._outlook or not 0 < now_s - self._outlook.created_at_s < interval_s:
+            self._outlook = policy.build_outlook(Tally(state, state.build_empty_batch(now_s), self._peers))
+            self._tallied_job_count = state.jobs.row_count
+        outlook = policy.update_outlook(self._outlook)
+        change = (
+            state.jobs.row_count - self._tallied_job_count - (state.accepted_count - outlook.accepted_count)
+        )
         return replace(
-            outlook, created_at_s=now_s, accepted_count=state.accepted_count, pending_count=pending_count
+            outlook,
+            created_at_s=now_s,
+            accepted_count=state.accepted_count,
+            arrived_count=state.arrivals.arrived_count,
+            pending_count=max(outlook.pending_count + change, 0.0),
         )
 
     def _observe_reports(self, reports: Reports, now_s: float) -> _Proposal:

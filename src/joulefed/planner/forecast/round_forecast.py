@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from joulefed.planner.forecast.candidates import Candidates, PricedPool
-from joulefed.planner.forecast.curve import TimeGrid, accumulate_curve
+from joulefed.planner.forecast.curve import TimeGrid, accumulate_curve, encode_curve
 from joulefed.planner.forecast.progress import Progress, estimate_progress
 from joulefed.planner.forecast.target import Curves, Target, assumes_peers, find_target
 from joulefed.planner.greedy import Ranking, choose_modes, compute_tolerance
@@ -27,6 +27,7 @@ class Forecast(NamedTuple):
     progress: Progress
     ranking: Ranking
     curves: Curves
+    encoded_supply: bytes
     target: Target
     max_price: float  # The jobs up to this price are enough.
     lossless_count: int  # Updates by the deadline if no further job is lost.
@@ -82,6 +83,7 @@ def compute_forecast(
         progress,
         ranking,
         curves,
+        encode_curve(curves.supply, target.grid_index),
         target,
         _find_max_price(progress, priced, ranking, yields * (finish_at_s <= target.end_at_s), target),
         lossless_count,

@@ -42,3 +42,7 @@ class Policy(ABC):
 
     @abstractmethod
     def build_outlook(self, tally: Tally) -> PartitionForecast: ...
+
+    def update_outlook(self, outlook: PartitionForecast) -> PartitionForecast:
+        """Complete a recent result of `build_outlook` with what takes constant time."""
+        return outlook

@@ -9,7 +9,7 @@ from joulefed.planner.decisions import NO_JOBS
 from joulefed.planner.fallback import compute_urgencies, fill_quorum
 from joulefed.planner.forecast.admission import Admission, admit_check_ins
 from joulefed.planner.forecast.candidates import Candidates
-from joulefed.planner.forecast.curve import TimeGrid, encode_curve
+from joulefed.planner.forecast.curve import TimeGrid
 from joulefed.planner.forecast.errors import suppress_forecast_error
 from joulefed.planner.forecast.round_forecast import Forecast, compute_forecast
 from joulefed.planner.options import Options
@@ -83,27 +83,40 @@ class IncrementalPolicy(Policy):
                 self._candidates.record_batch(batch, self._candidates.pack_batch(batch))
 
     def build_outlook(self, tally: Tally) -> PartitionForecast:
-        state, batch, outlook = self.state, tally.batch, tally.build_outlook()
+        batch, outlook = tally.batch, tally.build_outlook()
         candidates, self._candidates = self._candidates, None
         with suppress_forecast_error():
             if candidates:
                 forecast = self._get_forecast(tally, candidates, candidates.pack_batch(batch))
-                curves, index = forecast.curves, forecast.target.grid_index
-                has_curve = (
-                    curves.supply[-1] > 0 or batch.arrivals.arrived_count or state.statistics.round_number > 1
+                is_known = not batch.expects_unknown_sensors and (
+                    self._has_curve(forecast) or batch.has_window_ended
                 )
-                is_unknown = batch.expects_unknown_sensors or not (has_curve or batch.has_window_ended)
-                min_count = state.spec.quorum * is_unknown
+                min_count = 0 if is_known else self.state.spec.quorum
                 outlook = replace(
                     outlook,
                     reachable_count=max(tally.estimate_reachable_count(forecast.lossless_count), min_count),
                     lossless_count=max(forecast.lossless_count, min_count),
-                    committed_count=forecast.target.committed_count,
-                    variance=max(float(curves.variance[index]), 0.0),
-                    supply_curve=encode_curve(curves.supply, index) if has_curve else b"",
                 )
                 self._candidates, self._forecast = candidates, forecast
         return outlook
+
+    def update_outlook(self, outlook: PartitionForecast) -> PartitionForecast:
+        if not (self._candidates and (forecast := self._forecast) and self._has_curve(forecast)):
+            return outlook
+        curves, index = forecast.curves, forecast.target.grid_index
+        return replace(
+            outlook,
+            committed_count=forecast.target.committed_count,
+            variance=max(float(curves.variance[index]), 0.0),
+            supply_curve=forecast.encoded_supply,
+        )
+
+    def _has_curve(self, forecast: Forecast) -> bool:
+        """Return false for a new partition without check-ins, which may or may not stay empty."""
+        state = self.state
+        return bool(
+            forecast.curves.supply[-1] or state.arrivals.arrived_count or state.statistics.round_number > 1
+        )
 
     def _get_forecast(self, tally: Tally, candidates: Candidates, values: Floats) -> Forecast:
         if self._forecast and self._forecast.is_current(tally):
