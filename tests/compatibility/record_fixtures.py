@@ -50,12 +50,12 @@ CSV_FILES = {
     "observations.csv": "plot_id,time,value\ncreek,2026-06-01T00:00:00Z,1\n",
     "readings.csv": "sensor_id,time,temperature_c,humidity_percent\ns1,2026-06-01T00:00:00Z,18,91\n",
 }
-GATEWAY_KIT = "cluster/gateways/hillside/shed"
+GATEWAY_BUNDLE = "cluster/gateways/hillside/shed"
 COMMANDS = [
     "cluster init cluster --sensors 8 --replica 127.0.0.1 --parameter-count 2048",
     "gateway enroll --cluster cluster --farm hillside --gateway shed --forecast-port 8080",
-    f"sensor import sensors.csv --config {GATEWAY_KIT}/gateway.toml --readings readings.csv",
-    f"gateway observations import observations.csv --config {GATEWAY_KIT}/gateway.toml",
+    f"sensor import sensors.csv --config {GATEWAY_BUNDLE}/gateway.toml --readings readings.csv",
+    f"gateway observations import observations.csv --config {GATEWAY_BUNDLE}/gateway.toml",
 ]
 
 
@@ -108,12 +108,12 @@ async def record_replica(work_directory, output_directory):
     return recorded
 
 
-def record_kits(work_directory, output_directory):
+def record_bundles(work_directory, output_directory):
     for name, text in CSV_FILES.items():
         (work_directory / name).write_text(text)
     for command in COMMANDS:
         subprocess.run([sys.executable, "-m", "joulefed", *command.split()], cwd=work_directory, check=True)
-    data_directory, trainer = work_directory / GATEWAY_KIT / "data", load_trainer(MODEL)
+    data_directory, trainer = work_directory / GATEWAY_BUNDLE / "data", load_trainer(MODEL)
     with closing(Outbox(data_directory)) as outbox:
         jobs = {"s1": sensor_messages.JobStatus(3, sensor_messages.JobState.SAVED)}
         outbox.commit_changes([seal_batch(4, 3, {"s1": Update(BLOCKS, VALUES, 2.0)})], [], jobs)
@@ -162,7 +162,7 @@ def record_fixtures(work_directory, output_directory):
     }
     (output_directory / "messages.json").write_text(json.dumps(encoded, indent=2))
     (work_directory / "kits").mkdir()
-    record_kits(work_directory / "kits", output_directory / "kits")
+    record_bundles(work_directory / "kits", output_directory / "kits")
 
 
 if __name__ == "__main__":

@@ -79,20 +79,22 @@ def test_init_and_bootstrap_never_overwrite(deployment):
     assert set(data_directory.rglob("*")) == paths
 
 
-def test_enroll_writes_300_kits_and_keeps_ids_as_text(deployment, tmp_path):
+def test_enroll_writes_300_bundles_and_keeps_ids_as_text(deployment, tmp_path):
     farm_ids = ["../../x", "Château, O=1", "007", *(f"farm-{number}" for number in range(297))]
     table = tmp_path / "gateways.csv"
     table.write_text("Farm ID;Gateway ID;Job CPU s\n" + "".join(f"{name};..;2,5\n" for name in farm_ids))
-    kits = run_on_deployment(deployment, "gateway", "enroll", table, "--capacity=9")["gateways"]
-    for farm_id, kit in zip(farm_ids, kits, strict=True):
-        path = Path(kit["config"]).resolve()
+    bundles = run_on_deployment(deployment, "gateway", "enroll", table, "--capacity=9")["gateways"]
+    for farm_id, bundle in zip(farm_ids, bundles, strict=True):
+        path = Path(bundle["config"]).resolve()
         config = load_config(path, GatewayConfig)
         identity = get_identity(load_certificates(config.tls.certificate)[0])
         assert (identity.farm_id, identity.name, config.capacity, config.job_cpu_s) == (farm_id, "..", 9, 2.5)
         assert path.parents[2] == deployment.directory / "gateways"
 
-    (kit,) = run_on_deployment(deployment, "gateway", "enroll", "--farm=007", "--gateway=..")["gateways"]
-    assert not kit["has_new_certificate"] and load_config(Path(kit["config"]), GatewayConfig).capacity == 9
+    (bundle,) = run_on_deployment(deployment, "gateway", "enroll", "--farm=007", "--gateway=..")["gateways"]
+    assert (
+        not bundle["has_new_certificate"] and load_config(Path(bundle["config"]), GatewayConfig).capacity == 9
+    )
 
 
 @pytest.mark.parametrize(
@@ -166,8 +168,8 @@ def test_every_alert_has_a_runbook_and_uses_exported_metrics(deployment):
 
 
 @pytest.mark.skipif(shutil.which("promtool") is None, reason="promtool is not on PATH")
-def test_prometheus_accepts_the_kit_and_fires_each_alert(deployment):
-    kit_directory = deployment.get_client_config_path("prometheus").parent
-    shutil.copy(Path(__file__).with_name("alert_cases.yml"), kit_directory)
-    subprocess.run(["promtool", "check", "config", kit_directory / "prometheus.yml"], check=True)
-    subprocess.run(["promtool", "test", "rules", kit_directory / "alert_cases.yml"], check=True)
+def test_prometheus_accepts_the_bundle_and_fires_each_alert(deployment):
+    bundle_directory = deployment.get_client_config_path("prometheus").parent
+    shutil.copy(Path(__file__).with_name("alert_cases.yml"), bundle_directory)
+    subprocess.run(["promtool", "check", "config", bundle_directory / "prometheus.yml"], check=True)
+    subprocess.run(["promtool", "test", "rules", bundle_directory / "alert_cases.yml"], check=True)

@@ -24,16 +24,16 @@ def guide(tmp_path):
 
 async def revoke_and_replace_gateway(guide, operator):
     guide.run_blocks(*read_blocks("manage-access.md", "Revoke a gateway"))
-    guide.run_line(GATEWAY, "cp -rp /var/lib/joulefed/gateway ../../workstation/home/revoked-kit")
-    check_kit_is_refused(guide)
+    guide.run_line(GATEWAY, "cp -rp /var/lib/joulefed/gateway ../../workstation/home/revoked-bundle")
+    check_bundle_is_refused(guide)
     guide.reinstall_machine(GATEWAY)
     guide.run_blocks(*read_blocks("manage-access.md", "Replace a gateway"))
     install_gateway(guide)
     await wait_for_new_version(operator)
 
 
-def check_kit_is_refused(guide):
-    line = "joulefed doctor --config revoked-kit/gateway.toml"
+def check_bundle_is_refused(guide):
+    line = "joulefed doctor --config revoked-bundle/gateway.toml"
     assert guide.run_line(WORKSTATION, line, expected_exit_code=1).count("is revoked") == 3
 
 
@@ -48,7 +48,7 @@ async def restore_backup(guide, operator):
 
 @pytest.mark.timeout(600)
 async def test_operator_deploys_revokes_rolls_back_and_restores(guide):
-    guide.run_blocks(*read_blocks("deploy.md", "Create the kits"))
+    guide.run_blocks(*read_blocks("deploy.md", "Create the bundles"))
     async with OperatorClient(
         load_config(guide.get_home(WORKSTATION) / OPERATOR_CONFIG, ClientConfig)
     ) as operator:
@@ -76,6 +76,6 @@ async def test_operator_deploys_revokes_rolls_back_and_restores(guide):
             (await operator.fetch_model(restored.version))[1], weights[restored.source_version]
         )
         assert np.array_equal((await operator.fetch_model(0))[1], weights[0])
-        check_kit_is_refused(guide)  # It was revoked after the backup.
+        check_bundle_is_refused(guide)  # It was revoked after the backup.
         await wait_for_new_version(operator)
         guide.run_blocks(*read_blocks("deploy.md", "Check the result"), *read_blocks("recover.md", "Back up"))

@@ -19,7 +19,7 @@ from joulefed.protocol.identity import Role
 from tests.support.in_process_cli import run_for_json
 from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
 
-RELEASE_KIT = Path(__file__).parents[1] / "compatibility/release-0.1.0/kits/cluster/gateways/hillside/shed"
+RELEASE_BUNDLE = Path(__file__).parents[1] / "compatibility/release-0.1.0/kits/cluster/gateways/hillside/shed"
 
 
 async def test_read_only_client_can_take_a_backup_but_cannot_read_update_sums(tmp_path):
@@ -38,7 +38,7 @@ async def test_read_only_client_can_take_a_backup_but_cannot_read_update_sums(tm
 
 
 def test_release_gateway_loses_its_plot_blocks_and_scores_no_observation_that_it_has_trained_on(tmp_path):
-    config = load_config(shutil.copytree(RELEASE_KIT, tmp_path / "kit") / "gateway.toml", GatewayConfig)
+    config = load_config(shutil.copytree(RELEASE_BUNDLE, tmp_path / "bundle") / "gateway.toml", GatewayConfig)
     with FarmStore(config.data_directory) as store:
         (before,) = store.list_sensors()
         store.remove_plot_blocks(config.model)

@@ -1,6 +1,6 @@
-"""The operator's cluster directory: the authority, and one kit for each replica, gateway and client.
+"""The operator's cluster directory: the authority, and one bundle for each replica, gateway and client.
 
-A kit is a directory with a configuration, a certificate and its key. It works wherever it is copied.
+A bundle is a directory with a configuration, a certificate and its key. It works wherever it is copied.
 """
 
 import shutil
@@ -52,7 +52,7 @@ class Deployment:
 
     @classmethod
     def create(cls, directory: Path, specification: ClusterSpecification) -> Self:
-        """Write the authority and the kits of the replicas, an operator and Prometheus."""
+        """Write the authority and the bundles of the replicas, an operator and Prometheus."""
         try:
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             if any(directory.iterdir()):
@@ -63,9 +63,9 @@ class Deployment:
         save_config(directory / SPECIFICATION_FILE_NAME, specification)
         deployment = cls(directory)
         for address in specification.replicas:
-            deployment._write_replica_kit(address)
-        deployment.write_client_kit(Role.OPERATOR, OPERATOR_NAME)
-        monitoring_path = deployment.write_client_kit(Role.READ_ONLY, MONITORING_NAME)
+            deployment._write_replica_bundle(address)
+        deployment.write_client_bundle(Role.OPERATOR, OPERATOR_NAME)
+        monitoring_path = deployment.write_client_bundle(Role.READ_ONLY, MONITORING_NAME)
         write_prometheus_files(monitoring_path.parent, load_config(monitoring_path, ClientConfig))
         return deployment
 
@@ -75,22 +75,22 @@ class Deployment:
     def get_client_config_path(self, name: str = OPERATOR_NAME) -> Path:
         return self.directory / "clients" / encode_file_name(name) / "client.toml"
 
-    def write_client_kit(self, role: Role, name: str) -> Path:
-        """Write the kit of a person or a program, and return the path of its configuration."""
+    def write_client_bundle(self, role: Role, name: str) -> Path:
+        """Write the bundle of a person or a program, and return the path of its configuration."""
         check_subject_name("name", name)
         path = self.get_client_config_path(name)
         if self._has_unrevoked_certificate(path.parent):
-            raise InputError(f"name={name!r} already has the kit {path.parent}")
+            raise InputError(f"name={name!r} already has the bundle {path.parent}")
         self.authority.issue_certificate(path.parent, role, name)
         save_config(path, ClientConfig(**self._get_client_fields(path.parent)))
         return path
 
     def enroll_gateways(self, rows: Sequence[Mapping[str, Any]]) -> list[GatewayBundle]:
-        """Write a kit for each row of GatewayConfig fields, or none if a row is invalid.
+        """Write a bundle for each row of GatewayConfig fields, or none if a row is invalid.
 
-        An existing kit keeps the fields that its row omits, and its certificate unless that is revoked.
+        An existing bundle keeps the fields that its row omits, and its certificate unless that is revoked.
         """
-        kits = []
+        bundles = []
         for path, config in [self._build_gateway_config(row) for row in rows]:
             needs_certificate = not self._has_unrevoked_certificate(path.parent)
             if needs_certificate:
@@ -98,17 +98,17 @@ class Deployment:
                 self.authority.issue_certificate(path.parent, Role.GATEWAY, name, farm_id=farm_id)
             save_config(path, config)
             write_systemd_unit(path.parent, Role.GATEWAY)
-            kits.append(GatewayBundle(config.farm_id, config.gateway_id, path, needs_certificate))
-        return kits
+            bundles.append(GatewayBundle(config.farm_id, config.gateway_id, path, needs_certificate))
+        return bundles
 
     def renew_certificates(self, within_days: int, validity_days: int) -> list[Path]:
-        """Replace the key and certificate of each unrevoked kit that expires within `within_days`."""
+        """Replace the key and certificate of each unrevoked bundle that expires within `within_days`."""
         hosts = {replica.name: replica.host for replica in self.specification.replicas}
         threshold = datetime.now(UTC) + timedelta(days=within_days)
         patterns = ("replicas/*", "clients/*", "gateways/*/*")
-        kit_directories = sorted(path for pattern in patterns for path in self.directory.glob(pattern))
+        bundle_directories = sorted(path for pattern in patterns for path in self.directory.glob(pattern))
         renewed = []
-        for directory in filter(self._has_unrevoked_certificate, kit_directories):
+        for directory in filter(self._has_unrevoked_certificate, bundle_directories):
             certificate = load_certificates(get_tls_files(directory).certificate)[0]
             if certificate.not_valid_after_utc <= threshold:
                 identity = get_identity(certificate)
@@ -123,7 +123,7 @@ class Deployment:
                 renewed.append(directory)
         return renewed
 
-    def _write_replica_kit(self, address: ReplicaAddress) -> None:
+    def _write_replica_bundle(self, address: ReplicaAddress) -> None:
         path = self.get_replica_config_path(address.name)
         self.authority.issue_certificate(path.parent, Role.REPLICA, address.name, host=address.host)
         model = self.specification.model
@@ -157,15 +157,15 @@ class Deployment:
             }
         return path, convert_fields({**fields, **row}, GatewayConfig)
 
-    def _get_client_fields(self, kit_directory: Path) -> dict[str, Any]:
+    def _get_client_fields(self, bundle_directory: Path) -> dict[str, Any]:
         return {
             "partition_count": self.specification.partition_count,
             "replicas": self.specification.replicas,
-            "tls": get_tls_files(kit_directory),
+            "tls": get_tls_files(bundle_directory),
         }
 
-    def _has_unrevoked_certificate(self, kit_directory: Path) -> bool:
-        path = get_tls_files(kit_directory).certificate
+    def _has_unrevoked_certificate(self, bundle_directory: Path) -> bool:
+        path = get_tls_files(bundle_directory).certificate
         return path.exists() and not self.authority.is_revoked(
             get_identity(load_certificates(path)[0]).serial
         )

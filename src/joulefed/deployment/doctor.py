@@ -43,7 +43,7 @@ MAX_FSYNC_S = 0.1
 MIN_FREE_BYTES = 2**30
 MIN_MAINTAINED_ETCD_VERSION = (3, 5)
 REQUEST_TIMEOUT_S = 3.0
-COPY_KIT_FIX = "copy the three .pem files of this kit again"
+COPY_BUNDLE_FIX = "copy the three .pem files of this bundle again"
 
 
 def diagnose_config(path: Path) -> list[Finding]:
@@ -72,20 +72,24 @@ def _check_certificate(config: ClientConfig) -> Finding:
         roots = {root.subject: root for root in load_certificates(config.tls.authority)}
         certificate.verify_directly_issued_by(roots[certificate.issuer])
     except InputError as error:
-        return Finding("certificate", Severity.FAILED, str(error), COPY_KIT_FIX)
+        return Finding("certificate", Severity.FAILED, str(error), COPY_BUNDLE_FIX)
     except (KeyError, InvalidSignature):
-        return Finding("certificate", Severity.FAILED, f"not issued by {config.tls.authority}", COPY_KIT_FIX)
+        return Finding(
+            "certificate", Severity.FAILED, f"not issued by {config.tls.authority}", COPY_BUNDLE_FIX
+        )
     identity, expiry = get_identity(certificate), certificate.not_valid_after_utc
     detail = f"{identity.role} {identity.name!r}, valid until {expiry:%Y-%m-%d}"
     if not _matches_config(certificate, config):
-        return Finding("certificate", Severity.FAILED, f"{detail}, is for another name or host", COPY_KIT_FIX)
+        return Finding(
+            "certificate", Severity.FAILED, f"{detail}, is for another name or host", COPY_BUNDLE_FIX
+        )
     now = datetime.now(UTC)
     if now < certificate.not_valid_before_utc:
         return Finding("certificate", Severity.FAILED, f"not yet valid on {now:%Y-%m-%d}", "set the clock")
     if (expiry - now).days < RENEWAL_DAYS:
         severity = Severity.FAILED if now > expiry else Severity.WARNING
         return Finding(
-            "certificate", severity, detail, f"run `joulefed certificate renew` and {COPY_KIT_FIX}"
+            "certificate", severity, detail, f"run `joulefed certificate renew` and {COPY_BUNDLE_FIX}"
         )
     return Finding("certificate", Severity.OK, detail)
 
@@ -142,7 +146,7 @@ async def _check_replica(
         detail = f"{gate.state}: {gate.detail or error}"
         finding, unix_time_s = Finding(check, Severity.WARNING, detail, "read its log"), gate.unix_time_s
     except JoulefedError as error:
-        return [Finding(check, Severity.FAILED, str(error), "issue a new certificate for this kit")]
+        return [Finding(check, Severity.FAILED, str(error), "issue a new certificate for this bundle")]
     # The replica read its clock between the request and the reply, so latency never counts as skew.
     skew_s = max(sent_unix_s - unix_time_s, unix_time_s - time.time(), 0.0)
     check, detail = f"clock {replica.name}", f"differs from this machine's by {skew_s:.1f} s"

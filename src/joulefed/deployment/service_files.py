@@ -1,4 +1,4 @@
-"""The systemd units and the Prometheus configuration in a kit."""
+"""The systemd units and the Prometheus configuration in a bundle."""
 
 import json
 from importlib.resources import files
@@ -13,14 +13,14 @@ TEMPLATES = files("joulefed.deployment") / "templates"
 COMMANDS = {Role.REPLICA: "coordinator", Role.GATEWAY: "gateway"}
 
 
-def write_systemd_unit(kit_directory: Path, role: Role) -> None:
+def write_systemd_unit(bundle_directory: Path, role: Role) -> None:
     template = Template((TEMPLATES / "daemon.service").read_text())
     unit = template.substitute(command=COMMANDS[role], role=role.value)
-    write_output_file(kit_directory / f"joulefed-{COMMANDS[role]}.service", unit.encode())
+    write_output_file(bundle_directory / f"joulefed-{COMMANDS[role]}.service", unit.encode())
 
 
-def write_prometheus_files(kit_directory: Path, config: ClientConfig) -> None:
-    """Write the alert rules, and a configuration that scrapes every worker with the kit's certificate."""
+def write_prometheus_files(bundle_directory: Path, config: ClientConfig) -> None:
+    """Write the alert rules, and a configuration that scrapes every worker with the bundle's certificate."""
     targets = [
         {
             "targets": [replica.get_worker_url(partition).removeprefix("https://")],
@@ -43,5 +43,5 @@ def write_prometheus_files(kit_directory: Path, config: ClientConfig) -> None:
     }
     document = {"rule_files": ["alerts.yml"], "scrape_configs": [job]}
     content = json.dumps(document, indent=2) + "\n"  # JSON is YAML.
-    write_output_file(kit_directory / "prometheus.yml", content.encode())
-    write_output_file(kit_directory / "alerts.yml", (TEMPLATES / "alerts.yml").read_bytes())
+    write_output_file(bundle_directory / "prometheus.yml", content.encode())
+    write_output_file(bundle_directory / "alerts.yml", (TEMPLATES / "alerts.yml").read_bytes())

@@ -12,16 +12,16 @@ from joulefed.protocol.identity import Role
 
 
 def run_command(
-    name: Annotated[str, typer.Argument(help="The person or program that will use the kit.")],
+    name: Annotated[str, typer.Argument(help="The person or program that will use the bundle.")],
     cluster_directory: ClusterOption,
     role: Annotated[str, typer.Option(help="read-only or operator.")] = Role.READ_ONLY.value,
     as_json: JsonOption = False,
 ) -> None:
-    """Write a client's kit: a configuration, a certificate and its key."""
+    """Write a client's bundle: a configuration, a certificate and its key."""
     if role not in (Role.READ_ONLY, Role.OPERATOR):
         raise InputError(f"--role {role!r} must be read-only or operator")
-    path = Deployment(cluster_directory).write_client_kit(Role(role), name)
+    path = Deployment(cluster_directory).write_client_bundle(Role(role), name)
     if as_json:
         print_json({"name": name, "role": role, "config": path})
     else:
-        print(f"Wrote the {role} kit {path.parent}. Use it with --config {path}.")
+        print(f"Wrote the {role} bundle {path.parent}. Use it with --config {path}.")

@@ -20,11 +20,13 @@ def run_command(
     ] = DEFAULT_VALIDITY_DAYS,
     as_json: JsonOption = False,
 ) -> None:
-    """Write a new key and certificate into each kit that expires soon. The old ones stay valid."""
+    """Write a new key and certificate into each bundle that expires soon. The old ones stay valid."""
     directories = Deployment(cluster_directory).renew_certificates(within_days, validity_days)
     if as_json:
         print_json({"renewed": directories})
     elif directories:
-        print(*directories, "Copy each kit's .pem files to its machine, and restart its service.", sep="\n")
+        print(
+            *directories, "Copy each bundle's .pem files to its machine, and restart its service.", sep="\n"
+        )
     else:
         print(f"No certificate expires within {within_days} days.")

@@ -19,7 +19,7 @@ from joulefed.modelfile import count_named_parameters, create_initial_weights
 
 
 def run_command(
-    directory: Annotated[Path, typer.Argument(help="A new directory for the authority and the kits.")],
+    directory: Annotated[Path, typer.Argument(help="A new directory for the authority and the bundles.")],
     replicas: Annotated[
         list[str],
         typer.Option("--replica", help="HOST, HOST:PORT or NAME=HOST:PORT, once or three times. Port: 7400."),
@@ -44,7 +44,7 @@ def run_command(
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Write a new cluster's certificate authority, and a kit for each replica and for the operator."""
+    """Write a new cluster's certificate authority, and a bundle for each replica and for the operator."""
     if deadline_s is None and period_s is not None:
         deadline_s = period_s * 2 / 3
     if initial_weights is not None and parameter_count is None:
@@ -82,4 +82,6 @@ def run_command(
     ]
     print_table(("replica", "host", "ports", "configuration"), rows)
     print(f"\nThe operator's configuration is {operator_path}.")
-    print("Copy each replica's kit to its machine; there, run `cluster bootstrap`, then `coordinator run`.")
+    print(
+        "Copy each replica's bundle to its machine; there, run `cluster bootstrap`, then `coordinator run`."
+    )

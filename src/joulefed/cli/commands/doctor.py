@@ -8,7 +8,7 @@ from joulefed.deployment.findings import Severity
 
 
 def run_command(config_path: ConfigOption, as_json: JsonOption = False) -> None:
-    """Check a kit's certificate, clocks, ports, disk and etcd. Exits with code 1 if a check fails."""
+    """Check a bundle's certificate, clocks, ports, disk and etcd. Exits with code 1 if a check fails."""
     findings = diagnose_config(config_path)
     failure_count = sum(finding.status is Severity.FAILED for finding in findings)
     if as_json:

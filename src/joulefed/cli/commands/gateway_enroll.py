@@ -39,7 +39,7 @@ def run_command(
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Write a kit for one gateway or for each row of a CSV file. Repeating it keeps valid certificates."""
+    """Write a bundle for one gateway or for each row of a CSV file. Repeating it keeps valid certificates."""
     deployment = Deployment(cluster_directory)
     if file is not None and farm_id is None and gateway_id is None:
         sheet = read_gateway_spreadsheet(file)
@@ -59,23 +59,30 @@ def run_command(
         forecast_port=forecast_port,
         label_epsilon=label_epsilon,
     )
-    kits = deployment.enroll_gateways([defaults | row for row in rows])
-    _warn_of_withheld_labels(deployment.specification.model, kits)
+    bundles = deployment.enroll_gateways([defaults | row for row in rows])
+    _warn_of_withheld_labels(deployment.specification.model, bundles)
     if as_json:
-        print_json({"gateways": kits})
+        print_json({"gateways": bundles})
     else:
         print_table(
             ("farm", "gateway", "certificate", "configuration"),
             [
-                (kit.farm_id, kit.gateway_id, "new" if kit.has_new_certificate else "kept", kit.config)
-                for kit in kits
+                (
+                    bundle.farm_id,
+                    bundle.gateway_id,
+                    "new" if bundle.has_new_certificate else "kept",
+                    bundle.config,
+                )
+                for bundle in bundles
             ],
         )
 
 
-def _warn_of_withheld_labels(model: ModelSettings, kits: list[GatewayBundle]) -> None:
+def _warn_of_withheld_labels(model: ModelSettings, bundles: list[GatewayBundle]) -> None:
     farm_ids = [
-        kit.farm_id for kit in kits if math.isfinite(load_config(kit.config, GatewayConfig).label_epsilon)
+        bundle.farm_id
+        for bundle in bundles
+        if math.isfinite(load_config(bundle.config, GatewayConfig).label_epsilon)
     ]
     try:
         if not farm_ids or accepts_randomized_labels(load_trainer(model)):
