@@ -34,7 +34,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from tests.support.inversion import compute_accuracy_limit, create_plot, estimate_labels
 
 LABELS_PER_PLOT = 24
-TIME_SCALE = 100.0
+TIME_SCALE = 50.0
 REPLICA = ("--config", "cluster/replicas/replica-1/replica.toml")
 GATEWAY = ("--config", "cluster/gateways/farm/shed/gateway.toml")
 

@@ -1,5 +1,6 @@
 import numpy as np
 import pytest
+from prometheus_client import generate_latest
 
 from joulefed.client.versions import CachedModel
 from joulefed.gateway.forecast import served_model
@@ -80,6 +81,7 @@ async def test_served_version_survives_restarts_and_never_decreases(farm, monkey
         store.add_observations(("plot", time_s, 0.0) for time_s in TIMES_S)
     (await farm.start_gateway()).readings.import_readings({"a": READINGS})
     assert [await publish_version(farm, version) for version in (1, 2, 4000, 4001)] == [1, 2, 2, 2]
+    assert b"model_version 4001.0" in generate_latest(farm.gateways["gateway"].metrics)
 
     await farm.stop_device()
     await wait_until((farm.directory / "gateway" / "model.bin").exists)

@@ -63,7 +63,8 @@ class ServedModel:
             evidence = collect_evidence(trainer, farm.sensors, store, self._gateway.readings, {})
         fitted, versions = choose_version(trainer, evidence, previous, newest)
         try:
-            save_versions(directory, self._config.model, versions)
+            if [model.version for model in versions] != [model.version for model in previous or ()]:
+                save_versions(directory, self._config.model, versions)
         except OSError as error:
             logger.error("forecast_model_not_stored", version=versions.served.version, error=str(error))
             if previous is not None:
