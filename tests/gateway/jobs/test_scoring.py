@@ -41,10 +41,12 @@ async def import_observations(farm, observations):
 
 
 async def wait_for_scores(farm):
+    """Skip the partial sums that precede the others if readings arrive while the gateway scores."""
+
     def list_scores():
         return [request.scores for request in farm.coordinator.list_requests(Declare) if request.scores]
 
-    await wait_until(list_scores)
+    await wait_until(lambda: any(item.week.observation_count >= len(NEW.values) for item in list_scores()))
     scores = list_scores()[-1]
     farm.coordinator.requests.clear()
     return scores
