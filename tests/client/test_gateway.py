@@ -1,87 +1,94 @@
-"""Routing and retries of the gateway's client, against scripted replicas."""
+"""The gateway's client against scripted replicas on loopback."""
 
 import asyncio
-from collections import Counter
 
+import msgspec
 import pytest
 
-from joulefed.client import routing
 from joulefed.client.gateway import GatewayClient, RequestRejectedError
 from joulefed.config import ClientConfig, ReplicaAddress
-from joulefed.errors import UnavailableError
-from joulefed.protocol.messages import Decisions, FetchModel, Rejected, Retry, RoundChanged, WatchRound
+from joulefed.coordinator.api.gateway.stream import GatewayStream
+from joulefed.deployment.certificates import Authority
+from joulefed.protocol.codec import decode_request
+from joulefed.protocol.endpoints import STREAM_PROTOCOL_NAME
+from joulefed.protocol.identity import Role
+from joulefed.protocol.messages import Expired, Rejected, Retry
 from joulefed.protocol.outcomes import ErrorCode, RetryCause
+from joulefed.protocol.streams import OwnerNotice
+from joulefed.tls import create_server_context
 from tests.support.messages import build_check_ins
+from tests.support.waiting import wait_until
 
-OWNER, DEAD, FROZEN = "owner", "dead", "frozen"
+HOST = "127.0.0.1"
+WORKER_PORT_OFFSET = ReplicaAddress("a", HOST, 0).get_worker_port(0)
 CHECK_INS = build_check_ins("a")
+FINAL_REPLY = Expired()
 
 
-def build_redirect(owner):
-    return Retry(RetryCause.NOT_OWNER, 0.01, owner)
+class ScriptedReplica:
+    """Answers each request with `reply`. With None, it answers neither requests nor probes."""
+
+    def __init__(self):
+        self.reply, self.requests, self.streams, self.subscribers = FINAL_REPLY, [], [], []
+
+    def create_stream(self):
+        self.streams.append(GatewayStream(self._handle_request, None, self._handle_probe))
+        return self.streams[-1]
+
+    def _handle_request(self, message, send_reply):
+        self.requests.append(decode_request(message))
+        if self.reply is not None:
+            send_reply(self.reply)
+
+    def _handle_probe(self, stream):
+        self.subscribers.append(stream)
+        if self.reply is not None:
+            stream.send_notice(msgspec.msgpack.encode(OwnerNotice("a", 1, 1, True)))
 
 
-class ScriptedTransport:
-    """Each replica follows its list of behaviours, and then repeats the last."""
-
-    def __init__(self, **scripts):
-        self.scripts = scripts
-        self.request_counts = Counter()
-
-    async def exchange(self, url, request, timeout_s):
-        name = url.removeprefix("https://")[0]
-        script = self.scripts[name]
-        behaviour = script[min(self.request_counts[name], len(script) - 1)]
-        self.request_counts[name] += 1
-        self.last_request = request
-        await (asyncio.Future() if behaviour == FROZEN else asyncio.sleep(0))
-        if behaviour == DEAD:
-            raise UnavailableError("connection refused")
-        if behaviour == OWNER:
-            return RoundChanged(None) if isinstance(request, WatchRound) else Decisions([name], None)
-        return behaviour
-
-    async def close(self):
-        pass
+@pytest.fixture
+async def connected(tmp_path):
+    """A client with open streams to the owner and its successor, and those two replicas."""
+    files = Authority.create(tmp_path / "authority").issue_certificate(tmp_path, Role.REPLICA, "r", host=HOST)
+    context, loop = create_server_context(files, [STREAM_PROTOCOL_NAME]), asyncio.get_running_loop()
+    owner, successor, _ = replicas = [ScriptedReplica() for _ in "abc"]
+    servers = [await loop.create_server(item.create_stream, HOST, 0, ssl=context) for item in replicas]
+    ports = (server.sockets[0].getsockname()[1] - WORKER_PORT_OFFSET for server in servers)
+    addresses = tuple(ReplicaAddress(name, HOST, port) for name, port in zip("abc", ports, strict=True))
+    async with GatewayClient(ClientConfig(partition_count=1, replicas=addresses, tls=files), "f") as client:
+        await client.send_request(CHECK_INS)
+        await wait_until(lambda: successor.subscribers)
+        yield client, owner, successor
+    for server, replica in zip(servers, replicas, strict=True):
+        server.close()
+        for stream in replica.streams:
+            stream.abort_connection()
 
 
-async def send_requests(transport, request_count=1, request=CHECK_INS):
-    """Return the names of the replicas that gave the final replies."""
-    replicas = tuple(ReplicaAddress(name, name, 1) for name in "abc")
-    async with GatewayClient(
-        ClientConfig(partition_count=1, replicas=replicas, tls=None), "f", transport
-    ) as client:
-        replies = await asyncio.gather(*(client.send_request(request) for _ in range(request_count)))
-    return {reply.decisions[0] for reply in replies}
+@pytest.mark.parametrize("reply", [None, Retry(RetryCause.UNAVAILABLE, 0.01)])
+async def test_requests_are_resent_once_to_the_backup_with_older_reports(connected, reply):
+    client, owner, successor = connected
+    owner.reply = reply
+    assert await asyncio.gather(*(client.send_request(CHECK_INS) for _ in range(5))) == [FINAL_REPLY] * 5
+    assert [request.check_ins[0].age_s > CHECK_INS.check_ins[0].age_s for request in successor.requests] == [
+        True
+    ] * 5
+    assert len(successor.streams) == 1
 
 
-async def test_failed_requests_share_one_search_and_age_their_reports():
-    transport = ScriptedTransport(a=[DEAD], b=[build_redirect("a"), build_redirect("c")], c=[OWNER])
-    assert await send_requests(transport, 20) == {"c"}
-    assert transport.request_counts["b"] == 2
-    assert transport.last_request.check_ins[0].age_s > 0
+async def test_overloaded_owner_keeps_the_request_until_a_notice_names_its_successor(connected):
+    client, owner, successor = connected
+    owner.reply = Retry(RetryCause.OVERLOADED, 0.01)
+    task = asyncio.create_task(client.send_request(CHECK_INS))
+    await wait_until(lambda: len(owner.requests) > 3)
+    assert successor.requests == []
+    successor.subscribers[0].send_notice(msgspec.msgpack.encode(OwnerNotice("b", 2, 1)))
+    assert await task == FINAL_REPLY
 
 
-async def test_owner_that_fails_one_commit_keeps_its_gateways():
-    transport = ScriptedTransport(a=[Retry(RetryCause.UNAVAILABLE, 0.01), OWNER], b=[OWNER], c=[OWNER])
-    assert await send_requests(transport) == {"a"}
-
-
-@pytest.mark.parametrize("behaviour", [FROZEN, build_redirect(None)])
-async def test_frozen_or_isolated_owner_is_abandoned(monkeypatch, behaviour):
-    monkeypatch.setattr(routing, "PROBE_DELAY_S", 0.01)
-    monkeypatch.setattr(routing, "RECLAIM_TIMEOUT_S", 0.01)
-    assert await send_requests(ScriptedTransport(a=[behaviour], b=[build_redirect("c")], c=[OWNER])) == {"c"}
-
-
-async def test_fetch_from_a_frozen_owner_is_abandoned(monkeypatch):
-    for name in ("PROBE_DELAY_S", "FETCH_WAIT_S"):
-        monkeypatch.setattr(routing, name, 0.01)
-    transport = ScriptedTransport(a=[FROZEN], b=[build_redirect("c")], c=[OWNER])
-    assert await send_requests(transport, request=FetchModel(0)) == {"c"}
-
-
-async def test_rejection_during_a_search_is_raised():
-    transport = ScriptedTransport(a=[DEAD], b=[Rejected(ErrorCode.FORBIDDEN, "revoked")], c=[OWNER])
+async def test_rejection_after_a_lost_connection_is_raised(connected):
+    client, owner, successor = connected
+    successor.reply, owner.reply = Rejected(ErrorCode.FORBIDDEN, "revoked"), None
+    owner.streams[0].abort_connection()
     with pytest.raises(RequestRejectedError, match="revoked"):
-        await send_requests(transport)
+        await client.send_request(CHECK_INS)

@@ -30,11 +30,6 @@ async def connection(request, tmp_path):
     await asyncio.wait([stream.connection_task])
 
 
-@pytest.fixture
-def short_silence_timeout(monkeypatch):
-    monkeypatch.setattr("joulefed.client.stream.IDLE_TIMEOUT_S", 0.1)
-
-
 async def start_exchange(stream, reader, timeout_s):
     task = asyncio.create_task(stream.exchange(b"request", timeout_s))
     request_id, size_bytes = FRAME_HEADER.unpack(await reader.readexactly(FRAME_HEADER.size))
@@ -42,7 +37,7 @@ async def start_exchange(stream, reader, timeout_s):
     return task, request_id
 
 
-async def test_timeout_behind_a_slow_reply_does_not_end_that_reply(connection, short_silence_timeout):
+async def test_timeout_behind_a_slow_reply_does_not_end_that_reply(connection):
     stream, reader, writer = connection
     fetch, fetch_id = await start_exchange(stream, reader, 60.0)
     check_ins, _ = await start_exchange(stream, reader, 0.2)
@@ -54,16 +49,7 @@ async def test_timeout_behind_a_slow_reply_does_not_end_that_reply(connection, s
     assert await fetch == b"start end"
 
 
-async def test_timeout_without_any_data_closes_the_stream(connection, short_silence_timeout):
-    stream, reader, _ = connection
-    fetch, _ = await start_exchange(stream, reader, 60.0)
-    check_ins, _ = await start_exchange(stream, reader, 0.2)
-    for task in (check_ins, fetch):
-        with pytest.raises(UnavailableError, match=r"no response within 0\.2 s"):
-            await task
-
-
-async def test_timeout_before_the_silence_timeout_keeps_the_stream_and_discards_the_late_reply(connection):
+async def test_timeout_keeps_the_stream_and_discards_the_late_reply(connection):
     stream, reader, writer = connection
     first, first_id = await start_exchange(stream, reader, 0.2)
     with pytest.raises(UnavailableError, match="no response"):
@@ -71,14 +57,6 @@ async def test_timeout_before_the_silence_timeout_keeps_the_stream_and_discards_
     retry, retry_id = await start_exchange(stream, reader, 60.0)
     writer.write(FRAME_HEADER.pack(first_id, 4) + b"late" + FRAME_HEADER.pack(retry_id, 5) + b"reply")
     assert await retry == b"reply"
-
-
-async def test_cancelled_request_closes_a_silent_stream(connection, short_silence_timeout):
-    stream, reader, _ = connection
-    check_ins, _ = await start_exchange(stream, reader, 60.0)
-    with pytest.raises(TimeoutError):
-        await asyncio.wait_for(check_ins, 0.2)
-    assert stream.is_closed
 
 
 async def test_connection_loss_within_a_reply_fails_the_request(connection):

@@ -1,8 +1,8 @@
-"""HTTP requests: a gateway sends every message as a POST request, and opens no stream.
+"""HTTP requests: a gateway sends every message as a POST request; its streams carry only probes.
 
 Put this directory on PYTHONPATH when running a benchmark. `journal/batching.md` has the comparison.
 """
 
 from joulefed.client import transport
 
-transport.MAX_STREAM_REQUEST_BYTES = 0
+transport.MAX_STREAM_REQUEST_BYTES = transport.MAX_STREAM_BATCH_BYTES = 0

@@ -1,18 +1,31 @@
-"""The gateway's client: finds the partition's owner and retries until the reply is final."""
+"""The gateway's client: carries out the router's actions, and resends until the reply is final."""
 
+import asyncio
+import math
+import random
 import time
 from typing import overload
 
 from msgspec.structs import replace
 
-from joulefed.client.routing import MIN_BACKOFF_S, OwnerRouter, is_overload_reply, sleep_with_backoff
-from joulefed.client.transport import GatewayTransport
+from joulefed.client.link_estimate import LinkEstimate
+from joulefed.client.routing import Exchange, Probe, Router, Wait
+from joulefed.client.stream import StreamObserver
+from joulefed.client.transport import POST_TIMEOUT_S, GatewayTransport, fits_stream
 from joulefed.config import ClientConfig
-from joulefed.errors import JoulefedError
+from joulefed.errors import JoulefedError, UnavailableError
 from joulefed.protocol import messages
+from joulefed.protocol.codec import compute_partition, encode_message, rank_replicas
 from joulefed.protocol.messages import Reply, Request, Retry
-from joulefed.protocol.outcomes import ErrorCode
+from joulefed.protocol.outcomes import ErrorCode, RetryCause
+from joulefed.protocol.streams import OwnerNotice
 from joulefed.runtime.closing import AsyncClosable
+
+MIN_BACKOFF_S = 0.2
+MAX_BACKOFF_S = 15.0
+BACKOFF_FRACTION = 0.1  # Of the time since the first failure.
+HEADER_BYTES = 100  # Of the frame, the TLS record and the packet.
+TLS_RECORD_BYTES = 2**14  # Nothing of a large reply is readable before this much has arrived.
 
 
 class RequestRejectedError(JoulefedError):
@@ -22,20 +35,32 @@ class RequestRejectedError(JoulefedError):
         self.detail = detail
 
 
-class GatewayClient(AsyncClosable):
+def rank_worker_urls(config: ClientConfig, farm_id: str) -> dict[str, str]:
+    """Return the URL of the farm's worker on each replica, by name, the preferred owner's first."""
+    partition = compute_partition(farm_id, config.partition_count)
+    urls = {replica.name: replica.get_worker_url(partition) for replica in config.replicas}
+    return {name: urls[name] for name in rank_replicas(list(urls), partition)}
+
+
+class GatewayClient(AsyncClosable, StreamObserver):
     """Create the client inside the event loop that uses it."""
 
     def __init__(self, config: ClientConfig, farm_id: str, transport: GatewayTransport | None = None) -> None:
+        self.last_error: str | None = None  # Why the last attempt failed; None after a final reply.
+        self._urls = rank_worker_urls(config, farm_id)
+        self._replicas = {url: name for name, url in self._urls.items()}
+        self._router = Router(list(self._urls), random.Random())
         self._transport = transport or GatewayTransport(config.tls)
-        self._router = OwnerRouter(config, farm_id, self._transport)
-
-    @property
-    def last_error(self) -> str | None:
-        """Why the last attempt failed; None after a final reply."""
-        return self._router.last_error
+        self._transport.observer = self
+        self._attempts: dict[asyncio.Timeout, str] = {}  # The replica of each, by what interrupts it.
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_at_s = math.inf
+        self._is_closed = False
 
     async def close(self) -> None:
-        self._router.cancel_tasks()
+        self._is_closed = True
+        if self._timer is not None:
+            self._timer.cancel()
         await self._transport.close()
 
     @overload
@@ -52,23 +77,97 @@ class GatewayClient(AsyncClosable):
     async def send_request(self, request: messages.FetchModel) -> messages.ModelBlocks: ...
     async def send_request(self, request: Request) -> Reply:
         """Return the final reply, however long that takes, or raise `RequestRejectedError`."""
-        router, started_at_s = self._router, time.monotonic()
-        attempt, failure_count = request, 0
-        while True:
-            if await router.wait_for_search() or failure_count:
-                attempt = _add_report_age(request, time.monotonic() - started_at_s)
-            target = router.target
-            reply = await router.send_attempt(attempt, failure_count)
-            if isinstance(reply, messages.Rejected):
-                raise RequestRejectedError(reply.code, reply.detail)
-            if reply is not None and not isinstance(reply, Retry):
-                return reply
-            is_overloaded = is_overload_reply(reply)
-            if not is_overloaded and router.target == target:
-                router.start_search()
-            if is_overloaded or failure_count:
-                await sleep_with_backoff(started_at_s, reply.retry_after_s if reply else MIN_BACKOFF_S)
-            failure_count += 1
+        started_at_s, failed_at_s, attempt = time.monotonic(), None, request
+        while (reply := await self._send_attempt(attempt)) is None or isinstance(reply, Retry):
+            if failed_at_s is not None or (reply and reply.cause is RetryCause.OVERLOADED):
+                backoff_s = BACKOFF_FRACTION * (time.monotonic() - failed_at_s) if failed_at_s else 0.0
+                delay_s = max(min(backoff_s, MAX_BACKOFF_S), reply.retry_after_s if reply else MIN_BACKOFF_S)
+                await asyncio.sleep(delay_s * random.uniform(0.5, 1.5))
+            failed_at_s = failed_at_s or time.monotonic()
+            attempt = _add_report_age(request, time.monotonic() - started_at_s)
+        self.last_error = None
+        if isinstance(reply, messages.Rejected):
+            raise RequestRejectedError(reply.code, reply.detail)
+        return reply
+
+    def record_data(self, url: str) -> None:
+        self._router.record_data(self._replicas[url], time.monotonic())
+
+    def record_notice(self, url: str, notice: OwnerNotice) -> None:
+        self._router.record_notice(self._replicas[url], notice, time.monotonic())
+        self._run_actions()
+
+    def record_close(self, url: str, cause: str) -> None:
+        if self._replicas[url] == self._router.primary:
+            self.last_error = cause
+        self._router.record_close(self._replicas[url], time.monotonic())
+        self._run_actions()
+
+    async def _send_attempt(self, request: Request) -> Reply | None:
+        """Send `request` to the primary once. Return None if no reply arrived."""
+        router, sent_at_s, size_bytes = self._router, time.monotonic(), len(encode_message(request))
+        replica, exchange = router.primary, _describe_exchange(request, size_bytes, sent_at_s)
+        # The router watches the streams, but not a POST request's own connection.
+        timeout_s = (
+            None
+            if fits_stream(request, size_bytes)
+            else POST_TIMEOUT_S + router.link.bound_transfer_time(size_bytes)
+        )
+        reply = None
+        try:
+            async with asyncio.timeout(None) as interruption:
+                self._attempts[interruption] = replica
+                router.start_exchange(exchange, sent_at_s)
+                self._run_actions()
+                reply = await self._transport.exchange(self._urls[replica], request, timeout_s)
+        except TimeoutError:
+            return None  # The primary has changed.
+        except UnavailableError as error:
+            self.last_error = str(error)
+        finally:
+            self._attempts.pop(interruption, None)
+            exchange.is_abandoned = True
+        router.finish_exchange(exchange)
+        if reply is None or (isinstance(reply, Retry) and reply.cause is not RetryCause.OVERLOADED):
+            router.record_failure(replica, time.monotonic())
+        if reply is None and timeout_s is not None:
+            router.link = LinkEstimate()  # The next attempt gets the time that the slowest link needs.
+        elif reply is not None and not isinstance(request, messages.WatchRound | messages.FetchModel):
+            router.link.record_reply(exchange.size_bytes, time.monotonic() - sent_at_s)
+        self._run_actions()
+        return reply
+
+    def _run_actions(self) -> None:
+        if self._is_closed:
+            return
+        router = self._router
+        while not isinstance(action := router.choose_next_action(time.monotonic()), Wait):
+            if isinstance(action, Probe):
+                self._transport.open_stream(self._urls[action.replica]).send_probe()
+            else:
+                self._transport.close_stream(self._urls[action.replica], "no response to a probe")
+        for interruption in [key for key, replica in self._attempts.items() if replica != router.primary]:
+            del self._attempts[interruption]
+            interruption.reschedule(0)
+        if action.until_s < self._timer_at_s:
+            if self._timer is not None:
+                self._timer.cancel()
+            delay_s, self._timer_at_s = action.until_s - time.monotonic() + 0.001, action.until_s
+            self._timer = asyncio.get_running_loop().call_later(delay_s, self._handle_timer)
+
+    def _handle_timer(self) -> None:
+        self._timer_at_s = math.inf
+        self._run_actions()
+
+
+def _describe_exchange(request: Request, size_bytes: int, now_s: float) -> Exchange:
+    exchange = Exchange(HEADER_BYTES + size_bytes, now_s)
+    if isinstance(request, messages.WatchRound):
+        exchange.due_at_s += request.timeout_s
+        exchange.watched_revision = request.revision
+    elif isinstance(request, messages.FetchModel):
+        exchange.size_bytes += min(request.max_bytes or TLS_RECORD_BYTES, TLS_RECORD_BYTES)
+    return exchange
 
 
 def _add_report_age(request: Request, elapsed_s: float) -> Request:

@@ -1,189 +1,218 @@
-"""Routing of a gateway's requests to the owner of its partition. Times are real seconds."""
+"""Which replica gets a gateway's requests. No I/O; times are monotonic real seconds.
 
-import asyncio
-import itertools
+Requests go to the primary, which forwards them unless it is the owner. A stream to a second replica stays
+open. The primary changes when it fails, when another replica announces that it has become the owner, or
+when the owner answers a probe on the second stream but not an earlier one on the primary's. A slow backhaul
+and a busy owner delay both probes, so neither causes a resend.
+"""
+
+import math
 import random
-import time
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
-from joulefed.client.transport import GatewayTransport
-from joulefed.config import ClientConfig
-from joulefed.errors import UnavailableError
-from joulefed.protocol import messages
-from joulefed.protocol.codec import compute_partition, rank_replicas
-from joulefed.protocol.messages import Reply, Request, Retry
-from joulefed.protocol.outcomes import RetryCause
+from joulefed.client.link_estimate import REPLY_DELAY_S, LinkEstimate
+from joulefed.protocol.streams import OwnerNotice
 
-BASE_TIMEOUT_S = 15.0  # Above any wait in an owner's queue: a resent request doubles its work.
-PROBE_TIMEOUT_S = 5.0
-MAX_TIMEOUT_DOUBLING_COUNT = 2
-MIN_BACKHAUL_BYTES_PER_S = 10_000
-FETCH_TIMEOUT_S = 120.0
-FETCH_WAIT_S = 13.0  # Two replicas with 1 Gbit/s links send a version to 7,500 gateways in this time.
-PROBE_DELAY_S = 2.0  # No takeover happens earlier, and a probe costs a TLS handshake.
-PROBE_LATENCY_FACTOR = 3  # After a slow reply, the probe delay is this multiple of its latency.
-PROBE_INTERVAL_S = 0.5
-TAKEOVER_WAIT_S = 2.0  # An owner that keeps its partition this long after the first probe is only busy.
-RECLAIM_TIMEOUT_S = 1.0  # An owner whose commit failed in an etcd election usually resumes within this time.
-MIN_BACKOFF_S = 0.2
-MAX_BACKOFF_S = 15.0
-BACKOFF_FRACTION = 0.1  # Of the time since the first failure.
-
-_PROBE = messages.WatchRound(min_version=0, timeout_s=0)
+IDLE_TIMEOUT_S = 14.0  # From a probe to the closing of a stream on which nothing has arrived since.
+BACKUP_CHECK_INTERVAL_S = 60.0  # With jitter, it also spreads the handshakes that follow a failure.
+HANDSHAKE_BYTES = 1000  # At least this much is sent in each direction.
 
 
-def is_overload_reply(reply: Reply | None) -> bool:
-    return isinstance(reply, Retry) and reply.cause is RetryCause.OVERLOADED
+class Probe(NamedTuple):
+    """Send a probe to `replica`, on a new stream if none is open."""
+
+    replica: str
 
 
-async def sleep_with_backoff(started_at_s: float, min_delay_s: float = MIN_BACKOFF_S) -> None:
-    backoff_s = min(BACKOFF_FRACTION * (time.monotonic() - started_at_s), MAX_BACKOFF_S)
-    await asyncio.sleep(max(backoff_s, min_delay_s) * random.uniform(0.5, 1.5))
+class Close(NamedTuple):
+    replica: str
+
+
+class Wait(NamedTuple):
+    until_s: float
 
 
 @dataclass(eq=False, slots=True)
-class _Attempt:
-    target: str
-    slow_at_s: float
-    interruption: asyncio.Timeout
+class Exchange:
+    """A request that was sent to the primary."""
+
+    size_bytes: int  # What must cross the link before any of the reply can be read.
+    due_at_s: float  # When it was sent, plus the time for which the replica is asked to hold it.
+    watched_revision: float = math.inf  # A higher status revision ends that hold.
+    is_abandoned: bool = False  # Nobody waits for the reply, but the bytes may still occupy the link.
 
 
-class OwnerRouter:
-    """Sends attempts to the presumed owner.
+@dataclass(slots=True)
+class _StreamState:
+    probed_at_s: float
+    received_at_s: float = -math.inf
+    answered_at_s: float = -math.inf
+    notice: OwnerNotice | None = None
 
-    A slow backhaul and a frozen owner look alike, so a short timeout would be wrong for one of them. An
-    attempt therefore has a long timeout, and while it is slow the router asks the other replicas who the
-    owner is. A change of owner ends every attempt at once.
-    """
+    @property
+    def is_silent(self) -> bool:
+        return self.probed_at_s > self.received_at_s
 
-    def __init__(self, config: ClientConfig, farm_id: str, transport: GatewayTransport) -> None:
-        partition = compute_partition(farm_id, config.partition_count)
-        self._urls = {replica.name: replica.get_worker_url(partition) for replica in config.replicas}
-        self._ranking = rank_replicas(list(self._urls), partition)
-        self._attempts: set[_Attempt] = set()
-        self._prober: asyncio.Task[None] | None = None
-        self._search: asyncio.Task[None] | None = None
-        self._transport = transport
-        self._next_probe_at_s = 0.0  # An owner that still answers is busy, not frozen.
-        self.target = self._ranking[0]
-        self.last_error: str | None = None
 
-    def cancel_tasks(self) -> None:
-        for task in (self._prober, self._search):
-            if task is not None:
-                task.cancel()
+class Router:
+    def __init__(self, ranking: Sequence[str], generator: random.Random) -> None:
+        self.primary = self._owner = ranking[0]
+        self.link = LinkEstimate()
+        self._ranking = ranking
+        self._generator = generator
+        self._streams: dict[str, _StreamState] = {}
+        self._failed_at_s = dict.fromkeys(ranking, -math.inf)
+        self._exchanges: list[Exchange] = []
+        self._check_at_s = dict.fromkeys(ranking, -math.inf)
 
-    def start_search(self) -> None:
-        """One search serves all failed requests. Separate retries would slow a successor's replay."""
-        if self._search is None or self._search.done():
-            self._search = asyncio.create_task(self._search_owner())
+    def start_exchange(self, exchange: Exchange, now_s: float) -> None:
+        self._exchanges.append(exchange)
+        self._end_outdated_holds(now_s)
 
-    async def wait_for_search(self) -> bool:
-        """Return whether a search was in progress."""
-        if self._search is None or self._search.done():
-            return False
-        await asyncio.shield(self._search)
-        return True
+    def finish_exchange(self, exchange: Exchange) -> None:
+        if exchange in self._exchanges:
+            self._exchanges.remove(exchange)
 
-    async def send_attempt(self, request: Request, failure_count: int) -> Reply | None:
-        """Send `request` to `target` once. Return None if no reply arrived."""
-        timeout_s = _compute_timeout(request) * 2 ** min(failure_count // 3, MAX_TIMEOUT_DOUBLING_COUNT)
-        started_at_s = time.monotonic()
-        probe_delay_s = _get_expected_wait(request) + PROBE_DELAY_S
-        attempt = _Attempt(self.target, started_at_s + probe_delay_s, asyncio.timeout(None))
-        self._attempts.add(attempt)
-        probe_timer = asyncio.get_running_loop().call_later(probe_delay_s, self._start_probing)
-        try:
-            async with attempt.interruption:
-                reply = await self._transport.exchange(self._urls[attempt.target], request, timeout_s)
-        except (UnavailableError, TimeoutError) as error:
-            self.last_error = str(error) or "the partition's owner changed"
-            return None
-        finally:
-            probe_timer.cancel()
-            self._attempts.discard(attempt)
-        if not isinstance(reply, Retry):
-            self.last_error = None
-        if isinstance(reply, messages.Decisions | messages.Accepted):
-            self._confirm_owner(attempt.target)
-            self._defer_probes(PROBE_LATENCY_FACTOR * (time.monotonic() - started_at_s))
-        elif is_overload_reply(reply):
-            self._defer_probes(BASE_TIMEOUT_S)
-        return reply
+    def record_data(self, replica: str, now_s: float) -> None:
+        if stream := self._streams.get(replica):
+            stream.received_at_s = now_s
 
-    async def _search_owner(self) -> None:
-        started_at_s = time.monotonic()
-        for failure_count in itertools.count():
-            target = self.target
-            reply = await self.send_attempt(_PROBE, failure_count)
-            if reply is not None and (not isinstance(reply, Retry) or is_overload_reply(reply)):
+    def record_notice(self, replica: str, notice: OwnerNotice, now_s: float) -> None:
+        if (stream := self._streams.get(replica)) is None:
+            return
+        if stream.notice is None:
+            self.link.record_reply(HANDSHAKE_BYTES, now_s - stream.probed_at_s)
+        stream.notice, stream.received_at_s = notice, now_s
+        if notice.answers_probe:
+            stream.answered_at_s, self._failed_at_s[replica] = now_s, -math.inf
+            if replica == self.primary:
+                self._exchanges = [exchange for exchange in self._exchanges if not exchange.is_abandoned]
+        self._end_outdated_holds(now_s)
+        is_newest = all(notice.head_revision >= other.head_revision for other in self._list_notices())
+        if not is_newest or notice.owner is None or notice.owner not in self._ranking:
+            return
+        if notice.owner != self._owner:
+            self._owner = notice.owner
+            self._schedule_check(notice.owner, now_s, BACKUP_CHECK_INTERVAL_S / 15)
+        if notice.owner == replica:
+            self._set_primary(replica, now_s)
+
+    def record_close(self, replica: str, now_s: float) -> None:
+        if self._streams.pop(replica, None):
+            self.record_failure(replica, now_s)
+
+    def record_failure(self, replica: str, now_s: float) -> None:
+        """Note that `replica` cannot serve requests."""
+        self._failed_at_s[replica] = now_s
+        self._postpone_checks(now_s)
+        if replica == self.primary:
+            self._set_primary(
+                min(self._ranking, key=lambda name: (self._failed_at_s[name], name not in self._streams)),
+                now_s,
+            )
+
+    def choose_next_action(self, now_s: float) -> Probe | Close | Wait:
+        """Return what the caller must do now. The action counts as done."""
+        due_s, action = min(self._schedule_actions(), key=lambda item: item[0], default=(math.inf, None))
+        if action is None or due_s > now_s:
+            return Wait(due_s)
+        if isinstance(action, Probe):
+            self._streams.setdefault(action.replica, _StreamState(now_s)).probed_at_s = now_s
+            self._schedule_check(action.replica, now_s)
+        elif self._streams[action.replica].is_silent:
+            if action.replica == self.primary:
+                self.link = LinkEstimate()  # If the link has only become slow, the resend is the last.
+            self.record_close(action.replica, now_s)
+        else:
+            del self._streams[action.replica]
+        return action
+
+    def _schedule_actions(self) -> Iterator[tuple[float, Probe | Close]]:
+        # Handshakes share the link with each other and with the requests.
+        handshake_bytes = (
+            2 * HANDSHAKE_BYTES * sum(stream.notice is None for stream in self._streams.values())
+        )
+        for replica, stream in self._streams.items():
+            if stream.is_silent:
+                size_bytes = handshake_bytes + self._count_queued_bytes(stream)
+                yield (
+                    stream.probed_at_s + IDLE_TIMEOUT_S + self.link.bound_transfer_time(size_bytes),
+                    Close(replica),
+                )
+        primary = self._streams.get(self.primary)
+        if primary is None:
+            if any(not exchange.is_abandoned for exchange in self._exchanges):
+                yield self._failed_at_s[self.primary] + REPLY_DELAY_S / 2, Probe(self.primary)
+        elif primary.is_silent:
+            yield from self._schedule_failover(primary)
+        else:
+            yield self._schedule_probe(primary, handshake_bytes), Probe(self.primary)
+            if primary.notice is not None:
+                yield from self._schedule_backup_checks()
+
+    def _schedule_probe(self, primary: _StreamState, size_bytes: int) -> float:
+        """Return when a reply is overdue. The gaps between the probes for one request double."""
+        probe_at_s = math.inf
+        for exchange in self._exchanges:
+            size_bytes += exchange.size_bytes
+            silent_since_s = max(primary.received_at_s, exchange.due_at_s)
+            backoff_s = min(silent_since_s - exchange.due_at_s, IDLE_TIMEOUT_S)
+            probe_at_s = min(probe_at_s, silent_since_s + max(self.link.bound_latency(size_bytes), backoff_s))
+        return probe_at_s
+
+    def _schedule_failover(self, primary: _StreamState) -> Iterator[tuple[float, Probe | Close]]:
+        for replica in self._rank_backups():
+            backup = self._streams.get(replica)
+            if backup is not None and backup.probed_at_s >= primary.probed_at_s:
+                if backup.answered_at_s >= backup.probed_at_s:
+                    latency_s = backup.answered_at_s - backup.probed_at_s
+                    yield backup.answered_at_s + latency_s, Close(self.primary)
                 return
-            if self.target != target:
-                continue
-            if reply is not None and reply.owner in self._urls:
-                self.target = reply.owner
-            elif reply is None or time.monotonic() > started_at_s + RECLAIM_TIMEOUT_S:
-                self.target = self._ranking[(self._ranking.index(target) + 1) % len(self._ranking)]
-            # Every second failure waits, which also slows a cycle of outdated redirections.
-            if self.target == target or failure_count % 2:
-                await sleep_with_backoff(started_at_s)
+        usable = [name for name in self._rank_backups() if self._failed_at_s[name] < primary.probed_at_s]
+        if usable:
+            delay_s = self.link.bound_latency(self._count_queued_bytes(primary)) - REPLY_DELAY_S / 2
+            replica = min(usable, key=lambda name: (name not in self._streams, self._failed_at_s[name]))
+            yield primary.probed_at_s + delay_s, Probe(replica)
 
-    def _defer_probes(self, delay_s: float) -> None:
-        self._next_probe_at_s = time.monotonic() + min(max(delay_s, PROBE_DELAY_S), BASE_TIMEOUT_S)
+    def _schedule_backup_checks(self) -> Iterator[tuple[float, Probe | Close]]:
+        """Keep a stream to the first backup that works, and try those before it again."""
+        has_backup = False
+        for replica in self._rank_backups():
+            if not has_backup:
+                yield self._check_at_s[replica], Probe(replica)
+            elif replica in self._streams and len(self._list_notices()) > 2:
+                yield -math.inf, Close(replica)
+            has_backup |= self._failed_at_s[replica] == -math.inf
 
-    def _start_probing(self) -> None:
-        if len(self._ranking) > 1 and (self._prober is None or self._prober.done()):
-            self._prober = asyncio.create_task(self._probe_while_slow())
+    def _rank_backups(self) -> list[str]:
+        return sorted((name for name in self._ranking if name != self.primary), key=self._owner.__ne__)
 
-    async def _probe_while_slow(self) -> None:
-        """Run until no attempt is slow or about to be. A standby is asked until it names no owner."""
-        failure_count = 0
-        while self._attempts:
-            slowest = min(self._attempts, key=lambda attempt: attempt.slow_at_s)
-            delay_s = max(slowest.slow_at_s, self._next_probe_at_s) - time.monotonic()
-            if delay_s > PROBE_DELAY_S:
-                return
-            if delay_s <= 0:
-                standbys = [name for name in self._ranking if name != slowest.target]
-                failure_count += not await self._probe_replica(standbys[failure_count % len(standbys)])
-            backoff_s = min((-delay_s - TAKEOVER_WAIT_S) / 2, PROBE_TIMEOUT_S)
-            await asyncio.sleep(delay_s + 0.001 if delay_s > 0 else max(PROBE_INTERVAL_S, backoff_s))
+    def _count_queued_bytes(self, stream: _StreamState) -> int:
+        """Return the bytes that may precede a probe on `stream`. The first probe precedes every request."""
+        return sum(exchange.size_bytes for exchange in self._exchanges) if stream.notice else 0
 
-    async def _probe_replica(self, name: str) -> bool:
-        """Return whether the replica named an owner."""
-        try:
-            reply = await self._transport.exchange(self._urls[name], _PROBE, PROBE_TIMEOUT_S)
-        except UnavailableError:
-            return False
-        owner = reply.owner if isinstance(reply, Retry) else None
-        if isinstance(reply, messages.RoundChanged):
-            owner = name
-        if owner is None or owner not in self._urls:
-            return False
-        self._confirm_owner(owner)
-        return True
+    def _list_notices(self) -> list[OwnerNotice]:
+        return [stream.notice for stream in self._streams.values() if stream.notice is not None]
 
-    def _confirm_owner(self, owner: str) -> None:
-        """Send to `owner` from now on, and end the attempts that wait for another replica."""
-        self.target = owner
-        for attempt in self._attempts:
-            if attempt.target != owner and attempt.interruption.when() is None:
-                attempt.interruption.reschedule(0)
+    def _end_outdated_holds(self, now_s: float) -> None:
+        revision = max((notice.status_revision for notice in self._list_notices()), default=0)
+        for exchange in self._exchanges:
+            if exchange.watched_revision < revision:
+                exchange.due_at_s = min(exchange.due_at_s, now_s)
 
+    def _set_primary(self, replica: str, now_s: float) -> None:
+        if replica != self.primary:
+            self.primary, self._exchanges = replica, []
+            self._postpone_checks(now_s)
 
-def _get_expected_wait(request: Request) -> float:
-    """Return how long a healthy owner may hold `request`."""
-    if isinstance(request, messages.WatchRound):
-        return request.timeout_s
-    return FETCH_WAIT_S if isinstance(request, messages.FetchModel) else 0.0
+    def _postpone_checks(self, now_s: float) -> None:
+        for replica, check_at_s in self._check_at_s.items():
+            if check_at_s <= now_s:
+                self._schedule_check(replica, now_s)
 
-
-def _compute_timeout(request: Request) -> float:
-    match request:
-        case messages.WatchRound():
-            return BASE_TIMEOUT_S + request.timeout_s
-        case messages.FetchModel():
-            return FETCH_TIMEOUT_S
-        case messages.Batch():
-            return BASE_TIMEOUT_S + len(request.sums) / MIN_BACKHAUL_BYTES_PER_S
-    return BASE_TIMEOUT_S
+    def _schedule_check(
+        self, replica: str, now_s: float, mean_delay_s: float = BACKUP_CHECK_INTERVAL_S
+    ) -> None:
+        self._check_at_s[replica] = now_s + mean_delay_s * self._generator.uniform(0.5, 1.5)

@@ -6,32 +6,48 @@ from http import HTTPStatus
 import msgspec
 
 from joulefed.client.calls import UndecodableReplyError
-from joulefed.client.stream import Stream
+from joulefed.client.stream import Stream, StreamObserver
 from joulefed.config import TlsFiles
 from joulefed.errors import UnavailableError
 from joulefed.protocol.codec import decode_reply, encode_message
 from joulefed.protocol.endpoints import GATEWAY_PATH, MAX_STREAM_REQUEST_BYTES, STREAM_PROTOCOL_NAME
-from joulefed.protocol.messages import FetchModel, Reply, Request
+from joulefed.protocol.messages import Batch, Reply, Request
 from joulefed.runtime.http import create_session, send_http_request
 from joulefed.tls import create_client_context
 
-MAX_STREAM_FETCH_BLOCK_COUNT = 1024
+MAX_STREAM_BATCH_BYTES = 2**15
+POST_TIMEOUT_S = 120.0
+
+
+def fits_stream(request: Request, size_bytes: int) -> bool:
+    return size_bytes <= (MAX_STREAM_BATCH_BYTES if isinstance(request, Batch) else MAX_STREAM_REQUEST_BYTES)
 
 
 class GatewayTransport:
     """Small messages share one stream per worker. A large one is a POST request, so it blocks no other."""
 
     def __init__(self, tls: TlsFiles) -> None:
+        self.observer = StreamObserver()
         self._stream_context = create_client_context(tls, [STREAM_PROTOCOL_NAME])
         self._session = create_session(create_client_context(tls))
         self._streams: dict[str, Stream] = {}
 
-    async def exchange(self, worker_url: str, request: Request, timeout_s: float) -> Reply:
+    async def exchange(self, worker_url: str, request: Request, timeout_s: float | None) -> Reply:
         """Send `request` once. After `UnavailableError`, it may or may not have taken effect."""
         try:
             return decode_reply(await self._send_message(worker_url, request, timeout_s))
         except msgspec.DecodeError as error:
             raise UndecodableReplyError(worker_url, error) from error
+
+    def open_stream(self, worker_url: str) -> Stream:
+        """Return the stream to `worker_url`, which is new unless one is open."""
+        stream = self._streams.get(worker_url)
+        if stream is None or stream.is_closed:
+            stream = self._streams[worker_url] = Stream(self._stream_context, worker_url, self.observer)
+        return stream
+
+    def close_stream(self, worker_url: str, cause: str) -> None:
+        self._streams[worker_url].close(cause)
 
     async def close(self) -> None:
         for stream in self._streams.values():
@@ -40,21 +56,14 @@ class GatewayTransport:
         await asyncio.gather(*tasks, return_exceptions=True)
         await self._session.close()
 
-    async def _send_message(self, worker_url: str, request: Request, timeout_s: float) -> bytes | memoryview:
+    async def _send_message(
+        self, worker_url: str, request: Request, timeout_s: float | None
+    ) -> bytes | memoryview:
         message = encode_message(request)
-        if len(message) <= MAX_STREAM_REQUEST_BYTES and not _has_large_reply(request):
-            stream = self._streams.get(worker_url)
-            if stream is None or stream.is_closed:
-                stream = self._streams[worker_url] = Stream(self._stream_context, worker_url)
-            return await stream.exchange(message, timeout_s)
+        if fits_stream(request, len(message)):
+            return await self.open_stream(worker_url).exchange(message, timeout_s)
         url = worker_url + GATEWAY_PATH
-        status, content = await send_http_request(self._session, url, timeout_s, message)
+        status, content = await send_http_request(self._session, url, timeout_s or POST_TIMEOUT_S, message)
         if status == HTTPStatus.INTERNAL_SERVER_ERROR:
             raise UnavailableError(f"{url}: HTTP status {status}")
         return content
-
-
-def _has_large_reply(request: Request) -> bool:
-    if not isinstance(request, FetchModel):
-        return False
-    return request.blocks is None or len(request.blocks) // 4 > MAX_STREAM_FETCH_BLOCK_COUNT

@@ -7,14 +7,16 @@ from typing import cast
 
 FRAME_HEADER = struct.Struct(">II")  # The request id, and the size of the message that follows.
 HEADER_BYTES = FRAME_HEADER.size
+MIN_READ_BYTES = 448  # Within the size classes of CPython's small-object allocator.
 
 
-class FrameProtocol(asyncio.Protocol, ABC):
+class FrameProtocol(asyncio.BufferedProtocol, ABC):
     """Callbacks instead of coroutines: a task switch costs more than a check-in (journal/batching.md)."""
 
     def __init__(self, max_message_bytes: int) -> None:
         self.transport: asyncio.Transport | None = None
         self._max_message_bytes = max_message_bytes
+        self._read_buffer = bytearray()
         self._incomplete_frame = bytearray()
         self._required_bytes = 0
 
@@ -30,6 +32,15 @@ class FrameProtocol(asyncio.Protocol, ABC):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.transport = None
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        """With a plain `Protocol`, each TLS read allocates 256 KiB (journal/cpu-per-update.md)."""
+        self._read_buffer = bytearray(max(sizehint, MIN_READ_BYTES))
+        return memoryview(self._read_buffer)
+
+    def buffer_updated(self, nbytes: int) -> None:
+        data, self._read_buffer = self._read_buffer[:nbytes], bytearray()
+        self.data_received(data)
 
     def data_received(self, data: bytes | bytearray) -> None:
         if self._incomplete_frame:

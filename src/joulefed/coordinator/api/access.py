@@ -50,10 +50,10 @@ class AccessControl:
             )
         return identity
 
-    def authorize_stream(self, transport: asyncio.Transport) -> Identity:
+    def authorize_stream(self, transport: asyncio.Transport, role: Role) -> Identity:
         identity = self._get_valid_identity(transport)
-        if identity.role is not Role.GATEWAY:
-            raise AccessDeniedError(f"role {identity.role} may not open a gateway stream")
+        if identity.role is not role:
+            raise AccessDeniedError(f"role {identity.role} may not open a {role} stream")
         return identity
 
     def _get_valid_identity(self, transport: asyncio.Transport | None) -> Identity:

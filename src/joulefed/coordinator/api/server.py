@@ -11,30 +11,33 @@ from aiohttp.typedefs import Handler
 
 from joulefed.config import ReplicaConfig
 from joulefed.coordinator.api.access import AccessControl, AccessDeniedError
+from joulefed.coordinator.api.gateway.forwarding import UNAVAILABLE_REPLY
 from joulefed.coordinator.api.gateway.http import GatewayApi, build_gateway_response
 from joulefed.coordinator.api.gateway.link_pacing import LinkPacer
 from joulefed.coordinator.api.gateway.replies import ReplyCallback
-from joulefed.coordinator.api.gateway.service import UNAVAILABLE_REPLY, GatewayService
-from joulefed.coordinator.api.gateway.stream import GatewayStream
+from joulefed.coordinator.api.gateway.service import GatewayService
+from joulefed.coordinator.api.gateway.stream import ForwardingStream, GatewayStream
 from joulefed.coordinator.api.operator.http import OPERATIONS, OperatorApi
 from joulefed.coordinator.api.operator.openapi import build_openapi_description
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.protocol.endpoints import GATEWAY_PATH, STREAM_PROTOCOL_NAME, Endpoint
-from joulefed.protocol.identity import Identity
+from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.messages import Rejected
 from joulefed.protocol.operator import ErrorBody
 from joulefed.protocol.outcomes import ErrorCode
+from joulefed.protocol.streams import HANDSHAKE_TIMEOUT_S, PEER_PROTOCOL_NAME
 from joulefed.tls import create_server_context
 
 LISTEN_BACKLOG = 4096
 MAX_JSON_BYTES = 2**20
+STREAM_ROLES = {STREAM_PROTOCOL_NAME: Role.GATEWAY, PEER_PROTOCOL_NAME: Role.REPLICA}  # By ALPN protocol.
 
 
 class _ProtocolSelector(asyncio.Protocol):
     """After the TLS handshake, passes the connection to the protocol that `create_protocol` returns."""
 
-    def __init__(self, create_protocol: Callable[[asyncio.Transport], asyncio.Protocol]) -> None:
+    def __init__(self, create_protocol: Callable[[asyncio.Transport], asyncio.BaseProtocol]) -> None:
         self._create_protocol = create_protocol
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -62,27 +65,33 @@ class Server:
         runner = web.AppRunner(app, access_log=None, auto_decompress=False)
         await runner.setup()
 
-        def create_protocol(transport: asyncio.Transport) -> asyncio.Protocol:
-            if transport.get_extra_info("ssl_object").selected_alpn_protocol() == STREAM_PROTOCOL_NAME:
-                return self._create_stream(transport)
+        def create_protocol(transport: asyncio.Transport) -> asyncio.BaseProtocol:
+            if role := STREAM_ROLES.get(transport.get_extra_info("ssl_object").selected_alpn_protocol()):
+                return self._create_stream(transport, role)
             assert runner.server is not None
             return runner.server()
 
         host, port = config.bind_host, config.address.get_worker_port(partition)
-        context = create_server_context(config.tls, [STREAM_PROTOCOL_NAME, "http/1.1"])
+        context = create_server_context(config.tls, [*STREAM_ROLES, "http/1.1"])
         try:
             await asyncio.get_running_loop().create_server(
-                partial(_ProtocolSelector, create_protocol), host, port, ssl=context, backlog=LISTEN_BACKLOG
+                partial(_ProtocolSelector, create_protocol),
+                host,
+                port,
+                ssl=context,
+                backlog=LISTEN_BACKLOG,
+                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
             )
         except OSError as error:
             raise JoulefedError(f"cannot listen on {host}:{port}: {error.strerror}") from error
 
     async def serve_clients(self, worker: Worker) -> None:
         """Answer gateways and operators, and follow revocations and ownership, until cancelled."""
-        self._apis = (GatewayApi(GatewayService(worker), self._pacer), OperatorApi(worker))
+        service = GatewayService(worker)
+        self._apis = (GatewayApi(service, self._pacer), OperatorApi(worker))
         while True:
-            view = worker.tracker.view
-            self._access.set_revoked_serials(view.control.revoked_serials)
+            self._access.set_revoked_serials(worker.tracker.view.control.revoked_serials)
+            service.forwarder.follow_owner()
             await worker.tracker.view_changed.wait()
 
     def _get_apis(self) -> tuple[GatewayApi, OperatorApi]:
@@ -93,19 +102,28 @@ class Server:
     async def _handle_gateway_post(self, request: web.Request) -> web.StreamResponse:
         return await self._get_apis()[0].handle_post(request, self._access.get_identity(request.transport))
 
-    def _create_stream(self, transport: asyncio.Transport) -> GatewayStream:
+    def _create_stream(self, transport: asyncio.Transport, role: Role) -> GatewayStream:
         try:
-            sender = self._access.authorize_stream(transport)
+            sender = self._access.authorize_stream(transport, role)
         except AccessDeniedError as error:
             rejection = Rejected(ErrorCode.FORBIDDEN, str(error))
             return GatewayStream(lambda _, send_reply: send_reply(rejection), lambda _: None)
-        return GatewayStream(
-            partial(self._submit_message, sender), partial(self._pacer.add_transfer, sender.serial)
+        stream_type = GatewayStream if role is Role.GATEWAY else ForwardingStream
+        return stream_type(
+            partial(self._submit_message, sender),
+            partial(self._pacer.add_transfer, sender.serial),
+            self._handle_probe,
         )
+
+    def _handle_probe(self, stream: GatewayStream) -> None:
+        if self._apis is not None:
+            self._apis[0].service.forwarder.handle_probe(stream)
 
     def _submit_message(self, sender: Identity, message: memoryview, send_reply: ReplyCallback) -> None:
         if self._apis is None:
             send_reply(UNAVAILABLE_REPLY)
+        elif sender.role is Role.REPLICA:
+            self._apis[0].service.submit_forwarded_message(message, send_reply)
         else:
             self._apis[0].service.submit_message(sender, message, send_reply)
 

@@ -18,7 +18,8 @@ from joulefed.protocol.outcomes import ErrorCode
 
 MAX_LARGE_REQUEST_COUNT = 48
 MAX_LARGE_REQUESTS_PER_GATEWAY = 2
-BODY_IDLE_TIMEOUT_S = 15.0
+BODY_IDLE_TIMEOUT_S = 300.0  # One TLS record takes 131 s at 1 kbit/s.
+LARGE_BODY_IDLE_TIMEOUT_S = 15.0
 CONTENT_TYPE = "application/msgpack"
 
 
@@ -41,12 +42,14 @@ class GatewayApi:
         if size_bytes > limit:
             return build_gateway_response(build_size_rejection(size_bytes, limit), 413)
         async with AsyncExitStack() as stack:
+            idle_timeout_s = BODY_IDLE_TIMEOUT_S
             if size_bytes > MAX_STREAM_REQUEST_BYTES:
+                idle_timeout_s = LARGE_BODY_IDLE_TIMEOUT_S
                 slots = asyncio.Semaphore(MAX_LARGE_REQUESTS_PER_GATEWAY)
                 await stack.enter_async_context(self._gateway_slots.setdefault(sender.serial, slots))
                 await stack.enter_async_context(self._large_requests)
             future: asyncio.Future[ServiceReply] = asyncio.Future()
-            self.service.submit_message(sender, await _read_body(request), future.set_result)
+            self.service.submit_message(sender, await _read_body(request, idle_timeout_s), future.set_result)
             reply = await asyncio.shield(future)
         if isinstance(reply, ModelReply):
             await self._wait_for_link(request, sender)
@@ -61,11 +64,11 @@ class GatewayApi:
             await is_started.wait()
 
 
-async def _read_body(request: web.Request) -> bytes:
+async def _read_body(request: web.Request, idle_timeout_s: float) -> bytes:
     """A slow upload may take any time, but one that stops releases its slot with `TimeoutError`."""
     chunks = []
     while not request.content.at_eof():
-        async with asyncio.timeout(BODY_IDLE_TIMEOUT_S):
+        async with asyncio.timeout(idle_timeout_s):
             chunks.append(await request.content.readany())
     return b"".join(chunks)
 

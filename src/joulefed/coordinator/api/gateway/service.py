@@ -10,6 +10,7 @@ import msgspec
 import structlog
 
 from joulefed.coordinator.api.gateway.fetches import FetchService
+from joulefed.coordinator.api.gateway.forwarding import RETRY_AFTER_S, UNAVAILABLE_REPLY, Forwarder
 from joulefed.coordinator.api.gateway.replies import ReplyCallback, ServiceReply
 from joulefed.coordinator.log.blob_cache import BlobCache
 from joulefed.coordinator.log.formats import BlobReader, RoundReceipts
@@ -17,11 +18,12 @@ from joulefed.coordinator.log.records import View, decode_stored
 from joulefed.coordinator.state.batches import find_member_indexes, refuse_batch
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.rounds import build_round_status
+from joulefed.coordinator.worker.owner import RELEASED_REPLY
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.coordinator.worker.queueing import build_overload_reply
 from joulefed.errors import InputError, UnavailableError
 from joulefed.protocol.codec import decode_request
-from joulefed.protocol.identity import Identity
+from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.messages import (
     Batch,
     CheckIns,
@@ -36,13 +38,14 @@ from joulefed.protocol.messages import (
     WatchRound,
 )
 from joulefed.protocol.outcomes import ErrorCode, RefusalReason, RetryCause
+from joulefed.protocol.streams import decode_forwarded_request
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.runtime.timeouts import wait_for_event
 from joulefed.storage.refs import BlobRef
 
 MAX_REQUESTS_PER_GATEWAY = 64  # Unanswered at one time.
-RETRY_AFTER_S = 0.2
-UNAVAILABLE_REPLY = Retry(RetryCause.UNAVAILABLE, RETRY_AFTER_S)
+OWNER_QUERY = WatchRound(min_version=0, timeout_s=0)
+_DECODE_ERRORS = (msgspec.DecodeError, ValueError, OverflowError, RecursionError)
 _FAILURE_TYPES = (Retry, Rejected, Refused)
 
 
@@ -54,6 +57,8 @@ class GatewayService:
         self._fetches = FetchService(worker.blobs.read_blob)
         self._receipts = BlobCache(partial(_read_receipts, worker.blobs.read_blob), capacity=4)
         self._request_counts: Counter[str] = Counter()
+        self.forwarder = Forwarder(worker, self._route_request)
+        worker.on_takeover = self.forwarder.follow_owner
 
     @property
     def max_request_bytes(self) -> int:
@@ -63,21 +68,54 @@ class GatewayService:
 
     def submit_message(self, sender: Identity, data: bytes | memoryview, send_reply: ReplyCallback) -> None:
         """Start on the encoded request `data`. `send_reply` is called once, possibly before this returns."""
+        request: Request | Rejected
+        try:
+            request = decode_request(data)
+        except _DECODE_ERRORS as error:
+            request = Rejected(ErrorCode.MALFORMED, str(error)[:300])
+        self._admit_request(sender, request, send_reply)
+
+    def submit_forwarded_message(self, data: memoryview, send_reply: ReplyCallback) -> None:
+        """Like `submit_message`, for a `ForwardedRequest`. The caller has checked that a replica sent it."""
+        try:
+            forwarded = decode_forwarded_request(data)
+        except _DECODE_ERRORS as error:
+            send_reply(Rejected(ErrorCode.MALFORMED, str(error)[:300]))
+            return
+        if forwarded.sender.role is not Role.GATEWAY:
+            send_reply(
+                Rejected(ErrorCode.FORBIDDEN, f"role {forwarded.sender.role} may not send gateway requests")
+            )
+        elif self._tracker.view.heads[self._worker.index].owner != self._worker.config.name:
+            send_reply(RELEASED_REPLY)  # Two outdated views must not pass a request back and forth.
+        else:
+            self._admit_request(forwarded.sender, forwarded.request, send_reply)
+
+    def _admit_request(
+        self, sender: Identity, request: Request | Rejected, send_reply: ReplyCallback
+    ) -> None:
         request_count = self._request_counts[sender.serial] = self._request_counts[sender.serial] + 1
         finish_request = partial(self._finish_request, sender, send_reply)
-        if sender.serial in self._tracker.view.control.revoked_serials:
+        view = self._tracker.view
+        if sender.serial in view.control.revoked_serials:
             finish_request(Rejected(ErrorCode.FORBIDDEN, f"certificate {sender.serial} is revoked"))
-        elif self._tracker.view.control.awaits_revocations:
+        elif view.control.awaits_revocations:
             finish_request(UNAVAILABLE_REPLY)
         elif request_count > MAX_REQUESTS_PER_GATEWAY:
             finish_request(build_overload_reply())
+        elif isinstance(request, Rejected):
+            finish_request(request)
+        elif (
+            self._worker.owner is None
+            and request == OWNER_QUERY
+            and (view.round.version or request_count == 1)
+        ):
+            # After this reply, a gateway that searches for the owner stays here, and one that waits for a
+            # slow owner keeps waiting. At version 0, a gateway that routes here uses it as a status request.
+            self._request_counts[sender.serial] -= 1
+            send_reply(Retry(RetryCause.OVERLOADED, RETRY_AFTER_S))
         else:
-            try:
-                request = decode_request(data)
-            except (msgspec.DecodeError, ValueError, OverflowError, RecursionError) as error:
-                finish_request(Rejected(ErrorCode.MALFORMED, str(error)[:300]))
-            else:
-                self._route_request(sender, request, finish_request)
+            self._route_request(sender, request, finish_request)
 
     def _finish_request(self, sender: Identity, send_reply: ReplyCallback, reply: ServiceReply) -> None:
         self._request_counts[sender.serial] -= 1
@@ -90,10 +128,10 @@ class GatewayService:
         owner, view = self._worker.owner, self._tracker.view
         if isinstance(request, FetchModel):
             self._start_read(self._fetch_model(request), send_reply)
-        elif owner is None:
-            send_reply(Retry(RetryCause.NOT_OWNER, RETRY_AFTER_S, self._get_owner_hint()))
         elif isinstance(request, WatchRound):
             self._start_read(self._watch_round(request), send_reply)
+        elif owner is None:
+            self.forwarder.forward_request(sender, request, send_reply)
         elif isinstance(request, Batch) and (
             owner.partition.is_round_archived(request.round_id)
             or request.round_id < view.control.restored_round_id
@@ -102,13 +140,17 @@ class GatewayService:
         elif isinstance(request, CheckIns) and request.min_version > view.round.version:
             self._start_read(self._route_after_read(sender, request), send_reply)
         else:
-            owner.submit_request(sender, request, send_reply)
+            owner.submit_request(
+                sender, request, partial(self._reroute_if_released, sender, request, send_reply)
+            )
 
-    def _get_owner_hint(self) -> str | None:
-        """Return no name from an outdated view, which could keep a gateway away from the real owner."""
-        config, owner = self._worker.config, self._tracker.view.heads[self._worker.index].owner
-        is_current = time.monotonic() - self._tracker.current_at_s < config.failover_timeout_s
-        return owner if is_current and owner != config.name else None
+    def _reroute_if_released(
+        self, sender: Identity, request: Request, send_reply: ReplyCallback, reply: ServiceReply
+    ) -> None:
+        if reply is RELEASED_REPLY:
+            self._route_request(sender, request, send_reply)
+        else:
+            send_reply(reply)
 
     def _start_read(self, operation: Awaitable[ServiceReply], send_reply: ReplyCallback) -> None:
         async def run_operation() -> None:

@@ -1,6 +1,7 @@
-"""The worker's end of a gateway's stream."""
+"""The worker's end of a stream from a gateway or a forwarding replica."""
 
 import asyncio
+import math
 import socket
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -10,7 +11,8 @@ from joulefed.coordinator.api.gateway.link_pacing import ModelTransfer, has_queu
 from joulefed.coordinator.api.gateway.replies import CHUNK_BYTES, ModelReply, ReplyCallback, ServiceReply
 from joulefed.coordinator.api.gateway.service import MAX_REQUESTS_PER_GATEWAY, build_size_rejection
 from joulefed.protocol.codec import encode_message
-from joulefed.protocol.endpoints import MAX_STREAM_REQUEST_BYTES
+from joulefed.protocol.endpoints import MAX_STREAM_REPLY_BYTES, MAX_STREAM_REQUEST_BYTES
+from joulefed.protocol.streams import NOTICE_ID
 from joulefed.runtime.frames import FRAME_HEADER, FrameProtocol
 from joulefed.runtime.http import split_chunks
 
@@ -19,12 +21,17 @@ MAX_UNSENT_REPLY_COUNT = 4 * MAX_REQUESTS_PER_GATEWAY
 
 
 class GatewayStream(FrameProtocol):
+    max_request_bytes = MAX_STREAM_REQUEST_BYTES
+    max_unsent_count: float = MAX_UNSENT_REPLY_COUNT
+
     def __init__(
         self,
         submit_message: Callable[[memoryview, ReplyCallback], None],
         add_transfer: Callable[[ModelTransfer], None],
+        handle_probe: Callable[["GatewayStream"], None] = lambda _: None,
     ) -> None:
-        super().__init__(MAX_STREAM_REQUEST_BYTES)
+        super().__init__(self.max_request_bytes)
+        self._handle_probe = handle_probe
         self._submit_message = submit_message
         self._add_transfer = add_transfer
         self._unsent_count = 0  # Includes the replies that wait in the pacer.
@@ -47,25 +54,36 @@ class GatewayStream(FrameProtocol):
         asyncio.get_running_loop().call_soon(self._write_unsent_replies)
 
     def handle_message(self, request_id: int, message: memoryview) -> None:
-        self._submit_message(message, partial(self._send_reply, request_id))
+        if request_id == NOTICE_ID and not message:
+            self._handle_probe(self)
+        else:
+            self._submit_message(message, partial(self._send_reply, request_id))
+
+    def send_notice(self, message: bytes) -> None:
+        self._send_frame(NOTICE_ID, message)
 
     def handle_oversized_message(self, request_id: int, size_bytes: int) -> None:
-        self._send_reply(request_id, build_size_rejection(size_bytes, MAX_STREAM_REQUEST_BYTES))
+        self._send_reply(request_id, build_size_rejection(size_bytes, self.max_request_bytes))
 
     def _send_reply(self, request_id: int, reply: ServiceReply) -> None:
         if isinstance(reply, ModelReply):
-            self._unsent_count += 1
+            self._count_unsent_reply()
             start_sending = partial(self._send_model, request_id, reply)
             self._add_transfer(ModelTransfer(start_sending, partial(has_queued_packets, self._socket)))
         else:
-            message = encode_message(reply)
-            frame = FRAME_HEADER.pack(request_id, len(message)) + message
-            if self._is_writable and len(frame) <= CHUNK_BYTES and not self._unsent_replies:
-                self.write_data(frame)
-                return
-            self._unsent_count += 1
+            self._send_frame(request_id, encode_message(reply))
+
+    def _send_frame(self, request_id: int, message: bytes) -> None:
+        frame = FRAME_HEADER.pack(request_id, len(message)) + message
+        if self._is_writable and len(frame) <= CHUNK_BYTES and not self._unsent_replies:
+            self.write_data(frame)
+        else:
+            self._count_unsent_reply()
             self._send_chunks(split_chunks(frame, CHUNK_BYTES))
-        if self._unsent_count > MAX_UNSENT_REPLY_COUNT:
+
+    def _count_unsent_reply(self) -> None:
+        self._unsent_count += 1
+        if self._unsent_count > self.max_unsent_count:
             self.abort_connection()
 
     def _send_model(self, request_id: int, reply: ModelReply) -> None:
@@ -83,3 +101,10 @@ class GatewayStream(FrameProtocol):
                 self._unsent_count -= 1
             else:
                 self.write_data(chunk)
+
+
+class ForwardingStream(GatewayStream):
+    """Carries the requests of many gateways. The forwarding replica bounds their number."""
+
+    max_request_bytes = MAX_STREAM_REPLY_BYTES
+    max_unsent_count = math.inf

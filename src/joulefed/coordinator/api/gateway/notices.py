@@ -1,0 +1,58 @@
+"""Notices that tell streams who owns the partition."""
+
+from typing import Protocol
+from weakref import WeakSet
+
+import msgspec
+
+from joulefed.coordinator.log.records import get_head_key
+from joulefed.coordinator.worker.partition_worker import Worker
+from joulefed.protocol.outcomes import RoundPhase
+from joulefed.protocol.streams import OwnerNotice
+
+
+class Subscriber(Protocol):
+    def send_notice(self, message: bytes) -> None: ...
+
+
+class Notifier:
+    """A stream subscribes with its first probe."""
+
+    def __init__(self, worker: Worker) -> None:
+        self.probing_streams: WeakSet[Subscriber] = WeakSet()
+        self._worker = worker
+        self._subscribers: WeakSet[Subscriber] = WeakSet()
+        self._announced = self._build_notice()
+
+    def add_probe(self, stream: Subscriber) -> None:
+        if stream not in self._subscribers and self._worker.owner is None:
+            stream.send_notice(msgspec.msgpack.encode(self._build_notice()))
+        self._subscribers.add(stream)
+        self.probing_streams.add(stream)
+
+    def answer_probes(self) -> None:
+        """Call this when the owner has responded, or is this worker."""
+        if self.probing_streams:
+            _send_notice(self._build_notice(answers_probe=True), self.probing_streams)
+            self.probing_streams.clear()
+
+    def announce_changes(self) -> None:
+        """A standby also announces a new status, which shows a gateway that its long poll is overdue."""
+        notice, worker = self._build_notice(), self._worker
+        announces_status = worker.owner is None and worker.tracker.view.round.phase is not RoundPhase.CLOSED
+        if notice.owner != self._announced.owner or (
+            announces_status and notice.status_revision != self._announced.status_revision
+        ):
+            self._announced = notice
+            _send_notice(notice, self._subscribers)
+
+    def _build_notice(self, answers_probe: bool = False) -> OwnerNotice:
+        view, index = self._worker.tracker.view, self._worker.index
+        head_revision = view.revisions.get(get_head_key(index), 0)
+        return OwnerNotice(view.heads[index].owner, head_revision, view.status_revision, answers_probe)
+
+
+def _send_notice(notice: OwnerNotice, streams: WeakSet[Subscriber]) -> None:
+    message = msgspec.msgpack.encode(notice)
+    for stream in list(streams):
+        stream.send_notice(message)

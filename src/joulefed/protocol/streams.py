@@ -1,0 +1,31 @@
+"""The frames of a stream that are neither requests nor replies: probes, notices and forwarded requests."""
+
+import msgspec
+
+from joulefed.protocol.identity import Identity
+from joulefed.protocol.messages import Request
+
+PEER_PROTOCOL_NAME = "joulefed-peer/1"  # The ALPN protocol of a stream from one replica to another.
+# An empty frame with this id is a probe. A stream that has sent one receives notices with this id.
+NOTICE_ID = 2**32 - 1
+HANDSHAKE_TIMEOUT_S = 120.0  # Two concurrent TLS handshakes take about 60 s at 1 kbit/s.
+
+
+class OwnerNotice(msgspec.Struct, frozen=True, array_like=True):
+    """The partition's owner in the sending worker's view. The highest `head_revision` is the newest."""
+
+    owner: str | None
+    head_revision: int
+    status_revision: int  # `RoundStatus.revision` in the same view.
+    answers_probe: bool = False  # The owner itself has responded to a probe on this stream.
+
+
+class ForwardedRequest(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A request, with the identity that the forwarding replica has authenticated."""
+
+    sender: Identity
+    request: Request
+
+
+decode_notice = msgspec.msgpack.Decoder(OwnerNotice).decode
+decode_forwarded_request = msgspec.msgpack.Decoder(ForwardedRequest).decode

@@ -1,0 +1,128 @@
+import random
+from bisect import insort
+
+import pytest
+
+from joulefed.client.routing import BACKUP_CHECK_INTERVAL_S, Close, Exchange, Probe, Router, Wait
+from joulefed.protocol.streams import OwnerNotice
+
+
+class Scenario:
+    """A router in virtual time. Each replica of `reachable` answers a probe after `latency_s`."""
+
+    def __init__(self, reachable="abc", latency_s=0.01):
+        self.router = Router("abc", random.Random(1))
+        self.reachable, self.latency_s, self.owner = reachable, latency_s, "a"
+        self.now_s = 0.0
+        self._answers = []
+
+    def connect(self):
+        exchange = self.send_request()
+        self.advance_time(1.01 * self.latency_s)
+        self.router.finish_exchange(exchange)
+        self.advance_time(2 * self.latency_s)
+        return self
+
+    def send_request(self, size_bytes=500, hold_s=0.0, **fields):
+        exchange = Exchange(size_bytes, self.now_s + hold_s, **fields)
+        self.router.start_exchange(exchange, self.now_s)
+        return exchange
+
+    def send_notice(self, replica, status_revision=1, answers_probe=False):
+        notice = OwnerNotice(self.owner, int(1000 * self.now_s), status_revision, answers_probe)
+        self.router.record_notice(replica, notice, self.now_s)
+
+    def advance_time(self, duration_s):
+        """Return the router's actions during `duration_s`."""
+        end_s, actions = self.now_s + duration_s, []
+        while self.now_s < end_s:
+            while self._answers and self._answers[0][0] <= self.now_s:
+                self.send_notice(self._answers.pop(0)[1], answers_probe=True)
+            while not isinstance(action := self.router.choose_next_action(self.now_s), Wait):
+                actions.append(action)
+                if isinstance(action, Probe) and action.replica in self.reachable:
+                    insort(self._answers, (self.now_s + self.latency_s, action.replica))
+            self.now_s = min(action.until_s, end_s, *(time_s for time_s, _ in self._answers))
+        return [(type(action), action.replica) for action in actions]
+
+
+def test_first_request_opens_streams_to_the_owner_and_its_successor():
+    scenario = Scenario()
+    scenario.send_request()
+    assert scenario.advance_time(0.5) == [(Probe, "a"), (Probe, "b")]
+
+
+def test_unreachable_owner_is_replaced_by_a_relay_and_used_again_once_it_answers():
+    scenario = Scenario().connect()
+    scenario.reachable = "bc"
+    scenario.send_request()
+    assert scenario.advance_time(1.7) == [(Probe, "a"), (Probe, "b"), (Close, "a")]
+    assert scenario.router.primary == "b"
+    assert (Probe, "c") in scenario.advance_time(2 * BACKUP_CHECK_INTERVAL_S)
+    scenario.reachable = "abc"
+    assert (Close, "c") in scenario.advance_time(2 * BACKUP_CHECK_INTERVAL_S)
+    assert scenario.router.primary == "a"
+
+
+@pytest.mark.parametrize("is_connected", [False, True])
+@pytest.mark.parametrize("replica", "bc")
+def test_one_reachable_replica_is_found(replica, is_connected):
+    scenario = Scenario().connect() if is_connected else Scenario()
+    scenario.reachable = replica
+    for _ in range(100):
+        exchange = scenario.send_request()
+        scenario.advance_time(2.0)
+        scenario.router.finish_exchange(exchange)
+    assert scenario.router.primary == replica
+
+
+def test_new_owner_is_used_at_once_and_an_older_notice_is_ignored():
+    scenario = Scenario().connect()
+    scenario.owner = "b"
+    scenario.send_notice("b")
+    scenario.router.record_notice("a", OwnerNotice("a", 1, 1), scenario.now_s)
+    assert scenario.router.primary == "b"
+
+
+def test_closed_stream_moves_requests_to_the_open_one_without_a_handshake():
+    scenario = Scenario().connect()
+    scenario.router.record_close("a", scenario.now_s)
+    assert scenario.router.primary == "b"
+    assert scenario.advance_time(BACKUP_CHECK_INTERVAL_S / 3) == []
+
+
+def test_busy_owner_keeps_its_requests():
+    scenario = Scenario().connect()
+    scenario.latency_s = 5.0
+    scenario.send_request()
+    assert {action for action, _ in scenario.advance_time(25.0)} == {Probe}
+    assert scenario.router.primary == "a"
+
+
+def test_upload_at_one_kilobit_per_second_is_neither_probed_nor_resent():
+    scenario = Scenario(latency_s=50.0).connect()
+    scenario.latency_s, scenario.reachable = 2.0, "bc"  # The upload blocks the primary's stream.
+    scenario.send_request(30_000)
+    assert [action for action in scenario.advance_time(30_000 / 125) if action[1] == "a"] == []
+    assert scenario.router.primary == "a"
+
+
+def test_link_that_becomes_slow_costs_one_resend():
+    scenario = Scenario().connect()
+    scenario.latency_s, scenario.reachable = 2.0, "bc"
+    scenario.send_request(30_000)
+    scenario.advance_time(10.0)
+    scenario.latency_s, scenario.reachable = 25.0, "c"
+    scenario.send_request(30_000)
+    scenario.advance_time(30_000 / 125)
+    assert scenario.router.primary == "b"
+
+
+def test_newer_status_on_the_backup_makes_the_long_poll_overdue():
+    scenario = Scenario().connect()
+    scenario.reachable = "bc"
+    scenario.send_request(hold_s=25.0, watched_revision=1)
+    assert scenario.advance_time(5.0) == []
+    scenario.send_notice("b", status_revision=2)
+    scenario.advance_time(1.7)
+    assert scenario.router.primary == "b"

@@ -1,0 +1,83 @@
+"""Forwarding on three real replicas."""
+
+import socket
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from joulefed.client.gateway import GatewayClient
+from joulefed.client.operator import OperatorClient
+from joulefed.client.stream import Stream
+from joulefed.client.transport import GatewayTransport
+from joulefed.protocol.codec import decode_reply
+from joulefed.protocol.identity import Identity, Role
+from joulefed.protocol.messages import Accepted, Connect, Connected, WatchRound
+from joulefed.protocol.outcomes import ErrorCode, RetryCause
+from joulefed.protocol.streams import PEER_PROTOCOL_NAME, ForwardedRequest
+from joulefed.tls import create_client_context
+from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
+from tests.support.messages import MODEL
+
+
+class PeerStream(Stream):
+    protocol_name = PEER_PROTOCOL_NAME
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with create_cluster(tmp_path_factory.mktemp("cluster"), failover_timeout_s=4.0) as local_cluster:
+        local_cluster.start()
+        yield local_cluster
+
+
+@pytest.fixture
+async def operator(cluster):
+    async with OperatorClient(cluster.client_config, timeout_s=60) as client:
+        await client.wait_until_ready(120)
+        yield client
+
+
+@pytest.fixture
+async def owner(cluster, operator):
+    return cluster.replica_configs[(await operator.get_status(False)).leader].address
+
+
+async def test_gateway_that_cannot_reach_the_owner_completes_a_round(cluster, operator, owner):
+    await (await connect_gateway(cluster)).close()
+    config = cluster.issue_gateway_config("farm", "g")
+    with socket.create_server((owner.host, 0)) as silent_socket:
+        silent = replace(owner, port=silent_socket.getsockname()[1] - (owner.get_worker_port(0) - owner.port))
+        replicas = tuple(silent if replica == owner else replica for replica in config.replicas)
+        async with GatewayClient(replace(config, replicas=replicas), "farm") as gateway:
+            _, reply = await publish_round(operator, gateway)
+    assert isinstance(reply, Accepted)
+
+
+async def test_standby_neither_claims_ownership_nor_redirects_an_owner_query(cluster, owner):
+    standby = next(replica for replica in cluster.client_config.replicas if replica != owner)
+    transport = GatewayTransport(cluster.issue_gateway_config("farm", "g").tls)
+    reply = await transport.exchange(standby.get_worker_url(0), WatchRound(0, timeout_s=0), 60.0)
+    await transport.close()
+    assert (reply.cause, reply.owner) == (RetryCause.OVERLOADED, None)
+
+
+async def test_owner_accepts_only_a_valid_gateway_identity_and_only_from_a_replica(cluster, operator, owner):
+    async def forward_connect(tls, role=Role.GATEWAY, serial="abc"):
+        stream = PeerStream(create_client_context(tls, [PEER_PROTOCOL_NAME]), owner.get_worker_url(0))
+        request = ForwardedRequest(Identity(role, "g2", "farm", serial), Connect(MODEL.layout))
+        try:
+            return decode_reply(await stream.exchange(msgspec.msgpack.encode(request), 60.0))
+        finally:
+            stream.close()
+
+    replica_tls = cluster.replica_configs["replica-2"].tls
+    await operator.revoke_certificates(["def"])
+    assert isinstance(await forward_connect(replica_tls), Connected)
+    replies = [
+        await forward_connect(replica_tls, serial="def"),
+        await forward_connect(replica_tls, role=Role.OPERATOR),
+        await forward_connect(cluster.issue_gateway_config("farm", "g").tls),
+        await forward_connect(cluster.client_config.tls),
+    ]
+    assert {reply.code for reply in replies} == {ErrorCode.FORBIDDEN}
