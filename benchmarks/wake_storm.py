@@ -4,19 +4,33 @@ The first round also registers every sensor. The top-level figures are those of 
 """
 
 import argparse
+import asyncio
 
 from msgspec.structs import replace
 
 from joulefed.deployment.specification import choose_batch_interval, choose_partition_count
+from joulefed.errors import InputError
 from joulefed.protocol.outcomes import PolicyName
 from load.command_line import parse_count, parse_duration, run_benchmark
 from load.farm_round import StormGateway
 from load.farms import connect_fleet, scale_reference_fleet
+from load.leader_faults import FAULT_KINDS, LeaderFault
 from load.storm import measure_round
-from load.testbed import READY_TIMEOUT_S, add_testbed_options, start_testbed
+from load.testbed import READY_TIMEOUT_S, REPLICA_COUNT, Testbed, add_testbed_options, start_testbed
+
+
+async def wait_for_recovery(testbed: Testbed, reconnection_s: float) -> None:
+    """Wait until the replica has its partitions back, and then for the gateways to reconnect."""
+    while True:
+        owners = (await testbed.operator.get_status(include_replicas=False)).owners
+        if len(set(owners)) == min(len(owners), REPLICA_COUNT):
+            return await asyncio.sleep(reconnection_s)
+        await asyncio.sleep(0.5)
 
 
 async def measure_wake_storm(options: argparse.Namespace) -> dict:
+    if options.fault and options.fault.kind == "cut" and not options.link_mbps:
+        raise InputError("--cut-after requires --link-mbps")
     scenario = scale_reference_fleet(options.sensors, options.seed, wake_window_s=options.wake_window)
     batch_interval_s = options.batch_interval or choose_batch_interval(options.sensors)
     settings = replace(scenario.build_round_settings(options.policy), batch_interval_s=batch_interval_s)
@@ -24,18 +38,22 @@ async def measure_wake_storm(options: argparse.Namespace) -> dict:
         options, settings, scenario.model, choose_partition_count(options.sensors)
     ) as testbed:
         await connect_fleet(testbed, scenario, StormGateway)
-        rounds = [await measure_round(testbed, StormGateway) for _ in range(options.rounds - 1)]
-        last_round = await measure_round(testbed, StormGateway, options.kill_after)
-        testbed.cluster.start()
-        await testbed.operator.wait_until_ready(READY_TIMEOUT_S)
+        rounds = []
+        for number in range(1, options.rounds + 1):
+            fault = options.fault if number > options.rounds - options.faulty_rounds else None
+            rounds.append(await measure_round(testbed, StormGateway, fault, options.settle))
+            testbed.cluster.start()
+            await testbed.operator.wait_until_ready(READY_TIMEOUT_S)
+            if fault and number < options.rounds:
+                await wait_for_recovery(testbed, options.recovery)
         return {
             "sensor_count": scenario.sensor_count,
             "gateway_count": scenario.farm_count,
             "partition_count": testbed.cluster.client_config.partition_count,
             "policy": settings.policy,
             "batch_interval_s": settings.batch_interval_s,
-            "earlier_rounds": rounds,
-            **last_round,
+            "earlier_rounds": rounds[:-1],
+            **rounds[-1],
             "audit": await testbed.run_audit(),
         }
 
@@ -48,8 +66,19 @@ if __name__ == "__main__":
     parser.add_argument("--policy", type=PolicyName, choices=[PolicyName.INCREMENTAL, PolicyName.BATCH])
     parser.add_argument("--wake-window", type=parse_duration, default=30.0, help="seconds; less is more load")
     parser.add_argument("--batch-interval", type=parse_duration, help="seconds; default: as in cluster init")
+    faults = parser.add_mutually_exclusive_group()
+    for kind, description in FAULT_KINDS.items():
+        faults.add_argument(
+            f"--{kind}-after",
+            dest="fault",
+            metavar="SECONDS",
+            type=lambda text, kind=kind: LeaderFault(kind, parse_duration(text)),
+            help=f"{description} this far into the last round",
+        )
+    parser.add_argument("--faulty-rounds", type=parse_count, default=1, help="repeat the fault in this many")
+    parser.add_argument("--recovery", type=parse_duration, default=90.0, help="seconds between faulty rounds")
     parser.add_argument(
-        "--kill-after", type=parse_duration, help="kill the leader this far into the last round"
+        "--settle", type=float, default=25.0, help="seconds of deferred work to count per round"
     )
     add_testbed_options(parser)
     run_benchmark(parser, measure_wake_storm)

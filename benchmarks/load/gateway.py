@@ -2,14 +2,14 @@
 
 import asyncio
 
-from joulefed.client.gateway import GatewayClient
+from joulefed.client.gateway import GatewayClient, rank_worker_urls
 from joulefed.client.versions import CachedModel, VersionFetcher
 from joulefed.clock import Clock
 from joulefed.config import ClientConfig
 from joulefed.errors import JoulefedError
 from joulefed.learning.aggregation import Accumulator
 from joulefed.protocol import messages
-from joulefed.protocol.codec import compute_batch_digest, compute_partition, rank_replicas
+from joulefed.protocol.codec import compute_batch_digest
 from joulefed.protocol.messages import GatewayProfile, RoundStatus
 from joulefed.protocol.outcomes import RefusalReason
 from joulefed.protocol.settings import ModelLayout
@@ -22,9 +22,7 @@ _connection_slots = asyncio.Semaphore(128)
 
 
 def get_preferred_owner_url(config: ClientConfig, farm_id: str) -> str:
-    partition = compute_partition(farm_id, config.partition_count)
-    urls = {replica.name: replica.get_worker_url(partition) for replica in config.replicas}
-    return urls[rank_replicas(list(urls), partition)[0]]
+    return next(iter(rank_worker_urls(config, farm_id).values()))
 
 
 class GeneratedGateway(ScriptedGateway):

@@ -40,7 +40,7 @@ def create_links(replica_names: Sequence[str], rate_mbps: int | None) -> Iterato
     links = {}
     with ExitStack() as stack:
         for number, name in enumerate(replica_names, 1):
-            namespace, host = f"joulefed-{os.getpid()}-{name}", f"{NETWORK}.{number}"
+            namespace, host = _get_namespace(name), f"{NETWORK}.{number}"
             _run_commands(f"ip netns add {namespace}")
             stack.callback(_run_commands, f"ip netns delete {namespace}")
             _run_commands(
@@ -54,6 +54,24 @@ def create_links(replica_names: Sequence[str], rate_mbps: int | None) -> Iterato
             )
             links[name] = Link(host, ["ip", "netns", "exec", namespace])
         yield links
+
+
+@contextmanager
+def drop_generator_packets(name: str, host: str) -> Iterator[None]:
+    """Silently drop the packets between the generator and the replica behind the link `name`."""
+    route = f"blackhole {NETWORK}.254"
+    _run_commands(
+        f"ip neighbor replace {host} lladdr 02:00:00:00:00:01 dev switch",
+        f"ip -netns {_get_namespace(name)} route add {route}",
+    )
+    yield
+    _run_commands(
+        f"ip -netns {_get_namespace(name)} route delete {route}", f"ip neighbor delete {host} dev switch"
+    )
+
+
+def _get_namespace(replica_name: str) -> str:
+    return f"joulefed-{os.getpid()}-{replica_name}"
 
 
 def _run_commands(*commands: str) -> None:

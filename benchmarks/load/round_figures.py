@@ -20,9 +20,10 @@ def compute_round_figures(summary: RoundSummary, records: Sequence[RoundRecord],
     publish_delay_s = opening_lag_s + summary.publish_delay_s
     quorum_to_publish_s = publish_delay_s - min(quorum_s, opening_lag_s + summary.close_delay_s)
     round_delay_s = float(np.quantile([record.version_fetched_at_s for record in records], 0.99)) - opening_s
+    sending_s = round_delay_s - publish_delay_s
     return {
         "round_id": summary.round_id,
-        "coordinator_delay_fraction": (check_in["p99_s"] + update["p99_s"] + quorum_to_publish_s)
+        "coordinator_delay_fraction": (check_in["p99_s"] + update["p99_s"] + quorum_to_publish_s + sending_s)
         / round_delay_s,
         "round_delay_s": round_delay_s,
         "last_fetch_delay_s": max(record.version_fetched_at_s for record in records) - opening_s,
@@ -30,6 +31,9 @@ def compute_round_figures(summary: RoundSummary, records: Sequence[RoundRecord],
         "quorum_to_publish_s": quorum_to_publish_s,
         **{f"check_in_{key}": value for key, value in check_in.items()},
         **{f"update_{key}": value for key, value in update.items()},
+        "version_sending_s": sending_s,
+        "wait_p99_s": max(check_in["p99_s"], update["p99_s"]),
+        "wait_max_s": max(check_in["max_s"], update["max_s"]),
         "quorum": summary.quorum,
         "assigned_count": summary.assigned_count,
         "late_update_count": sum(record.late_update_count for record in records),

@@ -2,45 +2,62 @@
 
 import asyncio
 import time
+from contextlib import AsyncExitStack
 
 from load.command_line import report_progress
 from load.farm_round import StormGateway
+from load.leader_faults import LeaderFault, apply_fault, count_log_events
 from load.resources import measure_cpu_time
 from load.round_figures import compute_round_figures
 from load.testbed import Testbed
 
 
-async def kill_leader(testbed: Testbed, kill_at_s: float) -> str:
-    leader = (await testbed.operator.get_status(include_replicas=False)).leader
-    await asyncio.sleep(kill_at_s - time.monotonic())
-    report_progress(f"killing {leader}")
-    await asyncio.to_thread(testbed.cluster.kill_replica, leader)
-    return leader
-
-
 async def measure_round(
-    testbed: Testbed, gateway_type: type[StormGateway], kill_after_s: float | None = None
+    testbed: Testbed,
+    gateway_type: type[StormGateway],
+    fault: LeaderFault | None = None,
+    settle_s: float = 0.0,
 ) -> dict:
+    """Resource usage includes the `settle_s` after the round, in which deferred work is done."""
     generators = testbed.generators
     await generators.call_actors(gateway_type.prepare_round)
     start_cpu_s = measure_cpu_time(generators.processes)
-    start_takeover_count = testbed.count_takeovers()
-    with testbed.monitor_replicas() as usages:
-        round_id, opening_s = await testbed.schedule_round()
-        round_task = asyncio.create_task(generators.call_actors(gateway_type.run_round, round_id, opening_s))
-        killed_replica = await kill_leader(testbed, opening_s + kill_after_s) if kill_after_s else None
-        records = await round_task
+    owners = (await testbed.operator.get_status(include_replicas=False)).owners
+    faulty_replica = owners[0] if fault else None
+    failed_replica = None if fault and fault.kind == "cut" else faulty_replica
+    events = ("ownership_acquired", "commits_interrupted")
+    start_counts = {event: count_log_events(testbed.cluster, event) for event in events}
+    async with AsyncExitStack() as faults:
+        with testbed.monitor_replicas() as usages:
+            round_id, opening_s = await testbed.schedule_round()
+            round_task = asyncio.create_task(
+                generators.call_actors(gateway_type.run_round, round_id, opening_s)
+            )
+            if fault:
+                await asyncio.sleep(opening_s + fault.after_s - time.monotonic())
+                await faults.enter_async_context(apply_fault(testbed.cluster, faulty_replica, fault.kind))
+            records = await round_task
+            await asyncio.sleep(settle_s)
+        takeovers, interruptions = (
+            count_log_events(testbed.cluster, event) - start_counts[event] for event in events
+        )
     update_count = sum(len(record.update_times_s) // 2 for record in records)
     summary = await testbed.verify_round(round_id, update_count)
     figures = compute_round_figures(summary, records, opening_s)
     report_progress(
         f"round {round_id}: {figures['round_delay_s']:.1f} s, "
-        f"of which the coordinator {figures['coordinator_delay_fraction']:.1%}"
+        f"of which the coordinator {figures['coordinator_delay_fraction']:.1%}; "
+        f"wait p99 {figures['wait_p99_s']:.1f} s, slowest {figures['wait_max_s']:.1f} s"
     )
     return {
         **figures,
-        "killed_replica": killed_replica,
-        "takeover_count": testbed.count_takeovers() - start_takeover_count,
+        "killed_replica": faulty_replica if fault and fault.kind == "kill" else None,
+        "faulty_replica": faulty_replica,
+        "takeover_count": takeovers.total(),
+        "healthy_takeover_count": sum(
+            count for index, count in takeovers.items() if owners[index] != failed_replica
+        ),
+        "interrupted_commit_count": interruptions.total(),
         "cpu_per_update_s": sum(usage["cpu_s"] for usage in usages.values()) / update_count,
         "generator_cpu_s": measure_cpu_time(generators.processes) - start_cpu_s,
         "replicas": usages,

@@ -82,11 +82,6 @@ class Testbed:
             yield usages
         usages.update({name: monitor.summarize_usage() for name, monitor in monitors.items()})
 
-    def count_takeovers(self) -> int:
-        """Return how often a worker has claimed a partition, which it also does after a failed commit."""
-        paths = map(self.cluster.get_log_path, self.cluster.replica_configs)
-        return sum(path.read_bytes().count(b"ownership_acquired") for path in paths)
-
     async def wait_for_all_copies(self, round_id: int) -> float:
         """Return the monotonic time at which every replica holds every staged batch of the round."""
         async with asyncio.timeout(READY_TIMEOUT_S):
