@@ -4,14 +4,16 @@ import asyncio
 import time
 from collections.abc import Callable
 
+from joulefed.client.gateway import RequestRejectedError
 from joulefed.protocol.messages import (
     Connect,
     Declare,
     GatewayProfile,
+    Rejected,
     RoundStatus,
     WatchRound,
 )
-from joulefed.protocol.outcomes import LabelPolicy
+from joulefed.protocol.outcomes import ErrorCode, LabelPolicy
 from joulefed.protocol.settings import ModelLayout
 
 
@@ -26,10 +28,18 @@ class ScriptedGateway:
         self._status_changed = asyncio.Event()
 
     async def declare_profile(self, profile: GatewayProfile) -> Declare:
-        connected = await self.client.send_request(Connect(self.layout, self.protocol_version))
-        declaration = Declare(connected.connection_number, 1, profile, LabelPolicy.RANDOMIZED)
-        await self.client.send_request(declaration)
-        return declaration
+        """Like the daemon, connect again if a delayed copy of `Connect` has outdated the number."""
+        while True:
+            connected = await self.client.send_request(Connect(self.layout, self.protocol_version))
+            declaration = Declare(connected.connection_number, 1, profile, LabelPolicy.RANDOMIZED)
+            try:
+                reply = await self.client.send_request(declaration)
+            except RequestRejectedError as error:
+                if error.code is not ErrorCode.STALE_CONNECTION:
+                    raise
+            else:
+                if not isinstance(reply, Rejected) or reply.code is not ErrorCode.STALE_CONNECTION:
+                    return declaration
 
     async def watch_rounds(self, timeout_s: float = 25.0) -> None:
         while True:
