@@ -42,9 +42,9 @@ def describe_sensor(
         cause = CAUSES[DecisionReason(reason)]
         # The costs are the current ones, which a better link may have lowered since the decision.
         if reason == DecisionReason.LOW_ENERGY and budget_j - reserve_j < cheapest_j:
-            spendable = f"{budget_j - reserve_j:.3g} J" if budget_j > reserve_j else "nothing"
+            spendable = _format_energy(budget_j - reserve_j) if budget_j > reserve_j else "nothing"
             cause = f"{spendable} is left after the {reserve_j:g} J reserve; "
-            cause += f"the cheapest job needs {cheapest_j:.3g} J"
+            cause += f"the cheapest job needs {_format_energy(cheapest_j)}"
         prefix = f"Round {round_id}" if round_id else "Before the first round"
         return f"{prefix}: {ACTIONS[Mode(mode)]}, because {cause}."
 
@@ -70,6 +70,10 @@ def describe_sensor(
             f"declared ones ({cheapest_j:.3g} J instead of {cheapest_j / sensor.cost_scale:.3g} J)."
         )
     return summary, tuple(notes)
+
+
+def _format_energy(energy_j: float) -> str:
+    return f"{energy_j:.3g} J" if energy_j >= 0.001 else f"{1000 * energy_j:.3g} mJ"
 
 
 def find_round_warning(view: View, now_s: float) -> str | None:
