@@ -1,11 +1,14 @@
 import pytest
 from msgspec.structs import replace
 
+from joulefed.audit import auditor
 from joulefed.audit.auditor import audit_log
+from joulefed.client.operator import OperatorClient
 from joulefed.coordinator.log.formats import AcceptedBatch, PlanEntry
 from joulefed.coordinator.state.segments import build_segment
 from joulefed.planner.types import Plan
 from joulefed.protocol.outcomes import Mode, RoundPhase
+from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
 from tests.support.memory_log import GATEWAY, start_round
 from tests.support.messages import build_check_ins, build_constant_batch
 
@@ -69,3 +72,32 @@ async def test_update_after_the_frozen_segment_is_a_violation():
     log.partition.position = replace(log.partition.position, update_segment=frozen)
     await log.end_round()
     assert "frozen segments" in await find_violations(log)
+
+
+@pytest.mark.parametrize("rounds_per_task", [1, 2, 8])
+async def test_report_does_not_depend_on_the_division_into_tasks(monkeypatch, rounds_per_task):
+    monkeypatch.setattr(auditor, "ROUNDS_PER_TASK", rounds_per_task)
+    log = start_round()
+    for round_id in range(1, 6):
+        if round_id != 3:
+            log.send_request(build_constant_batch(round_id, log.entry.version, "abc"))
+        await log.end_round(**({"update_count": 4} if round_id == 2 else {}))
+        log.open_round()
+        log.assign_jobs("abc")
+    report = await audit_log(log.read_blob, log.view)
+    assert (report.round_count, report.update_count) == (5, 12)
+    assert report.violations == ["round 2: saved: the record counts 4 updates, the log 3"]
+
+
+async def test_parallel_processes_give_the_same_report(tmp_path, monkeypatch):
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        cluster.start()
+        async with (
+            OperatorClient(cluster.client_config) as operator,
+            await connect_gateway(cluster) as gateway,
+        ):
+            for _ in range(2):
+                await publish_round(operator, gateway)
+        monkeypatch.setattr(auditor, "ROUNDS_PER_TASK", 1)
+        monkeypatch.setattr(auditor, "MIN_PARALLEL_CHECK_IN_COUNT", 0)
+        assert await auditor.audit_cluster(cluster.client_config) == auditor.AuditReport(2, 0, [], 4)

@@ -2,8 +2,10 @@
 
 import asyncio
 import multiprocessing
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ProcessPoolExecutor
 from itertools import pairwise
+from typing import Any
 
 import msgspec
 from msgspec.structs import astuple
@@ -19,11 +21,16 @@ from joulefed.coordinator.log.versions import VersionReader
 from joulefed.errors import InputError, JoulefedError
 from joulefed.protocol import endpoints
 from joulefed.protocol.operator import BlobQuery, Parameters
+from joulefed.runtime.limits import count_cores
 from joulefed.storage.blobs import compute_digest
 from joulefed.storage.refs import LOG_KINDS, BlobKind, BlobRef
 
 TIMEOUT_S = 30.0
-MIN_PARALLEL_SENSOR_COUNT = 100_000
+MIN_PARALLEL_CHECK_IN_COUNT = 200_000  # A shorter log takes less time than starting processes.
+ROUNDS_PER_TASK = 8
+
+# Runs `check(read_blob, *arguments)`, in this process or in another.
+CheckRunner = Callable[..., Awaitable[Any]]
 
 
 class AuditReport(msgspec.Struct, frozen=True):
@@ -80,10 +87,61 @@ async def audit_cluster(config: ClientConfig, round_limit: int | None = None) ->
 async def audit_log(
     read_blob: BlobReader, view: View, round_limit: int | None = None, config: ClientConfig | None = None
 ) -> AuditReport:
-    """With `config`, a large fleet's partitions are checked in parallel processes that connect with it."""
+    """With `config`, a long log is checked in parallel processes that connect with it."""
     records = await _read_records(read_blob, view, round_limit)
+    starts = range(0, max(len(records) - 1, 1), ROUNDS_PER_TASK)
+    if (
+        config is None
+        or sum(item.summary.check_in_count for item in records[1:]) < MIN_PARALLEL_CHECK_IN_COUNT
+    ):
+        reports = [
+            await _audit_rounds(lambda check, *arguments: check(read_blob, *arguments), view, records, start)
+            for start in starts
+        ]
+    else:
+        executor = ProcessPoolExecutor(count_cores(), multiprocessing.get_context("spawn"))
+
+        def run_check(*arguments: Any) -> Awaitable[object]:
+            return asyncio.wrap_future(executor.submit(_run_remote_check, config, *arguments))
+
+        try:
+            reports = await asyncio.gather(
+                *(_audit_rounds(run_check, view, records, start) for start in starts)
+            )
+        finally:
+            executor.shutdown(cancel_futures=True)
+    # Two neighbouring tasks both check the segments between a checkpoint and the next opening.
+    violations = list(dict.fromkeys(violation for report in reports for violation in report.violations))
+    round_count = sum(report.round_count for report in reports)
+    return AuditReport(
+        round_count, len(violations), violations, sum(report.update_count for report in reports)
+    )
+
+
+async def _audit_rounds(
+    run_check: CheckRunner, view: View, records: list[RoundRecord], start: int
+) -> AuditReport:
+    """Audit up to ROUNDS_PER_TASK rounds after `records[start]`. The last call includes the open round."""
+    selected = records[start : start + ROUNDS_PER_TASK + 1]
+    last_round_id = view.round.round_id if selected[-1] is records[-1] else selected[-1].summary.round_id
+    round_ids = range(selected[0].summary.round_id + 1, last_round_id + 1)
+    findings = await asyncio.gather(
+        *(run_check(_check_partition, view, records, index, round_ids) for index in range(len(view.heads)))
+    )
+    report: AuditReport = await run_check(_check_records, view, selected, findings)
+    return report
+
+
+async def _check_partition(
+    read_blob: BlobReader, view: View, records: list[RoundRecord], index: int, round_ids: range
+) -> PartitionFindings:
     records_by_id = {record.summary.round_id: record for record in records}
-    findings = await _check_partitions(read_blob, view, records_by_id, config)
+    return await LogChecker(read_blob, view, records_by_id).check_partition(index, round_ids)
+
+
+async def _check_records(
+    read_blob: BlobReader, view: View, records: list[RoundRecord], findings: list[PartitionFindings]
+) -> AuditReport:
     first_round_id = max(item.first_round_id for item in findings)
     violations = [violation for item in findings for violation in item.violations]
     round_count = update_count = 0
@@ -100,25 +158,14 @@ async def audit_log(
     return AuditReport(round_count, len(violations), violations, update_count)
 
 
-async def _check_partitions(
-    read_blob: BlobReader, view: View, records: dict[int, RoundRecord], config: ClientConfig | None
-) -> list[PartitionFindings]:
-    indexes = range(len(view.heads))
-    if config is None or sum(head.sensor_count for head in view.heads) < MIN_PARALLEL_SENSOR_COUNT:
-        return [await LogChecker(read_blob, view, records).check_partition(index) for index in indexes]
-    with ProcessPoolExecutor(mp_context=multiprocessing.get_context("spawn")) as executor:
-        checks = [executor.submit(_check_remote_partition, config, view, records, index) for index in indexes]
-        return await asyncio.gather(*map(asyncio.wrap_future, checks))
-
-
-def _check_remote_partition(
-    config: ClientConfig, view: View, records: dict[int, RoundRecord], index: int
-) -> PartitionFindings:
-    async def check_partition() -> PartitionFindings:
+def _run_remote_check(
+    config: ClientConfig, check: Callable[..., Awaitable[object]], *arguments: object
+) -> object:
+    async def run_check() -> object:
         async with OperatorClient(config, timeout_s=TIMEOUT_S) as client:
-            return await LogChecker(RemoteLog(client).read_blob, view, records).check_partition(index)
+            return await check(RemoteLog(client).read_blob, *arguments)
 
-    return asyncio.run(check_partition())
+    return asyncio.run(run_check())
 
 
 async def _read_records(read_blob: BlobReader, view: View, round_limit: int | None) -> list[RoundRecord]:

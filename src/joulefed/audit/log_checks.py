@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from itertools import takewhile
 from typing import NamedTuple
 
 import numpy as np
@@ -32,7 +33,7 @@ class PartitionFindings(NamedTuple):
 
 
 class LogChecker:
-    """Checks one partition."""
+    """Checks one partition. `records` is keyed by round id, oldest first."""
 
     def __init__(self, read_blob: BlobReader, view: View, records: Mapping[int, RoundRecord]) -> None:
         self._read_blob = read_blob
@@ -41,9 +42,9 @@ class LogChecker:
         self._updates: defaultdict[int, LoggedUpdates] = defaultdict(LoggedUpdates)
         self._violations: list[str] = []
 
-    async def check_partition(self, index: int) -> PartitionFindings:
-        """Replay the partition from the round after the oldest record on."""
-        first_round_id = min(self._records) + 1
+    async def check_partition(self, index: int, round_ids: range) -> PartitionFindings:
+        """Replay the partition's rounds in `round_ids`, from the last checkpoint before them."""
+        first_round_id = round_ids.start
         position, layout = self._view.heads[index].position, self._view.control.model.layout
         is_base_found = False
 
@@ -55,9 +56,17 @@ class LogChecker:
             is_base_found = ref.kind is BlobKind.CHECKPOINT and ref.round_id < first_round_id
             return True
 
-        refs = await list_log(self._read_blob, position.newest, is_included, stop_at_checkpoint=False)
+        # The log links backwards, so the listing starts at the first later segment that a record names.
+        later_segments = (
+            ref
+            for record in self._records.values()
+            for ref in record.update_segments
+            if ref.partition == index and ref.round_id >= round_ids.stop
+        )
+        newest = next(later_segments, position.newest)
+        refs = await list_log(self._read_blob, newest, is_included, stop_at_checkpoint=False)
         partition = Partition(index, layout) if position.retained_round_id == 0 else None
-        for ref in refs:
+        for ref in takewhile(lambda ref: ref.round_id < round_ids.stop, refs):
             if ref.kind is BlobKind.CHECKPOINT:
                 if partition is None:
                     first_round_id = max(first_round_id, ref.round_id + 1)
