@@ -1,6 +1,8 @@
 """Whole rounds in real time, with an open-loop generator that acts as every gateway of an uneven fleet.
 
 The first round also registers every sensor. The top-level figures are those of the last round.
+Each fault option applies to one of the last rounds, in order. The wake storm lasts 30 s, and the uploads
+peak near 40 s.
 """
 
 import argparse
@@ -29,7 +31,7 @@ async def wait_for_recovery(testbed: Testbed, reconnection_s: float) -> None:
 
 
 async def measure_wake_storm(options: argparse.Namespace) -> dict:
-    if options.fault and options.fault.kind == "cut" and not options.link_mbps:
+    if any(fault.kind == "cut" for fault in options.faults) and not options.link_mbps:
         raise InputError("--cut-after requires --link-mbps")
     scenario = scale_reference_fleet(options.sensors, options.seed, wake_window_s=options.wake_window)
     batch_interval_s = options.batch_interval or choose_batch_interval(options.sensors)
@@ -39,12 +41,12 @@ async def measure_wake_storm(options: argparse.Namespace) -> dict:
     ) as testbed:
         await connect_fleet(testbed, scenario, StormGateway)
         rounds = []
-        for number in range(1, options.rounds + 1):
-            fault = options.fault if number > options.rounds - options.faulty_rounds else None
+        faults = [None] * (options.rounds - len(options.faults)) + options.faults
+        for number, fault in enumerate(faults, 1):
             rounds.append(await measure_round(testbed, StormGateway, fault, options.settle))
             testbed.cluster.start()
             await testbed.operator.wait_until_ready(READY_TIMEOUT_S)
-            if fault and number < options.rounds:
+            if fault and number < len(faults):
                 await wait_for_recovery(testbed, options.recovery)
         return {
             "sensor_count": scenario.sensor_count,
@@ -66,17 +68,17 @@ if __name__ == "__main__":
     parser.add_argument("--policy", type=PolicyName, choices=[PolicyName.INCREMENTAL, PolicyName.BATCH])
     parser.add_argument("--wake-window", type=parse_duration, default=30.0, help="seconds; less is more load")
     parser.add_argument("--batch-interval", type=parse_duration, help="seconds; default: as in cluster init")
-    faults = parser.add_mutually_exclusive_group()
     for kind, description in FAULT_KINDS.items():
-        faults.add_argument(
+        parser.add_argument(
             f"--{kind}-after",
-            dest="fault",
+            dest="faults",
+            action="append",
+            default=[],
             metavar="SECONDS",
             type=lambda text, kind=kind: LeaderFault(kind, parse_duration(text)),
-            help=f"{description} this far into the last round",
+            help=f"{description} this far into a round",
         )
-    parser.add_argument("--faulty-rounds", type=parse_count, default=1, help="repeat the fault in this many")
-    parser.add_argument("--recovery", type=parse_duration, default=90.0, help="seconds between faulty rounds")
+    parser.add_argument("--recovery", type=parse_duration, default=10.0, help="seconds between faulty rounds")
     parser.add_argument(
         "--settle", type=float, default=25.0, help="seconds of deferred work to count per round"
     )

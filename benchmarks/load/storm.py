@@ -11,6 +11,11 @@ from load.resources import measure_cpu_time
 from load.round_figures import compute_round_figures
 from load.testbed import Testbed
 
+PROGRESS_KEYS = (
+    *("round_delay_s", "version_sending_s", "wait_p99_s", "wait_max_s", "healthy_takeover_count"),
+    *("cpu_per_update_s", "peak_rss_bytes", "generator_cpu_s"),
+)
+
 
 async def measure_round(
     testbed: Testbed,
@@ -44,13 +49,8 @@ async def measure_round(
     update_count = sum(len(record.update_times_s) // 2 for record in records)
     summary = await testbed.verify_round(round_id, update_count)
     figures = compute_round_figures(summary, records, opening_s)
-    report_progress(
-        f"round {round_id}: {figures['round_delay_s']:.1f} s, "
-        f"of which the coordinator {figures['coordinator_delay_fraction']:.1%}; "
-        f"wait p99 {figures['wait_p99_s']:.1f} s, slowest {figures['wait_max_s']:.1f} s"
-    )
-    return {
-        **figures,
+    figures |= {
+        "peak_rss_bytes": max(usage["peak_rss_bytes"] for usage in usages.values()),
         "killed_replica": faulty_replica if fault and fault.kind == "kill" else None,
         "faulty_replica": faulty_replica,
         "takeover_count": takeovers.total(),
@@ -62,3 +62,5 @@ async def measure_round(
         "generator_cpu_s": measure_cpu_time(generators.processes) - start_cpu_s,
         "replicas": usages,
     }
+    report_progress(f"round {round_id}: " + " ".join(f"{key}={figures[key]:.3g}" for key in PROGRESS_KEYS))
+    return figures

@@ -20,6 +20,7 @@ from joulefed.simulation.dataset import Dataset
 
 DATA_SET_COUNT = 256  # Per generator process: the readings and labels that its sensors share.
 READINGS_BYTES = 2**14
+TRAINING_PROBABILITY = 0.05  # To keep the generator fast, other jobs rescale their data's last result.
 
 
 class UpdateSource(ABC):
@@ -60,7 +61,12 @@ class TrainedUpdates(UpdateSource):
         self._training = _get_training(layout, slices.shape[1])
 
     def create_update(self, blocks: np.ndarray) -> Update:
-        return self._training.train_slice(blocks, int(self._random.integers(DATA_SET_COUNT)))
+        choice, draw = self._random.random(2).tolist()
+        index = int(choice * DATA_SET_COUNT)
+        if draw < TRAINING_PROBABILITY:
+            self._training.updates[index] = self._training.train_slice(blocks, index)
+        update = self._training.updates[index]
+        return Update(blocks, update.delta * (1 - draw / 4), update.weight)
 
 
 class _Training:
@@ -77,8 +83,7 @@ class _Training:
             for index in range(DATA_SET_COUNT)
         ]
         self._values = np.zeros((slice_block_count, layout.block_size), np.float32)
-        for index in range(DATA_SET_COUNT):
-            self.train_slice(blocks, index)
+        self.updates = [self.train_slice(blocks, index) for index in range(DATA_SET_COUNT)]
 
     def train_slice(self, blocks: np.ndarray, index: int) -> Update:
         trained = self._trainer.train_slice(ModelSlice(blocks, self._values), *self._examples[index])
