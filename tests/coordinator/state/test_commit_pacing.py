@@ -22,3 +22,10 @@ def test_each_idle_period_allows_one_burst():
 
 def test_many_partitions_lengthen_the_interval():
     assert np.diff(list_commit_times(CommitPacer(0.1, 20), 0.0, 30))[-1] == pytest.approx(0.5)
+
+
+def test_pacers_with_one_origin_are_due_together():
+    first_s, second_s = (
+        list_commit_times(CommitPacer(1.0, 1, 0.25), start_s, 30)[-1] for start_s in (3.3, 4.1)
+    )
+    assert first_s == pytest.approx(second_s)

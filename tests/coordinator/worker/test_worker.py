@@ -1,14 +1,23 @@
 import asyncio
+import time
+
+import pytest
 
 from joulefed.coordinator.log.records import get_head_key
+from joulefed.coordinator.state.takeover import get_busy_key
+from joulefed.coordinator.worker import busy_heartbeats
 from joulefed.coordinator.worker.bootstrap import load_first_snapshot
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.coordinator.worker.views import ViewTracker
+from joulefed.errors import UnavailableError
+from joulefed.protocol.messages import Connect
 from joulefed.runtime.http import create_session
 from joulefed.storage.factory import open_metadata_store
 from joulefed.storage.replication import ReplicatedBlobStore
 from joulefed.tls import create_client_context
 from tests.support.live_cluster import create_cluster
+from tests.support.memory_log import GATEWAY
+from tests.support.messages import MODEL
 
 
 async def wait_for_new_owner(worker):
@@ -17,8 +26,9 @@ async def wait_for_new_owner(worker):
         await worker.tracker.view_changed.wait()
 
 
-async def test_lost_ownership_leaves_no_cancellation_request(tmp_path):
-    """With a pending request, Python 3.11.2 and aiohttp raise CancelledError, which ends the worker."""
+@pytest.fixture
+async def running(tmp_path):
+    """A worker that owns its partition, its task, and its metadata store."""
     with await asyncio.to_thread(create_cluster, tmp_path, replica_count=1) as cluster:
         (config,) = cluster.replica_configs.values()
         async with create_session(create_client_context(config.tls)) as session:
@@ -28,10 +38,45 @@ async def test_lost_ownership_leaves_no_cancellation_request(tmp_path):
             task = asyncio.create_task(worker.run_partition())
             try:
                 await wait_for_new_owner(worker)
-                await tracker.swap_values({}, {get_head_key(0): tracker.view.heads[0]})
-                await wait_for_new_owner(worker)
-                assert task.cancelling() == 0
+                yield worker, task, store
             finally:
                 task.cancel()
                 await asyncio.wait([task])
                 await store.close()
+
+
+async def test_lost_ownership_leaves_no_cancellation_request(running):
+    """With a pending request, Python 3.11.2 and aiohttp raise CancelledError, which ends the worker."""
+    worker, task, _ = running
+    await worker.tracker.swap_values({}, {get_head_key(0): worker.tracker.view.heads[0]})
+    await wait_for_new_owner(worker)
+    assert task.cancelling() == 0
+
+
+@pytest.mark.parametrize("has_landed", [False, True])
+async def test_owner_keeps_its_queue_through_a_swap_of_unknown_outcome(running, has_landed):
+    worker, _, store = running
+    owner, compare_and_swap, reply = worker.owner, store.compare_and_swap, asyncio.Future()
+
+    async def fail_next_commit(expected, values):
+        if "round" not in expected:
+            return await compare_and_swap(expected, values)
+        store.compare_and_swap = compare_and_swap
+        if has_landed:
+            await compare_and_swap(expected, values)
+        raise UnavailableError("no response")
+
+    store.compare_and_swap = fail_next_commit
+    owner.submit_request(GATEWAY, Connect(MODEL.layout), reply.set_result)
+    assert (await reply).connection_number == (2 if has_landed else 1)
+    assert worker.owner is owner
+
+
+async def test_overdue_heartbeat_is_reported_in_the_busy_key(running):
+    worker, _, store = running
+    store.compare_and_swap = lambda *_: asyncio.Future()
+    task = asyncio.create_task(busy_heartbeats._send_heartbeats(worker.config, [worker]))
+    while get_busy_key(0) not in await store.read_snapshot():
+        await asyncio.sleep(0.05)
+    task.cancel()
+    assert worker.owner.log.heartbeat_due_s < time.monotonic()
