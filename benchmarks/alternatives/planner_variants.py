@@ -7,6 +7,7 @@ from unittest.mock import patch
 
 import numpy as np
 
+from joulefed.planner.forecast.candidates import Candidate, Candidates
 from joulefed.planner.greedy import FinishTimes
 from tests.support.partitioned_planner import PartitionedPlanner
 
@@ -15,6 +16,19 @@ def rank_without_competition(ranking, pool):
     """Admit first come, first served: a job only has to fit the live queues by the target time."""
     local_s = pool.local_airtime_s + pool.train_s
     return FinishTimes(pool.ready_at_s + local_s, pool.ready_at_s + pool.offload_airtime_s)
+
+
+def price_by_charge(candidates, sensors, values, ready_at_s, price_sensors=Candidates.price_sensors):
+    """While a fleet that was short of energy recharges, a joule from a full store costs least."""
+    priced, state = price_sensors(candidates, sensors, values, ready_at_s), candidates._state
+    if not state.is_energy_scarce or state.ledger.energy.income_w.sum() <= 0:
+        return priced
+    scales = (
+        np.maximum(1 - Candidate._make(values).budget_j / state.fleet.sensors.storage_j[sensors], 0.05) ** 2
+    )
+    return priced._replace(
+        local_prices=priced.local_prices * scales, offload_prices=priced.offload_prices * scales
+    )
 
 
 def choose_nearest_slots(table, sensors, gateways, airtime_s):
@@ -32,6 +46,7 @@ VARIANTS = {
     ),
     "replan_every_batch": replace_attribute("forecast.round_forecast.Forecast.is_current", lambda *_: False),
     "no_forecast": replace_attribute("policies.incremental.Candidates", lambda _: None),
+    "price_by_charge": replace_attribute("forecast.candidates.Candidates.price_sensors", price_by_charge),
     "no_idle_bonus": replace_attribute("forecast.admission.IDLE_PRIORITY_SCALE", 1.0),
     "no_deferral": replace_attribute("forecast.admission.DEFERRAL_FRACTION", 0.0),
     "no_latency_estimate": replace_attribute("round_end.store_latencies", lambda _: None),

@@ -13,8 +13,8 @@ from joulefed.planner.tally import FORECAST_FRACTION, PEER_TIMEOUT_S, Tally
 from joulefed.planner.types import Floats
 
 MARGIN_SIGMA_COUNT = 2.5
-# While energy is short or drains recur, a round may end this fraction of the wake window later, to choose
-# among more sensors.
+# While energy is short or drains recur, a round may end this fraction of the wake window later, or after the
+# window, to choose among more sensors.
 SAVING_WINDOW_FRACTION = 0.5
 
 _decode_cached_curve = lru_cache(decode_curve)
@@ -50,6 +50,8 @@ def find_target(tally: Tally, grid: TimeGrid, own: Curves, saves_energy: bool) -
         tolerance_s = max(tolerance_s, SAVING_WINDOW_FRACTION * tally.batch.arrivals.window_s)
     # The jobs that are assigned have used their part of the tolerance.
     tolerance_s *= 1 - min(own.committed[-1] / max(own.supply[quorum_index], 1e-9), 1.0)
+    if saves_energy:  # Faster gateways must not end the round before the cheapest sensors have woken.
+        tolerance_s = max(tolerance_s, (1 + SAVING_WINDOW_FRACTION) * tally.batch.arrivals.window_s - delay_s)
     tolerance_s = min(tolerance_s, max(FORECAST_FRACTION * spec.settings.close_after_s - delay_s, 0.0))
     end_index = int(grid.times_s.searchsorted(grid.times_s[quorum_index] + tolerance_s, "right")) - 1
 
