@@ -26,7 +26,7 @@ MIN_OBSERVATION_COUNT = 16
 MAX_LOSS_RATIO = 2.0  # To the median loss.
 STANDARD_ERROR_COUNT = 3.0
 SENSOR_VARIANCE_RATIO = 4.0  # Of one sensor's update around its farm's, to a farm's around the fleet's.
-FALSE_ALARM_PROBABILITY = 0.02  # That the updates of any honest farm stand out.
+FALSE_ALARM_PROBABILITY = 0.001  # Per round, that the updates of any honest farm stand out.
 
 
 def collect_figures(partition: Partition, control: Control, now_s: float) -> GatewayFigures:
