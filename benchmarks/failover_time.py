@@ -27,6 +27,7 @@ from joulefed.storage.etcd_store import EtcdStore
 from joulefed.tls import create_client_context
 from tests.faults.checker import check_history
 from tests.faults.harness import Harness, Setup, open_harness
+from tests.faults.runner import record_client_lags
 from tests.faults.workload.fleet import FleetShape
 
 PEAK_FRACTION = 0.6  # Of the quorum. Check-ins then still arrive at their full rate, and so do updates.
@@ -53,14 +54,6 @@ async def wait_for_updates(harness: Harness, quorum_fraction: float) -> None:
     update_count = quorum_fraction * harness.history.settings.quorum
     while (await harness.operator.get_status(include_replicas=False)).update_count < update_count:
         await asyncio.sleep(0.1)
-
-
-async def record_client_lags(lags_s: list[float]) -> None:
-    """All gateways share this process, so its event loop's lag is part of every measured time."""
-    while True:
-        due_s = time.monotonic() + 0.05
-        await asyncio.sleep(0.05)
-        lags_s.append(time.monotonic() - due_s)
 
 
 async def measure_failover(harness: Harness, fault: str, rank: int) -> dict:

@@ -15,15 +15,21 @@ from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig
 from joulefed.deployment.local import LocalCluster
 from joulefed.errors import UnavailableError
-from joulefed.protocol.codec import compute_partition
-from joulefed.protocol.messages import Decisions, RoundChanged, RoundStatus
+from joulefed.protocol.identity import Role
+from joulefed.protocol.messages import RoundChanged, RoundStatus
 from joulefed.protocol.outcomes import PolicyName, RoundPhase
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 from tests.faults.devices.farm import DEVICE_TRAINER, DeviceFarm
 from tests.faults.history import History, RoundOutcome
 from tests.faults.injection.disk import Disk
 from tests.faults.injection.image_disk import ImageDisk
-from tests.faults.injection.network import BACKEND_HOST, Network, route_as_client
+from tests.faults.injection.network import (
+    BACKEND_HOST,
+    GATEWAY_GROUPS,
+    OPERATOR_GROUP,
+    Network,
+    route_as_client,
+)
 from tests.faults.injection.replica import Replica
 from tests.faults.injection.sockets import has_socket
 from tests.faults.workload.fleet import FleetShape, ScriptedFleet
@@ -56,8 +62,9 @@ class Setup(msgspec.Struct, frozen=True):
 
 
 class ProxiedCluster(LocalCluster):
-    def issue_client_config(self, *arguments, **options) -> ClientConfig:
-        return route_as_client(super().issue_client_config(*arguments, **options))
+    def issue_client_config(self, role: Role, name: str, farm_id: str = "") -> ClientConfig:
+        group = GATEWAY_GROUPS[sum(name.encode()) % 2] if role == Role.GATEWAY else OPERATOR_GROUP
+        return route_as_client(super().issue_client_config(role, name, farm_id), group)
 
 
 class Harness:
@@ -81,15 +88,8 @@ class Harness:
             print(f"{wall_time} {time.monotonic():.3f} {text}", file=file)
 
     def find_leader(self) -> Replica:
-        """Return the replica that last decided a check-in of partition 0, without asking the cluster."""
-        partition_count = self.cluster.client_config.partition_count
-        for exchange in reversed(self.history.exchanges):
-            if (
-                isinstance(exchange.reply, Decisions)
-                and compute_partition(exchange.farm_id, partition_count) == 0
-            ):
-                return self.replicas[exchange.replica]
-        raise LookupError("no check-in of partition 0 has been answered")
+        """Return the replica that last committed a segment of partition 0, without asking the cluster."""
+        return max(self.replicas.values(), key=lambda replica: replica.control.led_at_s)
 
     async def wait_for_status(self, *phases: RoundPhase) -> RoundStatus:
         """Return the next status in one of `phases` that is new to the gateway that receives it."""
@@ -108,9 +108,12 @@ class Harness:
         while (await self.wait_for_status(*RoundPhase)).version < base_version + version_count:
             pass
 
+    async def are_replicas_ready(self, *names: str) -> bool:
+        return all(item.is_ready for item in await self.operator.get_replicas() if item.name in names)
+
     async def wait_until_ready(self, *names: str) -> None:
         """Wait until the replicas `names` answer clients, which they do only after they have caught up."""
-        while not all(item.is_ready for item in await self.operator.get_replicas() if item.name in names):
+        while not await self.are_replicas_ready(*names):
             await asyncio.sleep(_POLL_INTERVAL_S)
 
     async def start_rounds(self) -> None:
@@ -170,11 +173,12 @@ async def retry_until_available(operation: Callable[[], Awaitable[ResultT]]) -> 
 
 
 async def record_outcomes(operator: OperatorClient, history: History) -> None:
-    """Add every round and every version to `history`."""
+    """Add every round and every version to `history`, which keeps those that a restore has lost."""
     summaries = await operator.list_rounds(limit=sys.maxsize)
-    history.rounds = msgspec.convert(summaries, list[RoundOutcome], from_attributes=True)
-    for version in {0} | {outcome.version for outcome in history.rounds}:
+    outcomes = msgspec.convert(summaries, list[RoundOutcome], from_attributes=True)
+    for version in {0} | {outcome.version for outcome in outcomes}:
         history.models[version] = (await operator.fetch_model(version))[1].tobytes()
+    history.rounds = outcomes + [outcome for outcome in history.rounds if outcome not in outcomes]
 
 
 @contextlib.asynccontextmanager

@@ -3,17 +3,23 @@
 Times are real seconds on the machine's monotonic clock, which no injected clock skew affects.
 """
 
+import contextlib
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
 
 from joulefed.protocol.messages import Reply, Request
+from joulefed.protocol.operator import RoundKind
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.sensor_messages import JobStatus
 from joulefed.protocol.settings import ModelLayout, RoundSettings
 
 SLICE_DECAY = 0.05
+ANY_REPLICA = (
+    "the cluster"  # As `Exchange.replica`: the exchange covers all attempts of the product's client.
+)
 
 
 class Exchange(msgspec.Struct, array_like=True, gc=False):
@@ -39,6 +45,24 @@ class RoundOutcome(msgspec.Struct):
     source_version: int | None = None  # Set if the round is a rollback.
     farm_count: int = 0
     assigned_count: int = 0
+    kind: RoundKind = RoundKind.TRAINING
+
+
+class Exclusion(msgspec.Struct):
+    """An interval in which a farm, or with `farm_id` None every farm, cannot be counted on for updates."""
+
+    farm_id: str | None
+    start_s: float
+    end_s: float = float("inf")
+
+
+class Quarantine(msgspec.Struct):
+    """From the return of the operator's call, in or after round `round_id`, to the request for release."""
+
+    farm_id: str
+    round_id: int
+    start_s: float
+    end_s: float = float("inf")
 
 
 class DeviceSensor(msgspec.Struct):
@@ -66,6 +90,22 @@ class History(msgspec.Struct):
     confirmed_rollbacks: list[int] = []
     device_sensors: dict[str, DeviceSensor] = {}
     nonce_digests: list[bytes] = []  # Of the key and the nonce of each OSCORE encryption.
+    revoked_exchanges: list[Exchange] = []  # Sent with a certificate after its revocation was confirmed.
+    quarantines: list[Quarantine] = []
+    exclusions: list[Exclusion] = []
+    restored_at_s: list[float] = []  # When all disks were replaced by a backup.
+
+    @contextlib.contextmanager
+    def exclude_farm(self, farm_id: str | None) -> Iterator[None]:
+        self.exclusions.append(exclusion := Exclusion(farm_id, time.monotonic()))
+        yield
+        exclusion.end_s = time.monotonic()
+
+    def is_excluded(self, farm_id: str, start_s: float, end_s: float) -> bool:
+        return any(
+            item.farm_id in (None, farm_id) and item.start_s < end_s and start_s < item.end_s
+            for item in self.exclusions
+        )
 
     def select_exchanges(self, request_type: type, reply_type: type = object) -> Iterator[Exchange]:
         """Yield the exchanges with these message types."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import statistics
 import time
 from collections import Counter
 from collections.abc import Awaitable, Sequence
@@ -11,13 +12,13 @@ import msgspec
 
 from joulefed.audit.auditor import audit_cluster
 from joulefed.errors import JoulefedError
-from joulefed.protocol.messages import Accepted, Decisions, Refused
+from joulefed.protocol.messages import Accepted, Decisions, ModelBlocks, Refused
 from joulefed.protocol.outcomes import RoundPhase
 from tests.faults.checker import check_history
 from tests.faults.checker.evidence import Violation
 from tests.faults.harness import Harness, open_harness
 from tests.faults.history import History, load_history, save_history
-from tests.faults.kinds import FAULT_KINDS
+from tests.faults.kinds import CLUSTER_KINDS, FAULT_KINDS
 from tests.faults.kinds.fault import Fault
 from tests.faults.schedules import Schedule
 from tests.faults.triggers import wait_for_trigger
@@ -33,6 +34,7 @@ class Result(msgspec.Struct):
     counts: dict[str, int] = {}
     recovery_s: float | None = None  # From the last healing until a new round has published.
     duration_s: float = 0.0
+    client_lag_s: float = 0.0  # The mean delay of the clients' event loop, which shows an overloaded machine.
 
     @property
     def has_passed(self) -> bool:
@@ -41,6 +43,7 @@ class Result(msgspec.Struct):
     def format_report(self) -> str:
         """Return the outcome, the first violation of each rule, and the first errors."""
         outcome = f"seed {self.seed} {'passed' if self.has_passed else 'FAILED'} in {self.duration_s:.0f} s"
+        outcome += f" (client lag {1000 * self.client_lag_s:.0f} ms)"
         counts = Counter(violation.rule for violation in self.violations)
         examples = [
             f"{rule} ({counts[rule]}): {detail}" for rule, detail in dict(self.violations[::-1]).items()
@@ -55,8 +58,9 @@ class StageError(Exception):
 async def run_schedule(schedule: Schedule, directory: Path) -> Result:
     """Leave the logs and `history.msgpack` in `directory`."""
     result = Result(schedule.setup.seed, counts=Counter())
-    started_at_s = time.monotonic()
+    started_at_s, lags_s = time.monotonic(), [0.0]
     async with open_harness(directory, schedule.setup) as harness:
+        harness.fleet.context.start_task(record_client_lags(lags_s))
         try:
             await run_stage(harness, "start", publish_first_round(harness, schedule.setup.device_transports))
             await _inject_faults(harness, schedule, result.counts)
@@ -79,7 +83,16 @@ async def run_schedule(schedule: Schedule, directory: Path) -> Result:
     result.counts["schedules.with_staged_batches"] = int("batches.committed_staged" in result.counts)
     result.counts = dict(result.counts + count_outcomes(harness.history))
     result.duration_s = time.monotonic() - started_at_s
+    result.client_lag_s = statistics.mean(lags_s)
     return result
+
+
+async def record_client_lags(lags_s: list[float]) -> None:
+    """All gateways share this process, so its event loop's lag is part of every measured time."""
+    while True:
+        due_s = time.monotonic() + 0.05
+        await asyncio.sleep(0.05)
+        lags_s.append(time.monotonic() - due_s)
 
 
 async def run_stage(harness: Harness, name: str, stage: Awaitable):
@@ -93,11 +106,18 @@ async def run_stage(harness: Harness, name: str, stage: Awaitable):
 def count_outcomes(history: History) -> Counter:
     counts = Counter(f"rounds.{outcome.phase}" for outcome in history.rounds if outcome.round_id)
     counts["rollbacks.confirmed"] = len(history.confirmed_rollbacks)
+    counts["requests.revoked"] = len(history.revoked_exchanges)
     for exchange in history.exchanges:
         counts[f"replies.{type(exchange.reply).__name__ if exchange.reply else 'unknown'}"] += 1
         match exchange.reply:
             case Accepted():
                 counts["updates.accepted"] += len(exchange.request.members)
+                sender = (
+                    "daemon" if exchange.request.members[0].sensor_id in history.device_sensors else "script"
+                )
+                counts[f"batches.{sender}_{exchange.request.precision_bits}_bits"] += 1
+            case ModelBlocks(steps=steps):
+                counts["fetches.steps" if steps else "fetches.other"] += 1
             case Refused(refusals):
                 counts.update(f"updates.{refusal.reason}" for refusal in refusals)
             case Decisions(decisions):
@@ -125,19 +145,21 @@ async def _inject_faults(harness: Harness, schedule: Schedule, counts: Counter) 
         harness.log_event(f"healed: {kind} on {fault.target.name}")
 
     tasks = []
+    is_sequential = all(step.next_after_s is None for step in schedule.steps if step.kind in CLUSTER_KINDS)
     try:
         steps = [*schedule.staging_steps, *schedule.steps]
         # With negative indexes for `staging_steps`, the other steps' generators do not depend on them.
         for index, step in enumerate(steps, start=-len(schedule.staging_steps)):
             generator = random.Random(f"{schedule.setup.seed}/{index}")
+            is_alone = is_sequential and await harness.are_replicas_ready(*harness.replicas)
             replica = await wait_for_trigger(harness, step.trigger, generator)
-            fault = Fault(harness, replica or harness.find_leader(), step.duration_s, generator)
+            fault = Fault(harness, replica or harness.find_leader(), step.duration_s, generator, is_alone)
             if step.targets_peer:
                 fault.target = next(iter(fault.shuffle_peers()), fault.target)
             trigger = step.trigger if replica else "outage"
             counts.update((f"faults.{step.kind}", f"triggers.{trigger}"))
             harness.log_event(
-                f"fault: {step.kind} on {fault.target.name} at {trigger}, {step.duration_s:.1f} s"
+                f"fault: {step.kind} on {fault.target.name} at {trigger}, {step.duration_s:.1f} s {is_alone=}"
             )
             tasks.append(asyncio.create_task(inject_fault(step.kind, fault)))
             if step.next_after_s is not None:

@@ -60,11 +60,14 @@ def create_schedule(seed: int) -> Schedule:
     setup = Setup(
         seed=seed,
         replica_count=1 if is_mix and generator.random() < 0.08 else 3,
-        partition_count=generator.choice((1, 2, 2, 3)),
+        partition_count=generator.choice((1, 2, 2, 3, 5)),
         policy=generator.choice((PolicyName.INCREMENTAL, PolicyName.INCREMENTAL, PolicyName.BATCH)),
         precision_bits=random.Random(f"{seed}/precision").choice((32, 8, 4, 4)),
         deadline_s=generator.choice((250.0, 450.0, 450.0)),
-        replica_overrides={"commit_interval_s": generator.choice((0.15, 1.5))},
+        replica_overrides={
+            "commit_interval_s": generator.choice((0.15, 1.5)),
+            "worker_process_count": generator.choice((1, 1, 2, 3)),
+        },
         retention_s=600.0 if generator.random() < 0.2 else None,
         device_transports=("tcp", "udp") if seed % 4 == 1 else (),
     )

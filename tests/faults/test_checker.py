@@ -7,11 +7,12 @@ from msgspec.structs import replace
 
 from joulefed.protocol import messages
 from joulefed.protocol.codec import compute_batch_digest
+from joulefed.protocol.operator import RoundKind
 from joulefed.protocol.outcomes import DecisionReason, Mode, RefusalReason, RoundPhase
 from joulefed.protocol.sensor_messages import JobState, JobStatus
 from joulefed.protocol.settings import ModelLayout, RoundSettings
 from tests.faults.checker import check_history
-from tests.faults.history import DeviceSensor, Exchange, History, RoundOutcome
+from tests.faults.history import DeviceSensor, Exchange, Exclusion, History, Quarantine, RoundOutcome
 from tests.faults.markers import READING_MARKER, create_marker
 
 PROFILE = messages.SensorProfile(2.0, 10.0, 1.0, 0.1, 0.0, 0.0, 20.0, 125_000, 4096)  # An offload costs 1 J.
@@ -78,6 +79,38 @@ def abandon_round_with_standbys(history):
     history.rounds.insert(0, RoundOutcome(2, RoundPhase.ABANDONED, version=1, quorum=1, update_count=0))
 
 
+def add_idle_sensors(history, round_id, farm_id="farm"):
+    """Seven sensors can afford a job, and check in twice during a round from 1,000 s to 1,570 s."""
+    request = messages.CheckIns(0, [replace(CHECK_IN, sensor_id=f"idle-{number}") for number in range(7)])
+    decisions = [messages.Decision(Mode.SIT_OUT, DecisionReason.NOT_NEEDED, budget_j=9.0)] * 7
+    for time_s in (1010.0, 1500.0):
+        reply = messages.Decisions(
+            decisions, replace(create_status(round_id), deadline_after_s=1600 - time_s)
+        )
+        history.exchanges.append(Exchange(farm_id, "gateway", "a", request, time_s, reply, time_s + 0.1))
+
+
+def abandon_round_with_idle_sensors(history):
+    add_idle_sensors(history, 2)
+    history.rounds.insert(0, RoundOutcome(2, RoundPhase.ABANDONED, version=1, quorum=1, update_count=0))
+
+
+def exceed_share_beside_idle_sensors(history):
+    for exchange in history.exchanges:
+        exchange.received_at_s = exchange.sent_at_s + 0.1
+    add_idle_sensors(history, 1, "other")
+    add_check_in(history, 1, replace(JOB, mode=Mode.LOCAL), sensor_id="last")
+    history.exchanges[-1].received_at_s -= 0.9
+    change_outcome(history, farm_count=3)
+
+
+def add_restore(history, restored_at_s):
+    history.restored_at_s.append(restored_at_s)
+    history.rounds.append(RoundOutcome(1000, RoundPhase.PUBLISHED, 1000, 0, 0, 0, kind=RoundKind.RESTORE))
+    history.models[1000] = history.models[0]
+    add_exchange(history, BATCH, messages.Expired())
+
+
 @pytest.fixture
 def history():
     """One round with one offloaded job, which keeps every promise."""
@@ -89,7 +122,9 @@ def history():
     add_check_in(history, 1, JOB)
     add_acceptance(history)
     add_exchange(history, FETCH, messages.ModelBlocks(1, VERSION_1))
-    history.rounds.append(RoundOutcome(1, RoundPhase.PUBLISHED, version=1, quorum=1, update_count=1))
+    history.rounds.append(
+        RoundOutcome(1, RoundPhase.PUBLISHED, version=1, quorum=1, update_count=1, farm_count=1)
+    )
     history.models = {0: bytes(8), 1: VERSION_1}
     history.sync_times_s = {"a": {MARKER: 20.5}, "b": {MARKER: 20.5}, "c": {}}
     return history
@@ -130,6 +165,16 @@ BREACHES = [
     ("whole.wrong_update_count", lambda history: change_outcome(history, update_count=2)),
     ("forward.lost_round", lambda history: add_status(history, 2, RoundPhase.OPEN, 1)),
     ("whole.quorum_abandoned", lambda history: change_outcome(history, phase=RoundPhase.ABANDONED)),
+    ("liveness.abandoned", abandon_round_with_idle_sensors),
+    ("share.wrong_farm_count", lambda history: change_outcome(history, farm_count=0)),
+    ("share.jobs_exceeded", exceed_share_beside_idle_sensors),
+    ("access.revoked_served", lambda history: history.revoked_exchanges.append(history.exchanges[-1])),
+    ("access.quarantined_job", lambda history: history.quarantines.append(Quarantine("farm", 0, 0.0))),
+    (
+        "access.false_quarantine",
+        lambda history: add_check_in(history, 2, replace(STANDBY, reason=DecisionReason.QUARANTINED)),
+    ),
+    ("whole.wrong_answer", lambda history: add_restore(history, restored_at_s=100.0)),
     ("whole.standbys_unused", abandon_round_with_standbys),
     ("whole.invalid_accepted", lambda history: add_acceptance(history, sums=b"\xff" * 8)),
     ("whole.unassigned_accepted", lambda history: add_acceptance(history, round_id=2)),
@@ -173,3 +218,22 @@ def test_fetched_step_must_lead_to_the_exported_version(history, level, expected
 def test_exact_version_is_wrong_in_a_rounded_round(history):
     history.settings = replace(history.settings, precision_bits=4)
     assert [violation.rule for violation in check_history(history)] == ["saved.wrong_version"]
+
+
+def test_batch_may_expire_after_a_restore(history):
+    add_restore(history, restored_at_s=35.0)
+    assert check_history(history) == []
+
+
+@pytest.mark.parametrize(
+    "add_cause",
+    [
+        lambda history: change_outcome(history, quorum=2),
+        lambda history: history.exclusions.append(Exclusion(None, 1100.0, 1200.0)),
+        lambda history: history.exchanges.append(Exchange("farm", "gateway", "a", BATCH, 1550.0)),
+    ],
+)
+def test_round_may_be_abandoned_without_enough_reachable_sensors(history, add_cause):
+    abandon_round_with_idle_sensors(history)
+    add_cause(history)
+    assert check_history(history) == []

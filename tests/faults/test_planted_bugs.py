@@ -6,8 +6,9 @@ import random
 
 from msgspec.structs import replace
 
+from joulefed.protocol.outcomes import RoundPhase
 from tests.faults.checker import check_history
-from tests.faults.harness import open_harness
+from tests.faults.harness import open_harness, record_outcomes
 from tests.faults.injection.network import Service
 from tests.faults.kinds.disks import leave_majority_with_old_disk
 from tests.faults.kinds.fault import Fault
@@ -71,3 +72,21 @@ async def test_missing_start_gate_is_reported(tmp_path):
             leave_majority_with_old_disk(fault, unblocked_services={Service.WORKER})
         )
         await wait_for_violation(fault.harness, "forward.stale_read")
+
+
+async def test_unreplaced_lost_jobs_are_reported(tmp_path):
+    async def list_outcomes(harness):
+        while await harness.wait_for_status(RoundPhase.ABANDONED):
+            await record_outcomes(harness.operator, harness.history)
+
+    setup = replace(
+        QUICK_SETUP,
+        replica_count=1,
+        partition_count=1,
+        deadline_s=250.0,
+        planted_bug="leave_lost_jobs_unreplaced",
+    )
+    async with open_harness(tmp_path, setup) as harness, asyncio.timeout(2 * STAGE_TIMEOUT_S):
+        await harness.start_rounds()
+        harness.fleet.context.start_task(list_outcomes(harness))
+        await wait_for_violation(harness, "liveness.abandoned")

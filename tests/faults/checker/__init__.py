@@ -1,5 +1,6 @@
 """Checks a history against the promises. Of joulefed it imports only the message and settings types."""
 
+from tests.faults.checker.access import check_quarantines, check_revocations
 from tests.faults.checker.budget import check_budgets, check_capacities, check_single_jobs
 from tests.faults.checker.devices import check_device_batches, check_job_states, check_nonces, check_readings
 from tests.faults.checker.evidence import Evidence, Violation
@@ -9,14 +10,15 @@ from tests.faults.checker.forward import (
     check_round_statuses,
     check_version_order,
 )
+from tests.faults.checker.liveness import check_liveness, check_standbys
 from tests.faults.checker.saved import check_majority_sync, check_receipts, check_versions
+from tests.faults.checker.shares import check_farm_counts, check_job_shares
 from tests.faults.checker.whole import (
     check_acceptances,
     check_duplicates,
     check_final_answers,
     check_quorums,
     check_refusals,
-    check_standbys,
 )
 from tests.faults.history import History
 
@@ -41,6 +43,11 @@ _CHECKS = (
     check_device_batches,
     check_nonces,
     check_readings,
+    check_liveness,
+    check_farm_counts,
+    check_job_shares,
+    check_revocations,
+    check_quarantines,
 )
 
 

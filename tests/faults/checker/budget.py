@@ -53,10 +53,11 @@ def check_capacities(evidence: Evidence) -> Iterator[Violation]:
         declarations[exchange.gateway_id].append((order, exchange))
 
     for (gateway_id, round_id), times_s in offload_times_s.items():
+        round_ids = range(evidence.find_restore(round_id), round_id)
         recorded_orders = [
             order
             for order, exchange in declarations[gateway_id]
-            if isinstance(exchange.reply, Declared) and exchange.reply.status.round_id < round_id
+            if isinstance(exchange.reply, Declared) and exchange.reply.status.round_id in round_ids
         ]
         lowest_order, last_job_at_s = max(recorded_orders, default=(0, 0)), max(times_s)
         capacities = [
@@ -88,7 +89,7 @@ def _compute_lowest_cost(reports: list[Report], decision: Decision) -> float:
     return profile.train_j + (profile.tx_power_w + profile.rx_power_w) * profile.slice_bytes * 8 / goodput_bps
 
 
-def _precedes_assignment(report: Report, round_id: int) -> bool:
+def precedes_assignment(report: Report, round_id: int) -> bool:
     """Whether the reply proves that `report` was recorded before the sensor got its job of `round_id`."""
     if report.decision is None or report.decision.reason == DecisionReason.UNREGISTERED:
         return False
@@ -101,7 +102,12 @@ def _compute_highest_budget(evidence: Evidence, sensor_id: str, round_id: int) -
     """Return the highest budget over the reports that can have been the newest at the assignment."""
     reports, jobs = evidence.reports[sensor_id], evidence.jobs[sensor_id]
     idle_power_w = next(item.check_in.profile.idle_power_w for item in reports if item.check_in.profile)
-    recorded_orders = [_get_order(item.check_in) for item in reports if _precedes_assignment(item, round_id)]
+    restore_id = evidence.find_restore(round_id)
+    recorded_orders = [
+        _get_order(item.check_in)
+        for item in reports
+        if precedes_assignment(item, round_id) and item.exchange.reply.status.round_id >= restore_id
+    ]
     lowest_order = max(recorded_orders, default=(0, 0))
     first_attempts: dict[tuple[int, int], Report] = {}
     for report in sorted(reports, key=lambda item: item.exchange.sent_at_s):
@@ -115,7 +121,7 @@ def _compute_highest_budget(evidence: Evidence, sensor_id: str, round_id: int) -
         later_jobs_j = sum(
             job.decision.estimated_j
             for job_round_id, job in jobs.items()
-            if check_in.last_job_round_id < job_round_id < round_id
+            if max(check_in.last_job_round_id, restore_id) < job_round_id < round_id
             and job.exchange.received_at_s > measured_at_s
         )
         budgets_j.append(check_in.energy_j - idle_power_w * check_in.age_s - later_jobs_j)

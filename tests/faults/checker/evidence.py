@@ -16,11 +16,11 @@ from joulefed.protocol.messages import (
     Receipt,
     Refused,
     Rejected,
-    Reply,
     Retry,
 )
-from joulefed.protocol.outcomes import Mode, RetryCause
-from tests.faults.history import Exchange, History
+from joulefed.protocol.operator import RoundKind
+from joulefed.protocol.outcomes import Mode, RetryCause, RoundPhase
+from tests.faults.history import ANY_REPLICA, Exchange, History
 
 
 class Violation(NamedTuple):
@@ -67,6 +67,9 @@ class Evidence:
         self.history = history
         self.rounds = {outcome.round_id: outcome for outcome in history.rounds}
         self.reports: dict[str, list[Report]] = defaultdict(list)
+        self._restore_ids = [item.round_id for item in history.rounds if item.kind == RoundKind.RESTORE]
+        # By round and sensor: the reports that were answered while the round was open.
+        self.open_round_reports: dict[int, dict[str, list[Report]]] = defaultdict(lambda: defaultdict(list))
         # By sensor and round: the first reply that named the job.
         self.jobs: dict[str, dict[int, Report]] = defaultdict(dict)
         for exchange in sorted(history.select_exchanges(CheckIns), key=lambda item: item.received_at_s):
@@ -77,13 +80,13 @@ class Evidence:
             attempts[blake3(msgspec.msgpack.encode(exchange.request)).digest()].append(exchange)
         self.uploads = {digest: Upload(digest, exchanges) for digest, exchanges in attempts.items()}
         self.acknowledged = [upload for upload in self.uploads.values() if upload.acknowledgements]
-        # Rounds past retention with a batch whose outcome no client has learned.
+        # Expired rounds with a batch whose outcome no client has learned.
         self.unresolved_round_ids = {
             upload.batch.round_id
             for upload in self.uploads.values()
-            if history.may_expire
+            if self.may_expire(upload.batch)
             and not any(isinstance(item.reply, Accepted | Refused | Rejected) for item in upload.attempts)
-            and any(item.reply is None or _is_unavailable(item.reply) for item in upload.attempts)
+            and any(map(_may_have_taken_effect, upload.attempts))
         }
         self.acknowledged_by_round: dict[int, list[Batch]] = defaultdict(list)
         # By sensor and round.
@@ -93,17 +96,34 @@ class Evidence:
             for member in upload.batch.members:
                 self.acknowledged_at_s[member.sensor_id, upload.batch.round_id] = upload.acknowledged_at_s
 
+    def find_restore(self, round_id: int) -> int:
+        """Return the id of the last restore up to `round_id`, or 0. The planner's history starts there."""
+        return max((restore_id for restore_id in self._restore_ids if restore_id <= round_id), default=0)
+
+    def is_lost_by_restore(self, round_id: int) -> bool:
+        """Whether the next listed round is a restore: the disks were lost before this one could be listed."""
+        return min((later for later in self.rounds if later > round_id), default=0) in self._restore_ids
+
+    def may_expire(self, batch: Batch, time_s: float = float("inf")) -> bool:
+        """Whether retention or a restore can have deleted the round of `batch` by `time_s`."""
+        earlier_count = sum(restore_id < batch.round_id for restore_id in self._restore_ids)
+        later_times_s = self.history.restored_at_s[earlier_count:]
+        return self.history.may_expire or any(restored_at_s < time_s for restored_at_s in later_times_s)
+
     def _add_reports(self, exchange: Exchange) -> None:
         for index, check_in in enumerate(exchange.request.check_ins):
             decision = exchange.reply.decisions[index] if isinstance(exchange.reply, Decisions) else None
             report = Report(check_in, decision, exchange)
             self.reports[check_in.sensor_id].append(report)
+            if decision and exchange.reply.status.phase == RoundPhase.OPEN:
+                self.open_round_reports[exchange.reply.status.round_id][check_in.sensor_id].append(report)
             if decision and decision.mode != Mode.SIT_OUT:
                 self.jobs[check_in.sensor_id].setdefault(exchange.reply.status.round_id, report)
 
 
-def _is_unavailable(reply: Reply) -> bool:
-    return isinstance(reply, Retry) and reply.cause == RetryCause.UNAVAILABLE
+def _may_have_taken_effect(attempt: Exchange) -> bool:
+    is_unavailable = isinstance(attempt.reply, Retry) and attempt.reply.cause == RetryCause.UNAVAILABLE
+    return attempt.reply is None or is_unavailable or attempt.replica == ANY_REPLICA
 
 
 def _get_receipts(attempt: Exchange) -> set[Receipt]:

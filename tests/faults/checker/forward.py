@@ -8,6 +8,7 @@ from itertools import accumulate
 import numpy as np
 
 from joulefed.protocol.messages import FetchModel, ModelBlocks, Reply
+from joulefed.protocol.operator import RoundKind
 from joulefed.protocol.outcomes import RoundPhase
 from tests.faults.checker.evidence import Evidence, Violation
 from tests.faults.checker.steps import decode_fetch
@@ -65,15 +66,18 @@ def check_round_statuses(evidence: Evidence) -> Iterator[Violation]:
         previous = outcome
     if evidence.rounds:
         for round_id in {status.round_id for status in statuses} - {0, *evidence.rounds}:
-            yield Violation(
-                "forward.lost_round", f"round {round_id} is missing from the list of ended rounds"
-            )
+            if not evidence.is_lost_by_restore(round_id):
+                yield Violation("forward.lost_round", f"round {round_id} is not in the list of ended rounds")
 
 
 def check_rollbacks(evidence: Evidence) -> Iterator[Violation]:
     """A confirmed rollback yields exactly one version, and any other at most one."""
     history = evidence.history
-    done = Counter(item.source_version for item in history.rounds if item.source_version is not None)
+    done = Counter(
+        item.source_version
+        for item in history.rounds
+        if item.source_version is not None and item.kind != RoundKind.RESTORE
+    )
     confirmed, requested = Counter(history.confirmed_rollbacks), Counter(history.requested_rollbacks)
     if history.rounds and not confirmed <= done <= requested:
         yield Violation("forward.wrong_rollbacks", f"{requested=}, {confirmed=}, {done=}")

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from joulefed.protocol.messages import Batch, Expired, Retry
+from joulefed.protocol.operator import RoundKind
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelLayout
 from tests.faults.checker.batches import decode_batch
@@ -58,13 +59,14 @@ def check_versions(evidence: Evidence) -> Iterator[Violation]:
         if outcome.phase != RoundPhase.PUBLISHED or outcome.round_id in (0, *evidence.unresolved_round_ids):
             continue
         subject = f"version {outcome.version} of round {outcome.round_id}"
-        if not {outcome.version, outcome.version - 1} <= history.models.keys():
+        base_version = outcome.version - 1 if outcome.source_version is None else outcome.source_version
+        previous_version = base_version if outcome.kind == RoundKind.RESTORE else outcome.version - 1
+        if not {outcome.version, previous_version} <= history.models.keys():
             yield Violation("saved.missing_version", f"{subject}, or its predecessor, cannot be fetched")
             continue
         batches = evidence.acknowledged_by_round[outcome.round_id]
         if any(batch.base_version != outcome.version - 1 for batch in batches):
             yield Violation("saved.wrong_base", f"{subject} contains an update of another base version")
-        base_version = outcome.version - 1 if outcome.source_version is None else outcome.source_version
         base = np.frombuffer(history.models[base_version], "<f4")
         uploads = (upload for upload in evidence.acknowledged if upload.batch.round_id == outcome.round_id)
         scales = _compute_scales(

@@ -15,7 +15,7 @@ from joulefed.protocol.messages import (
     Refused,
     Rejected,
 )
-from joulefed.protocol.outcomes import DecisionReason, RefusalReason, RoundPhase
+from joulefed.protocol.outcomes import RefusalReason, RoundPhase
 from tests.faults.checker.batches import decode_batch
 from tests.faults.checker.evidence import Evidence, Violation
 from tests.faults.history import Exchange, History
@@ -38,27 +38,6 @@ def check_quorums(evidence: Evidence) -> Iterator[Violation]:
                 yield Violation("whole.wrong_update_count", detail)
         elif update_count >= outcome.quorum:
             yield Violation("whole.quorum_abandoned", detail)
-
-
-def check_standbys(evidence: Evidence) -> Iterator[Violation]:
-    """A round does not end with fewer jobs than its quorum while enough eligible sensors stand by.
-
-    Only polls after two thirds of the deadline count, and two are needed per missing update: an earlier
-    poll may have been a sensor's last, and a later job may not fit its gateway's queue.
-    """
-    history, standbys = evidence.history, defaultdict(set)
-    for exchange in history.select_exchanges(CheckIns, Decisions):
-        status = exchange.reply.status
-        if status.deadline_after_s < history.settings.deadline_s / 3:
-            for check_in, decision in zip(exchange.request.check_ins, exchange.reply.decisions, strict=True):
-                has_job = status.round_id in evidence.jobs[check_in.sensor_id]
-                if decision.reason == DecisionReason.STANDBY and not has_job:
-                    standbys[status.round_id].add(check_in.sensor_id)
-    for outcome in history.rounds:
-        count = len(standbys[outcome.round_id])
-        is_short = outcome.phase == RoundPhase.ABANDONED and outcome.assigned_count < outcome.quorum
-        if is_short and count >= 2 * (outcome.quorum - outcome.update_count) > 0:
-            yield Violation("whole.standbys_unused", f"{outcome} left {count} sensors on standby")
 
 
 def check_acceptances(evidence: Evidence) -> Iterator[Violation]:
@@ -109,9 +88,10 @@ def check_final_answers(evidence: Evidence) -> Iterator[Violation]:
     """A valid batch is not rejected, expired within retention, or acknowledged with another's receipt."""
     history = evidence.history
     for upload in evidence.uploads.values():
-        for reply in (attempt.reply for attempt in upload.attempts):
+        for attempt in upload.attempts:
+            reply = attempt.reply
             if (
-                (isinstance(reply, Expired) and not history.may_expire)
+                (isinstance(reply, Expired) and not evidence.may_expire(upload.batch, attempt.received_at_s))
                 or (isinstance(reply, Rejected) and _is_valid(upload.batch, history))
                 or (isinstance(reply, Accepted) and reply.receipt.batch_digest != upload.digest)
             ):

@@ -21,6 +21,7 @@ class Control(ctypes.Structure):
         ("monotonic_drift", ctypes.c_double),  # The clock's rate minus 1.
         ("breakpoint", ctypes.c_char * 16),  # A worker waits after writing a blob of this kind to a majority.
         ("is_at_breakpoint", ctypes.c_bool),
+        ("led_at_s", ctypes.c_double),  # The real time of the last commit of partition 0.
         ("planted_bug", ctypes.c_char * 32),
         ("max_inline_sums_bytes", ctypes.c_int),  # 0: the product's thresholds apply.
     )

@@ -36,6 +36,7 @@ def install_hooks() -> None:
         if control.max_inline_sums_bytes:
             lower_thresholds(control.max_inline_sums_bytes)
         _install_breakpoint(control)
+        _record_leadership(control)
     if control.planted_bug:
         from tests.faults.injection.planted_bugs import PLANTED_BUGS
 
@@ -78,6 +79,16 @@ def _skew_clocks(control: Control) -> None:
 
     time.monotonic = get_monotonic_time
     time.time = lambda: get_real_wall_time() + control.wall_clock_offset_s
+
+
+def _record_leadership(control: Control) -> None:
+    from joulefed.coordinator.log.writer import LogWriter
+
+    @wrap_method(LogWriter)
+    async def commit_segment(original, writer, *arguments):
+        await original(writer, *arguments)
+        if writer.partition.index == 0:
+            control.led_at_s = _get_real_time()
 
 
 def _install_breakpoint(control: Control) -> None:

@@ -19,7 +19,10 @@ from tests.faults.injection.sockets import find_socket_inode
 BACKEND_HOST = "127.0.0.2"
 CLIENT = "client"
 _CHUNK_BYTES = 2**18
-_CLIENT_PORT_OFFSET = 32  # Within the block of ports that `LocalCluster` reserves for a replica.
+# Each group of clients has its own proxy ports. Group 0 is the replicas.
+OPERATOR_GROUP = 1
+GATEWAY_GROUPS = (2, 3)
+_GROUP_PORT_COUNT = 16  # All are within the block of ports that `LocalCluster` reserves for a replica.
 
 
 class Service(StrEnum):
@@ -37,6 +40,7 @@ class Flow:
     receiver: str
     service: Service
     is_reply: bool
+    group: int  # Of the side that opened the connection.
 
 
 @dataclass(eq=False)
@@ -47,9 +51,9 @@ class Rule:
     hit_count: int = 0
 
 
-def route_as_client(config: ClientConfig) -> ClientConfig:
+def route_as_client(config: ClientConfig, group: int = OPERATOR_GROUP) -> ClientConfig:
     """Return `config` with the proxies' ports for clients, which need no search for the sending process."""
-    replicas = tuple(replace(item, port=item.port + _CLIENT_PORT_OFFSET) for item in config.replicas)
+    replicas = tuple(replace(item, port=item.port + group * _GROUP_PORT_COUNT) for item in config.replicas)
     return replace(config, replicas=replicas)
 
 
@@ -71,9 +75,11 @@ class Network:
             self._connections.add(task)
             task.add_done_callback(self._connections.discard)
 
-        for offset in (0, _CLIENT_PORT_OFFSET):
+        for group in (0, OPERATOR_GROUP, *GATEWAY_GROUPS):
             self._servers.append(
-                await asyncio.start_server(accept_connection, host, port + offset, backlog=1024)
+                await asyncio.start_server(
+                    accept_connection, host, port + group * _GROUP_PORT_COUNT, backlog=1024
+                )
             )
 
     @contextlib.contextmanager
@@ -109,12 +115,13 @@ class Network:
                 return
             backend_reader, backend_writer = await asyncio.open_connection(BACKEND_HOST, port)
             writers.append(backend_writer)
-            async with asyncio.TaskGroup() as group:
-                group.create_task(
-                    self._relay_flow(reader, backend_writer, Flow(source, replica, service, False))
+            group = (address[1] - port) // _GROUP_PORT_COUNT
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(
+                    self._relay_flow(reader, backend_writer, Flow(source, replica, service, False, group))
                 )
-                group.create_task(
-                    self._relay_flow(backend_reader, writer, Flow(replica, source, service, True))
+                tasks.create_task(
+                    self._relay_flow(backend_reader, writer, Flow(replica, source, service, True, group))
                 )
         except* (OSError, RuntimeError):  # uvloop raises RuntimeError for a write to a closed transport.
             pass

@@ -2,10 +2,13 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
 from joulefed.coordinator.log.writer import LogWriter
+from joulefed.coordinator.state import check_ins
 from joulefed.coordinator.state.batches import BatchValidator
 from joulefed.coordinator.worker.views import ViewTracker
-from joulefed.protocol.outcomes import RefusalReason
+from joulefed.protocol.outcomes import RefusalReason, RoundPhase
 from joulefed.storage.blobs import compute_digest
 from joulefed.storage.refs import BlobKind, BlobRef
 from joulefed.storage.replication import ReplicatedBlobStore
@@ -59,6 +62,20 @@ def remove_start_gate() -> None:
         return Signal.VOUCHED if state.position else await original(driver, state)
 
 
+def accept_any_stop_proof() -> None:
+    @wrap_method(EtcdGateDriver)
+    async def _take_stop_tokens(original, driver, *arguments):
+        return await original(driver, *arguments) or driver._member.data._stop_proof_path.exists()
+
+
+def leave_lost_jobs_unreplaced() -> None:
+    @wrap_method(check_ins)
+    def _build_plan(original, partition, view, reports, now_s):
+        if view.sum_counts().assigned_count >= view.round.quorum:
+            view = replace(view, round=replace(view.round, phase=RoundPhase.CLOSED))
+        return original(partition, view, reports, now_s)
+
+
 PLANTED_BUGS = {
     function.__name__: function
     for function in (
@@ -67,5 +84,7 @@ PLANTED_BUGS = {
         remove_fence,
         remove_duplicate_check,
         remove_start_gate,
+        accept_any_stop_proof,
+        leave_lost_jobs_unreplaced,
     )
 }

@@ -2,10 +2,14 @@
 
 import asyncio
 import contextlib
+import os
 import resource
 import signal
+import subprocess
+import sys
 from collections import Counter
 from collections.abc import Callable, Iterator
+from pathlib import Path
 
 import psutil
 
@@ -37,6 +41,24 @@ class Replica:
     def kill(self) -> None:
         with contextlib.suppress(InputError):  # A failed disk has no lock file to wait for.
             self._cluster.kill_replica(self.name)
+
+    async def stop_cleanly(self) -> None:
+        """Send SIGTERM to the supervisor, as the service manager does, and wait for it to exit."""
+        self._cluster.processes[self.name].terminate()
+        while self._cluster.is_running(self.name):
+            await asyncio.sleep(0.05)
+
+    def restore_backup(self, backup_directory: Path) -> None:
+        self.disk.erase()
+        arguments = [
+            "cluster",
+            "restore",
+            backup_directory,
+            "--config",
+            self._cluster.get_config_path(self.name),
+        ]
+        environment = os.environ | self._cluster.environments[self.name]
+        subprocess.check_output([sys.executable, "-m", "joulefed", *arguments], env=environment)
 
     def send_signal(self, signal_number: int) -> None:
         if self._cluster.is_running(self.name):

@@ -1,10 +1,20 @@
 """The kinds of fault. Each is a coroutine that injects its fault at once and heals it before it returns."""
 
-from tests.faults.kinds import clients, clocks, disks, gateways, networks, operators, processes
+from tests.faults.kinds import (
+    access,
+    clients,
+    clocks,
+    disks,
+    gateways,
+    networks,
+    operators,
+    processes,
+    restarts,
+)
 
 _CLUSTER_FAULTS = [
     function
-    for module in (processes, networks, disks, clocks, clients, operators)
+    for module in (processes, networks, disks, clocks, clients, operators, restarts, access)
     for function in module.FAULT_KINDS
 ]
 FAULT_KINDS = {function.__name__: function for function in (*_CLUSTER_FAULTS, *gateways.FAULT_KINDS)}
@@ -13,6 +23,6 @@ GATEWAY_KINDS = [function.__name__ for function in gateways.FAULT_KINDS]
 # These need peers, or lose data that a single replica has nowhere else.
 REPLICATED_KINDS = {
     function.__name__
-    for module in (processes, networks, disks, operators)
+    for module in (processes, networks, disks, operators, restarts, access)
     for function in module.REPLICATED_KINDS
 }

@@ -1,16 +1,46 @@
-"""Faults of the whole fleet."""
+"""Faults of scripted farms and gateways."""
 
 import asyncio
 
 from tests.faults.kinds.fault import Fault
+from tests.faults.workload.lying_farm import InventedSensor, LyingGateway
 
 
 async def withhold_updates(fault: Fault) -> None:
     """Lose every job for longer than the deadline, so that a round cannot reach its quorum."""
     history, context = fault.harness.history, fault.harness.fleet.context
-    context.drops_updates = True
-    await asyncio.sleep(history.settings.deadline_s / history.time_scale + fault.duration_s)
-    context.drops_updates = False
+    with history.exclude_farm(None):
+        context.drops_updates = True
+        await asyncio.sleep(history.settings.deadline_s / history.time_scale + fault.duration_s)
+        context.drops_updates = False
 
 
-FAULT_KINDS = (withhold_updates,)
+async def silence_one_of_two_gateways(fault: Fault) -> None:
+    """Its sensors check in through the other gateway, and still report their links to both."""
+    gateways = fault.harness.fleet.context.gateways
+    prefix = fault.generator.choice([name.removesuffix("b") for name in gateways if name.endswith("b")])
+    silent, substitute = (gateways[prefix + suffix] for suffix in fault.generator.sample("ab", 2))
+    with silent.keep_silent(substitute):
+        await fault.require_progress(version_count=2)
+
+
+async def add_lying_farm(fault: Fault) -> None:
+    """The farm offers two quorums of sensors before any other wakes, and later falls silent for good."""
+    fleet, history = fault.harness.fleet, fault.harness.history
+    farm_id = gateway_id = f"liar-{len(fleet.context.gateways)}"
+    sensors = [
+        InventedSensor(f"sensor-{number}@{gateway_id}", [gateway_id], fault.generator)
+        for number in range(2 * history.settings.quorum)
+    ]
+    gateway = LyingGateway(fleet.context, fleet.add_client(farm_id, gateway_id), sensors)
+    gateway.withholds_updates = fault.generator.random() < 0.5
+    fault.harness.log_event(f"{farm_id} has withholds_updates={gateway.withholds_updates}")
+    fleet.context.gateways[gateway_id] = gateway
+    with history.exclude_farm(farm_id):
+        await gateway.register(len(sensors))
+        watcher = fleet.context.start_task(gateway.watch_rounds(timeout_s=1.0))
+        await fault.require_progress(version_count=2)
+        watcher.cancel()
+
+
+FAULT_KINDS = (withhold_updates, silence_one_of_two_gateways, add_lying_farm)

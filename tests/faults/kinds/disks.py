@@ -9,7 +9,7 @@ from tests.faults.kinds.fault import Fault
 from tests.faults.kinds.networks import is_peer_flow
 from tests.faults.kinds.processes import kill_at_once, restart_repeatedly, start_in_random_order
 
-_STALE_MAJORITY_S = 8.0  # Longer than a restart, an election and a failover together.
+STALE_MAJORITY_S = 8.0  # Longer than a restart, an election and a failover together.
 
 
 async def cut_power(fault: Fault) -> None:
@@ -46,6 +46,15 @@ async def slow_down_disk(fault: Fault) -> None:
         await fault.target.disk.delay_syncs(fault.generator.choice((0.05, 0.4, 2.5)), fault.duration_s)
 
 
+async def slow_down_disk_for_a_round(fault: Fault) -> None:
+    delay_s = fault.generator.choice((0.4, 1.2, 8.0))
+    fault.harness.log_event(f"fsync {delay_s=}")
+    async with fault.target.lock:
+        fault.target.control.fsync_delay_s = delay_s
+        await fault.require_progress()
+        fault.target.control.fsync_delay_s = 0.0
+
+
 async def fail_fsync(fault: Fault) -> None:
     """Fail every fsync. What a failed fsync covered is lost at the reboot that follows."""
     async with fault.target.lock:
@@ -56,14 +65,14 @@ async def fail_fsync(fault: Fault) -> None:
 
 
 async def erase_disk(fault: Fault) -> None:
-    async with _allow_disk_loss(fault), fault.target.lock:
+    async with allow_disk_loss(fault), fault.target.lock:
         with fault.target.keep_stopped():
             fault.target.disk.erase()
             await fault.sleep_for_duration()
 
 
 async def erase_disk_and_kill_repeatedly(fault: Fault) -> None:
-    async with _allow_disk_loss(fault), fault.target.lock:
+    async with allow_disk_loss(fault), fault.target.lock:
         fault.target.kill()
         fault.target.disk.erase()
         await restart_repeatedly(fault)
@@ -71,7 +80,7 @@ async def erase_disk_and_kill_repeatedly(fault: Fault) -> None:
 
 async def restore_old_disk(fault: Fault) -> None:
     """The old disk is a copy from the start of the schedule."""
-    async with _allow_disk_loss(fault), fault.target.lock:
+    async with allow_disk_loss(fault), fault.target.lock:
         with fault.target.keep_stopped():
             await asyncio.to_thread(fault.target.disk.restore_copy)
             await fault.sleep_for_duration()
@@ -79,7 +88,7 @@ async def restore_old_disk(fault: Fault) -> None:
 
 async def corrupt_blobs(fault: Fault) -> None:
     """Damage files under the running replica, then make its successors and itself read them."""
-    async with _allow_disk_loss(fault), fault.lock_all_replicas() as replicas:
+    async with allow_disk_loss(fault), fault.lock_all_replicas() as replicas:
         fault.harness.corrupt_replica = fault.target
         with fault.target.keep_paused():
             fault.target.disk.corrupt_files("blobs/*/*/*", 0.5, fault.generator)
@@ -89,7 +98,7 @@ async def corrupt_blobs(fault: Fault) -> None:
 
 
 async def corrupt_etcd_files(fault: Fault) -> None:
-    async with _allow_disk_loss(fault), fault.lock_all_replicas() as replicas:
+    async with allow_disk_loss(fault), fault.lock_all_replicas() as replicas:
         fault.harness.corrupt_replica = fault.target
         stopped_replicas = fault.generator.choice(([fault.target], replicas))
         kill_at_once(stopped_replicas)
@@ -99,12 +108,12 @@ async def corrupt_etcd_files(fault: Fault) -> None:
 
 
 async def leave_majority_with_empty_disk(fault: Fault) -> None:
-    async with _allow_disk_loss(fault):
+    async with allow_disk_loss(fault):
         await _leave_stale_majority(fault, fault.target.disk.erase)
 
 
 async def leave_majority_with_old_disk(fault: Fault, unblocked_services: Container[Service] = ()) -> None:
-    async with _allow_disk_loss(fault):
+    async with allow_disk_loss(fault):
         await _leave_stale_majority(fault, fault.target.disk.restore_copy, unblocked_services)
 
 
@@ -124,12 +133,12 @@ async def _leave_stale_majority(
             kill_at_once([fault.target, witness])
         await asyncio.to_thread(lose_disk)
         fault.target.start()
-        await asyncio.sleep(_STALE_MAJORITY_S + fault.duration_s)
+        await asyncio.sleep(STALE_MAJORITY_S + fault.duration_s)
         witness.start()
 
 
 @contextlib.asynccontextmanager
-async def _allow_disk_loss(fault: Fault) -> AsyncIterator[None]:
+async def allow_disk_loss(fault: Fault) -> AsyncIterator[None]:
     """Keep to the fault model, in which at most one replica at a time lacks data that it had stored."""
     async with fault.harness.disk_loss_lock:
         # No API tells when the scrub has repaired the last corrupt file.
@@ -140,6 +149,7 @@ async def _allow_disk_loss(fault: Fault) -> AsyncIterator[None]:
 
 
 REPLICATED_KINDS = (
+    slow_down_disk_for_a_round,
     erase_disk,
     erase_disk_and_kill_repeatedly,
     restore_old_disk,

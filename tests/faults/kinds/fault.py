@@ -20,6 +20,7 @@ class Fault:
     target: Replica
     duration_s: float
     generator: random.Random
+    is_alone: bool = False  # No other fault of the cluster overlaps this one.
 
     def shuffle_peers(self) -> list[Replica]:
         peers = [replica for replica in self.harness.replicas.values() if replica is not self.target]
@@ -33,10 +34,15 @@ class Fault:
         await self.sleep_for_duration()
         process.resume()
 
-    async def wait_for_progress(self) -> None:
-        """Wait for a whole round, unless an overlapping fault prevents one."""
+    async def require_progress(self, version_count: int = 1) -> None:
+        """Keep the fault until rounds publish despite it, which they must if it is alone."""
+        wait = self.harness.wait_for_new_versions if self.is_alone else self.wait_for_progress
+        await wait(version_count)
+
+    async def wait_for_progress(self, version_count: int = 1) -> None:
+        """Wait for whole rounds, unless an overlapping fault prevents them."""
         try:
-            await asyncio.wait_for(self.harness.wait_for_new_versions(), _PROGRESS_TIMEOUT_S)
+            await asyncio.wait_for(self.harness.wait_for_new_versions(version_count), _PROGRESS_TIMEOUT_S)
         except TimeoutError:
             self.harness.log_event("no round was published during the fault")
 

@@ -16,6 +16,12 @@ async def kill_gateway(fault: Fault) -> None:
         pass
 
 
+async def stop_one_of_two_gateways(fault: Fault) -> None:
+    """Keep it down until every sensor has a decision through the other."""
+    async with _keep_gateway_stopped(fault):
+        await fault.harness.device_farm.wait_for_check_ins()
+
+
 async def restore_old_gateway_disk(fault: Fault) -> None:
     """Copy the disk now, with the batches that await an answer, and go back to that copy later."""
     async with _lock_gateway(fault) as gateway:
@@ -63,6 +69,7 @@ async def _keep_gateway_stopped(fault: Fault) -> AsyncIterator[GatewayProcess]:
 
 FAULT_KINDS = (
     kill_gateway,
+    stop_one_of_two_gateways,
     restore_old_gateway_disk,
     corrupt_gateway_files,
     pause_gateway,

@@ -1,8 +1,8 @@
 """Partitions, lost replies and delays. Clients still reach a replica that is cut off from its peers."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 
-from tests.faults.injection.network import CLIENT, Flow, Rule, Service
+from tests.faults.injection.network import CLIENT, GATEWAY_GROUPS, Flow, Rule, Service
 from tests.faults.kinds.fault import Fault
 
 _LOSS_PROBABILITY = 0.2
@@ -84,9 +84,31 @@ async def hide_replica_from_clients(fault: Fault) -> None:
     await _block_flows(fault, lambda flow: {flow.sender, flow.receiver} == {CLIENT, fault.target.name})
 
 
+async def hide_replica_from_all_gateways(fault: Fault) -> None:
+    await _hide_replica_for_rounds(fault, GATEWAY_GROUPS)
+
+
+async def hide_replica_from_some_gateways(fault: Fault) -> None:
+    await _hide_replica_for_rounds(fault, [fault.generator.choice(GATEWAY_GROUPS)])
+
+
 async def slow_down_network(fault: Fault) -> None:
     delay_s = fault.generator.uniform(0.05, 0.8)
     await _apply_rule(fault, Rule(lambda flow: flow.sender == fault.target.name != flow.receiver, delay_s))
+
+
+async def _hide_replica_for_rounds(fault: Fault, groups: Container[int]) -> None:
+    """Drop or refuse the traffic of `groups`. Every gateway must be served through the other replicas."""
+    fleet = fault.harness.fleet
+    delay_s = fault.generator.choice((None, None, 0.0))
+
+    def matches(flow: Flow) -> bool:
+        return flow.group in groups and fault.target.name in (flow.sender, flow.receiver)
+
+    with fault.harness.network.apply_rule(Rule(matches, delay_s, resets=delay_s is not None)):
+        await fault.require_progress()
+        if fault.is_alone:
+            await fleet.wait_for_decisions()
 
 
 async def _block_flows(fault: Fault, matches: Callable[[Flow], bool]) -> None:
@@ -110,6 +132,8 @@ REPLICATED_KINDS = (
     block_raft_traffic,
     delay_swaps,
     lose_peer_replies,
+    hide_replica_from_all_gateways,
+    hide_replica_from_some_gateways,
 )
 FAULT_KINDS = (
     *REPLICATED_KINDS,

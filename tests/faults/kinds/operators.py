@@ -15,8 +15,9 @@ async def roll_back_with_lost_replies(fault: Fault) -> None:
     harness = fault.harness
     rule = Rule(lambda flow: flow.receiver == CLIENT and fault.generator.random() < 0.3, 0.0, resets=True)
     async with harness.operator_lock:
-        status = await retry_until_available(harness.operator.pause)
-        version = fault.generator.randint(0, status.model_version)
+        await retry_until_available(harness.operator.pause)
+        summaries = await retry_until_available(lambda: harness.operator.list_rounds(limit=1000))
+        version = fault.generator.choice([0, *(summary.version for summary in summaries)])
         harness.history.requested_rollbacks.append(version)
         with harness.network.apply_rule(rule), contextlib.suppress(JoulefedError):
             await harness.operator.roll_back_model(version)

@@ -52,7 +52,7 @@ async def pause_replica(fault: Fault) -> None:
 async def pause_replica_for_a_round(fault: Fault) -> None:
     async with fault.target.lock:
         with fault.target.keep_paused():
-            await fault.wait_for_progress()
+            await fault.require_progress()
 
 
 async def pause_process(fault: Fault) -> None:
@@ -61,6 +61,18 @@ async def pause_process(fault: Fault) -> None:
         if processes := fault.target.list_processes():
             with contextlib.suppress(psutil.NoSuchProcess):
                 await fault.keep_paused(fault.generator.choice(processes))
+
+
+async def slow_down_cpu_for_a_round(fault: Fault) -> None:
+    """Let the replica run for 20 ms at a time, with pauses that are shorter than any timeout."""
+    pause_s = fault.generator.choice((0.06, 0.2, 0.5))
+    fault.harness.log_event(f"CPU {pause_s=}")
+    async with fault.target.lock, asyncio.TaskGroup() as group:
+        progress = group.create_task(fault.require_progress())
+        while not progress.done():
+            with fault.target.keep_paused():
+                await asyncio.sleep(pause_s)
+            await asyncio.sleep(0.02)
 
 
 def kill_at_once(replicas: list[Replica]) -> None:
@@ -83,7 +95,7 @@ async def restart_repeatedly(fault: Fault) -> None:
         await asyncio.sleep(fault.generator.uniform(0.3, 2.5))
 
 
-REPLICATED_KINDS = (pause_replica_for_a_round,)
+REPLICATED_KINDS = (pause_replica_for_a_round, slow_down_cpu_for_a_round)
 FAULT_KINDS = (
     kill_replica,
     kill_replica_repeatedly,

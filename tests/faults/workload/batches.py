@@ -22,9 +22,11 @@ class BatchFactory:
         self._generator = np.random.default_rng(seed)
         self._serials = itertools.count()
 
-    def create_batch(self, round_id: int, base_version: int, sensor_ids: Sequence[str]) -> Batch:
-        """Return a batch with new content and a unique marker."""
-        return self._apply_precision(self._create_float32_batch(round_id, base_version, sensor_ids))
+    def create_batch(
+        self, round_id: int, base_version: int, sensor_ids: Sequence[str], weight: float | None = None
+    ) -> Batch:
+        """Return a batch with new content and a unique marker. Without `weight`, each member's is random."""
+        return self._apply_precision(self._create_float32_batch(round_id, base_version, sensor_ids, weight))
 
     def create_defective_batch(
         self, defect, round_id: int, base_version: int, sensor_ids: Sequence[str]
@@ -39,8 +41,12 @@ class BatchFactory:
             return batch
         return encode_rounded_batch(batch, self._layout, self._precision_bits, marker)
 
-    def _create_float32_batch(self, round_id: int, base_version: int, sensor_ids: Sequence[str]) -> Batch:
-        members = [Member(sensor_id, self._generator.uniform(2.0, 50.0)) for sensor_id in sensor_ids]
+    def _create_float32_batch(
+        self, round_id: int, base_version: int, sensor_ids: Sequence[str], weight: float | None = None
+    ) -> Batch:
+        members = [
+            Member(sensor_id, weight or self._generator.uniform(2.0, 50.0)) for sensor_id in sensor_ids
+        ]
         sums: dict[int, np.ndarray] = {}
         weights: dict[int, float] = {}
         for member in members:

@@ -8,13 +8,13 @@ from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
-from joulefed.client.gateway import GatewayClient
+from joulefed.client.gateway import GatewayClient, RequestRejectedError
 from joulefed.client.transport import GatewayTransport
 from joulefed.config import ClientConfig
 from joulefed.errors import UnavailableError
 from joulefed.protocol.codec import compute_partition
-from joulefed.protocol.messages import CheckIns, Reply, Request, Retry
-from tests.faults.history import Exchange, History
+from joulefed.protocol.messages import CheckIns, Rejected, Reply, Request, Retry
+from tests.faults.history import ANY_REPLICA, Exchange, History
 
 _ATTEMPT_TIMEOUT_S = 1.5
 _LATE_REPLY_TIMEOUT_S = 10.0
@@ -104,9 +104,13 @@ class ProductClient:
         self._recorder = recorder
 
     async def send_request(self, request: Request) -> Reply:
-        return await self._recorder.record_exchange(
-            "the cluster", request, self._client.send_request(request)
-        )
+        return await self._recorder.record_exchange(ANY_REPLICA, request, self._fetch_reply(request))
+
+    async def _fetch_reply(self, request: Request) -> Reply:
+        try:
+            return await self._client.send_request(request)
+        except RequestRejectedError as error:
+            return Rejected(error.code, error.detail)
 
     async def close(self) -> None:
         await self._client.close()

@@ -8,7 +8,7 @@ import msgspec
 
 from joulefed.clock import Clock
 from joulefed.deployment.local import LocalCluster
-from joulefed.protocol.messages import Batch
+from joulefed.protocol.messages import Batch, Decisions
 from tests.faults.history import Exchange, History
 from tests.faults.workload.batches import BatchFactory
 from tests.faults.workload.client import ProbingClient, ProductClient, Recorder
@@ -40,13 +40,14 @@ class ScriptedFleet:
         self._clients: dict[str, ProbingClient | ProductClient] = {}
         self._waiters: dict[asyncio.Future, Callable[[Exchange], bool]] = {}
         shares = [generator.lognormvariate(0, _FARM_SIZE_SIGMA) for _ in range(shape.farm_count)]
+        self.farm_ids = [f"farm-{index}" for index in range(shape.farm_count)]
         for index, share in enumerate(shares):
             gateway_ids = [f"gateway-{index}{suffix}" for suffix in ("a" if index % 4 else "ab")]
             sensor_count = round(shape.sensor_count * share / sum(shares) / len(gateway_ids))
             for gateway_id in gateway_ids:
                 sensor_ids = [f"sensor-{number}@{gateway_id}" for number in range(sensor_count)]
                 sensors = [ScriptedSensor(sensor_id, gateway_ids, generator) for sensor_id in sensor_ids]
-                self._add_gateway(f"farm-{index}", gateway_id, sensors)
+                self._add_gateway(self.farm_ids[index], gateway_id, sensors)
 
     async def start(self) -> None:
         gateways = list(self.context.gateways.values())
@@ -89,19 +90,36 @@ class ScriptedFleet:
         finally:
             del self._waiters[future]
 
-    def add_client(self, farm_id: str, gateway_id: str) -> ProbingClient | ProductClient:
+    async def wait_for_decisions(self) -> None:
+        """Wait until every scripted gateway has received new decisions."""
+        gateway_ids = set(self.context.gateways)
+
+        def is_last_gateway(exchange: Exchange) -> bool:
+            if isinstance(exchange.reply, Decisions):
+                gateway_ids.discard(exchange.gateway_id)
+            return not gateway_ids
+
+        await self.wait_for_exchange(is_last_gateway)
+
+    def add_client(
+        self, farm_id: str, gateway_id: str, is_probing: bool = True
+    ) -> ProbingClient | ProductClient:
         config = self._cluster.issue_gateway_config(farm_id, gateway_id)
         recorder = Recorder(self._history, farm_id, gateway_id, self._notify_waiters)
-        if self._shape.is_erratic:
+        if is_probing:
             self._clients[gateway_id] = ProbingClient(config, recorder, self.context.generator)
         else:
             self._clients[gateway_id] = ProductClient(config, recorder)
         return self._clients[gateway_id]
 
     def _add_gateway(self, farm_id: str, gateway_id: str, sensors: list[ScriptedSensor]) -> None:
+        """Of erratic gateways, every third uses the product's client, and every third protocol version 1."""
+        variant = len(self.context.gateways) % 3 if self._shape.is_erratic else 2
         gateway_type = ErraticGateway if self._shape.is_erratic else WorkloadGateway
-        client = self.add_client(farm_id, gateway_id)
+        client = self.add_client(farm_id, gateway_id, is_probing=variant != 2)
         self.context.gateways[gateway_id] = gateway_type(self.context, client, sensors)
+        if variant == 0:
+            self.context.gateways[gateway_id].protocol_version = 1
 
     def _notify_waiters(self, exchange: Exchange) -> None:
         for future, matches in self._waiters.items():
@@ -110,8 +128,12 @@ class ScriptedFleet:
 
     async def _read_versions(self, replica: str) -> None:
         """Fetch from `replica` like a gateway with a new disk, which `min_version` does not protect."""
-        gateways = list(self.context.gateways.values())
+        readers = [
+            (gateway, self._clients[gateway_id])
+            for gateway_id, gateway in self.context.gateways.items()
+            if isinstance(self._clients[gateway_id], ProbingClient)
+        ]
         while True:
-            gateway = self.context.generator.choice(gateways)
-            self.context.start_task(gateway.client.send_attempt(replica, gateway.create_fetch(min_version=0)))
+            gateway, client = self.context.generator.choice(readers)
+            self.context.start_task(client.send_attempt(replica, gateway.create_fetch(min_version=0)))
             await asyncio.sleep(_READ_INTERVAL_S)

@@ -1,9 +1,10 @@
 """A scripted gateway that follows the protocol."""
 
 import asyncio
+import contextlib
 import random
 from collections import defaultdict
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Iterator
 from dataclasses import dataclass, field
 
 from joulefed.clock import Clock
@@ -15,10 +16,14 @@ from joulefed.protocol.messages import (
     FetchModel,
     GatewayProfile,
     LostJob,
+    ModelBlocks,
     Refused,
+    Rejected,
+    Reply,
+    Request,
     RoundStatus,
 )
-from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
+from joulefed.protocol.outcomes import DecisionReason, ErrorCode, Mode, RoundPhase
 from joulefed.protocol.settings import ModelLayout
 from tests.faults.workload.batches import BatchFactory
 from tests.faults.workload.client import ProbingClient, ProductClient
@@ -56,16 +61,37 @@ class FleetContext:
             self.errors.append(task.exception())
 
 
+class SuspendableClient:
+    """Holds new requests while `is_running` is cleared."""
+
+    def __init__(self, client: ProbingClient | ProductClient) -> None:
+        self._client = client
+        self.is_running = asyncio.Event()
+        self.is_running.set()
+
+    async def send_request(self, request: Request) -> Reply:
+        await self.is_running.wait()
+        return await self._client.send_request(request)
+
+
 class WorkloadGateway(ScriptedGateway):
+    protocol_version = 2
+    wake_window_s = WAKE_WINDOW_S
     watch_timeout_s = 25.0
     max_request_count = 8  # In flight, like the gateway daemon. Further work waits and forms larger batches.
 
     def __init__(
         self, context: FleetContext, client: ProbingClient | ProductClient, sensors: list[ScriptedSensor]
     ) -> None:
-        super().__init__(client, context.layout)
+        super().__init__(SuspendableClient(client), context.layout)
         self.context = context
         self._sensors = sensors
+        self._relay = self  # The gateway through which the sensors check in.
+        self._block_gaps = (
+            0,
+            *(context.generator.randrange(context.layout.block_count // 4) for _ in range(3)),
+        )
+        self._version_ids = [0]  # Of the versions whose `_block_gaps` were fetched.
         self._version = self._round_id = 0
         self._waiting_sensors: dict[ScriptedSensor, asyncio.Future] = {}
         self._lost_jobs: list[LostJob] = []
@@ -74,6 +100,16 @@ class WorkloadGateway(ScriptedGateway):
 
     async def register(self, capacity: int) -> Declare:
         return await self.declare_profile(GatewayProfile(capacity, 4, JOB_CPU_S))
+
+    @contextlib.contextmanager
+    def keep_silent(self, substitute: "WorkloadGateway") -> Iterator[None]:
+        """Send nothing, and let the sensors use `substitute`."""
+        own_sensors = substitute._sensors
+        self._relay, substitute._sensors = substitute, own_sensors + self._sensors
+        self.client.is_running.clear()
+        yield
+        self._relay, substitute._sensors = self, own_sensors
+        self.client.is_running.set()
 
     def record_status(self, status: RoundStatus) -> None:
         if self.status is None:
@@ -97,10 +133,22 @@ class WorkloadGateway(ScriptedGateway):
         return FetchModel(min_version, bytes(4) + block.to_bytes(4, "little"))
 
     async def fetch_model(self, min_version: int) -> None:
-        await self.client.send_request(self.create_fetch(min_version))
+        """From protocol version 2 on, fetch by steps, from the last version or from any earlier one."""
+        request = self.create_fetch(min_version)
+        if self.protocol_version > 1:
+            base_ids = self.context.generator.choice((self._version_ids, self._version_ids[-1:]))
+            base_id = self.context.generator.choice(base_ids)
+            request = FetchModel(min_version, block_gaps=self._block_gaps, base_id=base_id)
+        reply = await self.client.send_request(request)
+        if isinstance(reply, ModelBlocks) and reply.block_count == len(self._block_gaps):
+            self._version_ids.append(reply.version_id)
 
     async def send_check_ins(self, request: CheckIns) -> Decisions:
-        return await self.client.send_request(request)
+        reply = await self.client.send_request(request)
+        while isinstance(reply, Rejected) and reply.code == ErrorCode.STALE_CONNECTION:  # After a restore.
+            await self.register(self.context.capacity)
+            reply = await self.client.send_request(request)
+        return reply
 
     async def upload_updates(self, round_id: int, version: int, sensor_ids: list[str]) -> None:
         await self.send_batch(self.context.batches.create_batch(round_id, version, sensor_ids))
@@ -120,11 +168,11 @@ class WorkloadGateway(ScriptedGateway):
 
     async def _run_sensor(self, sensor: ScriptedSensor) -> None:
         context = self.context
-        await context.clock.sleep(context.generator.uniform(0, WAKE_WINDOW_S))
+        await context.clock.sleep(context.generator.uniform(0, self.wake_window_s))
         sensor.wake_up(context.clock.get_time())
         while True:
-            answer = self._waiting_sensors[sensor] = asyncio.get_running_loop().create_future()
-            self._has_work.set()
+            answer = self._relay._waiting_sensors[sensor] = asyncio.get_running_loop().create_future()
+            self._relay._has_work.set()
             decision, status = await answer
             sensor.is_registered = decision.reason != DecisionReason.UNREGISTERED
             if decision.mode != Mode.SIT_OUT or decision.wait_s is None or status.phase != RoundPhase.OPEN:
