@@ -1,4 +1,4 @@
-"""Rounds in which every client fetches the whole model and returns a dense update, on joulefed and Flower."""
+"""Rounds in which every client sends a dense update and receives the new version, on joulefed and Flower."""
 
 import argparse
 import statistics

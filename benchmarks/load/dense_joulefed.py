@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import time
 from functools import partial
 
 import numpy as np
@@ -41,11 +42,13 @@ class DenseGateway(GeneratedGateway):
         )
 
     async def run_round(self, round_id: int) -> float:
-        """Return the monotonic time at which the gateway received the round's end."""
+        """Return the monotonic time at which the gateway held the new version."""
         await self.wait_for_status(lambda status: status.round_id == round_id)
-        await asyncio.gather(self._obtain_job(round_id), self.fetch_version())
+        await self._obtain_job(round_id)
         await self.deliver_batch(self.status, [0])
-        return await self.wait_for_round_end(round_id)
+        await self.wait_for_round_end(round_id)
+        await self.fetch_version()
+        return time.monotonic()
 
     async def _obtain_job(self, round_id: int) -> None:
         while True:
