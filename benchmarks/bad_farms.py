@@ -71,7 +71,9 @@ class Experiment:
         last_round = (await wait_for_rounds(self._operator, 16))[0]
         _, loss_during = await self._measure_shared_loss()
         await self._operator.quarantine_farm("farm0")
+        await self._operator.pause()  # These rounds leave no idle time for a rollback.
         await self._operator.roll_back_model(version)
+        await self._operator.resume(0.0)
         await wait_for_rounds(self._operator, 16)
         return {
             "named_farms": named,
