@@ -34,9 +34,7 @@ def encode_checkpoint(statistics: Statistics, tables: Mapping[str, Table]) -> by
         for name, values in table.get_columns().items():
             flat = values.reshape(-1)
             stored = flat[:1] if (flat == flat[:1]).all() else flat
-            # Measured floats do not compress, and zlib is slowest on them.
-            level = 0 if values.dtype.kind == "f" and stored.all() else 1
-            data = zlib.compress(stored.tobytes(), level)
+            data = zlib.compress(stored.tobytes(), 0)  # The log compresses all columns together.
             encoded[table_name][name] = _Column(values.dtype.str, values.shape, data)
     return msgspec.msgpack.encode(_Checkpoint(FORMAT_VERSION, statistics, encoded))
 

@@ -23,6 +23,10 @@ BlobReader = Callable[[BlobRef], Awaitable[bytes]]
 
 MIN_COMPRESSED_REPORT_COUNT = 32
 _COMPRESSOR = zstandard.ZstdCompressor(level=1)
+# Some columns of a checkpoint nearly repeat others, megabytes apart.
+_STATE_COMPRESSOR = zstandard.ZstdCompressor(
+    compression_params=zstandard.ZstdCompressionParameters.from_level(1, window_log=24, enable_ldm=True)
+)
 _DECOMPRESSOR = zstandard.ZstdDecompressor()
 
 
@@ -85,7 +89,7 @@ class PlanEntry(Row, frozen=True):
     goodput_bps: bytes
     assignments: bytes
     decisions: bytes
-    is_compressed: bool = False  # Each of the fields above is then one Zstandard frame.
+    is_compressed: bool = False  # Into `frame`; in release 0.1.0, each field above into a frame of its own.
     # The stored dtypes. The defaults are those of release 0.1.0, which stored none.
     report_columns: str = (
         "sensor:i8 gateway:i8 boot_count:i8 sequence:i8 energy_j:f8 age_s:f8 "
@@ -94,33 +98,38 @@ class PlanEntry(Row, frozen=True):
     decision_columns: str = (
         "sensor:i8 mode:i4 reason:i4 gateway:i8 estimated_j:f8 budget_j:f8 wake_at_s:f8 finish_at_s:f8"
     )
+    frame: bytes = b""  # Replaces the first four fields: one Zstandard frame, as they share many values.
 
     @classmethod
     def pack_arrays(cls, reports: Reports, plan: Plan) -> "PlanEntry":
         arrays = (reports.rows, reports.goodput_bps, plan.assignments, plan.decisions)
-        is_compressed = len(reports.rows) >= MIN_COMPRESSED_REPORT_COUNT
-        rows, goodput_bps, assignments, decisions = (
-            _COMPRESSOR.compress(array.tobytes()) if is_compressed else array.tobytes() for array in arrays
-        )
+        rows, goodput_bps, assignments, decisions = fields = [array.tobytes() for array in arrays]
         columns = (_format_columns(reports.rows.dtype), _format_columns(plan.decisions.dtype))
-        return cls(rows, goodput_bps, assignments, decisions, is_compressed, *columns)
+        if len(reports.rows) < MIN_COMPRESSED_REPORT_COUNT:
+            return cls(rows, goodput_bps, assignments, decisions, False, *columns)
+        return cls(b"", b"", b"", b"", True, *columns, _COMPRESSOR.compress(msgspec.msgpack.encode(fields)))
 
     def unpack_arrays(self) -> tuple[Reports, Plan]:
-        rows = self._unpack_records(self.reports, self.report_columns, REPORT_DTYPE)
-        goodput_bps = np.frombuffer(self._decompress_field(self.goodput_bps), "<f8").reshape(len(rows), -1)
-        decisions = self._unpack_records(self.decisions, self.decision_columns, DECISION_DTYPE)
-        return Reports(rows, goodput_bps), Plan(self.unpack_assignments(), decisions)
+        reports, goodput_bps, *plan = self._decompress_fields()
+        rows = self._unpack_records(reports, self.report_columns, REPORT_DTYPE)
+        return (
+            Reports(rows, np.frombuffer(goodput_bps, "<f8").reshape(len(rows), -1)),
+            Plan(*(self._unpack_records(data, self.decision_columns, DECISION_DTYPE) for data in plan)),
+        )
 
     def unpack_assignments(self) -> Records:
-        return self._unpack_records(self.assignments, self.decision_columns, DECISION_DTYPE)
+        return self._unpack_records(self._decompress_fields()[2], self.decision_columns, DECISION_DTYPE)
 
     def _unpack_records(self, data: bytes, columns: str, dtype: np.dtype[np.void]) -> Records:
         """Return records of `dtype`. A column that `columns` lacks is zero, and an unknown one is dropped."""
-        records = np.frombuffer(self._decompress_field(data), _parse_columns(columns))
+        records = np.frombuffer(data, _parse_columns(columns))
         return records if records.dtype == dtype else require_fields(records, dtype)
 
-    def _decompress_field(self, data: bytes) -> bytes:
-        return _DECOMPRESSOR.decompress(data) if self.is_compressed else data
+    def _decompress_fields(self) -> list[bytes]:
+        if self.frame:
+            return msgspec.msgpack.decode(_DECOMPRESSOR.decompress(self.frame), type=list[bytes])
+        fields = [self.reports, self.goodput_bps, self.assignments, self.decisions]
+        return list(map(_DECOMPRESSOR.decompress, fields)) if self.is_compressed else fields
 
 
 class LogEntry(Stored, frozen=True, kw_only=True):
@@ -172,6 +181,17 @@ class Checkpoint(LogEntry, frozen=True, kw_only=True):
     retained_rounds: dict[int, RetainedRound]
     registry: bytes
     planner: bytes
+    is_compressed: bool = False  # `registry` and `planner` are then Zstandard frames.
+
+    def compress_state(self) -> "Checkpoint":
+        registry, planner = map(_STATE_COMPRESSOR.compress, (self.registry, self.planner))
+        return msgspec.structs.replace(self, registry=registry, planner=planner, is_compressed=True)
+
+    def decompress_state(self) -> "Checkpoint":
+        if not self.is_compressed:
+            return self
+        registry, planner = map(_DECOMPRESSOR.decompress, (self.registry, self.planner))
+        return msgspec.structs.replace(self, registry=registry, planner=planner, is_compressed=False)
 
 
 class RoundReceipts(Stored, frozen=True, kw_only=True):

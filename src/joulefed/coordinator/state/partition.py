@@ -72,6 +72,7 @@ class Partition:
     @classmethod
     def load_checkpoint(cls, checkpoint: Checkpoint, ref: BlobRef, layout: ModelLayout) -> "Partition":
         partition = cls(ref.partition, layout)
+        checkpoint = checkpoint.decompress_state()
         partition.registry = decode_registry(checkpoint.registry, checkpoint.round_id)
         partition.planner = Planner.import_state(checkpoint.planner)
         partition.has_checked_in = np.zeros(partition.registry.sensor_index_count, bool)
@@ -142,7 +143,7 @@ class Partition:
             retained_rounds=rounds,
             registry=msgspec.msgpack.encode(self.registry),
             planner=self.planner.export_state(),
-        )
+        ).compress_state()
 
     def apply_checkpoint(self, checkpoint: Checkpoint, ref: BlobRef) -> None:
         """Advance past a committed checkpoint of this state."""
