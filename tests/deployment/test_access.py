@@ -1,12 +1,14 @@
 """Each listener of a real cluster refuses clients without the right certificate."""
 
 import asyncio
+import re
 import ssl
 
 import aiohttp
 import pytest
 from msgspec.structs import replace
 
+from joulefed import __version__
 from joulefed.client.gateway import GatewayClient, RequestRejectedError
 from joulefed.deployment.certificates import Authority, get_identity
 from joulefed.deployment.revocation import find_gateway_serials, revoke_serials
@@ -16,6 +18,7 @@ from joulefed.protocol.messages import Accepted, Connect
 from joulefed.protocol.outcomes import ErrorCode, RefusalReason
 from joulefed.runtime.http import create_session, send_http_request
 from joulefed.supervisor.certificate_files import load_certificates
+from joulefed.supervisor.start_gate.client import RELEASE_HEADER
 from joulefed.tls import create_client_context
 from tests.support.live_cluster import connect_gateway, prepare_batch
 from tests.support.messages import MODEL
@@ -35,7 +38,7 @@ def build_url(cluster, listener, path):
 
 
 async def fetch_status_code(context, url, body=None):
-    async with create_session(context) as session:
+    async with create_session(context, headers={RELEASE_HEADER: __version__}) as session:
         return (await send_http_request(session, url, 30.0, body))[0]
 
 
@@ -119,7 +122,9 @@ async def test_revocation_covers_renewed_certificates_and_ends_open_connections(
         context = create_client_context(configs[0].tls)
         reader, writer = await asyncio.open_connection(address.host, address.get_worker_port(0), ssl=context)
         writer.write(b"GET /health HTTP/1.1\r\nHost: replica\r\n\r\n")
-        assert (await reader.readuntil(b"}")).startswith(b"HTTP/1.1 200")
+        headers = await reader.readuntil(b"\r\n\r\n")
+        assert headers.startswith(b"HTTP/1.1 200")
+        await reader.readexactly(int(re.search(rb"Content-Length: (\d+)", headers)[1]))
         streams.append((reader, writer))
     serials = find_gateway_serials(cluster.authority, "farm", "stolen")
     await revoke_serials(cluster.authority, cluster.client_config, serials)
