@@ -28,6 +28,7 @@ class PeerReplica:
         self, address: ReplicaAddress, partition: int, session: aiohttp.ClientSession, http_thread: HttpThread
     ) -> None:
         self.name = address.name
+        self.is_failing = False  # Whether the last write that ended has failed.
         self._address = address
         self._worker_url = address.get_worker_url(partition)
         self._session = session
@@ -35,13 +36,18 @@ class PeerReplica:
         self._backlog = Backlog(address.name)
 
     async def write_blob(self, ref: BlobRef, data: bytes, timeout_s: float) -> None:
-        with self._backlog.admit_write(len(data)):
-            if len(data) > MAX_INLINE_WRITE_BYTES:
-                self._check_response(
-                    *await self._http_thread.put_body(self._get_blob_url(ref), data, timeout_s)
-                )
-            else:
-                await self._send_request(self._get_blob_url(ref), data, "PUT", timeout_s)
+        try:
+            with self._backlog.admit_write(len(data)):
+                if len(data) > MAX_INLINE_WRITE_BYTES:
+                    self._check_response(
+                        *await self._http_thread.put_body(self._get_blob_url(ref), data, timeout_s)
+                    )
+                else:
+                    await self._send_request(self._get_blob_url(ref), data, "PUT", timeout_s)
+        except UnavailableError:
+            self.is_failing = True
+            raise
+        self.is_failing = False
 
     async def read_blob(self, ref: BlobRef) -> bytes:
         data = await self._send_request(self._get_blob_url(ref))

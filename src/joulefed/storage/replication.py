@@ -52,6 +52,8 @@ class ReplicatedBlobStore:
         ref = BlobRef(self._local.partition, kind, round_id, await compute_digest_async(data))
         # The timeout follows the last duration, so that a majority of slow disks still makes progress.
         timeout_s = min(max(MIN_WRITE_TIMEOUT_S, 2 * self._last_write_duration_s), MAX_WRITE_TIMEOUT_S)
+        if sum(peer.is_failing for peer in self._peers) == 1:
+            timeout_s = MAX_WRITE_TIMEOUT_S  # The survivors are busy, and a successor would need both too.
         timeout_s += len(data) / MIN_TRANSFER_BYTES_PER_S
         started_at_s = time.monotonic()
         try:

@@ -40,10 +40,11 @@ class TakeoverPolicy:
         ] = {}  # By key: its revision, and when that was first seen.
         self._reachable_since_s = math.inf
 
-    @property
-    def is_warm_standby(self) -> bool:
-        """After any single failure, the owner is one of the first two replicas of the ranking."""
-        return self._name in self._ranking[:2]
+    def is_warm_standby(self, view: View) -> bool:
+        """Return whether to follow the log. While a replica is down, no further failure is survivable."""
+        preferred_owners = sorted(self._ranking)[: len(view.heads)]
+        are_all_up = {head.owner for head in view.heads}.issuperset(preferred_owners)
+        return self._name in self._ranking[: 2 if are_all_up else 1]
 
     def record_failure(self) -> None:
         """Note that a store was unavailable, possibly to the owner too."""

@@ -122,8 +122,7 @@ class Worker:
 
     async def _wait_for_takeover(self) -> LogWriter:
         while True:
-            followers = [self._follow_log()] if self._takeover.is_warm_standby else []
-            await wait_for_first(self._watch_owner(), *followers)
+            await wait_for_first(self._watch_owner(), self._follow_log())
             if log := await self._claim_head(self.tracker.view):
                 return log
 
@@ -142,8 +141,9 @@ class Worker:
         """Apply each committed segment, so that a takeover has little to replay."""
         while True:
             changed = self.tracker.view_changed
-            with suppress(UnavailableError):
-                await self._replay_to_head(self.tracker.view)
+            if self._takeover.is_warm_standby(self.tracker.view):
+                with suppress(UnavailableError):
+                    await self._replay_to_head(self.tracker.view)
             await changed.wait()
 
     async def _claim_head(self, view: View) -> LogWriter | None:

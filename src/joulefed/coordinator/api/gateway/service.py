@@ -97,10 +97,8 @@ class GatewayService:
         request_count = self._request_counts[sender.serial] = self._request_counts[sender.serial] + 1
         finish_request = partial(self._finish_request, sender, send_reply)
         view = self._tracker.view
-        if sender.serial in view.control.revoked_serials:
-            finish_request(Rejected(ErrorCode.FORBIDDEN, f"certificate {sender.serial} is revoked"))
-        elif view.control.awaits_revocations:
-            finish_request(UNAVAILABLE_REPLY)
+        if denial := self._find_denial(sender):
+            finish_request(denial)
         elif request_count > MAX_REQUESTS_PER_GATEWAY:
             finish_request(build_overload_reply())
         elif isinstance(request, Rejected):
@@ -117,7 +115,16 @@ class GatewayService:
         else:
             self._route_request(sender, request, finish_request)
 
+    def _find_denial(self, sender: Identity) -> Rejected | Retry | None:
+        control = self._tracker.view.control
+        if sender.serial in control.revoked_serials:
+            return Rejected(ErrorCode.FORBIDDEN, f"certificate {sender.serial} is revoked")
+        return UNAVAILABLE_REPLY if control.awaits_revocations else None
+
     def _finish_request(self, sender: Identity, send_reply: ReplyCallback, reply: ServiceReply) -> None:
+        """Every final reply follows a read or a swap, so the view has each revocation before the request."""
+        if not isinstance(reply, Rejected) and self._find_denial(sender):
+            reply = UNAVAILABLE_REPLY  # The request may have taken effect. Its retry is rejected.
         self._request_counts[sender.serial] -= 1
         if isinstance(reply, _FAILURE_TYPES):
             self._worker.metrics.count_failure(reply)
@@ -126,7 +133,9 @@ class GatewayService:
 
     def _route_request(self, sender: Identity, request: Request, send_reply: ReplyCallback) -> None:
         owner, view = self._worker.owner, self._tracker.view
-        if isinstance(request, FetchModel):
+        if denial := self._find_denial(sender):
+            send_reply(denial)
+        elif isinstance(request, FetchModel):
             self._start_read(self._fetch_model(request), send_reply)
         elif isinstance(request, WatchRound):
             self._start_read(self._watch_round(request), send_reply)
@@ -186,7 +195,7 @@ class GatewayService:
         self, partition: Partition, sender: Identity, batch: Batch
     ) -> ServiceReply:
         """An archived round's receipts are final, so even a former owner can answer without a swap."""
-        restored_round_id = self._tracker.view.control.restored_round_id
+        restored_round_id = (await self._tracker.read_view()).control.restored_round_id
         if batch.round_id < max(partition.position.retained_round_id, restored_round_id):
             return Expired()
         retained = partition.retained_rounds.get(batch.round_id)
