@@ -25,6 +25,16 @@ LAYERS = [
     {"runtime"},
     {"protocol", "errors", "clock", "__init__"},
 ]
+# The same rule within a package. A dotted name places one module apart from its subpackage.
+SUBPACKAGE_LAYERS = {
+    "coordinator": (
+        "api worker api.metrics log worker.views worker.transactions worker.cluster_clock "
+        "state log.formats log.records"
+    ),
+    "gateway": "forecast mqtt coap jobs backhaul store backhaul.round_tracker",
+    "simulation": "processes virtual reporting world",
+    "supervisor": "start_gate etcd start_gate.gate",
+}
 PURE_PATTERNS = [
     "planner/**/*.py",
     "learning/**/*.py",
@@ -70,6 +80,23 @@ def test_imports_point_to_lower_layers():
         source = path.relative_to(ROOT).with_suffix("").parts[0]
         targets = {module.split(".")[1] for module in list_imports(path) if module.startswith("joulefed.")}
         violations += [(str(path), name) for name in targets - {source} if depths[name] <= depths[source]]
+    assert violations == []
+
+
+@pytest.mark.parametrize("package", SUBPACKAGE_LAYERS)
+def test_imports_point_to_lower_subpackages(package):
+    layers = SUBPACKAGE_LAYERS[package].split()
+
+    def get_depth(parts):
+        return layers.index(module if (module := ".".join(parts)) in layers else parts[0])
+
+    violations = []
+    for path in (ROOT / package).glob("*/**/*.py"):
+        depth = get_depth(path.relative_to(ROOT / package).with_suffix("").parts)
+        for name in list_imports(path):
+            parts = name.split(".")
+            if parts[:2] == ["joulefed", package] and len(parts) > 3 and get_depth(parts[2:]) < depth:
+                violations.append((str(path.relative_to(ROOT)), name))
     assert violations == []
 
 
