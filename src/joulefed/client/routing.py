@@ -174,6 +174,8 @@ class Router:
         if usable:
             delay_s = self.link.bound_latency(self._count_queued_bytes(primary)) - REPLY_DELAY_S / 2
             replica = min(usable, key=lambda name: (name not in self._streams, self._failed_at_s[name]))
+            if primary.notice is not None and replica not in self._streams:
+                delay_s += IDLE_TIMEOUT_S / 2  # Thousands of handshakes would slow busy survivors further.
             yield primary.probed_at_s + delay_s, Probe(replica)
 
     def _schedule_backup_checks(self) -> Iterator[tuple[float, Probe | Close]]:
