@@ -56,7 +56,7 @@ def test_unreachable_owner_is_replaced_by_a_relay_and_used_again_once_it_answers
     scenario = Scenario().connect()
     scenario.reachable = "bc"
     scenario.send_request()
-    assert scenario.advance_time(1.7) == [(Probe, "a"), (Probe, "b"), (Close, "a")]
+    assert scenario.advance_time(1.8) == [(Probe, "a"), (Probe, "b"), (Close, "a")]
     assert scenario.router.primary == "b"
     assert (Probe, "c") in scenario.advance_time(2 * BACKUP_CHECK_INTERVAL_S)
     scenario.reachable = "abc"
@@ -124,5 +124,5 @@ def test_newer_status_on_the_backup_makes_the_long_poll_overdue():
     scenario.send_request(hold_s=25.0, watched_revision=1)
     assert scenario.advance_time(5.0) == []
     scenario.send_notice("b", status_revision=2)
-    scenario.advance_time(1.7)
+    scenario.advance_time(1.8)
     assert scenario.router.primary == "b"

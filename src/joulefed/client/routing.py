@@ -168,7 +168,9 @@ class Router:
             if backup is not None and backup.probed_at_s >= primary.probed_at_s:
                 if backup.answered_at_s >= backup.probed_at_s:
                     latency_s = backup.answered_at_s - backup.probed_at_s
-                    yield backup.answered_at_s + latency_s, Close(self.primary)
+                    # A handshake takes several turns of a busy event loop, and a probe only one.
+                    margin_s = REPLY_DELAY_S * (0.1 if primary.notice else 2)
+                    yield backup.answered_at_s + latency_s + margin_s, Close(self.primary)
                 return
         usable = [name for name in self._rank_backups() if self._failed_at_s[name] < primary.probed_at_s]
         if usable:

@@ -75,6 +75,7 @@ class Forwarder:
         self._requests: dict[int, _HeldRequest] = {}  # Oldest first.
         self._returned_ids: list[int] = []  # Requests that the presumed owner did not take.
         self._size_bytes = 0
+        self._probed_at_s = 0.0
         self._timer: asyncio.TimerHandle | None = None
 
     def forward_request(self, sender: Identity, request: Request, send_reply: ReplyCallback) -> None:
@@ -90,12 +91,12 @@ class Forwarder:
 
     def handle_probe(self, stream: Subscriber) -> None:
         """Answer once the owner has responded. Concurrent probes share one to the owner."""
-        is_first = not self._notifier.probing_streams
+        is_first = not self._notifier.probe_times_s
         self._notifier.add_probe(stream)
         if self._worker.owner is not None:
             self._notifier.answer_probes()
         elif is_first:
-            self._send_frame(NOTICE_ID, b"")
+            self._probe_owner()
 
     def follow_owner(self) -> None:
         """Call this after each change of the view, and after a takeover."""
@@ -113,10 +114,14 @@ class Forwarder:
 
     @property
     def _has_work(self) -> bool:
-        return bool(self._requests or self._notifier.probing_streams)
+        return bool(self._requests or self._notifier.probe_times_s)
 
     def _get_owner_url(self) -> str | None:
         return self._urls.get(self._worker.tracker.view.heads[self._worker.index].owner)
+
+    def _probe_owner(self) -> None:
+        self._probed_at_s = time.monotonic()
+        self._send_frame(NOTICE_ID, b"")
 
     def _send_frame(self, request_id: int, message: bytes) -> None:
         if self._stream is not None and not self._stream.is_closed:
@@ -158,7 +163,9 @@ class Forwarder:
     def _handle_reply(self, request_id: int, message: memoryview) -> None:
         if request_id == NOTICE_ID:
             if decode_notice(message).answers_probe:
-                self._notifier.answer_probes()
+                self._notifier.answer_probes(self._probed_at_s)
+                if self._notifier.probe_times_s:
+                    self._probe_owner()
         elif request_id in self._requests:
             reply = decode_reply(message)
             if isinstance(reply, Retry) and reply.cause is RetryCause.NOT_OWNER:

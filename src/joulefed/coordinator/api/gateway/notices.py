@@ -1,7 +1,10 @@
 """Notices that tell streams who owns the partition."""
 
+import math
+import time
+from collections.abc import Iterable
 from typing import Protocol
-from weakref import WeakSet
+from weakref import WeakKeyDictionary, WeakSet
 
 import msgspec
 
@@ -19,7 +22,7 @@ class Notifier:
     """A stream subscribes with its first probe."""
 
     def __init__(self, worker: Worker) -> None:
-        self.probing_streams: WeakSet[Subscriber] = WeakSet()
+        self.probe_times_s: WeakKeyDictionary[Subscriber, float] = WeakKeyDictionary()  # Unanswered ones.
         self._worker = worker
         self._subscribers: WeakSet[Subscriber] = WeakSet()
         self._announced = self._build_notice()
@@ -28,13 +31,14 @@ class Notifier:
         if stream not in self._subscribers and self._worker.owner is None:
             stream.send_notice(msgspec.msgpack.encode(self._build_notice()))
         self._subscribers.add(stream)
-        self.probing_streams.add(stream)
+        self.probe_times_s[stream] = time.monotonic()
 
-    def answer_probes(self) -> None:
-        """Call this when the owner has responded, or is this worker."""
-        if self.probing_streams:
-            _send_notice(self._build_notice(answers_probe=True), self.probing_streams)
-            self.probing_streams.clear()
+    def answer_probes(self, until_s: float = math.inf) -> None:
+        """Answer the probes up to `until_s`, after which time the owner has responded."""
+        if streams := [stream for stream, time_s in self.probe_times_s.items() if time_s <= until_s]:
+            _send_notice(self._build_notice(answers_probe=True), streams)
+        for stream in streams:
+            del self.probe_times_s[stream]
 
     def announce_changes(self) -> None:
         """A standby also announces a new status, which shows a gateway that its long poll is overdue."""
@@ -52,7 +56,7 @@ class Notifier:
         return OwnerNotice(view.heads[index].owner, head_revision, view.status_revision, answers_probe)
 
 
-def _send_notice(notice: OwnerNotice, streams: WeakSet[Subscriber]) -> None:
+def _send_notice(notice: OwnerNotice, streams: Iterable[Subscriber]) -> None:
     message = msgspec.msgpack.encode(notice)
     for stream in list(streams):
         stream.send_notice(message)
