@@ -10,6 +10,7 @@ import pytest
 from joulefed.planner.policies import incremental
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.protocol.settings import RoundSettings
+from tests.support.planner_fleet import build_reports, commit_reports, create_planner, open_round, run_round
 from tests.support.scripted_fleet import Farm, ScriptedFleet
 
 ROUND_COUNT = 3
@@ -81,6 +82,16 @@ def test_short_round_publishes_after_an_early_failover():
     farms = [Farm(count) for count in (400, 120, 50, 30)]
     fleet = ScriptedFleet(farms, RoundSettings(quorum=150, deadline_s=18, period_s=20), partition_count=2)
     assert all(fleet.run_round((0.6, end_s)) for end_s in (0.0, 3.0, 4.0, 5.0, 6.0, 8.0))
+
+
+def test_first_check_ins_after_a_long_outage_get_jobs_at_once():
+    planners, sensors = [create_planner(200, train_s=20.0) for _ in range(2)], np.arange(200)
+    for planner in planners:
+        run_round(planner, 1, 50, build_reports(sensors))
+        open_round(planner, 250, "incremental", round_id=2, opened_at_s=900.0)
+    reports = build_reports(sensors[:80], sequence=2, last_job_round_id=1)
+    plan = commit_reports(planners[0], reports, 1435.0, [planners[1].get_outlook(1435.0)])
+    assert len(plan.assignments) == 80
 
 
 @both_policies

@@ -7,6 +7,7 @@ from joulefed.planner.history import DEFAULT_SUCCESS_RATE
 from joulefed.planner.options import Options
 from joulefed.planner.queues import Queues
 from joulefed.planner.repair import repair_jobs
+from joulefed.planner.stalls import RECOVERY_S
 from joulefed.planner.standby import compute_horizons
 from joulefed.planner.tally import FORECAST_FRACTION, PEER_TIMEOUT_S, Tally
 from joulefed.planner.types import Floats, Mask, Records
@@ -42,6 +43,10 @@ def fill_quorum(tally: Tally, options: Options, urgencies: Floats, jobs: Records
         return jobs
     # The jobs of sensors that wake late could not make up for those withheld until then.
     is_fleet_counted = len(peers) == len(tally.peers) and not tally.batch.expects_unknown_sensors
+    # After an outage of the whole wake window, the silence of the other sensors and partitions means nothing.
+    arrivals, elapsed_s = tally.batch.arrivals, state.get_elapsed_time(now_s)
+    if arrivals.first_arrival_s > max(arrivals.window_s, elapsed_s - arrivals.window_s - RECOVERY_S):
+        is_fleet_counted = False
     lossless_count = tally.lossless_count + len(tally.missing_sensors)
     if is_fleet_counted and not tally.is_quorum_reachable(
         lossless_count, [peer.tallied_counts for peer in peers]

@@ -7,7 +7,7 @@ from joulefed.planner.energy import Measurements
 from joulefed.planner.forecast.errors import suppress_forecast_error
 from joulefed.planner.forecast.next_round import store_next_round_forecast
 from joulefed.planner.forecast.progress import estimate_progress, store_latencies, store_success_rates
-from joulefed.planner.history import DEFAULT_SUCCESS_RATE
+from joulefed.planner.history import CYCLE_ROUND_COUNT, DEFAULT_SUCCESS_RATE
 from joulefed.planner.liveness import cancel_expectations
 from joulefed.planner.round_state import RoundState
 from joulefed.planner.schedule import JobPhase
@@ -26,7 +26,8 @@ def learn_from_round(tally: Tally, is_published: bool, allows_offload: bool) -> 
     statistics.success_rate = 1.0 if is_probe_due else tally.success_rate
     # Energy is short once more sensors lack it than the round left to spare.
     is_low = state.sensors.has_arrived & (history.reason == DecisionReason.LOW_ENERGY.value)
-    if np.count_nonzero(is_low) > is_published * (len(tally.waiting.sensors) + len(tally.missing_sensors)):
+    spare_count = is_published * (len(tally.waiting.sensors) + len(tally.missing_sensors))
+    if np.count_nonzero(is_low) > spare_count or _is_fleet_running_out(state):
         statistics.scarce_round_number = statistics.round_number
     if is_published:
         statistics.close_delay_s = float(state.get_elapsed_time(tally.batch.now_s))
@@ -47,6 +48,13 @@ def learn_from_round(tally: Tally, is_published: bool, allows_offload: bool) -> 
         store_latencies(tally)
         if settings.lowest_quorum < settings.quorum:
             store_next_round_forecast(state, allows_offload)
+
+
+def _is_fleet_running_out(state: RoundState) -> bool:
+    """Return whether most stores would be empty within a cycle at their present income."""
+    energy, cycle_s = state.ledger.energy, CYCLE_ROUND_COUNT * state.spec.settings.period_s
+    will_run_out = energy.energy_j + np.float64(cycle_s) * energy.income_w < 0
+    return bool(2 * np.count_nonzero(state.sensors.has_arrived & will_run_out) > state.arrivals.arrived_count)
 
 
 def _learn_energy(state: RoundState) -> None:

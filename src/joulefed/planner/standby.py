@@ -8,7 +8,8 @@ from joulefed.planner.round_state import RoundState
 from joulefed.planner.tally import FORECAST_FRACTION
 from joulefed.planner.types import Floats
 
-# Polls, and recomputations of the forecast, are this far apart, or this fraction of the elapsed time.
+# Polls, and recomputations of the forecast, are this far apart, or this fraction of the elapsed time
+# as long as that leaves four more.
 MIN_INTERVAL_S = 1.5
 MIN_INTERVAL_FRACTION = 0.08
 DURATION_MARGIN = 1.25  # A job should start this multiple of its duration before the round closes.
@@ -16,7 +17,8 @@ DURATION_MARGIN = 1.25  # A job should start this multiple of its duration befor
 
 def compute_min_interval(state: RoundState, now_s: float) -> float:
     interval_s = min(MIN_INTERVAL_S, MIN_INTERVAL_FRACTION * state.spec.settings.close_after_s)
-    return max(interval_s, MIN_INTERVAL_FRACTION * state.get_elapsed_time(now_s))
+    backoff_s = min(MIN_INTERVAL_FRACTION * state.get_elapsed_time(now_s), (state.limit_at_s - now_s) / 4)
+    return max(interval_s, backoff_s)
 
 
 def compute_horizons(state: RoundState, options: Options) -> Floats:
