@@ -68,6 +68,13 @@ def test_farm_is_named_only_for_a_clearly_higher_loss(suspect, other_count, is_n
     assert list_outliers(log) == [("farm0", "loss")] * is_named
 
 
+def test_inverted_history_is_named_although_its_newest_observations_look_normal():
+    log, scores = create_log([]), Scores(week=build_sums(1.3, 600), newest=build_sums(0.8))
+    declaration = Declare(log.connect_gateway(), 1, GATEWAY_PROFILE, LabelPolicy.RANDOMIZED, scores)
+    log.send_request(declaration)
+    assert [outlier.value for outlier in assess_log(log).outliers] == [pytest.approx(1.3)]
+
+
 def test_list_of_outliers_is_bounded_and_starts_with_the_worst():
     quality = assess_log(create_log([build_sums(2.0 + farm) for farm in range(30)]))
     assert (quality.outlier_count, len(quality.outliers)) == (30, MAX_LISTED_OUTLIER_COUNT)

@@ -25,6 +25,7 @@ MIN_COMPARED_GATEWAY_COUNT = 5  # For a median that one farm cannot move far.
 MIN_OBSERVATION_COUNT = 16
 MAX_LOSS_RATIO = 2.0  # To the median loss.
 STANDARD_ERROR_COUNT = 3.0
+MAX_INDEPENDENT_COUNT = 96  # More observations would only measure an honest farm's difference exactly.
 SENSOR_VARIANCE_RATIO = 4.0  # Of one sensor's update around its farm's, to a farm's around the fleet's.
 FALSE_ALARM_PROBABILITY = 0.001  # Per round, that the updates of any honest farm stand out.
 
@@ -49,9 +50,10 @@ def collect_figures(partition: Partition, control: Control, now_s: float) -> Gat
 def assess_quality(parts: Sequence[GatewayFigures]) -> Quality:
     names = [name for part in parts for name in part.names]
     rows = np.frombuffer(b"".join(part.rows for part in parts), FIGURES_DTYPE)
+    newest, week = (np.array(_compare_losses(rows[window])) for window in ("newest", "week"))
     by_cause = []
     for cause, (values, typical_values, limits) in (
-        (OutlierCause.LOSS, _compare_losses(rows["newest"])),
+        (OutlierCause.LOSS, np.where(newest[0] > newest[2], newest, week)),
         (OutlierCause.UPDATES, _compare_updates(rows["update_norm"], rows["updated_sensor_count"])),
     ):
         indexes = np.argsort(limits - values)[: np.count_nonzero(values > limits)].tolist()
@@ -98,7 +100,7 @@ def _compare_losses(sums: Records) -> tuple[Floats, Floats, Floats]:
         typical_losses = np.full(len(sums), np.median(losses[is_scored]))
         limits = np.minimum(limits, MAX_LOSS_RATIO * np.abs(typical_losses))
         variances = variances.clip(np.median(variances[is_scored]))
-    limits = limits + STANDARD_ERROR_COUNT * np.sqrt(variances / counts)
+    limits = limits + STANDARD_ERROR_COUNT * np.sqrt(variances / counts.clip(max=MAX_INDEPENDENT_COUNT))
     return losses, typical_losses, np.where(is_scored, limits, np.inf)
 
 
