@@ -62,3 +62,11 @@ def test_cluster_clock_ignores_a_skewed_wall_clock(monkeypatch, age_s, max_age_s
     clock = ClusterClock(1.0)
     clock.synchronize_with(entry, max_age_s)
     assert clock.get_time() == expected_s
+
+
+@pytest.mark.parametrize(("owners", "expected"), [("abc", "ab"), ("aba", "a"), ("bbc", "a")])
+def test_successor_follows_the_log_only_while_every_replica_is_up(owners, expected):
+    view = replace(MemoryLog().view, heads=[Head(owner=owner) for owner in owners])
+    assert [name for name in NAMES if TakeoverPolicy(name, NAMES, 0, 2.0).is_warm_standby(view)] == list(
+        expected
+    )

@@ -2,22 +2,25 @@ import asyncio
 import time
 
 import pytest
+from msgspec.structs import replace
 
-from joulefed.coordinator.log.records import get_head_key
+from joulefed.coordinator.api.gateway.service import GatewayService
+from joulefed.coordinator.log.records import encode_stored, get_head_key
 from joulefed.coordinator.state.takeover import get_busy_key
 from joulefed.coordinator.worker import busy_heartbeats
 from joulefed.coordinator.worker.bootstrap import load_first_snapshot
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import UnavailableError
-from joulefed.protocol.messages import Connect
+from joulefed.protocol.codec import encode_message
+from joulefed.protocol.messages import Connect, FetchModel, Rejected, Retry, WatchRound
 from joulefed.runtime.http import create_session
 from joulefed.storage.factory import open_metadata_store
 from joulefed.storage.replication import ReplicatedBlobStore
 from joulefed.tls import create_client_context
 from tests.support.live_cluster import create_cluster
 from tests.support.memory_log import GATEWAY
-from tests.support.messages import MODEL
+from tests.support.messages import MODEL, build_constant_batch
 
 
 async def wait_for_new_owner(worker):
@@ -80,3 +83,13 @@ async def test_overdue_heartbeat_is_reported_in_the_busy_key(running):
         await asyncio.sleep(0.05)
     task.cancel()
     assert worker.owner.log.heartbeat_due_s < time.monotonic()
+
+
+@pytest.mark.parametrize("message", [FetchModel(0), WatchRound(0), build_constant_batch(0, 0, ["a"], 0.25)])
+async def test_read_is_not_answered_after_a_revocation_that_the_view_lacks(running, message):
+    worker, _, store = running
+    service, reply = GatewayService(worker), asyncio.Future()
+    control = replace(worker.tracker.view.control, revoked_serials=frozenset([GATEWAY.serial]))
+    await store.compare_and_swap({}, {"control": encode_stored(control)})
+    service.submit_message(GATEWAY, encode_message(message), reply.set_result)
+    assert isinstance(await reply, Retry | Rejected)
