@@ -28,6 +28,7 @@ from joulefed.storage.refs import LOG_KINDS, BlobKind, BlobRef
 TIMEOUT_S = 30.0
 MIN_PARALLEL_CHECK_IN_COUNT = 200_000  # A shorter log takes less time than starting processes.
 ROUNDS_PER_TASK = 8
+MAX_CACHED_BYTES = 128 * 2**20  # Per task.
 
 # Runs `check(read_blob, *arguments)`, in this process or in another.
 CheckRunner = Callable[..., Awaitable[Any]]
@@ -95,7 +96,9 @@ async def audit_log(
         or sum(item.summary.check_in_count for item in records[1:]) < MIN_PARALLEL_CHECK_IN_COUNT
     ):
         reports = [
-            await _audit_rounds(lambda check, *arguments: check(read_blob, *arguments), view, records, start)
+            await _audit_rounds(
+                lambda check, *arguments: check(_cache_blobs(read_blob), *arguments), view, records, start
+            )
             for start in starts
         ]
     else:
@@ -163,9 +166,25 @@ def _run_remote_check(
 ) -> object:
     async def run_check() -> object:
         async with OperatorClient(config, timeout_s=TIMEOUT_S) as client:
-            return await check(RemoteLog(client).read_blob, *arguments)
+            return await check(_cache_blobs(RemoteLog(client).read_blob), *arguments)
 
     return asyncio.run(run_check())
+
+
+def _cache_blobs(read_blob: BlobReader) -> BlobReader:
+    """Return a reader that keeps its first blobs, because a check lists a log and then reads it again."""
+    blobs: dict[BlobRef, bytes] = {}
+    cached_bytes = 0
+
+    async def read_cached_blob(ref: BlobRef) -> bytes:
+        nonlocal cached_bytes
+        if (data := blobs.get(ref)) is None:
+            data = await read_blob(ref)
+            if (cached_bytes := cached_bytes + len(data)) <= MAX_CACHED_BYTES:
+                blobs[ref] = data
+        return data
+
+    return read_cached_blob
 
 
 async def _read_records(read_blob: BlobReader, view: View, round_limit: int | None) -> list[RoundRecord]:
