@@ -11,7 +11,7 @@ from joulefed.planner.types import Indexes
 # Overdue sensors are spread over this many rounds. One that was served more recently is among the fastest.
 CATCH_UP_ROUND_COUNT = 3
 MAX_OBSERVATION_FRACTION = 0.04  # Of the sensors: at most so many go first for a new observation.
-MAX_GATEWAY_FRACTION = 0.5  # Of a gateway's airtime and capacity.
+MAX_GATEWAY_FRACTION = 0.8  # Of a gateway's airtime and capacity.
 MAX_AIRTIME_S = 10.0  # A longer upload would stall the local jobs that share its channel.
 
 

@@ -25,20 +25,27 @@ def compute_urgencies(tally: Tally, options: Options) -> Floats:
     return np.minimum(state.get_elapsed_time(tally.batch.now_s) / FORECAST_FRACTION / horizons_s - 1, 1.0)
 
 
-def fill_quorum(tally: Tally, options: Options, urgencies: Floats, jobs: Records, queues: Queues) -> Records:
-    """Return `jobs`, which `queues` contain, and those that `urgencies` require for the rest of `options`."""
-    if urgencies.max() <= 0:
-        return jobs
-    state, now_s, peers = tally.state, tally.batch.now_s, tally.current_peers
+def compute_coverage(tally: Tally) -> float:
+    """Return the fraction of the quorum that the updates and running jobs of all partitions cover."""
+    state, now_s = tally.state, tally.batch.now_s
     pending_count = tally.pending_count + sum(
-        peer.pending_count for peer in peers if now_s - peer.created_at_s < PEER_TIMEOUT_S
+        peer.pending_count for peer in tally.current_peers if now_s - peer.created_at_s < PEER_TIMEOUT_S
     )
     # In the last third of the round no top-up may follow, so the margin for losses grows.
     margin = max(
         FORECAST_FRACTION * state.spec.settings.close_after_s / max(state.limit_at_s - now_s, 1e-9), 1
     )
-    update_counts = margin * tally.missing_update_count - (1 - urgencies) * state.spec.quorum
-    update_counts -= DEFAULT_SUCCESS_RATE * (pending_count + len(jobs))
+    return (
+        1 - (margin * tally.missing_update_count - DEFAULT_SUCCESS_RATE * pending_count) / state.spec.quorum
+    )
+
+
+def fill_quorum(tally: Tally, options: Options, urgencies: Floats, jobs: Records, queues: Queues) -> Records:
+    """Return `jobs`, which `queues` contain, and those that `urgencies` require for the rest of `options`."""
+    state, now_s, peers = tally.state, tally.batch.now_s, tally.current_peers
+    update_counts = (urgencies - compute_coverage(tally)) * state.spec.quorum - DEFAULT_SUCCESS_RATE * len(
+        jobs
+    )
     if not len(rows := ((update_counts > 0) & ~np.isin(options.sensors, jobs["sensor"])).nonzero()[0]):
         return jobs
     # The jobs of sensors that wake late could not make up for those withheld until then.

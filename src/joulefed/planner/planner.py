@@ -23,7 +23,7 @@ from joulefed.planner.policies.local_only import FedCsPolicy, RandomPolicy
 from joulefed.planner.round_end import learn_from_round
 from joulefed.planner.round_state import CheckInBatch, RoundState
 from joulefed.planner.schedule import JobPhase
-from joulefed.planner.standby import compute_min_interval
+from joulefed.planner.standby import compute_tally_interval
 from joulefed.planner.table import Table
 from joulefed.planner.tally import Tally
 from joulefed.planner.types import (
@@ -38,9 +38,6 @@ from joulefed.planner.types import (
     RoundSpec,
 )
 from joulefed.protocol.outcomes import DecisionReason, PolicyName
-
-# Per sensor: counting takes a pass over all sensors and jobs, so a large partition does it less often.
-TALLY_INTERVAL_S = 1e-4
 
 
 class _Proposal(NamedTuple):
@@ -278,7 +275,7 @@ class Planner:
 
     def _get_round_outlook(self, policy: Policy, now_s: float) -> PartitionForecast:
         state = policy.state
-        interval_s = min(TALLY_INTERVAL_S * state.sensors.row_count, compute_min_interval(state, now_s))
+        interval_s = compute_tally_interval(state, now_s)
         if not self._outlook or not 0 < now_s - self._outlook.created_at_s < interval_s:
             self._outlook = policy.build_outlook(Tally(state, state.build_empty_batch(now_s), self._peers))
             self._tallied_job_count = state.jobs.row_count

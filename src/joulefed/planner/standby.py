@@ -12,6 +12,8 @@ from joulefed.planner.types import Floats
 # as long as that leaves four more.
 MIN_INTERVAL_S = 1.5
 MIN_INTERVAL_FRACTION = 0.08
+# Per sensor: counting takes a pass over all sensors and jobs, so a large partition does it less often.
+TALLY_INTERVAL_S = 1e-4
 DURATION_MARGIN = 1.25  # A job should start this multiple of its duration before the round closes.
 
 
@@ -19,6 +21,11 @@ def compute_min_interval(state: RoundState, now_s: float) -> float:
     interval_s = min(MIN_INTERVAL_S, MIN_INTERVAL_FRACTION * state.spec.settings.close_after_s)
     backoff_s = min(MIN_INTERVAL_FRACTION * state.get_elapsed_time(now_s), (state.limit_at_s - now_s) / 4)
     return max(interval_s, backoff_s)
+
+
+def compute_tally_interval(state: RoundState, now_s: float) -> float:
+    """Return for how long the result of a `Tally` may be reused."""
+    return min(TALLY_INTERVAL_S * state.sensors.row_count, compute_min_interval(state, now_s))
 
 
 def compute_horizons(state: RoundState, options: Options) -> Floats:

@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from joulefed.planner.decisions import NO_JOBS
-from joulefed.planner.fallback import compute_urgencies, fill_quorum
+from joulefed.planner.fallback import compute_coverage, compute_urgencies, fill_quorum
 from joulefed.planner.forecast.admission import Admission, admit_check_ins
 from joulefed.planner.forecast.candidates import Candidates
 from joulefed.planner.forecast.curve import TimeGrid
@@ -15,7 +15,7 @@ from joulefed.planner.forecast.round_forecast import Forecast, compute_forecast
 from joulefed.planner.options import Options
 from joulefed.planner.policies.base import Policy, Selection
 from joulefed.planner.round_state import CheckInBatch, RoundState
-from joulefed.planner.standby import compute_min_interval, schedule_polls
+from joulefed.planner.standby import compute_min_interval, compute_tally_interval, schedule_polls
 from joulefed.planner.tally import Tally
 from joulefed.planner.types import Floats, Indexes, PartitionForecast
 from joulefed.protocol.outcomes import DecisionReason
@@ -29,6 +29,7 @@ class IncrementalPolicy(Policy):
         super().__init__(state)
         self._grid = TimeGrid(state.spec.opened_at_s, state.limit_at_s)
         self._forecast: Forecast | None = None
+        self._coverage = (state.spec.opened_at_s, 0.0)  # When it was last computed, and its value.
         self._candidates: Candidates | None = None  # None once the forecast has raised in this round.
         with suppress_forecast_error():
             self._candidates = Candidates(state)
@@ -46,8 +47,12 @@ class IncrementalPolicy(Policy):
             options = options.select_rows(rows)
         admission, values = self._ask_forecast(tally, options, rows)
         urgencies, elapsed_s = compute_urgencies(tally, options), state.get_elapsed_time(now_s)
+        coverage = self._coverage
         if admission:
-            jobs = fill_quorum(tally, options, urgencies, admission.jobs, admission.queues)
+            jobs = admission.jobs
+            if urgencies.max() > self._get_recent_coverage(now_s):
+                coverage = now_s, compute_coverage(tally)
+                jobs = fill_quorum(tally, options, urgencies, jobs, admission.queues)
         else:
             jobs = fill_quorum(tally, options, np.ones(len(rows)), NO_JOBS, tally.schedule.queues)
         queues = (
@@ -74,7 +79,11 @@ class IncrementalPolicy(Policy):
         else:
             reasons[poll_at_s < np.inf] = DecisionReason.STANDBY.value
         return Selection(
-            jobs, reasons, poll_at_s, queues, partial(self._commit_batch, tally.batch, values, admission)
+            jobs,
+            reasons,
+            poll_at_s,
+            queues,
+            partial(self._commit_batch, tally.batch, values, admission, coverage),
         )
 
     def record_batch(self, batch: CheckInBatch) -> None:
@@ -111,6 +120,10 @@ class IncrementalPolicy(Policy):
             supply_curve=forecast.encoded_supply,
         )
 
+    def _get_recent_coverage(self, now_s: float) -> float:
+        computed_at_s, coverage = self._coverage
+        return max(coverage, 0.0) * (0 <= now_s - computed_at_s < compute_tally_interval(self.state, now_s))
+
     def _has_curve(self, forecast: Forecast) -> bool:
         """Return false for a new partition without check-ins, which may or may not stay empty."""
         state = self.state
@@ -140,7 +153,10 @@ class IncrementalPolicy(Policy):
                 return admission, values
         return None, np.empty(0)
 
-    def _commit_batch(self, batch: CheckInBatch, values: Floats, admission: Admission | None) -> None:
+    def _commit_batch(
+        self, batch: CheckInBatch, values: Floats, admission: Admission | None, coverage: tuple[float, float]
+    ) -> None:
+        self._coverage = coverage
         candidates, self._candidates = self._candidates, None
         with suppress_forecast_error():
             if candidates and admission:
