@@ -7,6 +7,7 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
+from joulefed.planner.arrivals import Arrivals
 from joulefed.planner.policies import incremental
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.protocol.settings import RoundSettings
@@ -117,6 +118,13 @@ def test_lying_farm_gets_no_more_than_its_share(policy, partition_count):
     for _ in range(ROUND_COUNT):
         assert fleet.run_round()
         assert 0 < fleet.count_jobs(liar) <= 60
+
+
+def test_first_round_expects_further_farms_for_a_window_after_a_late_start():
+    arrivals = Arrivals(known_count=0, past_windows_s=[])
+    arrivals.record_arrivals(np.zeros(40, bool), 15.0)
+    assert arrivals.may_lack_farms(37.0)
+    assert not arrivals.may_lack_farms(50.0)
 
 
 @both_policies

@@ -36,7 +36,8 @@ class Arrivals:
 
     def may_lack_farms(self, elapsed_s: float) -> bool:
         """Return whether whole farms may have yet to wake, of which no sensor is known."""
-        return not self.known_count and elapsed_s < self.window_s
+        window_end_s = self.window_s + (self.first_arrival_s if self.arrived_count else 0.0)
+        return not self.known_count and (elapsed_s < window_end_s or self.expects_unknown_sensors(elapsed_s))
 
     def record_arrivals(self, is_known: Mask, elapsed_s: float) -> None:
         known_count = int(np.count_nonzero(is_known))
