@@ -91,6 +91,16 @@ def test_closed_stream_moves_requests_to_the_open_one_without_a_handshake():
     assert scenario.advance_time(BACKUP_CHECK_INTERVAL_S / 3) == []
 
 
+def test_requests_after_a_probe_do_not_postpone_the_failover():
+    scenario = Scenario().connect()
+    scenario.reachable = "bc"
+    scenario.send_request()
+    scenario.advance_time(1.2)
+    scenario.send_request(500_000)
+    scenario.advance_time(0.6)
+    assert scenario.router.primary == "b"
+
+
 def test_busy_owner_keeps_its_requests():
     scenario = Scenario().connect()
     scenario.latency_s = 5.0

@@ -47,6 +47,7 @@ class Exchange:
 @dataclass(slots=True)
 class _StreamState:
     probed_at_s: float
+    probe_sent_by_s: float = -math.inf  # By then, the link has carried what was queued before the probe.
     received_at_s: float = -math.inf
     answered_at_s: float = -math.inf
     notice: OwnerNotice | None = None
@@ -119,7 +120,8 @@ class Router:
         if action is None or due_s > now_s:
             return Wait(due_s)
         if isinstance(action, Probe):
-            self._streams.setdefault(action.replica, _StreamState(now_s)).probed_at_s = now_s
+            stream = self._streams.setdefault(action.replica, _StreamState(now_s))
+            stream.probed_at_s, stream.probe_sent_by_s = now_s, self._bound_drain_time(now_s)
             self._schedule_check(action.replica, now_s)
         elif self._streams[action.replica].is_silent:
             if action.replica == self.primary:
@@ -136,11 +138,11 @@ class Router:
         )
         for replica, stream in self._streams.items():
             if stream.is_silent:
-                size_bytes = handshake_bytes + self._count_queued_bytes(stream)
-                yield (
-                    stream.probed_at_s + IDLE_TIMEOUT_S + self.link.bound_transfer_time(size_bytes),
-                    Close(replica),
-                )
+                size_bytes = handshake_bytes if stream.notice else 2 * HANDSHAKE_BYTES * len(self._streams)
+                if replica != self.primary:
+                    size_bytes += sum(exchange.size_bytes for exchange in self._exchanges)
+                timeout_s = IDLE_TIMEOUT_S + self.link.bound_transfer_time(size_bytes)
+                yield stream.probe_sent_by_s + timeout_s, Close(replica)
         primary = self._streams.get(self.primary)
         if primary is None:
             if any(not exchange.is_abandoned for exchange in self._exchanges):
@@ -174,11 +176,11 @@ class Router:
                 return
         usable = [name for name in self._rank_backups() if self._failed_at_s[name] < primary.probed_at_s]
         if usable:
-            delay_s = self.link.bound_latency(self._count_queued_bytes(primary)) - REPLY_DELAY_S / 2
+            delay_s = self.link.bound_latency(0) - REPLY_DELAY_S / 2
             replica = min(usable, key=lambda name: (name not in self._streams, self._failed_at_s[name]))
             if primary.notice is not None and replica not in self._streams:
                 delay_s += IDLE_TIMEOUT_S / 2  # Thousands of handshakes would slow busy survivors further.
-            yield primary.probed_at_s + delay_s, Probe(replica)
+            yield primary.probe_sent_by_s + delay_s, Probe(replica)
 
     def _schedule_backup_checks(self) -> Iterator[tuple[float, Probe | Close]]:
         """Keep a stream to the first backup that works, and try those before it again."""
@@ -193,9 +195,16 @@ class Router:
     def _rank_backups(self) -> list[str]:
         return sorted((name for name in self._ranking if name != self.primary), key=self._owner.__ne__)
 
-    def _count_queued_bytes(self, stream: _StreamState) -> int:
-        """Return the bytes that may precede a probe on `stream`. The first probe precedes every request."""
-        return sum(exchange.size_bytes for exchange in self._exchanges) if stream.notice else 0
+    def _bound_drain_time(self, now_s: float) -> float:
+        """Return by when the link has carried the present exchanges. None precedes a stream's first probe."""
+        primary = self._streams.get(self.primary)
+        if primary is None or primary.notice is None:
+            return now_s
+        time_s = primary.received_at_s
+        for exchange in self._exchanges:
+            if exchange.due_at_s <= now_s:
+                time_s = max(time_s, exchange.due_at_s) + self.link.bound_transfer_time(exchange.size_bytes)
+        return max(time_s, now_s)
 
     def _list_notices(self) -> list[OwnerNotice]:
         return [stream.notice for stream in self._streams.values() if stream.notice is not None]
