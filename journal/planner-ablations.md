@@ -59,3 +59,23 @@ Unlimited capacity bounds what reuse within a round could gain.
 
 At 25% the cores bind before the 60 slots do. At 50% reuse could save 16% of the delay and 11% of the energy. We did not build it:
 an operator gets the same by declaring a higher capacity, and the promise remains a plain count.
+
+## The forecast with prices
+
+The tables above are of the release's forecast. These figures are from tuning between commits 0d15e87 and c2571b5, each against the code of its moment, as means over two to four seeds.
+Delays are the p99 of the publish delay. "Solar" is 1,600 sensors for two days with `min_quorum`, and "sweep" the rounds published in scenarios 0 to 149 at `batch_interval_s = 1`.
+
+| mechanism | with | without | outcome |
+| --- | --- | --- | --- |
+| idle bonus, 8,000 sensors | 48.2 s, 0.747 J | 49.4 s, 0.741 J | deleted on the old evidence, then restored for each gateway's best sensor only: given to a whole batch, it voided the ranking |
+| deferral, 600 sensors | 51.0 s, 0.722 J | 51.9 s, 0.740 J | kept |
+| straggler margin, 50% quorum | 139 s, 1.30 J | 170 s, 1.23 J | kept |
+| margin of 3 against 2 standard deviations, `tiny` | 29.1 s, 2.26 J | 29.3 s, 2.08 J | 2.5 |
+| backhaul rate and first-update latency against a mean lateness, `congested_farms` | 70.1 s | 64.9 s | deleted: gateways now sum what waits for the link |
+| spreading a falling supply, solar | 182.0 rounds | 175.7 | kept |
+| three further discounts in the next round's forecast, solar | 182.0 rounds | 181.7, 182.0, 182.0 | deleted |
+| stricter reachability while energy is short, sweep | 2,969 rounds | 2,978 | deleted |
+| no fairness while energy is short, sweep | 2,955 rounds | 2,951 | not kept |
+| waiting 0.75 instead of 0.5 wake windows, sweep | 2,953 rounds | 2,951 | not kept |
+
+`grep -rE '^[A-Z_]+ = -?[0-9]' src/joulefed/planner | wc -l` counts the named numeric constants: 98 in the release, and 78 now.

@@ -1,7 +1,7 @@
 # The incremental planner
 
 All figures are simulated unless marked real. "Tenth" is `hulda` with 4,000 sensors on 30 farms. Tuning used seeds 1 to 4 and
-random scenarios. [planner-ablations.md](planner-ablations.md) has each mechanism's gain.
+random scenarios. [planner-ablations.md](planner-ablations.md) has each mechanism's gain. [planner-liveness.md](planner-liveness.md) and [planner-costs.md](planner-costs.md) continue this entry.
 
 ## Problem
 
