@@ -57,3 +57,18 @@ loss on the summer after 672 rounds, simulated (`forecast_quality.py forgetting`
 | 32, a quarter of the history | 5 times or more | 12 / 7 / 8% |
 
 A local job reaches only as far back as its sensor's readings, 83 days by default. Only offloads keep an earlier year.
+
+## On a real cluster
+
+`python benchmarks/bad_farms.py --seed N`: three replicas and 20 gateway processes on a busy 32-core machine. Each gateway trains for its 8 sensors.
+
+| rules | seed | honest farms named in 96 rounds | observations until named | loss after quarantine and rollback | worst forecast with 15 bad farms |
+| --- | --- | --- | --- | --- | --- |
+| first | 11 / 12 / 13 | 0 / 1 / 0 | 48 / 24 / 32 | +0.5 / +0.7 / +0.6% | +0.14% |
+| a higher limit on updates | 12 / 14 | 0 / 0 | 24 / 48 | +0.9 / 0.0% | +0.24% |
+| also the week's scores (current) | 14 | 0 | 48 | 0.0% | +0.22% |
+
+- The first limit on updates allowed a false alarm in 2% of rounds, and we had forgotten that a day has 96. In a simulation of seed 12, the same farm reached that limit and
+  no farm the limit on the loss. It is now 0.1%.
+- With seed 14, the farm was no longer named after it had inverted its whole history, because only its newest 48 scores counted. The week's now count too, with the
+  standard error of at most 96. Simulated, that names 98.5% of inverted windows of 96 observations, and none of 17,000 honest ones.
