@@ -1,0 +1,27 @@
+# CPU per update: the allocator and the flat remainder
+
+Real processes, one run each, on a 2-core machine with other work. Shares are meaningful here; absolute times are not.
+
+## Method
+
+A wall-clock sampler gave 37% to the event loop and 18% to threads that were waiting, which said nothing. We then sampled CPU time: `perf record -e cpu-clock`
+for native frames, and `ITIMER_PROF` for Python's. The load was one partition of the largest fleet:
+`wake_storm.py --sensors 62000 --batch-interval 1 --commit-interval 0.4`.
+
+## Findings
+
+| share of the workers' CPU | cause | change | share afterwards, at 40,000 sensors |
+| --- | --- | --- | --- |
+| 19.8% in `_int_malloc` | For a plain `Protocol`, uvloop reads TLS into a new 256 KiB object and shrinks it. With our raised mmap threshold that fragments the heap. | `FrameProtocol` is a `BufferedProtocol` with a buffer of the pending size | 0.9% |
+| 8.6% in `get_outlook` | It recounted the jobs for every swap, heartbeats included. | A large partition counts at most every 1.5 s | 0.9% |
+
+We had expected the planner and the decoding of rounded batches to lead. Plans were 7% and decoding 4%.
+
+Packing check-ins on arrival, which `scaling.md` credits with a large gain in a closed loop, restated the planner's dtype and is gone. Building the
+columns by name at the commit takes 2.2%, and resolving the ids 1.4%.
+
+The remainder is flat: no function of ours has over 3% of its own. It follows the number of requests and commits, and each wake-up finds cold caches.
+The `time.sleep` that used to batch those wake-ups is gone, because it blocked the loop. Two replacements were considered and not built:
+
+- Gateways that send in step with the commits. On loopback their requests would arrive together, but real round trips differ, so only the benchmark would gain.
+- Polling the streams' sockets at intervals. That needs a TLS transport of our own.
