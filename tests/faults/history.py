@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from joulefed.protocol.messages import Reply, Request
+from joulefed.protocol.messages import Decision, Reply, Request
 from joulefed.protocol.operator import RoundKind
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.sensor_messages import JobStatus
@@ -72,6 +72,7 @@ class DeviceSensor(msgspec.Struct):
     last_reading: float
     job_statuses: list[tuple[float, JobStatus]] = []  # From each answer to a check-in, with its time.
     power_loss_count: int = 0
+    jobs: list[tuple[float, int, Decision]] = []  # Each job that it received, with the time and the round.
     decided_at_s: float = 0.0  # When it last got a decision, as opposed to the gateway's interim answer.
 
 

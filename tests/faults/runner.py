@@ -116,6 +116,7 @@ def count_outcomes(history: History) -> Counter:
                     "daemon" if exchange.request.members[0].sensor_id in history.device_sensors else "script"
                 )
                 counts[f"batches.{sender}_{exchange.request.precision_bits}_bits"] += 1
+                counts[f"batches.{sender}_summed"] += len(exchange.request.members) > 1
             case ModelBlocks(steps=steps):
                 counts["fetches.steps" if steps else "fetches.other"] += 1
             case Refused(refusals):

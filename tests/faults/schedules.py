@@ -90,6 +90,11 @@ def create_schedule(seed: int) -> Schedule:
         step = Step(kind, trigger, generator.uniform(0.1, 5.0), next_after_s=generator.uniform(0.0, 2.0))
         steps.insert(generator.randrange(len(steps)), step)
     schedule = Schedule(setup, steps)
+    if set(step_kinds) == {"slow_down_cpu_for_a_round"}:
+        # A slow owner keeps its partitions, and `time_scale` shortens the deadline but not its replies.
+        schedule = Schedule(
+            replace(setup, deadline_s=QUICK_SETUP.deadline_s), steps, recovers_without_operator=False
+        )
     return _add_staging(schedule, kinds) if seed // 3 % 2 else schedule
 
 

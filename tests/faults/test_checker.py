@@ -133,6 +133,10 @@ def history():
 BREACHES = [
     ("budget.second_job", lambda history: add_check_in(history, 1, replace(JOB, mode=Mode.LOCAL))),
     ("budget.lost_assignment", lambda history: add_check_in(history, 1, STANDBY)),
+    (
+        "budget.unassigned_job",
+        lambda history: history.device_sensors.update(sensor=DeviceSensor([0], 0.5, jobs=[(100.0, 2, JOB)])),
+    ),
     ("budget.low_estimate", lambda history: add_check_in(history, 2, replace(JOB, estimated_j=0.1))),
     ("budget.exceeded", lambda history: add_check_in(history, 2, JOB, sequence=2, age_s=35.0)),
     ("budget.exceeded", assign_from_replaced_report),

@@ -32,6 +32,13 @@ SCHEDULES = {
         replace(QUICK_SETUP, partition_count=1),
         [Step("leave_majority_with_empty_disk", Trigger.UPLOAD_PEAK, 0.0)],
     ),
+    "forwarding_and_revocation": (
+        replace(QUICK_SETUP, partition_count=4, replica_overrides={"worker_process_count": 1}),
+        [
+            Step("hide_replica_from_all_gateways", Trigger.UPLOAD_PEAK),
+            Step("revoke_behind_stale_replica", Trigger.UPLOAD_PEAK, 2.0),
+        ],
+    ),
     "one_replica_and_real_devices": (
         replace(QUICK_SETUP, replica_count=1, partition_count=1, device_transports=("tcp",)),
         [

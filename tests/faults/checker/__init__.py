@@ -2,7 +2,13 @@
 
 from tests.faults.checker.access import check_quarantines, check_revocations
 from tests.faults.checker.budget import check_budgets, check_capacities, check_single_jobs
-from tests.faults.checker.devices import check_device_batches, check_job_states, check_nonces, check_readings
+from tests.faults.checker.devices import (
+    check_device_batches,
+    check_job_states,
+    check_nonces,
+    check_readings,
+    check_relayed_jobs,
+)
 from tests.faults.checker.evidence import Evidence, Violation
 from tests.faults.checker.forward import (
     check_fetched_blocks,
@@ -39,6 +45,7 @@ _CHECKS = (
     check_refusals,
     check_standbys,
     check_final_answers,
+    check_relayed_jobs,
     check_job_states,
     check_device_batches,
     check_nonces,

@@ -15,6 +15,19 @@ from tests.faults.markers import READING_MARKER
 _REFUSED_STATES = (JobState.LATE, JobState.NOT_ASSIGNED, JobState.STALE_MODEL, JobState.INVALID_UPDATE)
 
 
+def check_relayed_jobs(evidence: Evidence) -> Iterator[Violation]:
+    """A gateway hands a sensor only a job that the coordinator has already assigned for that round."""
+    for sensor_id, sensor in evidence.history.device_sensors.items():
+        for received_at_s, round_id, decision in sensor.jobs:
+            job = evidence.jobs[sensor_id].get(round_id)
+            if (
+                job is None
+                or job.exchange.received_at_s > received_at_s
+                or (job.decision.mode, job.decision.gateway_id) != (decision.mode, decision.gateway_id)
+            ):
+                yield Violation("budget.unassigned_job", f"{sensor_id} got {decision} for round {round_id}")
+
+
 def check_job_states(evidence: Evidence) -> Iterator[Violation]:
     """A sensor receives `saved` only after an acknowledgement, and a refusal only if there is none."""
     for sensor_id, sensor in evidence.history.device_sensors.items():

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from joulefed.clock import Clock
 from joulefed.learning.series import Readings, encode_readings
-from joulefed.protocol.outcomes import DecisionReason
+from joulefed.protocol.outcomes import DecisionReason, Mode
 from joulefed.protocol.sensor_messages import CheckInReply
 from joulefed.sensor.hardware import PowerLossError
 from tests.faults.history import DeviceSensor
@@ -67,4 +67,6 @@ class UnreliableHardware(ScriptedHardware):
         self._record.job_statuses.append((time.monotonic(), reply.last_job))
         if reply.decision.reason not in (DecisionReason.AWAITING_PLAN, DecisionReason.UNREGISTERED):
             self._record.decided_at_s = time.monotonic()
+        if reply.decision.mode != Mode.SIT_OUT:
+            self._record.jobs.append((time.monotonic(), reply.round_id, reply.decision))
         self._record_call("record_reply")
