@@ -10,17 +10,19 @@ from joulefed.protocol.streams import OwnerNotice
 class Scenario:
     """A router in virtual time. Each replica of `reachable` answers a probe after `latency_s`."""
 
-    def __init__(self, reachable="abc", latency_s=0.01):
+    def __init__(self, reachable="abc", latency_s=0.01, handshake_s=0.0):
         self.router = Router("abc", random.Random(1))
         self.reachable, self.latency_s, self.owner = reachable, latency_s, "a"
         self.now_s = 0.0
+        self.handshake_s = handshake_s
         self._answers = []
+        self._connected_at_s = {}
 
     def connect(self):
         exchange = self.send_request()
-        self.advance_time(1.01 * self.latency_s)
+        self.advance_time(self.handshake_s + 1.01 * self.latency_s)
         self.router.finish_exchange(exchange)
-        self.advance_time(2 * self.latency_s)
+        self.advance_time(self.handshake_s + 2 * self.latency_s)
         return self
 
     def send_request(self, size_bytes=500, hold_s=0.0, **fields):
@@ -40,8 +42,14 @@ class Scenario:
                 self.send_notice(self._answers.pop(0)[1], answers_probe=True)
             while not isinstance(action := self.router.choose_next_action(self.now_s), Wait):
                 actions.append(action)
+                if isinstance(action, Close):
+                    self._connected_at_s.pop(action.replica, None)
+                    self._answers = [answer for answer in self._answers if answer[1] != action.replica]
                 if isinstance(action, Probe) and action.replica in self.reachable:
-                    insort(self._answers, (self.now_s + self.latency_s, action.replica))
+                    connected_s = self._connected_at_s.setdefault(
+                        action.replica, self.now_s + self.handshake_s
+                    )
+                    insort(self._answers, (max(connected_s, self.now_s) + self.latency_s, action.replica))
             self.now_s = min(action.until_s, end_s, *(time_s for time_s, _ in self._answers))
         return [(type(action), action.replica) for action in actions]
 
@@ -110,8 +118,8 @@ def test_busy_owner_keeps_its_requests():
 
 
 def test_upload_at_one_kilobit_per_second_is_neither_probed_nor_resent():
-    scenario = Scenario(latency_s=50.0).connect()
-    scenario.latency_s, scenario.reachable = 2.0, "bc"  # The upload blocks the primary's stream.
+    scenario = Scenario(latency_s=2.0, handshake_s=50.0).connect()
+    scenario.reachable = "bc"  # The upload blocks the primary's stream.
     scenario.send_request(30_000)
     assert [action for action in scenario.advance_time(30_000 / 125) if action[1] == "a"] == []
     assert scenario.router.primary == "a"
@@ -122,7 +130,7 @@ def test_link_that_becomes_slow_costs_one_resend():
     scenario.latency_s, scenario.reachable = 2.0, "bc"
     scenario.send_request(30_000)
     scenario.advance_time(10.0)
-    scenario.latency_s, scenario.reachable = 25.0, "c"
+    scenario.handshake_s, scenario.reachable = 25.0, "c"
     scenario.send_request(30_000)
     scenario.advance_time(30_000 / 125)
     assert scenario.router.primary == "b"

@@ -46,7 +46,8 @@ class Exchange:
 
 @dataclass(slots=True)
 class _StreamState:
-    probed_at_s: float
+    opened_at_s: float
+    probed_at_s: float = -math.inf
     probe_sent_by_s: float = -math.inf  # By then, the link has carried what was queued before the probe.
     received_at_s: float = -math.inf
     answered_at_s: float = -math.inf
@@ -84,7 +85,7 @@ class Router:
         if (stream := self._streams.get(replica)) is None:
             return
         if stream.notice is None:
-            self.link.record_reply(HANDSHAKE_BYTES, now_s - stream.probed_at_s)
+            self.link.record_reply(HANDSHAKE_BYTES, now_s - stream.opened_at_s)
         stream.notice, stream.received_at_s = notice, now_s
         if notice.answers_probe:
             stream.answered_at_s, self._failed_at_s[replica] = now_s, -math.inf
