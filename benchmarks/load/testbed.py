@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.operator import OperatorClient
 from joulefed.deployment.local import LocalCluster
+from joulefed.deployment.specification import choose_commit_interval
 from joulefed.errors import InputError, JoulefedError
 from joulefed.protocol.operator import RoundSummary
 from joulefed.protocol.outcomes import RoundPhase
@@ -122,6 +123,7 @@ async def start_testbed(
     options: argparse.Namespace, settings: RoundSettings, model: ModelSettings, default_partition_count: int
 ) -> AsyncIterator[Testbed]:
     """Start a paused cluster and idle generator processes."""
+    partition_count = options.partitions or default_partition_count
     replica_cores, generator_cores = divide_cores(options.cores)
     cores_by_name = {f"replica-{number}": cores for number, cores in enumerate(replica_cores, 1)}
     with (
@@ -130,7 +132,7 @@ async def start_testbed(
         LocalCluster(
             options.data_dir or Path(temporary_directory),
             replace(settings, precision_bits=options.precision_bits or settings.precision_bits),
-            partition_count=options.partitions or default_partition_count,
+            partition_count=partition_count,
             model=model,
             hosts={name: link.host for name, link in links.items()},
             command_prefixes={
@@ -138,7 +140,7 @@ async def start_testbed(
                 for name, link in links.items()
             },
             start_paused=True,
-            **({"commit_interval_s": options.commit_interval} if options.commit_interval else {}),
+            commit_interval_s=options.commit_interval or choose_commit_interval(partition_count),
         ) as cluster,
     ):
         report_progress(

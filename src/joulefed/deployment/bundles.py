@@ -22,7 +22,7 @@ from joulefed.config import (
 )
 from joulefed.deployment.certificates import Authority, check_subject_name, get_identity, get_tls_files
 from joulefed.deployment.service_files import write_prometheus_files, write_systemd_unit
-from joulefed.deployment.specification import ClusterSpecification
+from joulefed.deployment.specification import ClusterSpecification, choose_commit_interval
 from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.protocol.identity import Role
@@ -136,6 +136,7 @@ class Deployment:
             name=address.name,
             data_directory=path.parent / "data",
             round=self.specification.round,
+            commit_interval_s=choose_commit_interval(self.specification.partition_count),
             model=model,
         )
         save_config(path, config)

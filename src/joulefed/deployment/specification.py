@@ -11,7 +11,7 @@ from joulefed.errors import InputError
 from joulefed.protocol.settings import ModelSettings, RoundSettings, Settings, check_cluster_policy
 
 DEFAULT_PORT = 7400
-SENSORS_PER_PARTITION = 62_500
+SENSORS_PER_PARTITION = 125_000
 REPLICA_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,63}")
 DNS_NAME_PATTERN = re.compile(r"(?=.{1,253}$)([a-z0-9][a-z0-9_-]{0,62}\.)*[a-z][a-z0-9_-]{0,62}")
 
@@ -42,6 +42,11 @@ class ClusterSpecification(Settings, frozen=True, kw_only=True):
 
 def choose_partition_count(sensor_count: int) -> int:
     return min(math.ceil(sensor_count / SENSORS_PER_PARTITION), MAX_PARTITION_COUNT)
+
+
+def choose_commit_interval(partition_count: int) -> float:
+    """Return an interval that leaves two replicas CPU for the third's load (journal/failover.md)."""
+    return min(max(partition_count / 20, 0.15), 0.4)
 
 
 def choose_batch_interval(sensor_count: int) -> float:
