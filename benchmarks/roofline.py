@@ -19,6 +19,7 @@ import numpy as np
 
 from joulefed.deployment.certificates import Authority
 from joulefed.deployment.local import LOOPBACK_HOST
+from joulefed.learning.rounding import decode_rounded, encode_rounded, round_blocks
 from joulefed.planner.types import DECISION_DTYPE, REPORT_DTYPE
 from joulefed.protocol.codec import decode_request, encode_message
 from joulefed.protocol.identity import Role
@@ -32,6 +33,7 @@ from load.testbed import REPLICA_COUNT
 
 MODEL_BYTES = 2**21
 SLICE_BYTES = 4096
+ROUNDED_MODEL = encode_rounded(round_blocks(np.random.default_rng(1).normal(size=(2048, 256)), 4, b"seed"))
 SMALL_MESSAGE = bytes(256)
 LARGE_MESSAGE = bytes(2**15)
 CHECK_IN = CheckIn("sensor-123456", 0, 1, 10.0, 100.0, 0, {"gateway-1234-0": 1e6})
@@ -44,6 +46,7 @@ class Workload(NamedTuple):
     update_bytes: float
     model_bytes: float  # Of all gateways' fetches.
     commit_count: float
+    rounded_batch_count: int = 0  # Dense batches that the owner decodes and sums.
 
 
 def describe_storm(sensor_count: int, partition_count: int, batch_interval_s: float) -> Workload:
@@ -68,6 +71,7 @@ WORKLOADS = {
     "sensors_40000": describe_storm(40_000, 1, 0.25),
     "sensors_1000000": describe_storm(1_000_000, 16, 1.0),
     "dense_300": Workload(300, 1200, 300 * MODEL_BYTES, 300 * MODEL_BYTES, 300 / 8),
+    "dense_300_at_4_bits": Workload(300, 1200, 300 * len(ROUNDED_MODEL), 300 * len(ROUNDED_MODEL), 8, 300),
 }
 
 
@@ -123,6 +127,9 @@ def measure_primitives(directory: Path) -> dict[str, float]:
             / 100,
             "digest_byte_s": measure_cpu_cost(lambda: compute_digest(model), 10) / MODEL_BYTES,
             "accumulate_byte_s": measure_cpu_cost(lambda: np.add(totals, values, totals), 10) / MODEL_BYTES,
+            "rounded_decode_s": measure_cpu_cost(
+                lambda: decode_rounded(ROUNDED_MODEL, 2048, 256, 4).to_values(), 10
+            ),
             "blob_write_s": measure_cpu_cost(lambda: write_blob(SMALL_MESSAGE), 20),
             "blob_byte_s": measure_cpu_cost(lambda: write_blob(model), 10) / MODEL_BYTES,
         }
@@ -142,7 +149,8 @@ def compute_bounds(workload: Workload, costs: dict[str, float]) -> dict[str, flo
         workload.request_count * costs["tls_message_s"]
         + (received_bytes + sent_bytes) / 2 * costs["tls_byte_s"]
         + workload.check_in_count * costs["check_in_codec_s"]
-        + workload.update_bytes * costs["accumulate_byte_s"]
+        + (workload.rounded_batch_count * MODEL_BYTES or workload.update_bytes) * costs["accumulate_byte_s"]
+        + workload.rounded_batch_count * costs["rounded_decode_s"]
         + REPLICA_COUNT * log_bytes * (costs["digest_byte_s"] + costs["blob_byte_s"])
         + REPLICA_COUNT * workload.commit_count * costs["blob_write_s"]
     )
