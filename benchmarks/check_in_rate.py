@@ -5,9 +5,9 @@ The fleet and the partition count grow with `--cores`, so that every core has th
 
 import argparse
 import asyncio
+import math
 import time
 
-from joulefed.deployment.specification import choose_partition_count
 from load.command_line import parse_count, parse_duration, report_progress, run_benchmark
 from load.farms import connect_fleet, scale_reference_fleet
 from load.resources import measure_cpu_time
@@ -15,6 +15,7 @@ from load.saturation import SaturatingGateway
 from load.testbed import add_testbed_options, start_testbed
 
 SENSORS_PER_CORE = 125_000
+SENSORS_PER_PARTITION = 62_500
 WARM_UP_S = 5.0
 
 
@@ -23,7 +24,7 @@ async def measure_check_in_rate(options: argparse.Namespace) -> dict:
     scenario = scale_reference_fleet(options.sensors or SENSORS_PER_CORE * core_count, options.seed)
     settings = scenario.build_round_settings()
     async with start_testbed(
-        options, settings, scenario.model, choose_partition_count(scenario.sensor_count)
+        options, settings, scenario.model, math.ceil(scenario.sensor_count / SENSORS_PER_PARTITION)
     ) as testbed:
         generators = testbed.generators
         await connect_fleet(testbed, scenario, SaturatingGateway)
