@@ -110,7 +110,7 @@ def test_dead_gateway_gets_no_jobs_from_the_next_round(policy, dead_slot):
 
 
 @both_policies
-@pytest.mark.parametrize("partition_count", [1, 3])
+@pytest.mark.parametrize("partition_count", [1, 3, 5])
 def test_lying_farm_gets_no_more_than_its_share(policy, partition_count):
     liar = Farm(2000, capacity=2000, job_cpu_s=0.001, train_s=0.01, window_s=0.0)
     settings = RoundSettings(quorum=150, deadline_s=18, period_s=20, policy=policy)

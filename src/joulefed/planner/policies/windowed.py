@@ -73,7 +73,7 @@ class WindowedPolicy(Policy):
         dismissal = Selection(NO_JOBS, batch.options.reasons, np.full(len(batch.is_first), np.inf))
         if state.jobs.row_count >= OVER_SELECTION * spec.quorum:
             return dismissal
-        own_count = self._count_reachable_jobs(batch)
+        own_count = self._count_reachable_jobs(tally)
         total_count = own_count + sum(peer.reachable_count for peer in tally.current_peers)
         if (
             total_count < spec.quorum
@@ -90,7 +90,7 @@ class WindowedPolicy(Policy):
         return dismissal._replace(jobs=jobs)
 
     def build_outlook(self, tally: Tally) -> PartitionForecast:
-        return replace(tally.build_outlook(), reachable_count=self._count_reachable_jobs(tally.batch))
+        return replace(tally.build_outlook(), reachable_count=self._count_reachable_jobs(tally))
 
     def _get_max_window(self) -> float:
         return MAX_WINDOW_FRACTION * self.state.spec.settings.deadline_s
@@ -98,19 +98,16 @@ class WindowedPolicy(Policy):
     def _find_eligible_sensors(self, options: Options) -> Mask:
         return options.is_feasible if self.allows_offload else options.local_airtime_s < np.inf
 
-    def _count_reachable_jobs(self, batch: CheckInBatch) -> int:
-        """Return how many of the round's candidates could have a job, given each farm's capacity."""
-        is_candidate, can_train, options = (
-            self._is_candidate.copy(),
-            self.state.sensors.can_train.copy(),
-            batch.options,
-        )
+    def _count_reachable_jobs(self, tally: Tally) -> int:
+        """Return how many candidates could have a job, given each farm's capacity and share."""
+        state, options = self.state, tally.batch.options
+        is_candidate, can_train = self._is_candidate.copy(), state.sensors.can_train.copy()
         is_candidate[options.sensors] |= self._find_eligible_sensors(options)
         can_train[options.sensors] = options.local_airtime_s < np.inf
-        sensors = (is_candidate & (self.state.sensors.job_index < 0)).nonzero()[0]
-        return self.state.jobs.row_count + int(
-            self.state.fleet.count_possible_jobs(sensors, can_train[sensors]).sum()
-        )
+        sensors = (is_candidate & (state.sensors.job_index < 0)).nonzero()[0]
+        counts = state.farm_job_counts + state.fleet.count_possible_jobs(sensors, can_train[sensors])
+        is_limited = counts.max(initial=0) > tally.farm_share and tally.has_binding_shares
+        return int(np.minimum(counts, tally.farm_share if is_limited else np.inf).sum())
 
     def _choose_within_shares(self, tally: Tally, job_count: int) -> tuple[Records, bool]:
         """Return the jobs, and whether a farm's share limited them."""
