@@ -106,11 +106,15 @@ class _Download:
     ) -> None:
         self.version = min_version
         self.newest_id = -1  # Unknown until the first reply.
-        self.values: Values = np.zeros((len(blocks), layout.block_size), np.float32)
         self.version_ids = np.full(len(blocks), NO_VERSION_ID, np.int64)
         self._blocks = blocks
         self._layout = layout
         self._is_requested = np.zeros(len(blocks), np.bool_)
+        self._is_shared = False  # Whether `values` may be the caller's or a reply's, and so must not change.
+        if held is not None and np.array_equal(blocks, held.blocks):
+            self.values, self.version_ids[:], self._is_shared = held.values, held.version_id, True
+            return
+        self.values = np.zeros((len(blocks), layout.block_size), np.float32)
         if held is not None:
             _, rows, held_rows = np.intersect1d(blocks, held.blocks, assume_unique=True, return_indices=True)
             self.values[rows], self.version_ids[rows] = held.values[held_rows], held.version_id
@@ -130,11 +134,20 @@ class _Download:
             raise InputError(f"the reply has block_count={reply.block_count} of {len(requested_rows)} blocks")
         self._is_requested[requested_rows] = False
         rows, layout = requested_rows[: reply.block_count], self._layout
+        is_whole = len(rows) == len(self.values)
         if reply.values:
-            self.values[rows] = parse_values(reply.values, len(rows), layout)
+            values = parse_values(reply.values, len(rows), layout)
+        else:
+            values = self.values if is_whole else self.values[rows]
         for step in reply.steps:
-            rounded = decode_rounded(step.data, len(rows), layout.block_size, step.precision_bits)
-            self.values[rows] += rounded.to_values()
+            added = decode_rounded(step.data, len(rows), layout.block_size, step.precision_bits).to_values()
+            values = np.add(values, added, out=added)
+        if is_whole:
+            self.values, self._is_shared = values, True
+        else:
+            if self._is_shared:
+                self.values, self._is_shared = self.values.copy(), False
+            self.values[rows] = values
         self.version_ids[rows] = reply.version_id
         if reply.version >= self.version:
             self.version, self.newest_id = reply.version, reply.version_id
