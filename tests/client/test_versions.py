@@ -5,7 +5,7 @@ import asyncio
 import numpy as np
 import pytest
 
-from joulefed.client.fetch_window import MIN_QUEUE_DELAY_S
+from joulefed.client.fetch_window import MIN_QUEUE_DELAY_S, FetchWindow
 from joulefed.client.versions import VersionFetcher
 from joulefed.coordinator.api.gateway.fetches import MAX_STEP_COUNT, FetchService
 from joulefed.errors import InputError
@@ -121,3 +121,12 @@ async def test_invalid_selection_is_refused(fields):
     link = Link()
     with pytest.raises(InputError, match="block"):
         await link.service.build_reply(link.chain.view, FetchModel(0, **fields))
+
+
+def test_slow_reply_reduces_the_number_of_requests_and_not_their_size():
+    window = FetchWindow()
+    window.record_reply(window.start_request(0.0, idle_s=0.0), 1024, now_s=0.01)
+    request = window.start_request(0.01, idle_s=0.0)
+    window.record_reply(request, request.max_bytes, now_s=5.0)
+    assert window.start_request(5.0, idle_s=0.0).max_bytes == request.max_bytes > 10_000
+    assert window.start_request(5.0, idle_s=0.0) is None

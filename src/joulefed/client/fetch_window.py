@@ -27,6 +27,7 @@ class FetchWindow:
     def __init__(self) -> None:
         self._pending: list[PendingRequest] = []
         self._delivered_bytes = 0
+        self._request_bytes = MIN_REQUEST_BYTES
         self._bytes_per_s = 0.0
         self._round_trip_s = math.inf
         self._measured_since_s = -math.inf
@@ -34,6 +35,7 @@ class FetchWindow:
 
     def start_fetch(self) -> None:
         self._pending.clear()
+        self._request_bytes = MIN_REQUEST_BYTES
         self._is_link_shared = False
 
     def start_request(self, now_s: float, idle_s: float) -> PendingRequest | None:
@@ -43,11 +45,14 @@ class FetchWindow:
         if self._is_link_shared and not was_shared:
             # The last rate may be outdated, and large replies have inflated the round trip.
             self._bytes_per_s, self._round_trip_s, self._measured_since_s = 0.0, math.inf, now_s
+            self._request_bytes = MIN_REQUEST_BYTES
         window_bytes = 0.0
         if self._bytes_per_s:
             window_s = self._round_trip_s + max(queue_delay_s, MIN_QUEUE_DELAY_S, self._round_trip_s)
             window_bytes = self._bytes_per_s * window_s
-        max_bytes = int(min(max(window_bytes / MAX_REQUEST_COUNT, MIN_REQUEST_BYTES), MAX_FETCH_BYTES))
+        # A smaller window has fewer requests. Smaller ones would add work to a replica that is already slow.
+        max_bytes = int(min(max(window_bytes / MAX_REQUEST_COUNT, self._request_bytes), MAX_FETCH_BYTES))
+        self._request_bytes = max_bytes
         # Requests and blocks are rounded up, or a window of a few blocks could never grow.
         requested_bytes = sum(request.max_bytes for request in self._pending)
         if len(self._pending) >= MAX_REQUEST_COUNT or (self._pending and requested_bytes >= window_bytes):
