@@ -1,6 +1,6 @@
 """Unpaced fetches: a worker starts every model reply at once.
 
-Put this directory on PYTHONPATH when running a benchmark. `journal/version-steps.md` has the comparison.
+Put this directory on PYTHONPATH when running a benchmark. `journal/version-steps.md` describes the pacer.
 """
 
 import sys
