@@ -11,7 +11,7 @@ from joulefed.errors import InputError
 from joulefed.protocol.settings import ModelSettings, RoundSettings, Settings, check_cluster_policy
 
 DEFAULT_PORT = 7400
-SENSORS_PER_PARTITION = 125_000
+SENSORS_PER_PARTITION = 85_000  # A million get 12, which divide evenly among 4 and among 6 cores.
 REPLICA_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,63}")
 DNS_NAME_PATTERN = re.compile(r"(?=.{1,253}$)([a-z0-9][a-z0-9_-]{0,62}\.)*[a-z][a-z0-9_-]{0,62}")
 
@@ -46,7 +46,7 @@ def choose_partition_count(sensor_count: int) -> int:
 
 def choose_commit_interval(partition_count: int) -> float:
     """Return an interval that leaves two replicas CPU for the third's load (journal/failover.md)."""
-    return min(max(partition_count / 20, 0.15), 0.4)
+    return min(max(partition_count / 24, 0.15), 0.5)
 
 
 def choose_batch_interval(sensor_count: int) -> float:
