@@ -22,6 +22,8 @@ What remains is mostly a sensor's first expensive job. Round 0 of that scenario 
 ## Coverage
 
 Seed 202 had 97.98%, because half of one gateway cannot serve a farm of 1,027 sensors in a day. With 80% it has 98.9%, for 0.25 s.
+New seeds 301 to 303 (`benchmarks/planner_goals.py`, commit d0fea09) then gave 99.0% on `hulda`, at 0.731 to 0.750 J and a p99 round delay of 48.9 to 50.02 s.
+On `frost_night` they gave 47.5, 57.3 and 48.3 s. The 57.3 s comes from one round of 63 s, the second after the frost; the two rules for scarce energy that we switched off do not change it.
 
 ## A further gateway
 
