@@ -15,7 +15,7 @@ SENSORS_PER_FARM = 133
 OUTPUT_OPTIONS = {"json": ["--json"], "csv": ["--csv"], "table": []}
 
 
-def write_inventory(path: Path, row_count: int) -> None:
+def write_sensor_file(path: Path, row_count: int) -> None:
     """Write uneven farms with semicolons and decimal commas."""
     random = np.random.default_rng(row_count)
     weights = random.lognormal(0, 0.7, max(row_count // SENSORS_PER_FARM, 1))
@@ -51,7 +51,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory) / "sensors.csv"
         for row_count in options.rows:
-            write_inventory(path, row_count)
+            write_sensor_file(path, row_count)
             for output, flags in OUTPUT_OPTIONS.items():
                 runs = [measure_command(["plan", str(path), *flags]) for _ in range(options.repeats)]
                 print(json.dumps({"row_count": row_count, "output": output, "runs": runs}), flush=True)

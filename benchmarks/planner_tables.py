@@ -45,7 +45,7 @@ ABLATIONS = {
         "no_quorum_margin",
     ),
     ("frost_night", None): ("no_drain_model", "no_saving_tolerance", "no_learned_costs"),
-    ("loss_jumps", None): ("fixed_survival",),
+    ("loss_jumps", None): ("fixed_success_rates",),
     ("outages", None): ("no_outage_detection",),
     ("congested_farms", None): ("no_latency_estimate",),
     ("herding", None): ("nearest_gateway",),

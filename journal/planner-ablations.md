@@ -22,7 +22,7 @@ and `stress_ablations --seeds 101` (commit 1caec3d). Every round was published u
 | `stale_energy` | product | 148.5 | 2.602 | brown-outs in 0.19% of jobs |
 | | `no_drain_model` | 130.2 | 2.642 | 1.96% |
 | `loss_jumps` | product | 93.7 | 0.788 | |
-| | `fixed_survival` | 121.3 | 0.781 | |
+| | `fixed_success_rates` | 121.3 | 0.781 | |
 | | `no_standby` | 224.1 | 3.688 | 21 of 96 published |
 | `outages` | product | 114.4 | 0.797 | |
 | | `no_outage_detection` | 145.2 | 0.796 | |

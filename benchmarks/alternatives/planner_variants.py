@@ -44,7 +44,9 @@ VARIANTS = {
     "first_come_first_served": replace_attribute(
         "greedy.Ranking.estimate_finish_times", rank_without_competition
     ),
-    "replan_every_batch": replace_attribute("forecast.round_forecast.Forecast.is_current", lambda *_: False),
+    "replan_every_batch": replace_attribute(
+        "forecast.round_forecast.RoundForecast.is_current", lambda *_: False
+    ),
     "no_forecast": replace_attribute("policies.incremental.Candidates", lambda _: None),
     "price_by_charge": replace_attribute("forecast.candidates.Candidates.price_sensors", price_by_charge),
     "no_idle_bonus": replace_attribute("forecast.admission.IDLE_PRIORITY_SCALE", 1.0),
@@ -54,7 +56,7 @@ VARIANTS = {
     "no_quorum_margin": replace_attribute("forecast.target.MARGIN_SIGMA_COUNT", 0.0),
     "no_saving_tolerance": replace_attribute("forecast.target.SAVING_WINDOW_FRACTION", 0.0),
     "no_straggler_margin": replace_attribute("forecast.progress.LOCAL_ON_TIME_PROBABILITY", 1.0),
-    "fixed_survival": replace_attribute("forecast.progress.update_rate", lambda prior, _: prior),
+    "fixed_success_rates": replace_attribute("forecast.progress.update_rate", lambda prior, _: prior),
     "no_outage_detection": replace_attribute("forecast.progress.OUTAGE_EVIDENCE", np.inf),
     "no_drain_model": replace_attribute("forecast.candidates.BROWNOUT_PRICE", 0.0),
     "no_learned_costs": replace_attribute("energy.MAX_COST_RATIO", 1.0),

@@ -3,7 +3,7 @@ from bisect import insort
 
 import pytest
 
-from joulefed.client.routing import BACKUP_CHECK_INTERVAL_S, Close, Exchange, Probe, Router, Wait
+from joulefed.client.routing import BACKUP_CHECK_INTERVAL_S, Close, Exchange, Probe, Router, SetTimer
 from joulefed.protocol.streams import OwnerNotice
 
 
@@ -40,7 +40,7 @@ class Scenario:
         while self.now_s < end_s:
             while self._answers and self._answers[0][0] <= self.now_s:
                 self.send_notice(self._answers.pop(0)[1], answers_probe=True)
-            while not isinstance(action := self.router.choose_next_action(self.now_s), Wait):
+            while not isinstance(action := self.router.choose_next_action(self.now_s), SetTimer):
                 actions.append(action)
                 if isinstance(action, Close):
                     self._connected_at_s.pop(action.replica, None)

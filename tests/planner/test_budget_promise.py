@@ -53,7 +53,7 @@ class Partition:
             self.fail_over: 1,
         }
         self.random.choices(list(weights), list(weights.values()))[0]()
-        self.planner.get_outlook(self.now_s)
+        self.planner.get_partition_forecast(self.now_s)
 
     def mutate_planner(self, method, *arguments):
         self.log.append((method, arguments))
@@ -124,7 +124,9 @@ class Partition:
             age_s=[self.draw_quantity(500.0) for _ in sensors],
             last_job_round_id=[max(self.round_id - self.random.choice([1, 1, 2, 6]), 0) for _ in sensors],
         )
-        peers = self.random.choice([[], [], [PartitionForecast()], [self.planner.get_outlook(self.now_s)]])
+        peers = self.random.choice(
+            [[], [], [PartitionForecast()], [self.planner.get_partition_forecast(self.now_s)]]
+        )
         plan = self.planner.build_plan(reports, self.now_s, peers, is_open=self.random.random() < 0.95)
         check_plan(self.planner, reports, plan, self.now_s)
         if self.random.random() < 0.85:  # Otherwise the commit fails and the plan is discarded.

@@ -31,7 +31,7 @@ def test_loss_of_energy_at_the_first_check_ins_is_expected_of_the_others():
     def count_reachable_updates(energy_j):
         planner = open_second_round()
         commit_reports(planner, build_reports(SLOW[:20], 150e3, sequence=1, energy_j=energy_j), 900.5)
-        return planner.get_outlook(900.5).reachable_count
+        return planner.get_partition_forecast(900.5).reachable_count
 
     assert count_reachable_updates(10.0) > 70
     assert count_reachable_updates(1.0) == 0

@@ -64,7 +64,7 @@ def break_forecast(monkeypatch, defect):
     monkeypatch.setattr(incremental, "admit_check_ins", defer_forever)
     if defect == "raises":
         monkeypatch.setattr("joulefed.planner.forecast.errors.logger", Mock())
-        monkeypatch.setattr(incremental, "compute_forecast", Mock(side_effect=ZeroDivisionError))
+        monkeypatch.setattr(incremental, "compute_round_forecast", Mock(side_effect=ZeroDivisionError))
         monkeypatch.setattr("joulefed.planner.round_end.estimate_progress", Mock(side_effect=IndexError))
 
 
@@ -91,7 +91,7 @@ def test_first_check_ins_after_a_long_outage_get_jobs_at_once():
         run_round(planner, 1, 50, build_reports(sensors))
         open_round(planner, 250, "incremental", round_id=2, opened_at_s=900.0)
     reports = build_reports(sensors[:80], sequence=2, last_job_round_id=1)
-    plan = commit_reports(planners[0], reports, 1435.0, [planners[1].get_outlook(1435.0)])
+    plan = commit_reports(planners[0], reports, 1435.0, [planners[1].get_partition_forecast(1435.0)])
     assert len(plan.assignments) == 80
 
 

@@ -14,6 +14,6 @@ def test_large_partition_admits_its_share_before_a_small_peer_opens_the_round():
 
     open_round(large, sum(sensor_counts), "incremental", round_id=2, opened_at_s=900.0)
     reports = build_reports(np.arange(50), sequence=1, last_job_round_id=1)
-    plan = commit_reports(large, reports, 900.1, [small.get_outlook(900.0)])
+    plan = commit_reports(large, reports, 900.1, [small.get_partition_forecast(900.0)])
 
     assert len(plan.assignments) == 50

@@ -31,7 +31,7 @@ def test_retry_repeats_the_job_and_charges_it_once(policy):
 
 
 @both_policies
-def test_discarded_plans_change_no_outlook_and_no_later_decision(policy):
+def test_discarded_plans_change_no_forecast_and_no_later_decision(policy):
     planners, random = [create_planner(200, 2) for _ in range(2)], np.random.default_rng(0)
     for round_id in (1, 2):
         for planner in planners:
@@ -39,7 +39,7 @@ def test_discarded_plans_change_no_outlook_and_no_later_decision(policy):
         for step, sensors in enumerate(np.split(random.permutation(200), 20)):
             now_s = 900.0 * round_id + step
             planners[0].build_plan(build_reports(np.arange(200), 4e6, 2, gateway=1, sequence=9), now_s)
-            assert planners[0].get_outlook(now_s) == planners[1].get_outlook(now_s)
+            assert planners[0].get_partition_forecast(now_s) == planners[1].get_partition_forecast(now_s)
             reports = build_reports(sensors, random.uniform(2e5, 2e6, (10, 2)), 2, sequence=round_id)
             left, right = (commit_reports(planner, reports, now_s) for planner in planners)
             np.testing.assert_array_equal(left.decisions, right.decisions)
@@ -107,12 +107,12 @@ def test_partition_takes_over_the_share_of_an_empty_silent_or_stalled_peer():
         return planner.round_state.jobs.row_count
 
     live, stalled = (
-        plan_round("incremental", 200, 20, now_s=at_s)[0].get_outlook(at_s) for at_s in (60.0, 0.0)
+        plan_round("incremental", 200, 20, now_s=at_s)[0].get_partition_forecast(at_s) for at_s in (60.0, 0.0)
     )
     empty = Planner()
     open_round(empty, 40, "incremental")
     assert count_jobs(live) < 30
-    for peer in (stalled, PartitionForecast(), empty.get_outlook(60.0)):
+    for peer in (stalled, PartitionForecast(), empty.get_partition_forecast(60.0)):
         assert count_jobs(peer) >= 40
 
 
@@ -128,10 +128,10 @@ def test_updates_delayed_by_a_failover_are_not_taken_as_lost():
 
 def test_quorum_is_lowered_only_if_the_forecast_cannot_reach_it():
     def choose_for_two_partitions(reachable_count, sustainable_count):
-        outlook = PartitionForecast(
+        forecast = PartitionForecast(
             reachable_count=reachable_count, sustainable_count=sustainable_count, has_forecast=True
         )
-        return choose_quorum(settings, [outlook, outlook])
+        return choose_quorum(settings, [forecast, forecast])
 
     settings = RoundSettings(quorum=100, min_quorum=20)
     assert choose_quorum(settings, [PartitionForecast()]) == 100

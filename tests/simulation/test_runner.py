@@ -8,7 +8,7 @@ from joulefed.planner.types import DECISION_DTYPE, Plan
 from joulefed.protocol.outcomes import Mode, PolicyName
 from joulefed.protocol.sensor_timing import INITIAL_LATENCY_S, choose_poll_time
 from joulefed.simulation.reporting.measures import Outcome
-from joulefed.simulation.virtual.backhaul import CHECK_IN_BYTES, DECISION_BYTES, MEMBER_BYTES, Backhaul
+from joulefed.simulation.virtual.backhaul import CHECK_IN_BYTES, DECISION_BYTES, MEMBER_BYTES, VirtualBackhaul
 from joulefed.simulation.virtual.energy_meter import EnergyMeter
 from joulefed.simulation.virtual.outboxes import Outboxes
 from joulefed.simulation.virtual.runner import Simulation
@@ -135,7 +135,9 @@ def test_backhaul_carries_blocks_at_the_precision_of_the_round(precision_bits, b
 
 
 def test_check_ins_batches_and_fetches_share_the_link():
-    backhaul = Backhaul(build_world(EXACT_WORLD, "model.parameter_count = 1024\ngateway.backhaul_bps = 8"))
+    backhaul = VirtualBackhaul(
+        build_world(EXACT_WORLD, "model.parameter_count = 1024\ngateway.backhaul_bps = 8")
+    )
     gateways = np.array([0])
     batch_s = backhaul.send_requests(gateways, backhaul.count_batch_bytes(np.array([1])), 0.0)
     assert backhaul.send_items(gateways, CHECK_IN_BYTES, 1.0) == batch_s + CHECK_IN_BYTES
@@ -146,7 +148,7 @@ def test_check_ins_batches_and_fetches_share_the_link():
 
 def test_held_updates_and_those_that_wait_for_a_slot_are_summed():
     world = build_world(EXACT_WORLD, "sensor.slice_bytes = 2097152\ngateway.backhaul_bps = 1e6")
-    outboxes, batches = Outboxes(world, Backhaul(world)), []
+    outboxes, batches = Outboxes(world, VirtualBackhaul(world)), []
     for sensor, hold_until_s in enumerate([30.0, 0.0, 0.0, 0.0]):
         outboxes.add_updates(np.array([sensor]), np.array([0]), np.array([hold_until_s]))
         if outboxes.next_due_s <= sensor:

@@ -41,7 +41,10 @@ class MemoryLog:
 
     @property
     def view(self):
-        head = Head(position=self.partition.position, outlook=self.partition.planner.get_outlook(self.now_s))
+        head = Head(
+            position=self.partition.position,
+            outlook=self.partition.planner.get_partition_forecast(self.now_s),
+        )
         return View(
             revisions={"round": 1, "control": 1}, round=self.entry, control=self.control, heads=[head]
         )

@@ -12,14 +12,14 @@ HEARTBEAT_INTERVAL_S = 1.0
 class PartitionedPlanner(Planner):
     """Farm `f` belongs to partition `f % partition_count`.
 
-    As on a real cluster, a partition learns of a sensor at its first report and sees its peers' outlooks up
+    As on a real cluster, a partition learns of a sensor at its first report and sees its peers' forecasts up
     to a second late. The base class mirrors every plan, so the guard checks the fleet as a whole.
     """
 
     def __init__(self, partition_count, seed=0):
         super().__init__(seed)
         self.partitions = [Planner(seed + index) for index in range(partition_count)]
-        self._outlooks = [PartitionForecast()] * partition_count
+        self._forecasts = [PartitionForecast()] * partition_count
         self._heartbeat_at_s = -np.inf
         self._profiles = np.empty(0, SENSOR_DTYPE)
         self._local_sensors = np.empty(0, np.int64)
@@ -51,7 +51,7 @@ class PartitionedPlanner(Planner):
         for index, partition, rows in self._split_sensors(reports.rows["sensor"]):
             local = Reports(reports.rows[rows], reports.goodput_bps[rows])
             local.rows["sensor"] = self._register_sensors(index, local.rows["sensor"])
-            others = self._outlooks[:index] + self._outlooks[index + 1 :]
+            others = self._forecasts[:index] + self._forecasts[index + 1 :]
             plan = partition.build_plan(local, now_s, others, is_open=is_open)
             check_plan(partition, local, plan, now_s)
             partition.apply_plan(local, plan, now_s)
@@ -61,7 +61,7 @@ class PartitionedPlanner(Planner):
             assignments.append(plan.assignments)
         if now_s >= self._heartbeat_at_s + HEARTBEAT_INTERVAL_S:
             self._heartbeat_at_s = now_s
-            self._outlooks = [partition.get_outlook(now_s) for partition in self.partitions]
+            self._forecasts = [partition.get_partition_forecast(now_s) for partition in self.partitions]
         return Plan(np.concatenate(assignments), decisions)
 
     def record_updates(self, sensors, now_s):

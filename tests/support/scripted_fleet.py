@@ -129,13 +129,13 @@ class ScriptedFleet:
     def run_round(self, stall_s=(0.0, 0.0)):
         """Return whether the round publishes. Partition 0 fails over between the offsets `stall_s`."""
         settings, opened_at_s = self.settings, self.round_id * self.settings.period_s
-        outlooks = [partition.planner.get_outlook(opened_at_s) for partition in self.partitions]
-        self.round_id, self.quorum = self.round_id + 1, choose_quorum(settings, outlooks)
+        forecasts = [partition.planner.get_partition_forecast(opened_at_s) for partition in self.partitions]
+        self.round_id, self.quorum = self.round_id + 1, choose_quorum(settings, forecasts)
         for partition in self.partitions:
             partition.open_round(RoundSpec(self.round_id, opened_at_s, self.quorum, settings))
         closed_at_s, is_deposed = None, False
         for elapsed_s in np.linspace(0, settings.close_after_s, STEP_COUNT)[1:].tolist():
-            now_s, seen = opened_at_s + elapsed_s, list(outlooks)
+            now_s, seen = opened_at_s + elapsed_s, list(forecasts)
             for index, partition in enumerate(self.partitions):
                 if index == 0 and stall_s[0] < elapsed_s < stall_s[1]:
                     is_deposed = True
@@ -143,7 +143,7 @@ class ScriptedFleet:
                 if index == 0 and is_deposed:
                     is_deposed = False
                     partition.fail_over()
-                outlooks[index] = partition.planner.get_outlook(now_s)
+                forecasts[index] = partition.planner.get_partition_forecast(now_s)
                 partition.commit_requests(now_s, seen[:index] + seen[index + 1 :], closed_at_s is None)
             if (
                 closed_at_s is None

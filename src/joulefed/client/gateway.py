@@ -9,7 +9,7 @@ from typing import overload
 from msgspec.structs import replace
 
 from joulefed.client.link_estimate import LinkEstimate
-from joulefed.client.routing import Exchange, Probe, Router, Wait
+from joulefed.client.routing import Exchange, Probe, Router, SetTimer
 from joulefed.client.stream import StreamObserver
 from joulefed.client.transport import POST_TIMEOUT_S, GatewayTransport, fits_stream
 from joulefed.config import ClientConfig
@@ -141,7 +141,7 @@ class GatewayClient(AsyncClosable, StreamObserver):
         if self._is_closed:
             return
         router = self._router
-        while not isinstance(action := router.choose_next_action(time.monotonic()), Wait):
+        while not isinstance(action := router.choose_next_action(time.monotonic()), SetTimer):
             if isinstance(action, Probe):
                 self._transport.open_stream(self._urls[action.replica]).send_probe()
             else:

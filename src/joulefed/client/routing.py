@@ -30,7 +30,7 @@ class Close(NamedTuple):
     replica: str
 
 
-class Wait(NamedTuple):
+class SetTimer(NamedTuple):
     until_s: float
 
 
@@ -115,11 +115,11 @@ class Router:
                 now_s,
             )
 
-    def choose_next_action(self, now_s: float) -> Probe | Close | Wait:
+    def choose_next_action(self, now_s: float) -> Probe | Close | SetTimer:
         """Return what the caller must do now. The action counts as done."""
         due_s, action = min(self._schedule_actions(), key=lambda item: item[0], default=(math.inf, None))
         if action is None or due_s > now_s:
-            return Wait(due_s)
+            return SetTimer(due_s)
         if isinstance(action, Probe):
             stream = self._streams.setdefault(action.replica, _StreamState(now_s))
             stream.probed_at_s, stream.probe_sent_by_s = now_s, self._bound_drain_time(now_s)

@@ -26,7 +26,7 @@ class SensorColumns(Table):
     slice_bytes: Floats
 
 
-class GatewayTable(Table):
+class GatewayColumns(Table):
     COLUMNS: ClassVar = {
         "farm": ("i8", -1),
         "slot": ("i8", 0),
@@ -57,8 +57,8 @@ class GatewayTable(Table):
         counts: Indexes = np.maximum(self.capacity - self.job_count, 0)
         return counts
 
-    def copy_without_jobs(self) -> "GatewayTable":
-        table = GatewayTable()
+    def copy_without_jobs(self) -> "GatewayColumns":
+        table = GatewayColumns()
         table.load_columns(self.get_columns())
         table.job_count[:] = 0
         return table
@@ -73,7 +73,7 @@ class DeclaredFleet:
     def __init__(self) -> None:
         self.sensors = SensorColumns()
         # Row 0 exists from the start, so that masked lookups of gateway -1 are always in range.
-        self.gateways = GatewayTable(1)
+        self.gateways = GatewayColumns(1)
         self.farms = FarmTable()
         self.gateway_revision = 0  # Counts the declarations that changed a gateway's profile.
 

@@ -66,16 +66,16 @@ class Ranking:
     Shortest airtime first maximizes the updates that a channel delivers by any given time. Two things
     depend on `target_at_s`, the time by which updates are useful. A sensor that is ready too late takes
     no airtime. A sensor that can train locally in time gets only the cores that the others leave spare.
-    `upload_survival` is the fraction of offloads that reach a core.
+    `upload_success_rate` is the fraction of offloads that reach a core.
     """
 
     def __init__(
-        self, pool: Pool, queues: Queues, now_s: float, target_at_s: float, upload_survival: float
+        self, pool: Pool, queues: Queues, now_s: float, target_at_s: float, upload_success_rate: float
     ) -> None:
         table, gateways = queues.gateways, np.arange(queues.gateways.row_count)
         self.target_at_s = target_at_s
         self._queues = queues
-        self._upload_survival = upload_survival
+        self._upload_success_rate = upload_success_rate
         self._channel_at_s = np.maximum(queues.channel_free_at_s, now_s)
         self._slices_at_s = np.maximum(queues.slices_free_at_s, now_s)
         self._free_slot_counts = queues.free_slot_counts
@@ -173,7 +173,7 @@ class Ranking:
     def _estimate_offloads(self, gateways: Indexes, count_ahead: Floats, total_airtime_s: Floats) -> Floats:
         queues = self._queues
         core_count = queues.cores.server_counts[gateways]
-        ranks = np.rint(count_ahead * self._upload_survival)
+        ranks = np.rint(count_ahead * self._upload_success_rate)
         turns = np.floor(ranks / core_count)
         offsets = ranks - turns * core_count
         channel_at_s = self._channel_at_s[gateways]

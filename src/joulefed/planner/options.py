@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from joulefed.planner.arrays import find_row_minimums, hash_to_unit_interval
 from joulefed.planner.budget import Balances
 from joulefed.planner.costs import compute_costs
-from joulefed.planner.fleet import DeclaredFleet, GatewayTable
+from joulefed.planner.fleet import DeclaredFleet, GatewayColumns
 from joulefed.planner.types import Floats, Indexes, Mask
 from joulefed.protocol.outcomes import DecisionReason
 
@@ -123,7 +123,7 @@ def build_options(
 
 
 def _choose_home_slots(
-    table: GatewayTable, sensors: Indexes, gateways: Indexes, airtime_s: Floats
+    table: GatewayColumns, sensors: Indexes, gateways: Indexes, airtime_s: Floats
 ) -> Indexes:
     """Choose by weighted rendezvous hashing.
 

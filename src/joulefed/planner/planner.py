@@ -70,8 +70,8 @@ class Planner:
         self._policy: Policy | None = None
         self._proposal: _Proposal | None = None
         self._peers: Sequence[PartitionForecast] = ()  # At the last plan that was built here and applied.
-        self._outlook: PartitionForecast | None = None
-        self._tallied_job_count = 0  # When `_outlook` was built.
+        self._forecast: PartitionForecast | None = None
+        self._tallied_job_count = 0  # When `_forecast` was built.
 
     @property
     def round_state(self) -> RoundState | None:
@@ -81,7 +81,7 @@ class Planner:
         """Insert or replace `gateways` (GATEWAY_DTYPE), which are thereby known to be up."""
         self._proposal = None
         if self.fleet.declare_gateways(gateways):
-            self._outlook = None
+            self._forecast = None
             self.ledger.load_declarations()
             if self.round_state:
                 self.round_state.load_declarations(resets_queues=True)
@@ -116,7 +116,7 @@ class Planner:
             table.reset_rows(sensors)
 
     def open_round(self, spec: RoundSpec) -> None:
-        self._proposal = self._outlook = None
+        self._proposal = self._forecast = None
         statistics, arrival_s = self._statistics, self._history.arrival_s
         arrived = (arrival_s < spec.settings.period_s).nonzero()[0]
         statistics.wake_windows_s = extend_window_history(
@@ -146,7 +146,7 @@ class Planner:
     ) -> Plan:
         """Decide on `reports`. No later result depends on this call, so the plan may be discarded.
 
-        `peers` holds the other partitions' latest outlooks. `is_open=False` assigns nothing.
+        `peers` holds the other partitions' latest forecasts. `is_open=False` assigns nothing.
         """
         self._proposal = proposal = self._observe_reports(reports, now_s)
         sensors, budget_j = proposal.update.balances.sensors, proposal.update.balances.budget_j
@@ -206,9 +206,9 @@ class Planner:
             gateways[indexes >= 0] = state.jobs.decisions["gateway"][indexes[indexes >= 0]]
         return gateways
 
-    def get_outlook(self, now_s: float) -> PartitionForecast:
+    def get_partition_forecast(self, now_s: float) -> PartitionForecast:
         if self._policy:
-            return self._get_round_outlook(self._policy, now_s)
+            return self._get_open_round_forecast(self._policy, now_s)
         count = self._statistics.reachable_count
         return PartitionForecast(
             self._statistics.round_id,
@@ -273,22 +273,24 @@ class Planner:
             "history": self._history,
         }
 
-    def _get_round_outlook(self, policy: Policy, now_s: float) -> PartitionForecast:
+    def _get_open_round_forecast(self, policy: Policy, now_s: float) -> PartitionForecast:
         state = policy.state
         interval_s = compute_tally_interval(state, now_s)
-        if not self._outlook or not 0 < now_s - self._outlook.created_at_s < interval_s:
-            self._outlook = policy.build_outlook(Tally(state, state.build_empty_batch(now_s), self._peers))
+        if not self._forecast or not 0 < now_s - self._forecast.created_at_s < interval_s:
+            self._forecast = policy.build_partition_forecast(
+                Tally(state, state.build_empty_batch(now_s), self._peers)
+            )
             self._tallied_job_count = state.jobs.row_count
-        outlook = policy.update_outlook(self._outlook)
+        forecast = policy.update_partition_forecast(self._forecast)
         change = (
-            state.jobs.row_count - self._tallied_job_count - (state.accepted_count - outlook.accepted_count)
+            state.jobs.row_count - self._tallied_job_count - (state.accepted_count - forecast.accepted_count)
         )
         return replace(
-            outlook,
+            forecast,
             created_at_s=now_s,
             accepted_count=state.accepted_count,
             arrived_count=state.arrivals.arrived_count,
-            pending_count=max(outlook.pending_count + change, 0.0),
+            pending_count=max(forecast.pending_count + change, 0.0),
         )
 
     def _observe_reports(self, reports: Reports, now_s: float) -> _Proposal:

@@ -6,7 +6,7 @@ import numpy as np
 
 from joulefed.planner.arrays import simulate_fifo
 from joulefed.planner.fifo import FifoQueues
-from joulefed.planner.fleet import GatewayTable
+from joulefed.planner.fleet import GatewayColumns
 from joulefed.planner.types import Floats, Indexes, Mask
 
 MAX_MODELLED_CORE_COUNT = 256  # Further cores are ignored, which only makes predictions late.
@@ -19,7 +19,7 @@ REQUEST_LEAD_FRACTION = 0.15
 class Queues:
     """Arrays are by gateway. Every method takes its jobs sorted by gateway, in order of service."""
 
-    def __init__(self, table: GatewayTable) -> None:
+    def __init__(self, table: GatewayColumns) -> None:
         self.gateways = table
         self.free_slot_counts = table.count_free_slots()
         self.channel_free_at_s: Floats = np.full(table.row_count, -np.inf)

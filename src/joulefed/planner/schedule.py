@@ -6,7 +6,7 @@ from typing import ClassVar, NamedTuple
 import numpy as np
 
 from joulefed.planner.arrays import simulate_fifo, sort_within_groups
-from joulefed.planner.fleet import GatewayTable
+from joulefed.planner.fleet import GatewayColumns
 from joulefed.planner.queues import Queues
 from joulefed.planner.table import Table
 from joulefed.planner.types import DECISION_DTYPE, Floats, Indexes, Mask, Records
@@ -58,7 +58,7 @@ def compute_overdue_times(wake_at_s: Floats, finish_at_s: Floats) -> Floats:
     return finish_at_s + (OVERDUE_AFTER_S + OVERDUE_FRACTION * (finish_at_s - wake_at_s))
 
 
-def simulate_jobs(jobs: JobTable, table: GatewayTable) -> Schedule:
+def simulate_jobs(jobs: JobTable, table: GatewayColumns) -> Schedule:
     """Rebuild the queues from `jobs`. A lost upload keeps its airtime and takes no core."""
     gateways, wake_at_s = jobs.decisions["gateway"].copy(), jobs.decisions["wake_at_s"].copy()
     is_local = jobs.decisions["mode"] == Mode.LOCAL.value

@@ -15,7 +15,7 @@ from joulefed.planner.types import Floats, Indexes, Mask, PartitionForecast
 # A farm gets at most this fraction of the quorum, or this multiple of an equal share if that is more.
 MAX_FARM_FRACTION = 1 / 3
 MAX_EQUAL_SHARE_COUNT = 2
-PEER_TIMEOUT_S = 2.0  # An older outlook is that of a stalled partition.
+PEER_TIMEOUT_S = 2.0  # An older forecast is that of a stalled partition.
 FORECAST_FRACTION = 1 / 3  # Of a round: the part in which only the forecast decides.
 
 
@@ -160,7 +160,7 @@ class Tally:
         lost_count = max(lossless_count + sum(count for _, count in peer_counts) - expected_count, 0.0)
         return expected_count + min(math.sqrt(lost_count), lost_count) >= self.state.spec.quorum - 1e-9
 
-    def build_outlook(self) -> PartitionForecast:
+    def build_partition_forecast(self) -> PartitionForecast:
         state, reachable_count = self.state, self.estimate_reachable_count(self.lossless_count)
         return PartitionForecast(
             round_id=state.spec.round_id,

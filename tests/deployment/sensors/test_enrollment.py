@@ -8,12 +8,12 @@ from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.protocol.sensor_keys import derive_master_secret
 
 FILES = SensorFiles(Path("sensors"), "farm")
-INVENTORY = "dev_eui;Farm ID;plot_id\n007;farm;north\n1E5;farm;south\nx;other;north\n"
+SENSOR_ROWS = "dev_eui;Farm ID;plot_id\n007;farm;north\n1E5;farm;south\nx;other;north\n"
 
 
 @pytest.fixture
 def import_sensors(run_command):
-    def run_import(*options, text=INVENTORY, gateway="a"):
+    def run_import(*options, text=SENSOR_ROWS, gateway="a"):
         Path("sensors.csv").write_text(text)
         return run_command("sensor", "import", "sensors.csv", *options, gateway=gateway)
 
@@ -43,7 +43,7 @@ def test_import_issues_private_secrets_that_the_gateway_does_not_hold(import_sen
 def test_repeated_import_keeps_keys(import_sensors):
     import_sensors()
     before = read_records()
-    assert import_sensors(text=INVENTORY.replace("south", "east"))["new_count"] == 0
+    assert import_sensors(text=SENSOR_ROWS.replace("south", "east"))["new_count"] == 0
     after = read_records()
     assert after["007"] == before["007"]
     assert after["1E5"].master_secret == before["1E5"].master_secret

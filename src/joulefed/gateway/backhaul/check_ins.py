@@ -11,7 +11,7 @@ import structlog
 from joulefed.client.gateway import RequestRejectedError
 from joulefed.clock import Clock
 from joulefed.errors import UnavailableError
-from joulefed.gateway.backhaul.decisions import DecisionRelay, Exchange
+from joulefed.gateway.backhaul.decisions import CheckInExchange, DecisionRelay
 from joulefed.gateway.backhaul.declarations import Declarer
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.hooks import Backhaul
@@ -114,7 +114,7 @@ class CheckInBatcher:
                 self._relay.is_backhaul_down = False
             self._has_refused.clear()
 
-    async def _send_request(self, exchanges: list[Exchange]) -> None:
+    async def _send_request(self, exchanges: list[CheckInExchange]) -> None:
         self._has_relayed = True
         request = CheckIns(
             self._rounds.min_version, [item.report for item in exchanges], tuple(self._lost_jobs)

@@ -36,7 +36,7 @@ class Answer(NamedTuple):
 
 
 @dataclass(slots=True, eq=False)
-class Exchange:
+class CheckInExchange:
     """One report and its decision."""
 
     due_s: float  # When the report may enter a request.
@@ -51,7 +51,7 @@ class Exchange:
     decided_at_s: float = 0.0
     error: str | None = None
 
-    def __lt__(self, other: "Exchange") -> bool:
+    def __lt__(self, other: "CheckInExchange") -> bool:
         return self.due_s < other.due_s
 
 
@@ -82,8 +82,8 @@ class DecisionRelay:
         """A decision that is `timeout_s` late marks the backhaul as down."""
         self.is_backhaul_down = False
         self._timeout_s = timeout_s
-        self._exchanges: dict[str, Exchange] = {}
-        self._unsent: list[Exchange] = []  # A heap. It also holds exchanges that have been replaced.
+        self._exchanges: dict[str, CheckInExchange] = {}
+        self._unsent: list[CheckInExchange] = []  # A heap. It also holds exchanges that have been replaced.
         # By sensor that has sent one since the gateway started; None once the coordinator has it.
         self._profiles: dict[str, SensorProfile | None] = {}
         self._latency_s = INITIAL_LATENCY_S
@@ -116,10 +116,10 @@ class DecisionRelay:
     def get_due_time(self) -> float:
         return self._unsent[0].due_s if self._unsent else math.inf
 
-    def take_due_exchanges(self, status: RoundStatus, now_s: float) -> list[Exchange]:
+    def take_due_exchanges(self, status: RoundStatus, now_s: float) -> list[CheckInExchange]:
         """Return the exchanges of a request that is sent at `now_s`, with the reports to send."""
         self._next_request_s = now_s + status.batch_interval_s
-        exchanges: list[Exchange] = []
+        exchanges: list[CheckInExchange] = []
         while self.get_due_time() <= now_s and len(exchanges) < MAX_ITEMS_PER_REQUEST:
             exchange = heapq.heappop(self._unsent)
             report = exchange.report
@@ -131,7 +131,7 @@ class DecisionRelay:
                 exchanges.append(exchange)
         return exchanges
 
-    def record_decisions(self, exchanges: list[Exchange], reply: Decisions, now_s: float) -> None:
+    def record_decisions(self, exchanges: list[CheckInExchange], reply: Decisions, now_s: float) -> None:
         self.is_backhaul_down = False
         self._reserve_j = reply.reserve_j or 0.0
         for exchange, decision in zip(exchanges, reply.decisions, strict=True):
@@ -142,11 +142,11 @@ class DecisionRelay:
         if exchanges and (sent_at_s := exchanges[0].sent_at_s) is not None:
             self._latency_s = float(update_latency(self._latency_s, now_s - sent_at_s))
 
-    def record_failure(self, exchanges: list[Exchange], error: str) -> None:
+    def record_failure(self, exchanges: list[CheckInExchange], error: str) -> None:
         for exchange in exchanges:
             exchange.error = error
 
-    def _take_exchange(self, report: CheckIn, status: RoundStatus, now_s: float) -> Exchange | None:
+    def _take_exchange(self, report: CheckIn, status: RoundStatus, now_s: float) -> CheckInExchange | None:
         """Remove and return the exchange that `report` polls for; None if `report` starts a new one."""
         exchange = self._exchanges.pop(report.sensor_id, None)
         if exchange is None or now_s >= exchange.expires_at_s:
@@ -161,7 +161,9 @@ class DecisionRelay:
         )
         return None if has_new_profile else exchange
 
-    def _answer_poll(self, exchange: Exchange, poll: CheckIn, status: RoundStatus, now_s: float) -> Answer:
+    def _answer_poll(
+        self, exchange: CheckInExchange, poll: CheckIn, status: RoundStatus, now_s: float
+    ) -> Answer:
         decision = exchange.decision
         if (
             decision
@@ -189,20 +191,20 @@ class DecisionRelay:
 
     def _queue_report(
         self, report: CheckIn, interim: Decision, due_s: float, status: RoundStatus, now_s: float
-    ) -> Exchange:
+    ) -> CheckInExchange:
         send_by_s = max(due_s + status.batch_interval_s * (due_s > now_s), self._next_request_s)
-        exchange = Exchange(due_s, send_by_s, interim, report, now_s)
+        exchange = CheckInExchange(due_s, send_by_s, interim, report, now_s)
         heapq.heappush(self._unsent, exchange)
         return exchange
 
-    def _schedule_poll(self, exchange: Exchange, now_s: float) -> Answer:
+    def _schedule_poll(self, exchange: CheckInExchange, now_s: float) -> Answer:
         poll_at_s = float(choose_poll_time(exchange.send_by_s, self._latency_s, now_s))
         exchange.expires_at_s = poll_at_s + self._timeout_s + MAX_RETRY_DELAY_S
         self._exchanges[exchange.report.sensor_id] = exchange
         return Answer(replace(exchange.interim, wait_s=poll_at_s - now_s))
 
 
-def _has_round_closed(exchange: Exchange, status: RoundStatus) -> bool:
+def _has_round_closed(exchange: CheckInExchange, status: RoundStatus) -> bool:
     """Return whether the job or standby of `exchange` is from a round that has closed since."""
     if exchange.status is None or exchange.status.phase is not RoundPhase.OPEN:
         return exchange.decision is not None and exchange.decision.mode is not Mode.SIT_OUT

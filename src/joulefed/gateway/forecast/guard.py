@@ -38,7 +38,7 @@ def choose_version(
     """Return the model to serve, which is never older than `previous.served`, and the next state."""
     if previous is None or previous.served.version == 0:
         return fit_model(trainer, newest, evidence), ForecastVersions(newest, newest)
-    models = {model.version: _select_blocks(model, newest) for model in (*previous, newest)}
+    models = {model.version: _align_blocks(model, newest) for model in (*previous, newest)}
     fitted = {version: fit_model(trainer, model, evidence) for version, model in models.items()}
     served, reference, candidate = (fitted[model.version] for model in (*previous, newest))
     reference = min(served, reference, key=_rank_model)
@@ -88,7 +88,7 @@ def _is_clearly_worse(candidate: Losses | None, reference: Losses | None) -> boo
     )
 
 
-def _select_blocks(model: CachedModel, newest: CachedModel) -> CachedModel:
+def _align_blocks(model: CachedModel, newest: CachedModel) -> CachedModel:
     """Return `model` with the blocks of `newest`, which supplies those of sensors enrolled since."""
     _, rows, newest_rows = np.intersect1d(model.blocks, newest.blocks, return_indices=True)
     values = newest.values.copy()

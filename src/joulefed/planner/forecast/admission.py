@@ -8,7 +8,7 @@ import numpy as np
 from joulefed.planner.arrays import find_row_minimums, match_keys
 from joulefed.planner.decisions import NO_JOBS, keep_best_jobs
 from joulefed.planner.forecast.candidates import Candidate, Candidates
-from joulefed.planner.forecast.round_forecast import Forecast
+from joulefed.planner.forecast.round_forecast import RoundForecast
 from joulefed.planner.greedy import Pool, choose_modes
 from joulefed.planner.options import Options
 from joulefed.planner.queues import REQUEST_LEAD_S, Queues
@@ -33,12 +33,17 @@ class Admission(NamedTuple):
     jobs: Records
     queues: Queues  # With the jobs.
     wait_s: Floats  # By sensor: until it would be worth a job.
-    forecast: Forecast  # With the remaining quota.
+    forecast: RoundForecast  # With the remaining quota.
     has_dropped_jobs: bool = False  # Which `queues` still contain.
 
 
 def admit_check_ins(
-    tally: Tally, forecast: Forecast, queues: Queues, candidates: Candidates, options: Options, values: Floats
+    tally: Tally,
+    forecast: RoundForecast,
+    queues: Queues,
+    candidates: Candidates,
+    options: Options,
+    values: Floats,
 ) -> Admission:
     """Admit each job that finishes by the target behind all better sensors, and is cheap enough.
 
@@ -126,7 +131,7 @@ def _favor_idle_channels(pool: Pool, queues: Queues, now_s: float) -> Pool:
     return pool._replace(priority_scales=pool.priority_scales * scales)
 
 
-def _set_holds(tally: Tally, forecast: Forecast, jobs: Records) -> None:
+def _set_holds(tally: Tally, forecast: RoundForecast, jobs: Records) -> None:
     """Let gateways hold the updates that precede the close by both the forecast and the last round."""
     state, opened_at_s = tally.state, tally.state.spec.opened_at_s
     duration_s = min(forecast.target.end_at_s - opened_at_s, state.statistics.close_delay_s or 0.0)

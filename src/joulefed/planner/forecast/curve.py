@@ -1,4 +1,4 @@
-"""Supply curves: the expected number of updates by each time of a grid that all partitions share."""
+"""Curves of the expected number of updates by each time of a grid that all partitions share."""
 
 import numpy as np
 

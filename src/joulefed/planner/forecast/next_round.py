@@ -11,13 +11,13 @@ from joulefed.planner.greedy import Ranking, build_pool
 from joulefed.planner.queues import Queues
 from joulefed.planner.round_state import RoundState
 
-# While the supply falls, a lowered quorum is less than it by this many times the fall, which spreads the
+# While the forecast falls, a lowered quorum is less than it by this many times the fall, which spreads the
 # remaining energy over more rounds.
 DECLINE_ROUND_COUNT = 4.0
 
 
 def store_next_round_forecast(state: RoundState, allows_offload: bool) -> None:
-    """Store the supply that the ledger shows, corrected by the error of that figure in this round.
+    """Store the update count that the ledger shows, corrected by the error of that figure in this round.
 
     Every known sensor counts, so one silent round changes nothing.
     """

@@ -23,11 +23,11 @@ SCARCE_PREDICTION_WEIGHT = 0.6
 MAX_RANKING_COUNT = 4  # The ranking depends on the target, and the target on the ranking.
 
 
-class Forecast(NamedTuple):
+class RoundForecast(NamedTuple):
     progress: Progress
     ranking: Ranking
     curves: Curves
-    encoded_supply: bytes
+    encoded_curve: bytes
     target: Target
     max_price: float  # The jobs up to this price are enough.
     lossless_count: int  # Updates by the deadline if no further job is lost.
@@ -41,9 +41,9 @@ class Forecast(NamedTuple):
         return is_recent and self.conditions == _get_conditions(tally)
 
 
-def compute_forecast(
-    tally: Tally, grid: TimeGrid, candidates: Candidates, batch_values: Floats, previous: Forecast | None
-) -> Forecast:
+def compute_round_forecast(
+    tally: Tally, grid: TimeGrid, candidates: Candidates, batch_values: Floats, previous: RoundForecast | None
+) -> RoundForecast:
     state, batch, now_s = tally.state, tally.batch, tally.batch.now_s
     statistics, opened_at_s = state.statistics, state.spec.opened_at_s
     progress, priced = estimate_progress(tally), candidates.build_pool(tally, batch_values)
@@ -58,7 +58,9 @@ def compute_forecast(
         indexes = grid.find_indexes(finish_at_s)
         added = accumulate_curve(indexes, yields)
         loss_rate = 1 - min(progress.offload_rate, progress.local_rate)
-        curves = Curves(committed.committed, committed.supply + added, committed.variance + loss_rate * added)
+        curves = Curves(
+            committed.committed, committed.expected_updates + added, committed.variance + loss_rate * added
+        )
         target = find_target(tally, grid, curves, state.is_energy_scarce or candidates.has_drains)
         if abs(target.end_at_s - end_at_s) <= compute_tolerance(target.end_at_s - opened_at_s):
             break
@@ -79,11 +81,11 @@ def compute_forecast(
     is_reachable = is_reachable or tally.is_quorum_reachable(lossless_count, peer_counts)
     interval_s = REFRESH_FRACTION * min(target.end_at_s - now_s, state.get_elapsed_time(now_s))
     interval_s = max(interval_s * (batch.evidence_at_s == now_s), compute_min_interval(state, now_s))
-    return Forecast(
+    return RoundForecast(
         progress,
         ranking,
         curves,
-        encode_curve(curves.supply, target.grid_index),
+        encode_curve(curves.expected_updates, target.grid_index),
         target,
         _find_max_price(progress, priced, ranking, yields * (finish_at_s <= target.end_at_s), target),
         lossless_count,

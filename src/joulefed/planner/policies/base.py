@@ -41,8 +41,8 @@ class Policy(ABC):
         """Make room for the sensors that `state` has gained."""
 
     @abstractmethod
-    def build_outlook(self, tally: Tally) -> PartitionForecast: ...
+    def build_partition_forecast(self, tally: Tally) -> PartitionForecast: ...
 
-    def update_outlook(self, outlook: PartitionForecast) -> PartitionForecast:
-        """Complete a recent result of `build_outlook` with what takes constant time."""
-        return outlook
+    def update_partition_forecast(self, partition_forecast: PartitionForecast) -> PartitionForecast:
+        """Complete a recent result of `build_partition_forecast` with what takes constant time."""
+        return partition_forecast

@@ -11,7 +11,7 @@ from joulefed.planner.forecast.admission import Admission, admit_check_ins
 from joulefed.planner.forecast.candidates import Candidates
 from joulefed.planner.forecast.curve import TimeGrid
 from joulefed.planner.forecast.errors import suppress_forecast_error
-from joulefed.planner.forecast.round_forecast import Forecast, compute_forecast
+from joulefed.planner.forecast.round_forecast import RoundForecast, compute_round_forecast
 from joulefed.planner.options import Options
 from joulefed.planner.policies.base import Policy, Selection
 from joulefed.planner.round_state import CheckInBatch, RoundState
@@ -28,7 +28,7 @@ class IncrementalPolicy(Policy):
     def __init__(self, state: RoundState) -> None:
         super().__init__(state)
         self._grid = TimeGrid(state.spec.opened_at_s, state.limit_at_s)
-        self._forecast: Forecast | None = None
+        self._forecast: RoundForecast | None = None
         self._coverage = (state.spec.opened_at_s, 0.0)  # When it was last computed, and its value.
         self._candidates: Candidates | None = None  # None once the forecast has raised in this round.
         with suppress_forecast_error():
@@ -91,8 +91,8 @@ class IncrementalPolicy(Policy):
             if self._candidates:
                 self._candidates.record_batch(batch, self._candidates.pack_batch(batch))
 
-    def build_outlook(self, tally: Tally) -> PartitionForecast:
-        batch, outlook = tally.batch, tally.build_outlook()
+    def build_partition_forecast(self, tally: Tally) -> PartitionForecast:
+        batch, partition_forecast = tally.batch, tally.build_partition_forecast()
         candidates, self._candidates = self._candidates, None
         with suppress_forecast_error():
             if candidates:
@@ -101,40 +101,42 @@ class IncrementalPolicy(Policy):
                     self._has_curve(forecast) or batch.has_window_ended
                 )
                 min_count = 0 if is_known else self.state.spec.quorum
-                outlook = replace(
-                    outlook,
+                partition_forecast = replace(
+                    partition_forecast,
                     reachable_count=max(tally.estimate_reachable_count(forecast.lossless_count), min_count),
                     lossless_count=max(forecast.lossless_count, min_count),
                 )
                 self._candidates, self._forecast = candidates, forecast
-        return outlook
+        return partition_forecast
 
-    def update_outlook(self, outlook: PartitionForecast) -> PartitionForecast:
+    def update_partition_forecast(self, partition_forecast: PartitionForecast) -> PartitionForecast:
         if not (self._candidates and (forecast := self._forecast) and self._has_curve(forecast)):
-            return outlook
+            return partition_forecast
         curves, index = forecast.curves, forecast.target.grid_index
         return replace(
-            outlook,
+            partition_forecast,
             committed_count=forecast.target.committed_count,
             variance=max(float(curves.variance[index]), 0.0),
-            supply_curve=forecast.encoded_supply,
+            supply_curve=forecast.encoded_curve,
         )
 
     def _get_recent_coverage(self, now_s: float) -> float:
         computed_at_s, coverage = self._coverage
         return max(coverage, 0.0) * (0 <= now_s - computed_at_s < compute_tally_interval(self.state, now_s))
 
-    def _has_curve(self, forecast: Forecast) -> bool:
+    def _has_curve(self, forecast: RoundForecast) -> bool:
         """Return false for a new partition without check-ins, which may or may not stay empty."""
         state = self.state
         return bool(
-            forecast.curves.supply[-1] or state.arrivals.arrived_count or state.statistics.round_number > 1
+            forecast.curves.expected_updates[-1]
+            or state.arrivals.arrived_count
+            or state.statistics.round_number > 1
         )
 
-    def _get_forecast(self, tally: Tally, candidates: Candidates, values: Floats) -> Forecast:
+    def _get_forecast(self, tally: Tally, candidates: Candidates, values: Floats) -> RoundForecast:
         if self._forecast and self._forecast.is_current(tally):
             return self._forecast
-        return compute_forecast(tally, self._grid, candidates, values, self._forecast)
+        return compute_round_forecast(tally, self._grid, candidates, values, self._forecast)
 
     def _ask_forecast(self, tally: Tally, options: Options, rows: Indexes) -> tuple[Admission | None, Floats]:
         """Return the forecast's decision on `rows` of the batch, and the batch's values."""

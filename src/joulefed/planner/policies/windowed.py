@@ -89,8 +89,8 @@ class WindowedPolicy(Policy):
             return self._postpone_plan(batch, DecisionReason.AWAITING_PLAN)._replace(jobs=jobs)
         return dismissal._replace(jobs=jobs)
 
-    def build_outlook(self, tally: Tally) -> PartitionForecast:
-        return replace(tally.build_outlook(), reachable_count=self._count_reachable_jobs(tally))
+    def build_partition_forecast(self, tally: Tally) -> PartitionForecast:
+        return replace(tally.build_partition_forecast(), reachable_count=self._count_reachable_jobs(tally))
 
     def _get_max_window(self) -> float:
         return MAX_WINDOW_FRACTION * self.state.spec.settings.deadline_s

@@ -9,7 +9,7 @@ import numpy as np
 
 from joulefed.planner.fifo import FifoQueues
 from joulefed.planner.types import Floats, Indexes
-from joulefed.simulation.reporting.statistics import compute_percentile, rank_within_groups
+from joulefed.simulation.reporting.statistics import compute_percentile, count_earlier_duplicates
 from joulefed.simulation.world.energy import EnergyLedger
 from joulefed.simulation.world.model import World
 
@@ -68,7 +68,7 @@ def _compute_offload_times(
     times_s = [opened_s, *world.events.capacity_override.list_changes(opened_s, opened_s + world.period_s)]
     capacity = np.max([world.get_capacity(gateways, time_s) for time_s in times_s], axis=0)
     cores = FifoQueues(np.minimum(np.add.reduceat(world.gateways.core_count, first_gateways), sensor_counts))
-    rows = np.flatnonzero(rank_within_groups(farms) < np.add.reduceat(capacity, first_gateways)[farms])
+    rows = np.flatnonzero(count_earlier_duplicates(farms) < np.add.reduceat(capacity, first_gateways)[farms])
     finish_s = np.full(len(farms), np.inf)
     _, finish_s[rows] = cores.schedule_jobs(farms[rows], wake_s[rows], cpu_s[rows])
     return finish_s

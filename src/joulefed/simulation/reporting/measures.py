@@ -12,7 +12,7 @@ import numpy as np
 from joulefed.planner.types import Floats, Indexes, Records
 from joulefed.protocol.outcomes import Mode
 from joulefed.simulation.reporting.observations import ObservationDelays
-from joulefed.simulation.reporting.statistics import compute_percentile, rank_within_groups
+from joulefed.simulation.reporting.statistics import compute_percentile, count_earlier_duplicates
 from joulefed.simulation.world.model import World
 from joulefed.simulation.world.scenario import get_bounds
 
@@ -140,7 +140,7 @@ class MeasureRecorder:
                 job_brownout_count=int(np.sum(jobs["outcome"] == Outcome.BROWNOUT)),
                 budget_violation_count=self._count_budget_violations(jobs),
                 capacity_violation_count=int(
-                    np.sum(rank_within_groups(offloads["gateway"]) >= offloads["capacity"])
+                    np.sum(count_earlier_duplicates(offloads["gateway"]) >= offloads["capacity"])
                 ),
                 max_gateway_job_count=int(job_counts.max()),
             )

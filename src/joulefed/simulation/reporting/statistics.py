@@ -13,7 +13,7 @@ def compute_percentile(values: Sequence[float | None], percent: float) -> float 
     return float(np.percentile(defined, percent)) if defined else None
 
 
-def rank_within_groups(groups: Indexes) -> Indexes:
+def count_earlier_duplicates(groups: Indexes) -> Indexes:
     """Return, for each element, the number of earlier elements with the same value."""
     order = np.argsort(groups, kind="stable")
     ranks = np.empty_like(order)

@@ -14,7 +14,7 @@ BLOCK_HEADER_BYTES = 12  # Of a block's index and weight in a batch.
 BLOCK_SCALE_BYTES = 4  # Of a block with fewer than 32 bits per parameter.
 
 
-class Backhaul:
+class VirtualBackhaul:
     """Each gateway's link. Each direction is FIFO, except that decisions interrupt a fetch."""
 
     def __init__(self, world: World) -> None:

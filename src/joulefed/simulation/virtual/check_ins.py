@@ -8,7 +8,7 @@ import numpy as np
 from joulefed.planner.types import REPORT_DTYPE, Floats, Indexes, Records, Reports
 from joulefed.protocol.outcomes import Mode
 from joulefed.protocol.sensor_timing import choose_poll_time, update_latency
-from joulefed.simulation.virtual.backhaul import CHECK_IN_BYTES, Backhaul
+from joulefed.simulation.virtual.backhaul import CHECK_IN_BYTES, VirtualBackhaul
 from joulefed.simulation.virtual.due_queue import DueQueue
 from joulefed.simulation.virtual.energy_meter import EnergyMeter
 from joulefed.simulation.virtual.sensor_messages import CheckInSender
@@ -23,7 +23,12 @@ class CheckInRelay:
     """
 
     def __init__(
-        self, world: World, state: SensorState, meter: EnergyMeter, backhaul: Backhaul, round_index: int
+        self,
+        world: World,
+        state: SensorState,
+        meter: EnergyMeter,
+        backhaul: VirtualBackhaul,
+        round_index: int,
     ) -> None:
         self._world = world
         self._state = state

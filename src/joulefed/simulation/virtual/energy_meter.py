@@ -3,7 +3,7 @@
 import numpy as np
 
 from joulefed.planner.types import Floats, Indexes, Mask
-from joulefed.simulation.reporting.statistics import rank_within_groups
+from joulefed.simulation.reporting.statistics import count_earlier_duplicates
 from joulefed.simulation.world.energy import EnergyLedger
 from joulefed.simulation.world.model import World
 
@@ -62,7 +62,7 @@ class EnergyMeter:
         self._settle_messages(np.flatnonzero(self._unsettled_j), 0.0)
         activities = np.concatenate(self._activities, axis=1)
         sensors = activities[0].astype(np.int64)
-        ranks = np.where(self._is_at_risk[sensors], -1, rank_within_groups(sensors))
+        ranks = np.where(self._is_at_risk[sensors], -1, count_earlier_duplicates(sensors))
         for rank in range(ranks.max(initial=-1) + 1):
             columns = np.flatnonzero(ranks == rank)
             self.spent_j[sensors[columns]] += self.ledger.consume_energy(

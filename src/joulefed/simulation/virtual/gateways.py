@@ -4,7 +4,7 @@ import numpy as np
 
 from joulefed.planner.fifo import FifoQueues
 from joulefed.planner.types import Floats, Indexes
-from joulefed.simulation.virtual.backhaul import LOST_JOB_BYTES, Backhaul
+from joulefed.simulation.virtual.backhaul import LOST_JOB_BYTES, VirtualBackhaul
 from joulefed.simulation.virtual.coordinator import VirtualRound
 from joulefed.simulation.virtual.due_queue import DueQueue
 from joulefed.simulation.virtual.outboxes import Outboxes
@@ -12,7 +12,7 @@ from joulefed.simulation.world.model import World
 
 
 class VirtualGateways:
-    def __init__(self, world: World, backhaul: Backhaul, round_: VirtualRound) -> None:
+    def __init__(self, world: World, backhaul: VirtualBackhaul, round_: VirtualRound) -> None:
         self._world = world
         self._backhaul = backhaul
         self._round = round_

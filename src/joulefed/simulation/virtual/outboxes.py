@@ -8,14 +8,14 @@ from joulefed.gateway.backhaul.waiting_updates import (
     MAX_PIPELINED_BYTES,
 )
 from joulefed.planner.types import Floats, Indexes
-from joulefed.simulation.virtual.backhaul import Backhaul
+from joulefed.simulation.virtual.backhaul import VirtualBackhaul
 from joulefed.simulation.world.model import World
 
 
 class Outboxes:
     """A gateway sums all its waiting updates once one of them is due and it has a free request slot."""
 
-    def __init__(self, world: World, backhaul: Backhaul) -> None:
+    def __init__(self, world: World, backhaul: VirtualBackhaul) -> None:
         self._backhaul = backhaul
         self._max_held_block_count = MAX_HELD_SLICE_COUNT * world.scenario.slice_block_count
         self._sensors = self._gateways = np.zeros(0, dtype=np.int64)  # Of the waiting updates.

@@ -8,7 +8,7 @@ from joulefed.planner.planner import Planner
 from joulefed.planner.types import Floats, Records, Reports
 from joulefed.protocol.outcomes import Mode, PolicyName
 from joulefed.simulation.reporting.measures import JOB_DTYPE, Outcome, RoundResult, compute_round_delay
-from joulefed.simulation.virtual.backhaul import Backhaul
+from joulefed.simulation.virtual.backhaul import VirtualBackhaul
 from joulefed.simulation.virtual.check_ins import CheckInRelay
 from joulefed.simulation.virtual.coordinator import VirtualRound
 from joulefed.simulation.virtual.energy_meter import EnergyMeter
@@ -35,7 +35,7 @@ class Simulation:
         self.settings = world.scenario.build_round_settings(policy)
         self.planner = planner or Planner(seed=world.scenario.seed)
         self.ledger = EnergyLedger(world)
-        self.backhaul = Backhaul(world)
+        self.backhaul = VirtualBackhaul(world)
         self.round_index = 0
         self.gateway_profiles = world.build_gateway_profiles(0.0)
         self.planner.declare_gateways(self.gateway_profiles.copy())
