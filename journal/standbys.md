@@ -3,7 +3,8 @@
 ## Problem
 
 A successor needs the partition's state. It can replay the log from the last checkpoint when the owner falls silent,
-or apply every segment as it is committed (`PYTHONPATH=benchmarks/alternatives/warm_standby`).
+or apply every segment as it is committed (`benchmarks/alternatives/warm_standby` in 7053786).
+`failover.md` replaces the decision below.
 
 ## Measurement
 

@@ -1,0 +1,61 @@
+# Failover: forwarding, a second stream, and one process per core
+
+All figures are from real processes on a 32-core machine with one shared disk, while other work ran on half of its cores.
+
+## Problem
+
+Gateways that could not reach an owner lost every round, because its peers still saw its heartbeats. At a million sensors on
+2 cores per replica, release 0.1.0 answered in up to 18 s after a kill: 2,800 gateways made TLS handshakes while the successors
+replayed their logs, and 6 orphaned partitions caused 18 claims.
+
+## Options
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| a gateway cannot reach the owner | any replica forwards | Ownership that follows the connections fails when two groups of gateways reach different replicas. Not built |
+| dead path or slow link | probe the owner through both streams, with allowances from the measured uplink rate | A short timeout resends every upload at 1 kbit/s. TCP acknowledgements come from any proxy on the way. A ping that the backup answers itself would move every gateway off a busy owner. None was built |
+| busy or dead owner | a thread writes `busy/<p>` while a swap is overdue | Asking the supervisor misses a frozen worker. Not built |
+| an etcd election | the owner keeps its queue and settles the unknown swap | Release 0.1.0 dropped the queue and claimed the partition again |
+| standbys | the first applies each segment: 11% of a worker's samples in a first round | Replay at takeover is in 7053786 (`standbys.md`) |
+| reading sockets in bursts | removed, since the sleep would block the process's other partitions | It is in 7053786, where it saved a fifth of the CPU (`batching.md`) |
+
+A gateway of release 0.1.0 sends one query both to search for an owner and to check on a slow one. A redirect keeps it from using a
+standby, and a status would make it change replicas during every slow upload. `overloaded` ends its search and does not interrupt an
+upload. Against a silent owner, the released client got its first reply after 30.1 s, and later ones at once.
+
+## Steps at a million sensors
+
+`wake_storm.py --sensors 1000000 --cores 2 --link-mbps 1000 --settle 0`, one run each. Forwarding, the second stream, warm standbys and
+shared processes were measured only together, as were the changes within a row.
+
+| commit | adds | fault | wait p99; slowest, s | round, s | CPU per update, ms | memory, GB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 435c0de | the design above | kill at 15 s | 12.3; 15.7 | 57.1 | 0.78 | 2.21 |
+| 1a4947a | with a replica down: no warm standbys, and 8 s for a blob write | the same | 3.2; 4.8 | 52.0 | 0.65 | 1.73 |
+| 25dce72 | fewer needless handshakes; 8 partitions instead of 16, still 0.4 s apart | the same | 3.4; 5.1 | 51.8 | 0.50 | 1.70 |
+| 5b6fdd9 | the same, in the round that registers every sensor | freeze at 15 s | 6.0; 9.3 | 54.8 | 0.74, with deferred work | 1.95 |
+| 25dce72 | 16 partitions | freeze at 40 s | 2.4; 4.6 | 51.7 | 0.89, first round | 1.56 |
+| 25dce72 | | kill at 40 s | 2.8; 5.0 | 50.9 | 0.63 | 1.81 |
+| 25dce72 | | cut at 15 s | 3.9; 10.2 | 51.3 | 0.79 | 2.21 |
+
+The first row included an etcd election, and the second did not.
+
+## Wrong guesses
+
+- We expected the design alone to meet the goal. The survivors saturated, blob writes passed their 2 s timeout, and the new owners gave
+  up and reclaimed their partitions 12 times. With one replica down there is no better successor, and no use for a warm one.
+- Gateways forwarded in a round without a fault. A standby could answer a probe with the owner's response to an earlier one, and a slow first
+  handshake could lose to the backup's. Both were changed; which one mattered was not separated.
+- The allowance for queued bytes kept growing with requests sent after the probe, which postponed some gateways' failover after a cut.
+- Eight partitions use the least CPU, but after a failure one core gets three of them. Twelve divide evenly among four cores.
+- With a plain `asyncio.Protocol`, uvloop allocates 256 KiB for each TLS read. Streams are now buffered protocols.
+
+## A link of 1 kbit/s
+
+Three replicas behind one proxy of 125 bytes a second each way, on two cores: both handshakes and `Connect` took 49 s. A request of 4,391 bytes
+then took 44 s and 4,451 bytes of uplink, so nothing was sent twice. A first version timed out the backup's handshake and repeated it.
+
+## What remains
+
+The profile is flat. In a saturated survivor, building segments has 18% of the samples, writing replies 13% (mostly the kernel's), and decoding and
+queueing requests 9%. A round has about 500,000 requests for 250,000 updates, so 0.3 ms per update needs fewer requests, or a request path outside Python.
