@@ -23,31 +23,14 @@ from joulefed.protocol.messages import Accepted, Batch
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelSettings
 from joulefed.runtime.limits import raise_open_file_limit
-from joulefed.storage.etcd_store import EtcdStore
-from joulefed.tls import create_client_context
 from tests.faults.checker import check_history
 from tests.faults.harness import Harness, Setup, open_harness
+from tests.faults.injection.etcd import move_etcd_leader
 from tests.faults.runner import record_client_lags
 from tests.faults.workload.fleet import FleetShape
 
 PEAK_FRACTION = 0.6  # Of the quorum. Check-ins then still arrive at their full rate, and so do updates.
 WINDOW_S = 10.0  # Batches sent this close to the loss count toward the answer delays.
-
-
-async def call_etcd(harness: Harness, name: str, path: str, body: dict) -> dict:
-    config = harness.cluster.replica_configs[name]
-    store = EtcdStore([config.address.etcd_client_url], create_client_context(config.tls))
-    try:
-        return await store.call_api(f"/v3/maintenance/{path}", body, timeout_s=10.0)
-    finally:
-        await store.close()
-
-
-async def move_etcd_leader(harness: Harness, target: str) -> None:
-    statuses = {name: await call_etcd(harness, name, "status", {}) for name in harness.replicas}
-    member_ids = {name: status["header"]["member_id"] for name, status in statuses.items()}
-    leader = next(name for name in statuses if member_ids[name] == statuses[name]["leader"])
-    await call_etcd(harness, leader, "transfer-leadership", {"targetID": member_ids[target]})
 
 
 async def wait_for_updates(harness: Harness, quorum_fraction: float) -> None:
@@ -62,7 +45,7 @@ async def measure_failover(harness: Harness, fault: str, rank: int) -> dict:
     await wait_for_updates(harness, PEAK_FRACTION / 2)
     leader = (await harness.operator.get_status(include_replicas=False)).leader
     target = harness.replicas[sorted(harness.replicas, key=leader.__ne__)[rank]]
-    await move_etcd_leader(harness, target.name)
+    await move_etcd_leader(harness.cluster, target.name)
     await wait_for_updates(harness, PEAK_FRACTION)
     harness.log_event(f"fault: {fault} {target.name}")
     lost_at_s = time.monotonic()

@@ -6,6 +6,8 @@ import signal
 
 import psutil
 
+from joulefed.errors import UnavailableError
+from tests.faults.injection.etcd import move_etcd_leader
 from tests.faults.injection.replica import Replica
 from tests.faults.kinds.fault import Fault
 
@@ -64,9 +66,11 @@ async def pause_process(fault: Fault) -> None:
 
 
 async def slow_down_cpu_for_a_round(fault: Fault) -> None:
-    """Let the replica run for 20 ms at a time, with pauses that are shorter than any timeout."""
+    """Make the replica etcd's leader, and let it run for 20 ms between pauses below any timeout."""
     pause_s = fault.generator.choice((0.06, 0.2, 0.5))
     fault.harness.log_event(f"CPU {pause_s=}")
+    with contextlib.suppress(UnavailableError):  # Another fault has stopped a member.
+        await move_etcd_leader(fault.harness.cluster, fault.target.name)
     async with fault.target.lock, asyncio.TaskGroup() as group:
         progress = group.create_task(fault.require_progress())
         while not progress.done():

@@ -1,0 +1,21 @@
+"""Control of which replica leads etcd."""
+
+from joulefed.deployment.local import LocalCluster
+from joulefed.storage.etcd_store import EtcdStore
+from joulefed.tls import create_client_context
+
+
+async def _call_etcd(cluster: LocalCluster, name: str, path: str, body: dict) -> dict:
+    config = cluster.replica_configs[name]
+    store = EtcdStore([config.address.etcd_client_url], create_client_context(config.tls))
+    try:
+        return await store.call_api(f"/v3/maintenance/{path}", body, timeout_s=10.0)
+    finally:
+        await store.close()
+
+
+async def move_etcd_leader(cluster: LocalCluster, target: str) -> None:
+    statuses = {name: await _call_etcd(cluster, name, "status", {}) for name in cluster.replica_configs}
+    member_ids = {name: status["header"]["member_id"] for name, status in statuses.items()}
+    leader = next((name for name in statuses if member_ids[name] == statuses[name].get("leader")), target)
+    await _call_etcd(cluster, leader, "transfer-leadership", {"targetID": member_ids[target]})
