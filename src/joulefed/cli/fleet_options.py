@@ -1,4 +1,4 @@
-"""Options and output files that `plan` and `simulate` share."""
+"""Options and output files that `plan`, `simulate` and `demo` share."""
 
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
@@ -9,7 +9,14 @@ import typer
 
 from joulefed.errors import InputError
 from joulefed.runtime.output_files import stage_output_file
+from joulefed.simulation.world.scenario_files import list_built_in_scenarios
 
+ScenarioArgument = Annotated[
+    str,
+    typer.Argument(
+        metavar="[SCENARIO]", help=f"A TOML file, or one of: {', '.join(list_built_in_scenarios())}."
+    ),
+]
 GatewaysOption = Annotated[
     Path | None,
     typer.Option(

@@ -8,6 +8,7 @@ from typing import Annotated
 import typer
 from msgspec.structs import asdict
 
+from joulefed.cli.fleet_options import ScenarioArgument
 from joulefed.cli.output import JsonOption, print_json, print_table
 from joulefed.config import MAX_PARTITION_COUNT, MAX_PORT
 from joulefed.deployment.specification import choose_partition_count
@@ -17,15 +18,14 @@ from joulefed.runtime.limits import count_cores
 from joulefed.simulation.processes import sizing
 from joulefed.simulation.processes.demo import DemoOptions, DemoResult, run_demo
 from joulefed.simulation.reporting.summary import format_measure_rows
-from joulefed.simulation.world.scenario_files import list_built_in_scenarios, load_scenario
+from joulefed.simulation.world.scenario_files import load_scenario
 from joulefed.supervisor.etcd.executable import find_etcd
 
-SCENARIO_HELP = f"A TOML file, or one of: {', '.join(list_built_in_scenarios())}."
 REPORTED_OPTIONS = ("replica_count", "partition_count", "process_count", "time_scale", "policy")
 
 
 def run_command(
-    scenario_name: Annotated[str, typer.Argument(metavar="[SCENARIO]", help=SCENARIO_HELP)] = "demo",
+    scenario_name: ScenarioArgument = "demo",
     rounds: Annotated[int | None, typer.Option(help="Overrides round_count.")] = None,
     replicas: Annotated[int | None, typer.Option(help="1 or 3. Default: 3 if etcd is on PATH.")] = None,
     processes: Annotated[

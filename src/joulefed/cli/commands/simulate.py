@@ -10,7 +10,7 @@ from msgspec.structs import asdict, astuple
 from rich.console import Console
 from rich.progress import Progress
 
-from joulefed.cli.fleet_options import GatewaysOption, QuorumOption, open_output_file
+from joulefed.cli.fleet_options import GatewaysOption, QuorumOption, ScenarioArgument, open_output_file
 from joulefed.cli.output import JsonOption, print_json, print_notes, print_table
 from joulefed.errors import InputError, JoulefedError
 from joulefed.protocol.outcomes import PolicyName
@@ -22,14 +22,13 @@ from joulefed.simulation.reporting.bounds import compute_bounds
 from joulefed.simulation.reporting.trace import TraceWriter
 from joulefed.simulation.world.imported_fleet import import_fleet
 from joulefed.simulation.world.model import World
-from joulefed.simulation.world.scenario_files import list_built_in_scenarios, load_scenario, override_scenario
+from joulefed.simulation.world.scenario_files import load_scenario, override_scenario
 
 MAX_PRINTED_ADVICE_ROWS = 30
-SCENARIO_HELP = f"A TOML file, or one of: {', '.join(list_built_in_scenarios())}."
 
 
 def run_command(
-    scenario_name: Annotated[str, typer.Argument(metavar="[SCENARIO]", help=SCENARIO_HELP)] = "hulda",
+    scenario_name: ScenarioArgument = "hulda",
     policy: Annotated[PolicyName | None, typer.Option(help="Default: incremental.")] = None,
     rounds: Annotated[int | None, typer.Option(help="Overrides round_count.")] = None,
     seed: Annotated[int | None, typer.Option(help="Overrides seed.")] = None,

@@ -108,8 +108,8 @@ class GatewayService:
             and request == OWNER_QUERY
             and (view.round.version or request_count == 1)
         ):
-            # After this reply, a gateway that searches for the owner stays here, and one that waits for a
-            # slow owner keeps waiting. At version 0, a gateway that routes here uses it as a status request.
+            # Release 0.1.0 sends this. A gateway that searches for the owner then stays here, and one that
+            # waits for a slow owner keeps waiting. At version 0, it can also be a status request.
             self._request_counts[sender.serial] -= 1
             send_reply(Retry(RetryCause.OVERLOADED, RETRY_AFTER_S))
         else:
