@@ -14,6 +14,10 @@ from joulefed.storage.metadata import Entry, Snapshot, SwapResult
 # A proposal that a member forwards to a dead leader is dropped, and etcd reports that only after 5 s
 # plus two election timeouts.
 REQUEST_TIMEOUT_S = 1.0
+# The timeout follows the mean latency, so that a slow etcd is no outage. An election is too short to move it.
+MAX_REQUEST_TIMEOUT_S = 8.0
+TIMEOUT_LATENCY_FACTOR = 3.0
+LATENCY_GAIN = 0.15
 # Longer than an election, during which every member fails.
 PREFERRED_MEMBER_TIMEOUT_S = 3.0
 
@@ -36,6 +40,7 @@ class EtcdStore:
     def __init__(self, urls: Sequence[str], ssl_context: ssl.SSLContext) -> None:
         self._urls = list(urls)
         self._url_index = 0
+        self._mean_latency_s = 0.0
         self._failing_since_s: float | None = None
         self._session = create_session(ssl_context)
 
@@ -63,7 +68,8 @@ class EtcdStore:
 
         The message of an `UnavailableError` includes etcd's own.
         """
-        timeout_s = timeout_s or REQUEST_TIMEOUT_S
+        adapted_timeout_s = min(TIMEOUT_LATENCY_FACTOR * self._mean_latency_s, MAX_REQUEST_TIMEOUT_S)
+        timeout_s = timeout_s or max(REQUEST_TIMEOUT_S, adapted_timeout_s)
         url_index = self._url_index
         url = self._urls[url_index] + path
         headers = _REQUIRE_LEADER if path.startswith("/v3/kv/") else None
@@ -78,6 +84,9 @@ class EtcdStore:
             if url_index == self._url_index:
                 self._record_failure(started_at_s)
             raise
+        finally:
+            latency_s = min(time.monotonic() - started_at_s, timeout_s)
+            self._mean_latency_s += LATENCY_GAIN * (latency_s - self._mean_latency_s)
         self._failing_since_s = None
         return msgspec.json.decode(content, type=dict[str, Any])
 

@@ -73,7 +73,7 @@ class EtcdAdmin:
     def __init__(self, config: ReplicaConfig, ssl_context: ssl.SSLContext) -> None:
         self._peer_url = config.address.etcd_peer_url
         self.own_store = EtcdStore([config.address.etcd_client_url], ssl_context)
-        self._peer_stores = [EtcdStore([peer.etcd_client_url], ssl_context) for peer in config.peers]
+        self.peer_stores = [EtcdStore([peer.etcd_client_url], ssl_context) for peer in config.peers]
         self.any_peer_store = EtcdStore([peer.etcd_client_url for peer in config.peers], ssl_context)
         self._peers = config.peers
         self._session = create_session(ssl_context)
@@ -83,7 +83,7 @@ class EtcdAdmin:
 
     async def close(self) -> None:
         await self._session.close()
-        for store in (self.own_store, self.any_peer_store, *self._peer_stores):
+        for store in (self.own_store, self.any_peer_store, *self.peer_stores):
             await store.close()
 
     async def replace_with_learner(self) -> None:
@@ -93,7 +93,7 @@ class EtcdAdmin:
         request = {"peerURLs": [self._peer_url], "isLearner": True}
         await self.any_peer_store.call_api("/v3/cluster/member/add", request)
         # The learner takes its id from either peer, so both must have applied the change.
-        for store in self._peer_stores:
+        for store in self.peer_stores:
             await store.read_snapshot()
 
     async def promote_learner(self) -> None:
@@ -112,12 +112,12 @@ class EtcdAdmin:
         own = await self.own_store.call_api("/v3/kv/range", ALL_KEYS)
         request = {**ALL_KEYS, "revision": own["header"]["revision"]}
         mismatch_count = 0
-        for store in self._peer_stores:
+        for store in self.peer_stores:
             with contextlib.suppress(UnavailableError):
                 if (await store.call_api("/v3/kv/range", request)).get("kvs") == own.get("kvs"):
                     return True
                 mismatch_count += 1
-        if mismatch_count < len(self._peer_stores):
+        if mismatch_count < len(self.peer_stores):
             raise UnavailableError(f"no peer has confirmed the keys at revision={request['revision']}")
         return False
 

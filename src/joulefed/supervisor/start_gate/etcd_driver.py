@@ -24,6 +24,7 @@ from joulefed.supervisor.etcd.admin import (
     find_version_mismatch,
     retry_until_available,
 )
+from joulefed.supervisor.etcd.leadership import watch_leader
 from joulefed.supervisor.etcd.member import EtcdMember
 from joulefed.supervisor.start_gate.client import GateClient
 from joulefed.supervisor.start_gate.driver import GateDriver
@@ -80,7 +81,9 @@ class EtcdGateDriver(GateDriver):
             case Phase.SERVING:
                 self._failed_grant_count, self._member.exit_cause = 0, ""
                 return await self._run_with_member(
-                    lambda: self._supervise_workers(self._admin.own_store), self._run_defragmentation
+                    lambda: self._supervise_workers(self._admin.own_store),
+                    self._run_defragmentation,
+                    lambda: watch_leader(self._admin.own_store, self._admin.peer_stores),
                 )
 
     async def run_until_stopped(self, stop_requested: asyncio.Event) -> None:

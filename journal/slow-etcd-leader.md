@@ -1,0 +1,18 @@
+# A slow etcd leader
+
+## Problem
+
+Fault schedule 24 lets one replica run for 20 ms of every 520. When it led etcd, its pauses were below the election timeout, and each request took
+two or three of them. The two healthy replicas logged 202 and 197 timeouts in 120 s, and a 60 s round got 69 of 100 updates. The fixed timeout
+of 1 s had turned a latency just above it into an outage. We first blamed the schedule's 5 s deadline; it failed with 60 s too.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| a longer fixed timeout | A proposal to a dead leader is dropped silently, so every failover would take that much longer. |
+| doubling after each timeout | The second attempt of a failover often starts before the election has ended, and would wait 2 s. |
+| three times the mean latency, from 1 to 8 s | Chosen. The two timeouts of an election leave it at 1 s. |
+| moving the leadership | Chosen too, because swaps of 1.5 s are close to the failover timeout. A supervisor compares the members' status latencies only after a slow read, so a healthy cluster pays one read per replica every 2 s. |
+
+The two changes were not measured separately.
