@@ -24,5 +24,5 @@ The choice costs 40% more CPU and a few seconds with two copies. Nine partitions
   by their sensor counts. Some rounds still take 2.5 to 2.8 s; the disk and the host's handling of free pages remain suspects.
 - The leader could learn of the quorum only at its next heartbeat. It now polls in proportion to the round's age. Before these two changes and the single arena, three runs
   gave 0.52, 0.58 and 0.51 of Flower's time; they were not measured apart.
-- Review: eight staged batches of the largest model filled the write backlog, which then refused their segment. With a slow disk and two replicas, 1 of 48 batches
+- Eight staged batches of the largest model filled the write backlog, which then refused their segment. With a slow disk and two replicas, 1 of 48 batches
   was saved in 60 s, with 43 takeovers. Staged bytes are now limited to half the backlog: 48 of 48 in 37.5 s, with none.

@@ -12,4 +12,4 @@ A fixed rate would slow faster links, and a fixed number of concurrent replies w
 one of its last eight is acknowledged, or when its share of 720 Mbit/s is due. The cost: with a faster link and only slow gateways, that share is the limit.
 Fetches by POST are not paced.
 
-The first pacer was one FIFO. In review, a gateway with four unread streams delayed another farm's fetch by 20.9 s. With round-robin by gateway it takes 0.04 s.
+The first pacer was one FIFO. A gateway with four unread streams delayed another farm's fetch by 20.9 s. With round-robin by gateway it takes 0.04 s.

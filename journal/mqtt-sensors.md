@@ -11,7 +11,7 @@ LoRaWAN nodes cannot speak CoAP with OSCORE, but their network server publishes 
   The report's sequence number is the round id, so two gateways and a restarted one agree on the order without a clock.
 - **Check-ins are spread over the usual 30 s.** The first version sent them at the opening. By argument, not measurement, that lets such sensors take the quorum
   before any other has woken.
-- **An explicit `--mqtt`.** Treating each sensor as such once it is heard would need no option, but a restarted gateway would skip rounds until each node's next uplink.
+- **An explicit `--mqtt`.** Treating each sensor as such once it is heard would need no option, but a restarted gateway would skip rounds until each sensor's next uplink.
 - **paho-mqtt, not aiomqtt.** We installed aiomqtt 2.5.1 first. It has no manual acknowledgement, so a crash or a full disk would lose readings that the broker had
   already deleted. paho 2 has `manual_ack`. One commit covers all messages that arrived during the previous one.
 - **MQTT 3.1.1**, because The Things Stack documents only that version, and only QoS 0.

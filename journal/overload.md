@@ -24,4 +24,4 @@ We had believed the collapse fixed. With `--wake-window 10` it was not:
 The CPU time per process showed the cause: standbys used as much as owners. Every `overloaded` reply had restarted a gateway's probe backoff, so probes and their
 handshakes took over half of the core. The cost of the fix: an owner that freezes just after a slow or `overloaded` reply is abandoned after up to 15 s instead of 2.
 
-Review found that the 15 s timeout equalled the gateway daemon's own, which cancelled a request before it could close a silent stream. Cancellation now closes it too.
+The 15 s timeout equalled the gateway daemon's own, which cancelled a request before it could close a silent stream. Cancellation now closes it too.
