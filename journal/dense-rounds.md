@@ -26,3 +26,21 @@ The choice costs 40% more CPU and a few seconds with two copies. Nine partitions
   gave 0.52, 0.58 and 0.51 of Flower's time; they were not measured apart.
 - Eight staged batches of the largest model filled the write backlog, which then refused their segment. With a slow disk and two replicas, 1 of 48 batches
   was saved in 60 s, with 43 takeovers. Staged bytes are now limited to half the backlog: 48 of 48 in 37.5 s, with none.
+
+## One partition, and rounding
+
+The figures above used six partitions and one repeated pattern. `cluster init` writes one partition, so the benchmark now does too, and sends normal values.
+Three alternating runs on a 32-core machine; the roofline is `roofline.py`'s bound on CPU, from primitives measured on a 2-core machine:
+
+| system | round, s | CPU of all servers, s | roofline, s |
+| --- | --- | --- | --- |
+| Flower 1.47 | 3.04, 3.41, 3.25 | 3.6, 4.0, 3.8 | |
+| 7053786, one partition (third round only) | 3.44, 4.10, 4.03 | 12.1 to 13.9 in other runs | 4.1 |
+| 3449913, 4 bits | 1.34, 1.52, 1.34 | 2.2, 2.5, 2.2 | 0.62 |
+| 3449913, 32 bits (third round only) | 4.87, 5.27, 4.62 | 13.8, 15.3, 13.5 | 4.1 |
+
+- At 4 bits the time is 0.41 to 0.45 of Flower's, against a goal of 0.4. One event loop decodes, validates and sums every batch: about 0.85 s.
+- At 32 bits the round became slower. A profile had shown the owner's loop mostly in TLS, so 4ebf5a9 sends large blobs from another thread and repairs from a
+  standby. Fetches also moved to bounded requests on the stream. Before both, the round took 3.3 to 3.4 s. They were not measured apart, so either may be the cause.
+- The benchmark used to fetch at the opening. With bounded fetches that took 7.5 to 9.2 s a round, because a fetch during a round starts from 1 KiB requests.
+  It now fetches when the version is published, as a gateway does, and that fetch is part of the round.

@@ -36,3 +36,5 @@ At 40,000 sensors, on real processes, batches were then no longer the largest pa
 
 We expected transposing to win. It hides the whole values that repeat between columns, so the planner's state is one frame with a long window instead.
 Most of the rest is the mantissas of measured float64 values.
+
+With both, and with held updates, a round stores 8.13 MB (`running_costs.py --rounds 4`, one run); the goal was 8.
