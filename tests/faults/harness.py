@@ -77,6 +77,7 @@ class Harness:
         self.device_farm = DeviceFarm(cluster, history, self.fleet)
         self.operator = OperatorClient(cluster.client_config)
         self.disk_loss_lock = asyncio.Lock()
+        self.restore_lock = asyncio.Lock()  # A restore reverts a quarantine, or its release.
         self.corrupt_replica: Replica | None = None
         self._owners_by_pid: dict[int, str] = {}
         self.opens_rounds_early = True

@@ -49,8 +49,8 @@ async def restore_backup(fault: Fault) -> None:
     """Back up, revoke a certificate, lose every disk during a later round, and follow the guide's restore."""
     harness, history = fault.harness, fault.harness.history
     backup_directory = harness.cluster.directory / f"backup-{len(history.restored_at_s)}"
-    await retry_until_available(lambda: write_backup(harness.operator, backup_directory))
-    async with _replay_with_second_certificate(fault) as revoke:
+    async with harness.restore_lock, _replay_with_second_certificate(fault) as revoke:
+        await retry_until_available(lambda: write_backup(harness.operator, backup_directory))
         await revoke()
         await fault.sleep_for_duration()
         async with harness.operator_lock:
@@ -76,18 +76,23 @@ async def quarantine_farm(fault: Fault) -> None:
     harness, operator = fault.harness, fault.harness.operator
     farm_id = fault.generator.choice(harness.fleet.farm_ids)
 
-    def has_job(exchange: Exchange) -> bool:
-        is_decided = exchange.farm_id == farm_id and isinstance(exchange.reply, Decisions)
-        return is_decided and any(decision.mode != Mode.SIT_OUT for decision in exchange.reply.decisions)
+    def is_decided(exchange: Exchange) -> bool:
+        return exchange.farm_id == farm_id and isinstance(exchange.reply, Decisions)
 
-    with harness.history.exclude_farm(farm_id):
-        await retry_until_available(lambda: operator.quarantine_farm(farm_id))
-        start_s = time.monotonic()
-        status = await retry_until_available(lambda: operator.get_status(include_replicas=False))
-        harness.history.quarantines.append(quarantine := Quarantine(farm_id, status.round_id, start_s))
-        await fault.require_progress()
-        quarantine.end_s = time.monotonic()
-        await retry_until_available(lambda: operator.release_farm(farm_id))
+    def has_job(exchange: Exchange) -> bool:
+        return is_decided(exchange) and any(item.mode != Mode.SIT_OUT for item in exchange.reply.decisions)
+
+    async with harness.restore_lock:
+        # A restored cluster knows the farm only once one of its gateways has connected again.
+        await harness.fleet.wait_for_exchange(is_decided)
+        with harness.history.exclude_farm(farm_id):
+            await retry_until_available(lambda: operator.quarantine_farm(farm_id))
+            start_s = time.monotonic()
+            status = await retry_until_available(lambda: operator.get_status(include_replicas=False))
+            harness.history.quarantines.append(quarantine := Quarantine(farm_id, status.round_id, start_s))
+            await fault.require_progress()
+            quarantine.end_s = time.monotonic()
+            await retry_until_available(lambda: operator.release_farm(farm_id))
     if fault.is_alone:
         await harness.fleet.wait_for_exchange(has_job)
 
