@@ -20,3 +20,16 @@ choices depend on the size of a batch, and the simulator would no longer run it 
 
 ## Agreement
 
+`python benchmarks/real_fleet.py benchmarks/scenarios/NAME.toml --rounds 6 --seed N --time-scale 5 --processes 6`, at
+bfdb5bb: 800 sensors and three replicas, on 8 cores of a 32-core machine. Each cell is real over simulated, for seeds 401
+to 403. Every round published.
+
+| scenario | round delay p50 | round delay p99 | joules per update |
+| --- | --- | --- | --- |
+| `short_frost` | 1.01, 0.94, 0.97 | 1.01, 0.93, 1.04 | 1.01, 0.94, 0.99 |
+| `dead_gateway` | 1.01, 0.99, 1.00 | 0.99, 0.96, 1.00 | 1.00, 1.02, 0.99 |
+
+This holds only with idle cores, because the time scale multiplies every processing delay. Four runs of 2,000 sensors at
+once, at scale 7, gave p99 ratios of 1.15 to 1.68. With ten runnable threads per core, six runs each lost two of six
+rounds. The first guess was that the real planner kept using the dead gateway. Counting jobs by gateway refuted it: after
+the round of the failure it got none, and each round's delay followed the measured processing delay.
