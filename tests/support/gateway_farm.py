@@ -111,10 +111,20 @@ class GatewayFarm:
 
     async def start_gateway(self, gateway_id="gateway", hooks=None, **overrides):
         gateway = self.create_gateway(gateway_id, hooks, **overrides)
+        stored_model, can_fetch = gateway.model, self._is_coordinator_responsive()
         task = self.tasks[gateway_id] = asyncio.create_task(gateway.run())
         await wait_until(lambda: gateway.is_listening.is_set() or (task.done() and task.result()))
+        if can_fetch and gateway.farm.sensors:
+            # A slice request is refused until the first fetch has ended.
+            await wait_until(lambda: gateway.model is not stored_model or (task.done() and task.result()))
         self.gateways[gateway_id] = gateway
         return gateway
+
+    def _is_coordinator_responsive(self):
+        coordinator = self.coordinator
+        return isinstance(coordinator, FakeCoordinator) and not (
+            coordinator.blocked_types or coordinator.unanswered_types or coordinator.scripted_replies
+        )
 
     async def stop_device(self, name="gateway"):
         """Cancel a gateway or sensor. Neither writes anything on cancellation, so this models a crash."""
