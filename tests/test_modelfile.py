@@ -1,4 +1,5 @@
 import json
+import zipfile
 
 import numpy as np
 import pytest
@@ -91,3 +92,10 @@ def test_named_tensors_are_joined_by_name_and_saved_with_their_shapes(tmp_path, 
     saved = read_arrays(tmp_path / name)
     assert {key: saved[key].tolist() for key in saved} == {key: tensors[key].tolist() for key in tensors}
     np.testing.assert_equal(load_model(tmp_path / name), (weights, 3))
+
+
+def test_npz_header_with_an_empty_dtype_is_refused(tmp_path):
+    with zipfile.ZipFile(tmp_path / "model.npz", "w") as archive, archive.open("weights.npy", "w") as member:
+        np.lib.format.write_array_header_1_0(member, {"descr": (), "fortran_order": False, "shape": ()})
+    with pytest.raises(InputError, match="is not a valid"):
+        load_model(tmp_path / "model.npz")

@@ -40,6 +40,7 @@ _SAFETENSORS_DTYPES = {"F64": "<f8", "F32": "<f4", "F16": "<f2", "BF16": "<u2", 
 _DECODE_ERRORS = (
     ValueError,
     TypeError,
+    IndexError,
     MemoryError,
     RuntimeError,
     EOFError,
