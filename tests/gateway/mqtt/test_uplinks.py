@@ -1,9 +1,11 @@
+import json
+
 import numpy as np
 import pytest
 
 from joulefed.errors import InputError
 from joulefed.gateway.mqtt.uplinks import MAX_MESSAGE_BYTES, ChannelMapper, parse_uplink
-from tests.support.mqtt import build_chirpstack_uplink, build_things_stack_uplink
+from tests.support.mqtt import build_chirpstack_uplink, build_things_stack_uplink, format_time
 
 DEV_EUI, TIME_S = "a84041000000000b", 1_750_000_000
 MAPPER = ChannelMapper(("air_c", "rh_percent"), ["air_c=TempF:fahrenheit", "air_c=probes.1.value:x0.1"])
@@ -13,6 +15,12 @@ MAPPER = ChannelMapper(("air_c", "rh_percent"), ["air_c=TempF:fahrenheit", "air_
 def test_both_formats_give_the_device_the_time_of_reception_and_the_fields(build_uplink):
     uplink = parse_uplink(build_uplink(DEV_EUI, TIME_S, {"TempF": 68})[1])
     assert (uplink.dev_eui.lower(), uplink.time_s, uplink.fields) == (DEV_EUI, TIME_S, {"TempF": 68})
+
+
+def test_chirpstack_uplink_is_not_timed_by_the_wrong_clock_of_a_radio_gateway():
+    event = json.loads(build_chirpstack_uplink(DEV_EUI, TIME_S - 7 * 3600, {"TempF": 68})[1])
+    event["rxInfo"].append({"gwTime": event["time"], "nsTime": format_time(TIME_S, "+00:00")})
+    assert parse_uplink(json.dumps(event).encode()).time_s == TIME_S
 
 
 @pytest.mark.parametrize(

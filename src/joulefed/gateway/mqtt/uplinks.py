@@ -30,6 +30,10 @@ class _DeviceInfo(msgspec.Struct, rename="camel"):
     device_name: str = ""
 
 
+class _Reception(msgspec.Struct, rename="camel"):
+    ns_time: _Timestamp | None = None
+
+
 class _EndDeviceIds(msgspec.Struct):
     device_id: str
     dev_eui: str = ""
@@ -43,7 +47,8 @@ class _UplinkMessage(msgspec.Struct):
 class _Event(msgspec.Struct):
     # ChirpStack's UplinkEvent.
     device_info: _DeviceInfo | None = msgspec.field(default=None, name="deviceInfo")
-    time: _Timestamp | None = None
+    time: _Timestamp | None = None  # From the radio gateway's clock, if it reports one.
+    receptions: tuple[_Reception, ...] = msgspec.field(default=(), name="rxInfo")
     decoded_object: dict[str, Any] | None = msgspec.field(default=None, name="object")
     # The Things Stack's ApplicationUp.
     end_device_ids: _EndDeviceIds | None = None
@@ -66,7 +71,8 @@ def parse_uplink(payload: bytes) -> Uplink:
     if event.simulated:
         raise InputError("the uplink is simulated")
     if device := event.device_info:
-        names, received_at, fields = (device.dev_eui, device.device_name), event.time, event.decoded_object
+        names, fields = (device.dev_eui, device.device_name), event.decoded_object
+        received_at = min((item.ns_time for item in event.receptions if item.ns_time), default=event.time)
     elif (ids := event.end_device_ids) and (message := event.uplink_message):
         names, fields = (ids.dev_eui, ids.device_id), message.decoded_payload
         received_at = message.received_at or event.received_at
