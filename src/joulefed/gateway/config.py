@@ -17,6 +17,7 @@ MAX_READINGS_BYTES = 2**24
 Port = Annotated[int, Meta(ge=0, le=MAX_PORT)]  # 0 selects a free port.
 Transport = Literal["udp", "tcp"]
 TopicFilter = Annotated[str, Meta(min_length=1, max_length=1024)]
+Credential = Annotated[str, Meta(max_length=16383)]  # MQTT's limit is 65,535 bytes of UTF-8.
 
 _HOST = re.compile(r"[\w-]{1,63}(?:\.[\w-]{1,63})*\.?|(?:[0-9a-f]*:){2,7}[0-9a-f]*", re.ASCII | re.IGNORECASE)
 _TOPIC_FILTER = re.compile(r"(?:(?:\+|[^+#/]*)/)*(?:[+#]|[^+#/]*)")
@@ -27,8 +28,8 @@ class MqttSettings(Settings, frozen=True, kw_only=True):
 
     host: str = "127.0.0.1"
     port: Annotated[int, Meta(ge=1, le=MAX_PORT)] | None = None
-    username: str | None = None
-    password: str | None = None
+    username: Credential | None = None
+    password: Credential | None = None
     authority: Path | None = None  # The PEM file that verifies the broker. Setting it turns TLS on.
     topics: Annotated[tuple[TopicFilter, ...], Meta(min_length=1)] = (
         "application/+/device/+/event/up",
@@ -41,7 +42,11 @@ class MqttSettings(Settings, frozen=True, kw_only=True):
             raise ValueError(
                 f"mqtt.host={self.host!r} is not a host name or IP address without scheme and port"
             )
+        if self.password is not None and self.username is None:
+            raise ValueError("mqtt.password requires mqtt.username, or MQTT 3.1.1 cannot send it")
         for topic in self.topics:
+            if not topic.isprintable():
+                raise ValueError(f"mqtt.topics has {topic!r}, which is not printable")
             if not _TOPIC_FILTER.fullmatch(topic):
                 raise ValueError(f"mqtt.topics has {topic!r}: + must fill a level, and # the last level")
 

@@ -5,8 +5,10 @@ import time
 import pytest
 import structlog.testing
 
+from joulefed.config import convert_fields
 from joulefed.deployment.certificates import Authority
 from joulefed.deployment.ports import reserve_ports
+from joulefed.errors import InputError
 from joulefed.gateway.config import MqttSettings
 from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.readings import ReadingsStore
@@ -60,8 +62,9 @@ async def test_each_valid_uplink_is_stored_once_and_each_fault_is_logged_once(fa
         await wait_for_offsets(gateway, [7], "node-00ff")
         await wait_for_offsets(gateway, [0, 60])
     errors = [event["error"] for event in select_events(events, "uplink_ignored")]
-    for error, cause in zip(errors, ("JSON", "not enrolled", "ahead of the gateway"), strict=True):
+    for error, cause in zip(errors, ("JSON", "not enrolled"), strict=True):
         assert cause in error
+    assert len(select_events(events, "uplink_ahead_of_clock")) == 1
 
 
 async def test_no_uplink_is_lost_to_a_failed_write_or_a_restart_of_either_side(
@@ -100,3 +103,9 @@ async def test_refused_login_over_tls_is_logged_with_its_cause(farm, tmp_path, p
         await start_gateway(farm, port, authority=tls.authority)
         await wait_until(lambda: select_events(events, "mqtt_unavailable"))
     assert "refused the connection: Not authorized" in select_events(events, "mqtt_unavailable")[0]["error"]
+
+
+@pytest.mark.parametrize("fields", [{"username": "u" * 2**16}, {"password": "secret"}, {"topics": ["a\0"]}])
+def test_setting_that_mqtt_cannot_send_is_refused(fields):
+    with pytest.raises(InputError, match=next(iter(fields))):
+        convert_fields(fields, MqttSettings)

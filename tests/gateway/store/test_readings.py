@@ -116,3 +116,14 @@ def test_recent_readings_of_the_first_release_are_migrated(tmp_path):
         assert not (tmp_path / "recent-readings.bin").exists()
     with open_store(tmp_path) as store:
         assert list_offsets(store.read_range("s")) == [1, 2]
+
+
+def test_rows_that_arrive_while_the_clock_is_behind_are_read_once_it_is_set(tmp_path, monkeypatch):
+    offsets_s = [-3 * DAY_S, -DAY_S, 3600, 2 * DAY_S]
+    with open_store(tmp_path) as store:
+        with monkeypatch.context() as patch:
+            patch.setattr(time, "time", lambda: START_S)
+            store.queue_readings("s", create_readings(offsets_s))
+            store.flush_queue()
+            assert list_offsets(store.read_newest("s", 0)) == [-DAY_S]
+        assert list_offsets(store.read_range("s")) == offsets_s

@@ -1,6 +1,5 @@
 """`joulefed gateway readings import`."""
 
-import time
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated
@@ -15,7 +14,7 @@ from joulefed.csv_files.readings import load_readings
 from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore
-from joulefed.gateway.store.readings import MAX_CLOCK_SKEW_S, ReadingsStore
+from joulefed.gateway.store.readings import ReadingsStore, get_latest_reading_time
 from joulefed.learning.trainer import load_trainer
 
 
@@ -44,7 +43,7 @@ def run_command(
         known_ids=[default_id] if sensor else enrolled_ids,
         skip_unknown=True,
         farm_id=gateway.farm_id,
-        latest_s=time.time() + MAX_CLOCK_SKEW_S,
+        latest_s=get_latest_reading_time(),
         notes=notes,
     )
     if not by_sensor.keys() <= enrolled_ids:

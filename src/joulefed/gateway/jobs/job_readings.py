@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from joulefed.gateway.store.farm_store import SensorRecord
-from joulefed.gateway.store.readings import ReadingsStore
+from joulefed.gateway.store.readings import ReadingsStore, get_latest_reading_time
 from joulefed.learning.series import (
     MAX_TIME_S,
     Observations,
@@ -76,7 +76,8 @@ class JobReadings:
 
     def _store_encoded(self, sensor_id: str, encoded: bytes) -> Readings:
         readings = decode_readings(encoded, len(self.store.channel_names))
-        self.store.queue_readings(sensor_id, readings)
+        # The gateway sets the sensor's clock, so a later row has a wrong time.
+        self.store.queue_readings(sensor_id, readings.select_range(-1, get_latest_reading_time()))
         return readings
 
     def _find_rows(self, sensor_id: str, expected: StoredReadings) -> Readings | None:

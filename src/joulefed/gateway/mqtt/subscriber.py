@@ -16,8 +16,8 @@ from joulefed.csv_files.ids import normalize_id
 from joulefed.errors import InputError
 from joulefed.gateway.config import MqttSettings
 from joulefed.gateway.mqtt.uplinks import ChannelMapper, parse_uplink
-from joulefed.gateway.store.readings import MAX_CLOCK_SKEW_S, ReadingsStore
-from joulefed.learning.series import Readings
+from joulefed.gateway.store.readings import MAX_CLOCK_SKEW_S, ReadingsStore, get_latest_reading_time
+from joulefed.learning.series import MAX_TIME_S, Readings
 
 KEEPALIVE_S = 30
 MAX_RECONNECT_DELAY_S = 4
@@ -124,13 +124,16 @@ class UplinkSubscriber:
         try:
             if (sensor_id := next(filter(None, matches), None)) is None:
                 raise InputError("not enrolled with `sensor import --mqtt`")
-            if not 0 <= uplink.time_s <= time.time() + MAX_CLOCK_SKEW_S:
-                raise InputError(
-                    f"its time is before 1970, or over {MAX_CLOCK_SKEW_S} s ahead of the gateway's"
-                )
+            if not 0 <= uplink.time_s <= MAX_TIME_S:
+                raise InputError("its time is before 1970 or after 2106")
             values = np.array([self._mapper.extract_values(uplink.fields)], np.float32)
         except InputError as error:
             raise InputError(f"device {uplink.dev_eui or uplink.device_name!r}: {error}") from error
+        if uplink.time_s > get_latest_reading_time():
+            self._warn_once(
+                "uplink_ahead_of_clock",
+                f"the network server's clock is over {MAX_CLOCK_SKEW_S} s ahead of the gateway's",
+            )
         self._store.queue_readings(sensor_id, Readings(np.array([uplink.time_s]), values))
 
     def _warn_once(self, event: str, error: str) -> None:

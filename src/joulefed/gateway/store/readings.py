@@ -50,9 +50,11 @@ CREATE TABLE IF NOT EXISTS chunks (
 CREATE INDEX IF NOT EXISTS chunks_by_day ON chunks (day);
 """,
 ]
-_FIRST_AND_LAST_DAY = """day IN (
+# Both parameters are the last readable day, all of whose rows may still be ahead of the clock.
+_FIRST_AND_LAST_DAYS = """day IN (
     (SELECT min(day) FROM chunks WHERE series_id = series.series_id),
-    (SELECT max(day) FROM chunks WHERE series_id = series.series_id)
+    (SELECT max(day) FROM chunks WHERE series_id = series.series_id AND day < ?),
+    ?
 )"""
 _EVICTION_BATCH_SIZE = 16
 
@@ -69,7 +71,8 @@ class _RecentReadingsFile(msgspec.Struct):
 class ReadingsStore:
     """Thread-safe. Other processes may open the same directory. A row replaces one of the same time.
 
-    A read never raises: what a damaged file has lost counts as missing.
+    A read never raises: what a damaged file has lost counts as missing. A row that is ahead of the gateway's
+    clock is stored, because that clock may be the wrong one, but is not read until its time.
     """
 
     def __init__(self, data_directory: Path, channel_names: Sequence[str], quota_bytes: int) -> None:
@@ -97,8 +100,6 @@ class ReadingsStore:
 
     def queue_readings(self, sensor_id: str, readings: Readings) -> None:
         """Make `readings` readable now, and durable at the next flush. Never waits for the disk."""
-        # A row from a clock that runs ahead would stay the sensor's newest until its time came.
-        readings = readings.select_range(-1, int(time.time()) + MAX_CLOCK_SKEW_S)
         if len(readings.times_s):
             with self._queue_lock:
                 self._queued[sensor_id] = merge_readings(self._get_queued(sensor_id), readings)
@@ -137,6 +138,7 @@ class ReadingsStore:
         self, sensor_id: str, after_s: int = -1, until_s: int = MAX_TIME_S, max_bytes: float = math.inf
     ) -> Readings:
         """Return the rows with `after_s` < time <= `until_s`. Days beyond `max_bytes` may be left out."""
+        until_s = min(until_s, get_latest_reading_time())
         queued = self._get_queued(sensor_id)  # First, because a concurrent flush moves rows to the file.
         contents = self._read_chunks(
             sensor_id, "day BETWEEN ? AND ?", after_s // CHUNK_S, until_s // CHUNK_S, max_bytes=max_bytes
@@ -163,8 +165,12 @@ class ReadingsStore:
     def read_span(self, sensor_id: str) -> Times:
         """Return the times of the sensor's oldest and newest rows, or none if it has no row."""
         queued = self._get_queued(sensor_id)
-        stored = self._decode_chunk(b"".join(self._read_chunks(sensor_id, _FIRST_AND_LAST_DAY)))
-        times_s = np.concatenate((stored.times_s, queued.times_s))
+        latest_s = get_latest_reading_time()
+        contents = self._read_chunks(
+            sensor_id, _FIRST_AND_LAST_DAYS, latest_s // CHUNK_S, latest_s // CHUNK_S
+        )
+        times_s = np.concatenate((self._decode_chunk(b"".join(contents)).times_s, queued.times_s))
+        times_s = times_s[times_s <= latest_s]
         return np.array((times_s.min(), times_s.max())) if len(times_s) else times_s
 
     def _get_queued(self, sensor_id: str) -> Readings:
@@ -279,6 +285,11 @@ class ReadingsStore:
             return
         except (OSError, ValueError, msgspec.DecodeError) as error:
             logger.warning("recent_readings_ignored", path=str(path), error=str(error))
+
+
+def get_latest_reading_time() -> int:
+    """Return the Unix time after which a reading is ahead of the gateway's clock."""
+    return int(time.time()) + MAX_CLOCK_SKEW_S
 
 
 def _measure_used_bytes(connection: sqlite3.Connection) -> int:
