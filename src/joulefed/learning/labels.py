@@ -43,6 +43,11 @@ def choose_label_policy(trainer: Trainer, epsilon: float) -> LabelPolicy:
     return LabelPolicy.RANDOMIZED if accepts_randomized_labels(trainer) else LabelPolicy.UNSUPPORTED_TRAINER
 
 
+def compute_label_key_id(key: bytes) -> int:
+    """Return 48 bits that tell keys apart. They reveal no draw, whose input starts with a number."""
+    return int.from_bytes(blake3(b"key id", key=key).digest(6), "little")
+
+
 def randomize_labels(
     observations: Observations,
     plot_id: str,

@@ -178,6 +178,7 @@ class Declare(Message, frozen=True):
     # None stands for release 0.1.0, which trains on the true labels and sends plot and farm blocks.
     label_policy: LabelPolicy | None = None
     scores: Scores | None = None
+    label_key_id: Counter | None = None  # A digest of the key that randomizes its labels.
 
 
 class Declared(Message, frozen=True):

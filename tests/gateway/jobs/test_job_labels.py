@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from joulefed.gateway.store.farm_store import FarmStore
-from joulefed.learning.labels import randomize_labels
+from joulefed.learning.labels import compute_label_key_id, randomize_labels
 from joulefed.learning.series import Observations, decode_observations, encode_readings
 from joulefed.protocol.messages import Declare
 from joulefed.protocol.outcomes import LabelPolicy, Mode
@@ -128,3 +128,14 @@ async def test_local_job_samples_the_sensors_history_and_an_offload_also_the_gat
     assert ((await fetch_observations(farm)).times_s == START_S + 86400 * np.arange(91, 100)).all()
     batch = await offload_readings(farm, encode_readings(readings.select_range(oldest_s - 1, 2**32 - 1)))
     assert batch.members[0].weight == 32
+
+
+async def test_gateway_declares_the_id_of_its_current_key(farm):
+    def get_declared_id():
+        return farm.coordinator.list_requests(Declare)[-1].label_key_id
+
+    await (await farm.start_gateway()).is_declared.wait()
+    assert get_declared_id() == compute_label_key_id(LABEL_KEY) != compute_label_key_id(bytes([3] * 32))
+    with FarmStore(farm.directory / "gateway") as store:
+        store.set_farm_key(bytes([3] * 32))
+    await wait_until(lambda: get_declared_id() == compute_label_key_id(bytes([3] * 32)))

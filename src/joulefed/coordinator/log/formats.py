@@ -51,6 +51,7 @@ class GatewayEntry(Row, frozen=True):
     scores: Scores | None = None
     serial: str = ""  # Of the certificate of the newest `Connect`.
     replaced_gateway_id: str | None = None  # The gateway whose index and slot a new gateway takes.
+    label_key_id: int | None = None
 
     @property
     def is_outdated(self) -> bool:

@@ -101,6 +101,7 @@ class Declarations:
                 profile=request.profile,
                 label_policy=request.label_policy,
                 scores=request.scores,
+                label_key_id=request.label_key_id,
             )
             self.gateways[sender.farm_id, sender.name] = entry
         return Declared(self._status)

@@ -33,6 +33,7 @@ class Declarer:
         self._connect_request = Connect(model.layout, PROTOCOL_VERSION, model.trainer)
         self._profile = profile
         self._label_policy: LabelPolicy | None = None
+        self._label_key_id: int | None = None
         self._scores: Scores | None = None
         self._is_due = asyncio.Event()
         self._declared_capacity = profile.capacity
@@ -42,8 +43,8 @@ class Declarer:
         self._profile = profile
         self._is_due.set()
 
-    def set_label_policy(self, policy: LabelPolicy) -> None:
-        self._label_policy = policy
+    def set_label_policy(self, policy: LabelPolicy, key_id: int | None) -> None:
+        self._label_policy, self._label_key_id = policy, key_id
         self._is_due.set()
 
     def set_scores(self, scores: Scores) -> None:
@@ -82,7 +83,14 @@ class Declarer:
     async def _declare_on_connection(self, connection_number: int) -> None:
         for sequence in itertools.count(1):
             self._is_due.clear()
-            request = Declare(connection_number, sequence, self._profile, self._label_policy, self._scores)
+            request = Declare(
+                connection_number,
+                sequence,
+                self._profile,
+                self._label_policy,
+                self._scores,
+                self._label_key_id,
+            )
             status = cast(Declared, await self._backhaul.send_request(request)).status
             self._peak = (status.round_id, self.get_job_limit(status.round_id))
             self._declared_capacity = request.profile.capacity

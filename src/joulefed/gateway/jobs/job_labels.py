@@ -11,6 +11,7 @@ from joulefed.learning.labels import (
     POLICY_FIXES,
     accepts_randomized_labels,
     choose_label_policy,
+    compute_label_key_id,
     randomize_labels,
 )
 from joulefed.learning.series import NO_OBSERVATIONS, Observations
@@ -28,13 +29,17 @@ class Farm:
     # By plot: the whole history, which is randomized unless the farm has opted out.
     observations: dict[str, Observations] = field(default_factory=dict)
     has_farm_key: bool = False
+    label_key_id: int | None = None  # None without sensors.
 
 
 class JobLabels:
-    """Calls `declare_policy` with the first `policy`, and with every change of it."""
+    """Calls `declare_policy` with the first `policy` and label key id, and with every change of either."""
 
     def __init__(
-        self, config: GatewayConfig, trainer: Trainer, declare_policy: Callable[[LabelPolicy], None]
+        self,
+        config: GatewayConfig,
+        trainer: Trainer,
+        declare_policy: Callable[[LabelPolicy, int | None], None],
     ) -> None:
         self.farm = Farm()
         self._config = config
@@ -42,7 +47,7 @@ class JobLabels:
         self._declare_policy = declare_policy
         self._configured_policy = choose_label_policy(trainer, config.label_epsilon)
         self._has_other_gateways = False
-        self._set_policy(self._configured_policy)
+        self._set_policy(self._configured_policy, None)
 
     def load_farm(self, store: FarmStore) -> Farm:
         """Read `store`, in which each new observation gets the configured epsilon for good."""
@@ -59,7 +64,8 @@ class JobLabels:
                     history, plot_id, key.secret, epsilons, self._trainer.observation_range
                 )
             observations[plot_id] = history
-        return Farm(sensors, observations, key.is_farm_key)
+        key_id = compute_label_key_id(key.secret) if sensors else None
+        return Farm(sensors, observations, key.is_farm_key, key_id)
 
     def set_farm(self, farm: Farm) -> None:
         self.farm = farm
@@ -80,11 +86,13 @@ class JobLabels:
         policy = self._configured_policy
         if policy is LabelPolicy.RANDOMIZED and self._has_other_gateways and not self.farm.has_farm_key:
             policy = LabelPolicy.MISSING_KEY
-        if policy is not self.policy:
-            self._set_policy(policy)
+        key_id = self.farm.label_key_id if policy is LabelPolicy.RANDOMIZED else None
+        if (policy, key_id) != (self.policy, self._key_id):
+            self._set_policy(policy, key_id)
 
-    def _set_policy(self, policy: LabelPolicy) -> None:
-        self.policy = policy
-        self._declare_policy(policy)
+    def _set_policy(self, policy: LabelPolicy, key_id: int | None) -> None:
+        self.policy: LabelPolicy = policy
+        self._key_id: int | None = key_id
+        self._declare_policy(policy, key_id)
         if not policy.has_labels:
             logger.error("labels_withheld", cause=policy.value, fix=POLICY_FIXES[policy])
