@@ -46,7 +46,7 @@ async def post_with_libcoap(directory, uri, resource_name, payload, options=()):
 
 async def test_offload_by_coap_client_is_published_by_a_real_cluster(farm, tmp_path):
     enroll_vector_sensor(tmp_path / "gateway")
-    settings = RoundSettings(quorum=1, period_s=9000.0, deadline_s=6000.0)
+    settings = RoundSettings(quorum=1, period_s=9000.0, deadline_s=6000.0, precision_bits=32)
     options = {"model": VECTOR_MODEL, "time_scale": 50.0}
     with LocalCluster(
         tmp_path / "cluster", settings, replica_count=1, start_paused=True, **options
