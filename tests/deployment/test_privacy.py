@@ -7,21 +7,17 @@ from typer.testing import CliRunner
 
 from joulefed.audit.auditor import RemoteLog
 from joulefed.cli.main import build_app
-from joulefed.client.gateway import GatewayClient
 from joulefed.client.operator import OperatorClient
 from joulefed.config import load_config
 from joulefed.deployment.backup import write_backup
 from joulefed.deployment.findings import Severity
-from joulefed.deployment.privacy_checks import check_fleet, check_labels
+from joulefed.deployment.privacy_checks import check_labels
 from joulefed.errors import InputError, JoulefedError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.protocol.identity import Role
-from joulefed.protocol.messages import Connect, Declare
-from joulefed.protocol.outcomes import LabelPolicy
 from tests.support.in_process_cli import run_for_json
 from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
-from tests.support.messages import GATEWAY_PROFILE, MODEL
 
 RELEASE_BUNDLE = Path(__file__).parents[1] / "compatibility/release-0.1.0/kits/cluster/gateways/hillside/shed"
 
@@ -73,19 +69,3 @@ def test_enroll_and_doctor_give_the_step_for_a_trainer_that_needs_true_labels(tm
         Path("gateways.csv").write_text(f"farm_id,gateway_id,label_epsilon\na,g,{text}\n")
         with pytest.raises(InputError, match="neither inf nor a number"):
             run_for_json("gateway", "enroll", "gateways.csv", "--cluster", "cluster")
-
-
-async def test_doctor_names_a_farm_whose_gateways_have_different_label_keys(tmp_path):
-    with create_cluster(tmp_path, replica_count=1, partition_count=1) as cluster:
-        cluster.start()
-        for farm_id, key_ids in {"shared": (1, 1, None), "split": (2, 3)}.items():
-            for index, key_id in enumerate(key_ids):
-                async with GatewayClient(
-                    cluster.issue_gateway_config(farm_id, f"g{index}"), farm_id
-                ) as gateway:
-                    number = (await gateway.send_request(Connect(MODEL.layout))).connection_number
-                    await gateway.send_request(
-                        Declare(number, 0, GATEWAY_PROFILE, LabelPolicy.RANDOMIZED, label_key_id=key_id)
-                    )
-        (finding,) = await check_fleet(cluster.client_config)
-    assert "farm 'split' have different label keys" in finding.detail

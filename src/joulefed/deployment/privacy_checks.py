@@ -56,14 +56,6 @@ async def check_fleet(config: ClientConfig) -> list[Finding]:
         if names := [name for name, gateway in gateways if gateway.label_policy is policy]:
             detail = f"{cause}: {', '.join(map(repr, names))}"
             findings.append(Finding("labels", Severity.WARNING, detail, POLICY_FIXES[policy]))
-    for farm in fleet.farms:
-        if len({gateway.label_key_id for gateway in farm.gateways} - {None}) > 1:
-            detail = (
-                f"the gateways of farm {farm.farm_id!r} have different label keys, "
-                "so each randomizes the labels of a shared plot again"
-            )
-            fix = "give them one sensor directory, as docs/reference/privacy.md describes"
-            findings.append(Finding("labels", Severity.WARNING, detail, fix))
     if view.control.pruned_round_id < view.round.cleanup_round_id <= view.round.model.round_id:
         fix = f"run `joulefed model prune --before {view.round.version}`, and replace older backups"
         findings.append(Finding("versions", Severity.WARNING, "old versions have plot blocks", fix))

@@ -59,6 +59,7 @@ class Gateway:
         jobs = JobPool(self.trainer, rounds, clock, models, delivery, check_ins, hooks)
         self._config = config
         self._labels = JobLabels(config, self.trainer, declarer.set_label_policy)
+        declarer.on_key_result = self._labels.record_key_conflict
         self._service = SensorService(
             config,
             self.trainer,

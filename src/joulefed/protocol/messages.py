@@ -183,6 +183,7 @@ class Declare(Message, frozen=True):
 
 class Declared(Message, frozen=True):
     status: RoundStatus
+    has_key_conflict: bool = False  # Another gateway of the farm declared a different `label_key_id` first.
 
 
 class LostJob(Row, frozen=True):

@@ -164,7 +164,6 @@ class GatewayLoad(Result, frozen=True):
     job_count: int  # Offloaded jobs of the current or last round.
     label_policy: LabelPolicy | None = None
     is_outdated: bool = False  # It runs release 0.1.0, whose updates reveal its scouting results.
-    label_key_id: int | None = None  # Of an active gateway that randomizes labels. A farm must have only one.
 
 
 class FarmStatus(Result, frozen=True):

@@ -8,10 +8,10 @@ from joulefed.coordinator.log.history import read_model
 from joulefed.coordinator.log.replay import replay_log
 from joulefed.coordinator.state.partition import Partition
 from joulefed.protocol.identity import Identity, Role
-from joulefed.protocol.messages import Accepted, Connect, Connected, Decisions, Member
-from joulefed.protocol.outcomes import DecisionReason, ErrorCode, Mode
+from joulefed.protocol.messages import Accepted, Connect, Connected, Decisions, Declare, Member
+from joulefed.protocol.outcomes import DecisionReason, ErrorCode, LabelPolicy, Mode
 from tests.support.memory_log import GATEWAY, MemoryLog, start_round
-from tests.support.messages import MODEL, build_check_ins, build_constant_batch
+from tests.support.messages import GATEWAY_PROFILE, MODEL, build_check_ins, build_constant_batch
 
 MONTH_S = 31 * 86400.0
 
@@ -85,3 +85,20 @@ async def test_farm_that_inflates_its_weights_moves_the_version_by_only_its_shar
 
     version = await read_model(log.read_blob, log.entry.model)
     assert version.get_weights()[0, 0] == pytest.approx(0.25 * 2 / 5)
+
+
+def test_farm_has_one_label_key_until_its_gateways_change_it_or_are_revoked():
+    def has_conflict(number, key_id):
+        sender = build_gateway(number)
+        connection_number = log.send_request(Connect(MODEL.layout), sender).connection_number
+        request = Declare(connection_number, 1, GATEWAY_PROFILE, LabelPolicy.RANDOMIZED, label_key_id=key_id)
+        (result,) = {log.send_request(request, sender).has_key_conflict for _ in range(2)}
+        return result
+
+    log = MemoryLog()
+    assert [has_conflict(*item) for item in enumerate([7, 8, None])] == [False, True, False]
+    assert log.partition.registry.find_gateway("farm", "g1").entry.label_policy is LabelPolicy.MISSING_KEY
+    assert not any(has_conflict(*item) for item in [(0, 7), (0, 8), (1, 8)])
+    assert has_conflict(2, 9)
+    log.control = replace(log.control, revoked_serials=frozenset(build_gateway(i).serial for i in (0, 1)))
+    assert not has_conflict(2, 9)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.learning.labels import compute_label_key_id, randomize_labels
 from joulefed.learning.series import Observations, decode_observations, encode_readings
-from joulefed.protocol.messages import Declare
+from joulefed.protocol.messages import Declare, LossSums, Scores
 from joulefed.protocol.outcomes import LabelPolicy, Mode
 from joulefed.protocol.sensor_messages import (
     CheckInReply,
@@ -139,3 +139,19 @@ async def test_gateway_declares_the_id_of_its_current_key(farm):
     with FarmStore(farm.directory / "gateway") as store:
         store.set_farm_key(bytes([3] * 32))
     await wait_until(lambda: get_declared_id() == compute_label_key_id(bytes([3] * 32)))
+
+
+async def test_gateway_whose_key_conflicts_withholds_labels_and_scores_until_that_ends(farm, monkeypatch):
+    monkeypatch.setattr("joulefed.gateway.backhaul.declarations.KEY_RETRY_INTERVAL_S", 0.05)
+    farm.coordinator.has_key_conflict = True
+    gateway = await farm.start_gateway()
+    sums = LossSums(1, 0.5, 0.25, 0.7)
+    gateway._service.declarer.set_scores(Scores(sums, sums))
+    assert not (await send_check_in(farm)).has_labels
+    with pytest.raises(JobRefusedError, match="no_labels"):
+        await fetch_observations(farm)
+    assert not any(request.scores for request in farm.coordinator.list_requests(Declare))
+
+    farm.coordinator.has_key_conflict = False
+    await wait_until(lambda: farm.coordinator.list_requests(Declare)[-1].scores)
+    assert len((await fetch_observations(farm)).values) == len(VALUES)

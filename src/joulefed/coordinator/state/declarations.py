@@ -21,7 +21,7 @@ from joulefed.protocol.messages import (
     Rejected,
     RoundStatus,
 )
-from joulefed.protocol.outcomes import ErrorCode
+from joulefed.protocol.outcomes import ErrorCode, LabelPolicy
 from joulefed.protocol.settings import ModelSettings
 
 
@@ -103,8 +103,21 @@ class Declarations:
                 scores=request.scores,
                 label_key_id=request.label_key_id,
             )
+            if entry.label_key_id is not None and self._has_key_conflict(entry):
+                entry = replace(entry, label_policy=LabelPolicy.MISSING_KEY, scores=None, label_key_id=None)
             self.gateways[sender.farm_id, sender.name] = entry
-        return Declared(self._status)
+        return Declared(self._status, request.label_key_id not in (None, entry.label_key_id))
+
+    def _has_key_conflict(self, entry: GatewayEntry) -> bool:
+        """Return whether another gateway of the farm, which is not revoked, randomizes with another key."""
+        farm = self._registry.farms.get(entry.farm_id)
+        entries = {name: gateway.entry for name, gateway in farm.gateways.items()} if farm else {}
+        entries |= {name: item for (farm_id, name), item in self.gateways.items() if farm_id == entry.farm_id}
+        return any(
+            item.label_key_id not in (None, entry.label_key_id) and item.serial not in self._revoked_serials
+            for name, item in entries.items()
+            if name not in (entry.gateway_id, entry.replaced_gateway_id)
+        )
 
 
 def _check_compatibility(request: Connect, model: ModelSettings) -> Rejected | None:

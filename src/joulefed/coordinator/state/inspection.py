@@ -34,19 +34,16 @@ def summarize_farms(partition: Partition, view: View, now_s: float) -> list[Farm
         indexes = [gateway.index for gateway in farm.gateways.values()]
         times_s = [time_s for index in indexes if (time_s := registry.last_check_in_at_s[index]) is not None]
         silent_s = max(now_s - max(times_s), 0.0) if times_s else None
-        loads = []
-        for name, gateway in farm.gateways.items():
-            entry, is_active = gateway.entry, registry.is_active(gateway, view.control.revoked_serials, now_s)
-            loads.append(
-                GatewayLoad(
-                    name,
-                    entry.profile.capacity if entry.profile else 0,
-                    job_counts[gateway.index],
-                    entry.label_policy,
-                    entry.is_outdated and is_active,
-                    entry.label_key_id if is_active else None,
-                )
+        loads = [
+            GatewayLoad(
+                name,
+                item.entry.profile.capacity if item.entry.profile else 0,
+                job_counts[item.index],
+                item.entry.label_policy,
+                item.entry.is_outdated and registry.is_active(item, view.control.revoked_serials, now_s),
             )
+            for name, item in farm.gateways.items()
+        ]
         update_count = sum(registry.update_counts.get(index, 0) for index in indexes)
         is_silent = silent_s is None or silent_s > SILENT_PERIOD_COUNT * view.round.settings.period_s
         farms.append(FarmStatus(farm_id, len(farm.sensors), update_count, silent_s, is_silent, loads))

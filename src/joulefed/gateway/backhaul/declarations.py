@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from collections.abc import Callable
 from typing import cast
 
 from joulefed import __version__
@@ -19,6 +20,9 @@ from joulefed.protocol.messages import (
 )
 from joulefed.protocol.outcomes import ErrorCode, LabelPolicy
 from joulefed.protocol.settings import ModelSettings
+from joulefed.runtime.timeouts import wait_for_event
+
+KEY_RETRY_INTERVAL_S = 60.0  # Real seconds between declarations of a label key that conflicts.
 
 
 class Declarer:
@@ -28,12 +32,14 @@ class Declarer:
         self, backhaul: Backhaul, rounds: RoundTracker, model: ModelSettings, profile: GatewayProfile
     ) -> None:
         self.is_declared = asyncio.Event()
+        self.on_key_result: Callable[[bool], None] = lambda _: None  # Gets each `has_key_conflict`.
         self._backhaul = backhaul
         self._rounds = rounds
         self._connect_request = Connect(model.layout, PROTOCOL_VERSION, model.trainer)
         self._profile = profile
         self._label_policy: LabelPolicy | None = None
         self._label_key_id: int | None = None
+        self._accepted_key_id: int | None = None
         self._scores: Scores | None = None
         self._is_due = asyncio.Event()
         self._declared_capacity = profile.capacity
@@ -83,17 +89,24 @@ class Declarer:
     async def _declare_on_connection(self, connection_number: int) -> None:
         for sequence in itertools.count(1):
             self._is_due.clear()
-            request = Declare(
-                connection_number,
-                sequence,
-                self._profile,
-                self._label_policy,
-                self._scores,
-                self._label_key_id,
-            )
-            status = cast(Declared, await self._backhaul.send_request(request)).status
+            policy, key_id = self._label_policy, self._label_key_id
+            may_send_scores = key_id == self._accepted_key_id and policy is not LabelPolicy.MISSING_KEY
+            scores = self._scores if may_send_scores else None
+            request = Declare(connection_number, sequence, self._profile, policy, scores, key_id)
+            reply = cast(Declared, await self._backhaul.send_request(request))
+            self._record_key_result(key_id, reply.has_key_conflict)
+            status = reply.status
             self._peak = (status.round_id, self.get_job_limit(status.round_id))
             self._declared_capacity = request.profile.capacity
             self._rounds.record_status(status)
             self.is_declared.set()
-            await self._is_due.wait()
+            if reply.has_key_conflict:
+                await wait_for_event(self._is_due, KEY_RETRY_INTERVAL_S)
+            else:
+                await self._is_due.wait()
+
+    def _record_key_result(self, key_id: int | None, has_conflict: bool) -> None:
+        self.on_key_result(has_conflict)
+        if not has_conflict and key_id != self._accepted_key_id and self._scores:
+            self._is_due.set()
+        self._accepted_key_id = None if has_conflict else key_id

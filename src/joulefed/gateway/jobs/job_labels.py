@@ -47,7 +47,12 @@ class JobLabels:
         self._declare_policy = declare_policy
         self._configured_policy = choose_label_policy(trainer, config.label_epsilon)
         self._has_other_gateways = False
+        self._has_key_conflict = False
         self._set_policy(self._configured_policy, None)
+
+    @property
+    def policy(self) -> LabelPolicy:
+        return LabelPolicy.MISSING_KEY if self._has_key_conflict else self._declared_policy
 
     def load_farm(self, store: FarmStore) -> Farm:
         """Read `store`, in which each new observation gets the configured epsilon for good."""
@@ -77,6 +82,12 @@ class JobLabels:
             self._has_other_gateways = True
             self._update_policy()
 
+    def record_key_conflict(self, has_conflict: bool) -> None:
+        """Note whether another gateway of the farm already randomizes the labels with a different key."""
+        if has_conflict and not self._has_key_conflict:
+            _log_withheld_labels(LabelPolicy.MISSING_KEY)
+        self._has_key_conflict = has_conflict
+
     def get_history(self, plot_id: str) -> Observations:
         if not self.policy.has_labels:
             return NO_OBSERVATIONS
@@ -87,12 +98,16 @@ class JobLabels:
         if policy is LabelPolicy.RANDOMIZED and self._has_other_gateways and not self.farm.has_farm_key:
             policy = LabelPolicy.MISSING_KEY
         key_id = self.farm.label_key_id if policy is LabelPolicy.RANDOMIZED else None
-        if (policy, key_id) != (self.policy, self._key_id):
+        if (policy, key_id) != (self._declared_policy, self._key_id):
             self._set_policy(policy, key_id)
 
     def _set_policy(self, policy: LabelPolicy, key_id: int | None) -> None:
-        self.policy: LabelPolicy = policy
+        self._declared_policy: LabelPolicy = policy
         self._key_id: int | None = key_id
         self._declare_policy(policy, key_id)
         if not policy.has_labels:
-            logger.error("labels_withheld", cause=policy.value, fix=POLICY_FIXES[policy])
+            _log_withheld_labels(policy)
+
+
+def _log_withheld_labels(policy: LabelPolicy) -> None:
+    logger.error("labels_withheld", cause=policy.value, fix=POLICY_FIXES[policy])
