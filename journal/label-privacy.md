@@ -59,3 +59,9 @@ stop that, but it changes the arithmetic that firmware implements. A pilot that 
 
 Real processes: `python benchmarks/label_inversion.py RELEASE/src`, 24 sensors of the release, 32-bit sums, a reader who knows the readings.
 On the release it recovered 264 of 264 labels. Over 1,013 rounds after the upgrade it recovered 514 of 576, or 89.2%, where randomized response gives 88.1 ± 1.4%.
+
+## Two keys on one farm
+
+`sensor import` on two gateways, each with the default sensor directory, created two keys, so each label of a shared plot was drawn twice. A warning from `doctor`
+was built first, but left the leak in place. Now `Declare` carries a digest of the key, and the coordinator accepts only the farm's first. That also stops a gateway
+that shares no plot: telling the two cases apart would need the plot ids.
