@@ -9,6 +9,7 @@ import pytest
 
 from joulefed.planner.arrivals import Arrivals
 from joulefed.planner.policies import incremental
+from joulefed.planner.types import PartitionForecast
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.protocol.settings import RoundSettings
 from tests.support.planner_fleet import build_reports, commit_reports, create_planner, open_round, run_round
@@ -83,6 +84,26 @@ def test_short_round_publishes_after_an_early_failover():
     farms = [Farm(count) for count in (400, 120, 50, 30)]
     fleet = ScriptedFleet(farms, RoundSettings(quorum=150, deadline_s=18, period_s=20), partition_count=2)
     assert all(fleet.run_round((0.6, end_s)) for end_s in (0.0, 3.0, 4.0, 5.0, 6.0, 8.0))
+
+
+@pytest.mark.parametrize(
+    ("peer_round_id", "created_at_s", "is_share_binding"),
+    [(2, 1290.0, True), (2, 910.0, False), (1, 0.0, False)],
+)
+def test_share_is_lifted_only_beside_a_stalled_partition(peer_round_id, created_at_s, is_share_binding):
+    planner, sensors = create_planner(200, train_s=20.0), np.arange(200)
+    run_round(planner, 1, 50, build_reports(sensors))
+    open_round(planner, 99, "incremental", round_id=2, opened_at_s=900.0)
+    peer = PartitionForecast(
+        peer_round_id,
+        created_at_s=created_at_s,
+        farm_count=9,
+        shared_count=500.0,
+        tallied_counts=(500.0, 500),
+    )
+    reports = build_reports(sensors, sequence=2, last_job_round_id=1)
+    job_count = len(commit_reports(planner, reports, 1300.0, [peer]).assignments)
+    assert job_count <= 33 if is_share_binding else job_count >= 99
 
 
 def test_first_check_ins_after_a_long_outage_get_jobs_at_once():

@@ -125,13 +125,19 @@ class Tally:
     def has_binding_shares(self) -> bool:
         """Whether the quorum can be reached with every farm within its share."""
         spec = self.state.spec
-        counts = (
-            peer.shared_count if peer.round_id == spec.round_id else math.inf
-            for peer in self.peers
-            if peer.farm_count
-        )
+        counts = (self._count_shared_updates(peer) for peer in self.peers if peer.farm_count)
         # The square root is three standard deviations of the loss.
         return self.shared_count + sum(counts) >= spec.quorum + math.sqrt(max(self.missing_update_count, 0))
+
+    def _count_shared_updates(self, peer: PartitionForecast) -> float:
+        """Return the `shared_count` of `peer`, or only its accepted updates if it has long been stalled."""
+        spec, now_s = self.state.spec, self.batch.now_s
+        forecast_s = FORECAST_FRACTION * spec.settings.close_after_s
+        is_early = self.state.get_elapsed_time(now_s) < forecast_s
+        if peer.round_id != spec.round_id:
+            return math.inf if is_early else 0.0
+        is_live = is_early or now_s - peer.created_at_s < forecast_s / 2
+        return peer.shared_count if is_live else peer.accepted_count
 
     def find_excess_jobs(self, farms: Indexes, priorities: Floats) -> Indexes:
         """Return which proposed jobs of `farms` exceed a share: those with the highest `priorities`."""

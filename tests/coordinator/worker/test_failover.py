@@ -57,6 +57,6 @@ async def test_frozen_owner_is_replaced_and_gets_its_partition_back(cluster, mon
     report = await audit_cluster(cluster.client_config)
     assert report.violations == []
     assert report.round_count >= 1
-    monkeypatch.setattr("joulefed.audit.auditor.MIN_PARALLEL_SENSOR_COUNT", 0)
+    monkeypatch.setattr("joulefed.audit.auditor.MIN_PARALLEL_CHECK_IN_COUNT", 0)
     parallel_report = await audit_cluster(cluster.client_config, round_limit=1)
     assert (parallel_report.round_count, parallel_report.violations) == (1, [])
