@@ -45,6 +45,13 @@ def test_fleet_without_scores_has_no_loss():
     assert assess_log(create_log([])) == assess_log(create_log([None])) == Quality()
 
 
+@pytest.mark.parametrize("total", [-MAX_QUANTITY, MAX_QUANTITY])
+def test_one_gateway_cannot_set_the_loss_of_the_fleet(total):
+    quality = assess_log(create_log([LossSums(48, total, total**2, total), *[build_sums(0.5)] * 39]))
+    assert 0 < quality.loss < 1 and 0.2 < quality.untrained_loss < 1.2
+    assert abs(quality.loss - 0.5) < 2 * quality.loss_standard_error
+
+
 def test_loss_is_the_mean_over_observations_with_the_larger_standard_error():
     equal = assess_log(create_log([build_sums(0.5, 50), build_sums(0.5, 51), None]))
     assert (equal.loss, equal.loss_standard_error, equal.untrained_loss) == pytest.approx((0.5, 0.1, 0.7))

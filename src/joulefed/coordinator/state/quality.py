@@ -24,6 +24,7 @@ FIGURES_DTYPE = np.dtype(
 MIN_COMPARED_GATEWAY_COUNT = 5  # For a median that one farm cannot move far.
 MIN_OBSERVATION_COUNT = 16
 MAX_LOSS_RATIO = 2.0  # To the median loss.
+MAX_MAGNITUDE_RATIO = 10.0  # To the median magnitude. The fleet's loss counts a larger one as this.
 STANDARD_ERROR_COUNT = 3.0
 MAX_INDEPENDENT_COUNT = 96  # More observations would only measure an honest farm's difference exactly.
 SENSOR_VARIANCE_RATIO = 4.0  # Of one sensor's update around its farm's, to a farm's around the fleet's.
@@ -65,10 +66,26 @@ def assess_quality(parts: Sequence[GatewayFigures]) -> Quality:
         )
     outliers = tuple(filter(None, chain(*zip_longest(*by_cause))))
     return replace(
-        _summarize_losses(rows["week"]),
+        _summarize_losses(_clip_sums(rows["week"])),
         outlier_count=len(outliers),
         outliers=outliers[:MAX_LISTED_OUTLIER_COUNT],
     )
+
+
+def _clip_sums(sums: Records) -> Records:
+    """Bound the effect of one gateway's declared sums on the fleet's loss."""
+    sums = sums[sums["observation_count"] > 0]
+    if len(sums) >= MIN_COMPARED_GATEWAY_COUNT:
+        counts = sums["observation_count"]
+        magnitudes = np.sqrt(sums["squared_loss_sum"] / counts) + np.abs(sums["untrained_loss_sum"]) / counts
+        limit = MAX_MAGNITUDE_RATIO * np.median(magnitudes)
+        for name, bound in (
+            ("loss_sum", limit),
+            ("untrained_loss_sum", limit),
+            ("squared_loss_sum", limit**2),
+        ):
+            sums[name] = sums[name].clip(-bound * counts, bound * counts)
+    return sums
 
 
 def _summarize_losses(sums: Records) -> Quality:
