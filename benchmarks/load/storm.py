@@ -10,6 +10,7 @@ from load.leader_faults import LeaderFault, apply_fault, count_log_events
 from load.resources import measure_cpu_time
 from load.round_figures import compute_round_figures
 from load.testbed import Testbed
+from tests.faults.injection.etcd import move_etcd_leader
 
 PROGRESS_KEYS = (
     *("round_delay_s", "version_sending_s", "wait_p99_s", "wait_max_s", "healthy_takeover_count"),
@@ -30,6 +31,8 @@ async def measure_round(
     owners = (await testbed.operator.get_status(include_replicas=False)).owners
     faulty_replica = owners[0] if fault else None
     failed_replica = None if fault and fault.kind == "cut" else faulty_replica
+    if failed_replica:  # Losing etcd's leader too is the slower case.
+        await move_etcd_leader(testbed.cluster, failed_replica)
     events = ("ownership_acquired", "commits_interrupted")
     start_counts = {event: count_log_events(testbed.cluster, event) for event in events}
     async with AsyncExitStack() as faults:
