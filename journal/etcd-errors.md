@@ -37,3 +37,9 @@ Go's garbage collector and names no cause, so that replica waits for an operator
 
 3.6 and 3.7 were not run, for lack of a binary. In 3.7.5's source we checked the tuning and TLS flags that could have been removed,
 the Unix socket URLs, and the three log lines that the gate parses. `--max-snapshots` is announced for removal in 3.8.
+
+## A miss of the list
+
+Fault schedule 2018 flipped one bit of a revision in the database file. etcd then panicked in its key index at every start, the message was not
+listed, and the replica never rebuilt; both peers had restarted too and waited for it. Every panic of the index code now counts as bad data.
+Counting any panic would also erase on a denied permission, which etcd reports that way.

@@ -47,6 +47,13 @@ def test_truncated_or_overwritten_file_counts_as_lost(config, pattern, offset, c
     assert data.read_position() is None
 
 
+@pytest.mark.parametrize(
+    "message", ["'put' with an unexpected smaller revision", "'get' got an empty keyIndex"]
+)
+def test_panic_of_the_key_index_counts_as_lost(message):
+    assert is_data_rejected(f'{{"level":"panic","caller":"mvcc/key_index.go:82","msg":"{message}"}}')
+
+
 def test_version_mismatch_does_not_count_as_lost(config, tmp_path):
     executable = tmp_path / "etcd"
     executable.write_text(f"#!/bin/sh\necho 'etcd Version: 3.4.23'; echo '{DOWNGRADE_LOG}' >&2; exit 1\n")

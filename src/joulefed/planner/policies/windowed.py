@@ -106,8 +106,11 @@ class WindowedPolicy(Policy):
         can_train[options.sensors] = options.local_airtime_s < np.inf
         sensors = (is_candidate & (state.sensors.job_index < 0)).nonzero()[0]
         counts = state.farm_job_counts + state.fleet.count_possible_jobs(sensors, can_train[sensors])
-        is_limited = counts.max(initial=0) > tally.farm_share and tally.has_binding_shares
-        return int(np.minimum(counts, tally.farm_share if is_limited else np.inf).sum())
+        count, shared_count = int(counts.sum()), int(np.minimum(counts, tally.farm_share).sum())
+        # After the plan, the tally no longer counts the candidates that were dismissed.
+        total_count = shared_count + sum(peer.reachable_count for peer in tally.current_peers)
+        has_enough = total_count >= OVER_SELECTION * state.spec.quorum
+        return shared_count if shared_count == count or has_enough or tally.has_binding_shares else count
 
     def _choose_within_shares(self, tally: Tally, job_count: int) -> tuple[Records, bool]:
         """Return the jobs, and whether a farm's share limited them."""

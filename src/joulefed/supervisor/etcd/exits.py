@@ -20,6 +20,8 @@ DATA_ERROR_PATTERNS = (
     r"database file .* (of the backend is missing|does not match with snapshot)",
     r"failed to (unmarshal|find a bucket|find revision pair|parse member id)",
     r"panic: (freepages:|assertion failed|invalid (page type|freelist page)|page \d+ already freed)",
+    r"mvcc/(key_index|index|revision)\.go",  # The index is built from the database file, and does no I/O.
+    r"unexpected smaller revision|tombstone encountered error",
     # Raft's checks of the log against its state, its snapshot and the leader.
     r"(commit|applied).{0,30} is out of range",
     r"conflict with committed entry|missing log entry|unexpected committed entry index",
