@@ -30,6 +30,9 @@ that took about half of the harness's CPU samples, check-ins took 1 to 3 s, and 
 | no fence | `saved.lost_update` |
 | no duplicate check | `saved.stored_twice` |
 | no start gate | `forward.stale_read` |
+| a staged batch stored on one replica | `saved.no_majority` |
+| lost jobs are not replaced | `liveness.abandoned` |
+| any proof of a clean stop is accepted (`--seeds 144 --planted-bug accept_any_stop_proof`; too slow for `pytest`) | `forward.stale_read`, `saved.lost_update` |
 
 ## What it found
 
@@ -72,6 +75,56 @@ The schedules' batches were too small to be staged, so half of the seeds now low
 
 The test of the planted start gate bug timed out once. The lagging replica's etcd knew a head whose segment that replica lacked, so the stale majority served nothing,
 and there was no stale read to report. That test now leaves blob traffic open; its bug, rule, seed and timeouts are unchanged.
+
+## After rounding, forwarding and farm shares
+
+No rule, limit or timing had been relaxed since 7053786, but the checks had fallen behind the defaults:
+
+| gap | change |
+| --- | --- |
+| Scripted gateways spoke protocol version 1, fetched no steps and never used the product's client. | A third use that client, and two thirds fetch by steps from any earlier version. |
+| On a large machine every partition had its own process, so swaps were never grouped. | Seeds choose 1 to 3 processes for 1 to 5 partitions. |
+| The harness took the replica that answered for the owner. With forwarding, faults would have missed the owner. | A hook records which replica committed. |
+| The recomputation of a version trusted the round's own `farm_count`. | It is compared with the declarations. |
+| Gateways now keep decisions for a poll, and nothing compared those with the coordinator's. | `budget.unassigned_job` |
+| A fault that waited for a round only logged that none came. | If it runs alone, that is a stall. |
+
+A real gateway's rounded batch is checked to one level per value, and exactly in each block's largest value: its seed depends on the order of summation.
+The added kinds changed which schedule a seed gives, so seeds in the sections above refer to their own commits.
+
+### Liveness
+
+`whole.standbys_unused` sees only rounds that are short of jobs, and only sensors that were told to stand by. A planner that dismisses everyone, or
+replaces no lost job, passes it. `liveness.abandoned` counts every idle sensor whose budget and time allow a local job, whatever it was told,
+if its gateway never waited in the last third of the round. A cluster that answers nobody would excuse itself under that rule, so the faults that it must
+survive last until a round publishes.
+
+### Findings
+
+The guess was that forwarding and grouped swaps would lose or repeat an update. No schedule broke one of the five promises. Most findings were in the farm shares.
+
+| finding | how | outcome |
+| --- | --- | --- |
+| A deposed owner that could not read etcd sent receipts to a revoked certificate. | `access.revoked_served`, seed 156 | Revocation is checked before each reply. |
+| With etcd's leader at 4% of a CPU, requests of the healthy replicas timed out after their fixed second, 399 times in 120 s. | Stall, seed 24 | The timeout adapts, and the leadership moves. |
+| After a takeover in a round's last 30 s, 226 sensors stood by beside 34 jobs. | `whole.standbys_unused` | Fixed in the planner. |
+| In a first round with late check-ins, a farm's share was lifted before the others had woken: 19 updates, for a share of 16. | `share.jobs_exceeded` | The window counts from the first check-in. |
+| Under `batch`, a farm alone in its partition got 70 jobs, for a share of 33. | `share.jobs_exceeded`, seed 447 | Partitions divide the jobs by capped counts. |
+| While a partition was stalled, another kept a farm at its share until the deadline, with 76 of its sensors polling. | `whole.standbys_unused`, seeds 1061 and 99 | After a third of the round, a stalled partition counts only with its accepted updates. |
+| A flipped bit in a revision of etcd's database caused a panic that was not in the list of data errors. The replica restarted forever, and its peers, which had restarted too, waited for it. | Stall, seed 2018; setting bit 25 of revisions 9 and 20 repeats it | A panic of the key index now counts as bad data. |
+| Under `batch`, a share was still lifted after the plan: 43 jobs. | `share.jobs_exceeded`, seeds 2032, 2037 and 2052 | The shares stay after the plan. |
+| Under `batch`, one farm that withheld its updates cost a round, with 284 sensors dismissed. | `liveness.abandoned`, seed 226 | Not fixed: `batch` is the one-shot baseline. The rule asks of it only a quorum of jobs. |
+
+Three of the new tests were wrong:
+
+- The slow owner first had a deadline of 5 real seconds and replies of 1 to 3 s, so every round was abandoned. The time scale shortens the deadline
+  but not an injected delay, and a slow owner keeps its partitions by design. After an independent review it got 60 s, a tenth of the real deadline.
+  The same seed still failed, which exposed the fixed etcd timeout. At 9% of a CPU, a new version still took 16 to 60 s.
+- Requests with a second certificate were counted as the gateway's own, so a correct `forbidden` during the revocation looked like a lost update.
+- A quarantine right after a restore named a farm that the cluster did not know yet. The two kinds now exclude each other.
+
+At a load average of 130 on 32 cores, schedules timed out before their first fault. The kernel's run queue counter read 0 on these virtual machines, so each result shows
+the lag of the clients' event loop instead.
 
 ## Soak
 
