@@ -10,7 +10,6 @@ from aiohttp import web
 from joulefed.config import ReplicaConfig
 from joulefed.errors import UnavailableError
 from joulefed.protocol.codec import rank_replicas
-from joulefed.runtime.http_thread import HttpThread
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.runtime.timeouts import limit_wait
 from joulefed.storage.blobs import LocalBlobStore
@@ -20,7 +19,6 @@ from joulefed.storage.peer_api import PeerApi
 from joulefed.storage.peer_replica import MIN_TRANSFER_BYTES_PER_S, PeerReplica
 from joulefed.storage.refs import BlobKind, BlobRef
 from joulefed.storage.repair import Repairer
-from joulefed.tls import create_client_context
 
 MIN_WRITE_TIMEOUT_S = 2.0
 MAX_WRITE_TIMEOUT_S = 8.0
@@ -32,13 +30,12 @@ class ReplicatedBlobStore:
 
     def __init__(self, config: ReplicaConfig, partition: int, session: aiohttp.ClientSession) -> None:
         self._local = LocalReplica(config.name, LocalBlobStore(config.data_directory, partition))
-        http_thread = HttpThread(lambda: create_client_context(config.tls))
-        self._peers = [PeerReplica(address, partition, session, http_thread) for address in config.peers]
+        self._peers = [PeerReplica(address, partition, session) for address in config.peers]
         ranking = rank_replicas([replica.name for replica in config.replicas], partition)
         self._peers.sort(key=lambda peer: ranking.index(peer.name))  # The first is the likely successor.
         self._majority_count = len(config.replicas) // 2 + 1
         self._peer_api = PeerApi(self._local)
-        self._repairer = Repairer(self._local, self._peers[::-1])  # The likely owner is the busiest.
+        self._repairer = Repairer(self._local, self._peers)
         self._writes = BackgroundTasks()
         self._last_write_duration_s = 0.0
 
