@@ -59,7 +59,7 @@ async def test_job_over_budget_is_a_violation():
     segment, _ = build_segment(log.partition, log.view, [(GATEWAY, request)], log.now_s)
     reports, plan = segment.plan.unpack_arrays()
     job = plan.decisions.copy()
-    job["mode"], job["gateway"], job["estimated_j"] = Mode.LOCAL, 0, 1.1
+    job["mode"], job["gateway"], job["estimated_j"], job["wake_at_s"] = Mode.LOCAL, 0, 1.1, log.now_s
     log.commit_segment(replace(segment, plan=PlanEntry.pack_arrays(reports, Plan(job, job))))
     assert "budget:" in await find_violations(log)
 

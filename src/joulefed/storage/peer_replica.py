@@ -9,7 +9,6 @@ import msgspec
 from joulefed.config import ReplicaAddress
 from joulefed.errors import UnavailableError
 from joulefed.runtime.http import send_http_request
-from joulefed.runtime.http_thread import HttpThread
 from joulefed.storage.backlog import Backlog
 from joulefed.storage.blobs import BlobNotFoundError
 from joulefed.storage.local_replica import compute_digest_async
@@ -18,32 +17,23 @@ from joulefed.storage.refs import BlobRef
 
 RESPONSE_TIMEOUT_S = 3.0
 MIN_TRANSFER_BYTES_PER_S = 4e6
-MAX_INLINE_WRITE_BYTES = 2**19  # A larger blob is sent by another thread (journal/dense-rounds.md).
 
 
 class PeerReplica:
     """Every network error is raised as `UnavailableError`."""
 
-    def __init__(
-        self, address: ReplicaAddress, partition: int, session: aiohttp.ClientSession, http_thread: HttpThread
-    ) -> None:
+    def __init__(self, address: ReplicaAddress, partition: int, session: aiohttp.ClientSession) -> None:
         self.name = address.name
         self.is_failing = False  # Whether the last write that ended has failed.
         self._address = address
         self._worker_url = address.get_worker_url(partition)
         self._session = session
-        self._http_thread = http_thread
         self._backlog = Backlog(address.name)
 
     async def write_blob(self, ref: BlobRef, data: bytes, timeout_s: float) -> None:
         try:
             with self._backlog.admit_write(len(data)):
-                if len(data) > MAX_INLINE_WRITE_BYTES:
-                    self._check_response(
-                        *await self._http_thread.put_body(self._get_blob_url(ref), data, timeout_s)
-                    )
-                else:
-                    await self._send_request(self._get_blob_url(ref), data, "PUT", timeout_s)
+                await self._send_request(self._get_blob_url(ref), data, "PUT", timeout_s)
         except UnavailableError:
             self.is_failing = True
             raise
@@ -76,9 +66,6 @@ class PeerReplica:
         status, content = await send_http_request(
             self._session, url, timeout_s or RESPONSE_TIMEOUT_S, body, method, MIN_TRANSFER_BYTES_PER_S
         )
-        return self._check_response(status, content)
-
-    def _check_response(self, status: int, content: bytes) -> bytes:
         if status == HTTPStatus.OK:
             return content
         error_type = BlobNotFoundError if status == HTTPStatus.GONE else UnavailableError

@@ -35,7 +35,7 @@ class ReplicatedBlobStore:
         self._peers.sort(key=lambda peer: ranking.index(peer.name))  # The first is the likely successor.
         self._majority_count = len(config.replicas) // 2 + 1
         self._peer_api = PeerApi(self._local)
-        self._repairer = Repairer(self._local, self._peers)
+        self._repairer = Repairer(self._local, self._peers[::-1])  # The likely owner is the busiest.
         self._writes = BackgroundTasks()
         self._last_write_duration_s = 0.0
 
