@@ -22,10 +22,10 @@ StructT = TypeVar("StructT", bound=msgspec.Struct)
 BlobReader = Callable[[BlobRef], Awaitable[bytes]]
 
 MIN_COMPRESSED_REPORT_COUNT = 32
-_COMPRESSOR = zstandard.ZstdCompressor(level=1)
+_COMPRESSOR = zstandard.ZstdCompressor(level=3)
 # Some columns of a checkpoint nearly repeat others, megabytes apart.
 _STATE_COMPRESSOR = zstandard.ZstdCompressor(
-    compression_params=zstandard.ZstdCompressionParameters.from_level(1, window_log=24, enable_ldm=True)
+    compression_params=zstandard.ZstdCompressionParameters.from_level(3, window_log=24, enable_ldm=True)
 )
 _DECOMPRESSOR = zstandard.ZstdDecompressor()
 
