@@ -46,14 +46,6 @@ def test_owner_gets_a_grace_period_after_a_store_outage():
     assert policy.schedule_takeover(build_view("a", 1), 30.0) > 30.0
 
 
-def test_last_swap_before_an_election_does_not_restart_the_whole_timeout():
-    policy = TakeoverPolicy("b", NAMES, 0, 2.0)
-    policy.schedule_takeover(build_view("a", 1), 10.0)
-    policy.record_failure()
-    assert policy.schedule_takeover(build_view("a", 2), 11.5) == pytest.approx(12.8)
-    assert policy.schedule_takeover(build_view("a", 3), 12.0) == 14.0
-
-
 def test_returning_replica_reclaims_its_partition_after_the_model_fetches():
     policy = TakeoverPolicy("a", NAMES, 0, 2.0)
     due_s = [policy.schedule_takeover(build_view("b", time_s), time_s) for time_s in range(20)]

@@ -9,7 +9,6 @@ from joulefed.protocol.codec import rank_replicas
 # Multiples of the failover timeout.
 RANK_DELAY_FACTOR = 0.5  # The second standby's additional wait.
 RECOVERY_GRACE_FACTOR = 0.4  # The owner's head start after a store outage.
-UNSEEN_SWAP_AGE_FACTOR = 0.35  # The presumed age of a swap that is first seen after a store outage.
 MAX_BUSY_FACTOR = 4.0  # An owner that only reports being busy for this long has hung.
 
 REBALANCE_DELAY_S = 5.0
@@ -53,11 +52,9 @@ class TakeoverPolicy:
 
     def schedule_takeover(self, view: View, time_s: float) -> float:
         """Return the time after which a read that still shows the same as `view` permits a takeover."""
-        follows_outage = bool(self._changes) and self._reachable_since_s == math.inf
-        changed_at_s = time_s - follows_outage * UNSEEN_SWAP_AGE_FACTOR * self._timeout_s
         self._reachable_since_s = min(self._reachable_since_s, time_s)
-        swapped_at_s = self._observe_key(view, get_head_key(self._partition), changed_at_s)
-        busy_at_s = self._observe_key(view, get_busy_key(self._partition), changed_at_s)
+        swapped_at_s = self._observe_key(view, get_head_key(self._partition), time_s)
+        busy_at_s = self._observe_key(view, get_busy_key(self._partition), time_s)
         round_changed_at_s = self._observe_key(view, ROUND_KEY, time_s)
         owner = view.heads[self._partition].owner or self._ranking[0]
         if owner == self._name:
