@@ -40,6 +40,42 @@ shared processes were measured only together, as were the changes within a row.
 
 The first row included an etcd election, and the second did not.
 
+## Results with 12 partitions
+
+The same command, one round per row, with clean audits. Each group of rows is one run of consecutive rounds, whose first also registers the
+sensors. Memory is the largest replica's peak so far. Only the first group's CPU includes deferred work (`--settle 21`).
+
+| commit | fault | wait p99; slowest, s | healthy takeovers | round, s | CPU per update, ms | memory, GB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 326692e | cut at 15 s | 2.6; 6.6 | 0 | 51.1 | 0.90 | 1.67 |
+| | freeze at 15 s | 2.6; 4.8 | 0 | 49.7 | 0.61 | 1.99 |
+| | kill at 15 s | 2.5; 4.3 | 0 | 50.4 | 0.62 | 2.30 |
+| 326692e | kill at 40 s | 2.1; 4.7 | 0 | 51.3 | 0.76 | 1.48 |
+| | freeze at 40 s | 2.4; 4.6 | 0 | 50.0 | 0.58 | 2.06 |
+| | cut at 40 s | 1.8; 3.7 | 0 | 49.9 | 0.56 | 2.34 |
+| cd08cf4 | freeze of etcd's leader at 15 s | 5.7; 9.2 | 1 | 54.1 | 0.71 | 1.74 |
+| | kill of etcd's leader at 40 s | 3.2; 5.7 | 0 | 50.4 | 0.54 | 2.00 |
+
+No commit was interrupted in the first six rows, so they probably had no election. The benchmark now forces one. We did not find out whether
+the healthy partition changed replicas or was reclaimed by its owner, or why memory grows. uvloop's 256 KiB buffer for each new connection is a candidate.
+
+At 40,000 sensors and cd08cf4, with two or three clusters on the same cores:
+
+| fault | slowest wait in consecutive rounds, s |
+| --- | --- |
+| kill of etcd's leader | 3.8, 3.5, 3.7 |
+| freeze of etcd's leader | 2.7, 2.6, 3.6 |
+| cut | 2.3, 2.0 |
+
+Without a fault, an update took 2.5 ms including the 21 s after the round. Release 0.1.0 took 1.7 ms beside it, without those seconds. With a kill and
+the same window, the figures were 2.25 and 1.8 ms. So small fleets now use more CPU; warm standbys, their more frequent reads, rounded batches and the
+removed sleep were not separated.
+
+The commit "Count part of an election toward the failover timeout" gave 3.7, 2.8 and 2.8 s after a kill, and 3.3, 2.9 and 2.9 s after a freeze.
+It is reverted, because it takes 0.7 s from a saturated healthy owner.
+
+`distant_replicas.py`, with 25 ms each way and 48 modelled losses in three rounds, had no takeover.
+
 ## Wrong guesses
 
 - We expected the design alone to meet the goal. The survivors saturated, blob writes passed their 2 s timeout, and the new owners gave
