@@ -21,7 +21,7 @@ from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import JoulefedError
 from joulefed.runtime.http import create_session
-from joulefed.runtime.limits import raise_open_file_limit, release_free_memory
+from joulefed.runtime.limits import raise_open_file_limit
 from joulefed.runtime.logs import configure_logging
 from joulefed.storage.factory import open_metadata_store
 from joulefed.storage.replication import ReplicatedBlobStore
@@ -29,7 +29,6 @@ from joulefed.tls import create_client_context
 
 # A wake storm allocates many short-lived objects, and few of them are in cycles.
 GC_ALLOCATION_THRESHOLD = 20_000
-HEAP_TRIM_INTERVAL_S = 60.0
 
 
 async def run_workers(config: ReplicaConfig, partitions: Sequence[int], is_vouched: bool) -> None:
@@ -46,15 +45,7 @@ async def run_workers(config: ReplicaConfig, partitions: Sequence[int], is_vouch
         workers = [Worker(config, partition, tracker, blobs[partition], session) for partition in partitions]
         if config.peers:
             start_busy_heartbeats(config, workers)
-        await asyncio.gather(
-            _trim_heap(), *(_run_worker(worker, servers[worker.index]) for worker in workers)
-        )
-
-
-async def _trim_heap() -> None:
-    while True:
-        await asyncio.sleep(HEAP_TRIM_INTERVAL_S)
-        release_free_memory()
+        await asyncio.gather(*(_run_worker(worker, servers[worker.index]) for worker in workers))
 
 
 async def _run_worker(worker: Worker, server: Server) -> None:

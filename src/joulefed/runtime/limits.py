@@ -5,7 +5,6 @@ import os
 import resource
 
 MAX_OPEN_FILE_COUNT = 2**20
-_LIBC = ctypes.CDLL(None)
 _M_ARENA_MAX = -8  # From glibc's malloc.h.
 
 
@@ -18,14 +17,8 @@ def raise_open_file_limit() -> None:
 
 def limit_malloc_arenas() -> None:
     """Make threads share one heap. With glibc each would otherwise retain the peak of its own allocations."""
-    if mallopt := getattr(_LIBC, "mallopt", None):
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
         mallopt(_M_ARENA_MAX, 1)
-
-
-def release_free_memory() -> None:
-    """Return the heap's free pages to the system. glibc by itself returns only those at the heap's end."""
-    if malloc_trim := getattr(_LIBC, "malloc_trim", None):
-        malloc_trim(0)
 
 
 def count_cores() -> int:
