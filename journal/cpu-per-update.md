@@ -25,3 +25,21 @@ The `time.sleep` that used to batch those wake-ups is gone, because it blocked t
 
 - Gateways that send in step with the commits. On loopback their requests would arrive together, but real round trips differ, so only the benchmark would gain.
 - Polling the streams' sockets at intervals. That needs a TLS transport of our own.
+
+## Intervals at 40,000 sensors
+
+`wake_storm.py --settle 0`, second round, the four runs at the same time on 4 cores each of a 32-core machine.
+
+| commit; batch interval, s | round delay, s | CPU per update, ms |
+| --- | --- | --- |
+| 0.15; 0.25 | 45.6 | 1.72 |
+| 0.3; 0.25 (chosen for new clusters) | 45.8 | 1.37 |
+| 0.3; 0.5 | 45.9 | 1.30 |
+| 0.5; 1 | 46.4 | 1.12 |
+
+No setting comes near 0.6 ms, and the whole cluster uses a third of a core during a round, so we gave up no more delay.
+
+## Memory over many rounds
+
+`soak.py` grew both workers from 187 MB at round 100 to 219 MB at round 1,000. We blamed free pages inside the heap, and called `malloc_trim`
+every minute (f5d2e61). At round 300 that gave 194.8 MB against 194.4, so it was removed.

@@ -46,7 +46,7 @@ def choose_partition_count(sensor_count: int) -> int:
 
 def choose_commit_interval(partition_count: int) -> float:
     """Return an interval that leaves two replicas CPU for the third's load (journal/failover.md)."""
-    return min(max(partition_count / 24, 0.15), 0.5)
+    return min(max(partition_count / 24, 0.3), 0.5)
 
 
 def choose_batch_interval(sensor_count: int) -> float:
