@@ -40,7 +40,31 @@ Three alternating runs on a 32-core machine; the roofline is `roofline.py`'s bou
 | 3449913, 32 bits (third round only) | 4.87, 5.27, 4.62 | 13.8, 15.3, 13.5 | 4.1 |
 
 - At 4 bits the time is 0.41 to 0.45 of Flower's, against a goal of 0.4. One event loop decodes, validates and sums every batch: about 0.85 s.
-- At 32 bits the round became slower. A profile had shown the owner's loop mostly in TLS, so 4ebf5a9 sends large blobs from another thread and repairs from a
-  standby. Fetches also moved to bounded requests on the stream. Before both, the round took 3.3 to 3.4 s. They were not measured apart, so either may be the cause.
+- At 32 bits the round became slower; it had taken 3.3 to 3.4 s. The next section has the causes.
 - The benchmark used to fetch at the opening. With bounded fetches that took 7.5 to 9.2 s a round, because a fetch during a round starts from 1 KiB requests.
   It now fetches when the version is published, as a gateway does, and that fetch is part of the round.
+
+## The slower float32 round
+
+A profile had shown the owner's loop mostly in TLS, so 4ebf5a9 sent large blobs from another thread. That was a wrong guess, and 5e06c02 removes the thread.
+Alternating runs of c05203b; a time limit ended the first run without the thread before its third round:
+
+| peer writes | second round, s | third round, s | owner's CPU in the third, s |
+| --- | --- | --- | --- |
+| on a thread | 5.47, 5.48, 4.83 | 4.46, 5.18, 5.00 | 6.4, 7.4, 7.0 |
+| on the event loop (chosen) | 5.44, 4.74, 4.43 | 4.46, 4.42 | 5.9, 5.6 |
+
+Of 4.4 s, decisions take 0.3, uploads 3.1, publishing 0.1 and the fetch 1.0. Float32 blocks are not compressed for a fetch, as we had suspected.
+The release's benchmark overlapped the fetch with decisions and uploads, and drew its updates before the round, so the two do not time quite the same work.
+
+One run each, second round, on a machine whose speed varied too much to rank the first four rows:
+
+| variant | round, s | CPU of the owner and the first standby, s |
+| --- | --- | --- |
+| without the thread | 6.93 | 10.7, 7.0 |
+| the same, with no warm standby | 5.54 | 7.5, 4.2 |
+| the same as the first, with 128 KiB chunks and 24 staged writes | 4.72 | 6.3, 5.4 |
+| 7053786, one partition | 4.72 | 7.3 for the owner |
+| the same as the first, with three partitions | 2.42 | 5.9, 5.6 |
+
+Only more partitions clearly help, because one event loop otherwise passes 1.9 GB through TLS. The rest of the difference from the release is not isolated.

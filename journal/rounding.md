@@ -38,3 +38,15 @@ We expected transposing to win. It hides the whole values that repeat between co
 Most of the rest is the mantissas of measured float64 values.
 
 With both, and with held updates, a round stores 8.13 MB (`running_costs.py --rounds 4`, one run); the goal was 8.
+
+Zstandard's level, on one round's files of 10,000 sensors; each cell has the size in KB and the CPU time in ms on a 2-core machine:
+
+| level | checkpoint | plans |
+| --- | --- | --- |
+| 1 | 734, 10 | 630, 8 |
+| 3 (chosen) | 707, 14 | 620, 9 |
+| 5 | 701, 26 | 619, 23 |
+| 7 | 693, 35 | 607, 44 |
+
+Higher levels would block the event loop for little gain. We expected level 3 to reach the goal. **Miss:** the third round at 0eba479 stores 8.06 MB
+(`running_costs.py`, one run): segments 4.96, the checkpoint 2.87, receipts 0.16 and the version 0.08. Level 1 was not run at that commit and size.
