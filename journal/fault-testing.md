@@ -126,6 +126,16 @@ Three of the new tests were wrong:
 At a load average of 130 on 32 cores, schedules timed out before their first fault. The kernel's run queue counter read 0 on these virtual machines, so each result shows
 the lag of the clients' event loop instead.
 
+### New seeds at 6d9ff52
+
+`--seeds 9000-9158 --parallel 28` took 7 minutes on a 32-core machine: 2,099 published rounds, 241,673 accepted updates, and no breach of the five promises. Three schedules failed:
+
+| seed | failure | cause |
+| --- | --- | --- |
+| 9087 | A leader at 9% of a CPU opened no round for 115 s. | The harness: each `resume` changes the status, and it answers each such change with another `resume`. The status had 1,502 revisions, against which the opening swap had to win. This may also explain the 16 to 60 s above. |
+| 9089 | `whole.standbys_unused`: 72 jobs, 315 sensors on standby. | The cluster returned at most 18 s before the close, and local jobs take 10 to 30 s. That rule has no bound on the time left; `liveness.abandoned` has one, and held. |
+| 9131 | `share.jobs_exceeded` under `batch`: 40 jobs and 34 updates, for a share of 33. | A lying farm had just cost four rounds, which probably lowered the success rate and lifted the share. |
+
 ## Soak
 
 Over 1,000 rounds, open files and etcd stayed flat, but the workers' memory did not. The first guess was a leak of Python objects; their count stayed level,
