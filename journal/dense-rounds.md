@@ -68,3 +68,18 @@ One run each, second round, on a machine whose speed varied too much to rank the
 | the same as the first, with three partitions | 2.42 | 5.9, 5.6 |
 
 Only more partitions clearly help, because one event loop otherwise passes 1.9 GB through TLS. The rest of the difference from the release is not isolated.
+
+## Results at 6d9ff52
+
+Three alternations, each on another 32-core machine, with one partition. Float32 runs report the third round, and the others the median of the next two with it.
+Only the first alternation ran the audit, and its host was contended. A time limit ended the second during Flower's last round, which lost the figures marked "-".
+
+| system | round, s | CPU of all servers, s | busiest server's memory, GB |
+| --- | --- | --- | --- |
+| 7053786 | 4.62, 3.91, 3.78 | 13.5, 11.0, 10.4 | 0.90, 0.90, 0.90 |
+| 32 bits | 5.76, 4.21, 5.22 | 16.5, 13.0, 15.2 | 0.88, 0.90, 0.88 |
+| 4 bits | 1.72, 1.71, 1.26 | 2.8, -, 2.1 | 0.67, -, 0.68 |
+| Flower 1.47, first alternation | 5.17 | 4.9 | 6.43 |
+
+Flower's rounds took 4.0 to 9.7 s on contended hosts, and the third alternation omitted it, so the comparison uses its earlier 3.25 s.
+**Misses:** 32 bits take 1.3 to 1.8 of that (goal: 1.0), and 1.08 to 1.38 of the release's time. 4 bits take 0.39 to 0.53 (goal: 0.4).
