@@ -76,6 +76,8 @@ def assign_from_replaced_report(history):
 def abandon_round_with_standbys(history):
     for sensor_id in ("first", "second"):
         add_check_in(history, 2, STANDBY, sensor_id=sensor_id)
+        reply = messages.Decisions([STANDBY], replace(create_status(2), deadline_after_s=41.0))
+        history.exchanges[-1].reply = reply
     history.rounds.insert(0, RoundOutcome(2, RoundPhase.ABANDONED, version=1, quorum=1, update_count=0))
 
 

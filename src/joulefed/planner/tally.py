@@ -139,12 +139,15 @@ class Tally:
         is_live = is_early or now_s - peer.created_at_s < forecast_s / 2
         return peer.shared_count if is_live else peer.accepted_count
 
-    def find_excess_jobs(self, farms: Indexes, priorities: Floats) -> Indexes:
-        """Return which proposed jobs of `farms` exceed a share: those with the highest `priorities`."""
+    def find_excess_jobs(self, farms: Indexes, priorities: Floats, *, is_binding: bool = False) -> Indexes:
+        """Return which proposed jobs of `farms` exceed a share: those with the highest `priorities`.
+
+        `is_binding` applies the shares whatever `has_binding_shares` estimates.
+        """
         allowances = self.farm_share - self.state.farm_job_counts
         if len(farms) > allowances.min(initial=len(farms)):
             is_exceeded = np.bincount(farms, minlength=len(allowances)) > allowances
-            if len(rows := is_exceeded[farms].nonzero()[0]) and self.has_binding_shares:
+            if len(rows := is_exceeded[farms].nonzero()[0]) and (is_binding or self.has_binding_shares):
                 excess: Indexes = rows[
                     rank_within_groups(farms[rows], priorities[rows]) >= allowances[farms[rows]]
                 ]

@@ -46,7 +46,8 @@ def check_standbys(evidence: Evidence) -> Iterator[Violation]:
     """A round does not end with fewer jobs than its quorum while enough eligible sensors stand by.
 
     Only polls after two thirds of the deadline count, and two are needed per missing update: an earlier
-    poll may have been a sensor's last, and a later job may not fit its gateway's queue.
+    poll may have been a sensor's last, and an offload may not fit its gateway's queue, so a sensor
+    counts only if it has time for a local job.
     """
     history, standbys = evidence.history, defaultdict(set)
     for exchange in history.select_exchanges(CheckIns, Decisions):
@@ -55,7 +56,9 @@ def check_standbys(evidence: Evidence) -> Iterator[Violation]:
             for check_in, decision in zip(exchange.request.check_ins, exchange.reply.decisions, strict=True):
                 has_job = status.round_id in evidence.jobs[check_in.sensor_id]
                 if decision.reason == DecisionReason.STANDBY and not has_job:
-                    standbys[status.round_id].add(check_in.sensor_id)
+                    time_left_s = status.deadline_after_s - _PUBLISHING_FRACTION * history.settings.deadline_s
+                    if _find_profile(evidence, check_in.sensor_id).train_s < time_left_s:
+                        standbys[status.round_id].add(check_in.sensor_id)
     for outcome in history.rounds:
         count = len(standbys[outcome.round_id])
         is_short = outcome.phase == RoundPhase.ABANDONED and outcome.assigned_count < outcome.quorum
@@ -81,9 +84,7 @@ def list_eligible_reports(evidence: Evidence, round_id: int) -> Iterator[Report]
     margin_s = _PUBLISHING_FRACTION * history.settings.deadline_s + 3 * _MAX_LATENCY_S * history.time_scale
     for sensor_id, reports in evidence.open_round_reports[round_id].items():
         check_in, decision, exchange = reports[-1]
-        profile = next(
-            (item.check_in.profile for item in evidence.reports[sensor_id] if item.check_in.profile), None
-        )
+        profile = _find_profile(evidence, sensor_id)
         if decision.reason in _INELIGIBLE_REASONS or not check_in.has_labels:
             continue
         airtime_s = 8 * profile.slice_bytes / check_in.goodput_bps[exchange.gateway_id]
@@ -91,6 +92,12 @@ def list_eligible_reports(evidence: Evidence, round_id: int) -> Iterator[Report]
         has_time = reports[0].exchange.reply.status.deadline_after_s > profile.train_s + margin_s
         if has_time and cost_j <= decision.budget_j - history.settings.reserve_j:
             yield reports[-1]
+
+
+def _find_profile(evidence: Evidence, sensor_id: str):
+    return next(
+        (item.check_in.profile for item in evidence.reports[sensor_id] if item.check_in.profile), None
+    )
 
 
 def _get_delay_end(exchange: Exchange) -> float:

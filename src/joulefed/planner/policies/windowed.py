@@ -98,26 +98,38 @@ class WindowedPolicy(Policy):
     def _find_eligible_sensors(self, options: Options) -> Mask:
         return options.is_feasible if self.allows_offload else options.local_airtime_s < np.inf
 
-    def _count_reachable_jobs(self, tally: Tally) -> int:
-        """Return how many candidates could have a job, given each farm's capacity and share."""
+    def _count_farm_jobs(self, tally: Tally) -> Floats:
+        """Return how many candidates of each farm could have a job, given its capacity."""
         state, options = self.state, tally.batch.options
         is_candidate, can_train = self._is_candidate.copy(), state.sensors.can_train.copy()
         is_candidate[options.sensors] |= self._find_eligible_sensors(options)
         can_train[options.sensors] = options.local_airtime_s < np.inf
         sensors = (is_candidate & (state.sensors.job_index < 0)).nonzero()[0]
         counts = state.farm_job_counts + state.fleet.count_possible_jobs(sensors, can_train[sensors])
-        count, shared_count = int(counts.sum()), int(np.minimum(counts, tally.farm_share).sum())
-        # After the plan, the tally no longer counts the candidates that were dismissed.
-        total_count = shared_count + sum(peer.reachable_count for peer in tally.current_peers)
-        has_enough = total_count >= OVER_SELECTION * state.spec.quorum
-        return shared_count if shared_count == count or has_enough or tally.has_binding_shares else count
+        return np.asarray(counts, float)
+
+    def _has_enough_within_shares(self, tally: Tally, farm_counts: Floats) -> bool:
+        """Unlike the tally, this counts dismissed candidates, and no farm's earlier losses change it."""
+        count = np.minimum(farm_counts, tally.farm_share).sum()
+        count += sum(peer.reachable_count for peer in tally.current_peers)
+        return bool(count >= OVER_SELECTION * self.state.spec.quorum)
+
+    def _count_reachable_jobs(self, tally: Tally) -> int:
+        """Return how many candidates could have a job, given each farm's capacity and share."""
+        counts = self._count_farm_jobs(tally)
+        is_limited = counts.max(initial=0) > tally.farm_share and (
+            self._has_enough_within_shares(tally, counts) or tally.has_binding_shares
+        )
+        return int(np.minimum(counts, tally.farm_share if is_limited else np.inf).sum())
 
     def _choose_within_shares(self, tally: Tally, job_count: int) -> tuple[Records, bool]:
         """Return the jobs, and whether a farm's share limited them."""
         options, farms, is_limited = self._gather_options(tally), self.state.fleet.sensors.farm, False
+        is_binding = self._has_enough_within_shares(tally, self._count_farm_jobs(tally))
         while len(options.sensors):
             jobs = self.choose_jobs(options, job_count, tally.batch.now_s)
-            if not len(excess := tally.find_excess_jobs(farms[jobs["sensor"]], jobs["finish_at_s"])):
+            excess = tally.find_excess_jobs(farms[jobs["sensor"]], jobs["finish_at_s"], is_binding=is_binding)
+            if not len(excess):
                 return jobs, is_limited
             is_kept = ~np.isin(farms[options.sensors], farms[jobs["sensor"][excess]])
             is_kept |= np.isin(options.sensors, np.delete(jobs["sensor"], excess))

@@ -39,8 +39,10 @@ class Controls:
                     "`joulefed certificate revoke --cluster DIR`, which resends all of them"
                 )
             now_s = self._tracker.clock.get_time()
-            values: dict[str, Stored] = {CONTROL_KEY: replace(view.control, is_paused=False)}
             delay_s = resumption.open_after_s
+            if not delay_s and not view.control.is_paused and view.round.next_open_at_s <= now_s:
+                return {}  # A write would only make the leader's opening swap fail.
+            values: dict[str, Stored] = {CONTROL_KEY: replace(view.control, is_paused=False)}
             if delay_s is None and view.control.is_paused:
                 delay_s = compute_wake_delay(view, now_s)
             if delay_s is not None:
