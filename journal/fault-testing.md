@@ -126,15 +126,34 @@ Three of the new tests were wrong:
 At a load average of 130 on 32 cores, schedules timed out before their first fault. The kernel's run queue counter read 0 on these virtual machines, so each result shows
 the lag of the clients' event loop instead.
 
-### New seeds at 6d9ff52
+### Final runs
 
-`--seeds 9000-9158 --parallel 28` took 7 minutes on a 32-core machine: 2,099 published rounds, 241,673 accepted updates, and no breach of the five promises. Three schedules failed:
+Both ran real processes on a 32-core machine, with `benchmarks/fault_schedules.py --parallel 28`. Faults exclude the sensors' power losses.
 
-| seed | failure | cause |
-| --- | --- | --- |
-| 9087 | A leader at 9% of a CPU opened no round for 115 s. | The harness: each `resume` changes the status, and it answers each such change with another `resume`. The status had 1,502 revisions, against which the opening swap had to win. This may also explain the 16 to 60 s above. |
-| 9089 | `whole.standbys_unused`: 72 jobs, 315 sensors on standby. | The cluster returned at most 18 s before the close, and local jobs take 10 to 30 s. That rule has no bound on the time left; `liveness.abandoned` has one, and held. |
-| 9131 | `share.jobs_exceeded` under `batch`: 40 jobs and 34 updates, for a share of 33. | A lying farm had just cost four rounds, which probably lowered the success rate and lifted the share. |
+| commit | seeds | schedules | faults | rounds published, abandoned | accepted updates | recovery in s: median, maximum | failed seeds |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 6d9ff52 | 9000-9158 | 159 | 887 | 2,099, 142 | 241,673 | 2.0, 10.6 | 9087, 9089, 9131 |
+| 3b7e7bc | 9087, 9089, 9131, 9159-9317 | 162 | 909 | 2,193, 136 | 246,983 | 1.8, 11.0 | none |
+
+No failure of the first run broke one of the five promises:
+
+| seed | failure | cause | change in 3b7e7bc |
+| --- | --- | --- | --- |
+| 9087 | A leader at 9% of a CPU opened no round for 115 s. | Each `resume` rewrote the keys that the opening swap compares, and the harness answers each change of the status with another `resume`: 1,502 revisions. This may also explain the 16 to 60 s above. | A `resume` that changes nothing writes nothing. |
+| 9089 | `whole.standbys_unused`: 72 jobs, 315 sensors on standby. | The rule had no bound on the time left (below). | A sensor counts only if it has time for a local job. |
+| 9131 | `share.jobs_exceeded` under `batch`: 40 jobs and 34 updates, for a share of 33. | A lying farm had just cost four rounds, which probably lowered the success rate and lifted the share. | Earlier losses no longer lift a share. |
+
+An independent reading of 9089's history found the old rule wrong, because the round could not have published. Its first decisions came 16.2 s before the close,
+or 0.32 real seconds. The owner's next swap timed out, and no batch got an answer before the close. A lack of time for local jobs was only part of the reason for the standbys:
+64 of the 315 had time to train, and each had time for an offload on an idle gateway. But in the three rounds before, batching and commits had added a median of 10 to 31 s
+to a job, by scripted gateway. The planner learns that delay, and the three gateways without a job had medians of about 24 s.
+
+The new rule accepts that history, but it is weaker than it could be. It counts no sensor that has time only for an offload, so a planner that withholds late offloads passes it,
+and passes `liveness.abandoned` too. It may therefore miss the takeover defect above, with 226 standbys, whose history was not kept; a planner test covers that defect.
+It also allows nothing for delivery, so a false alarm remains possible. A stricter rule, which is not built, would count offloads up to each gateway's free capacity,
+and subtract the delay seen in the history from the time left.
+
+The three seeds passed in the second run. A seed fixes the faults but not their timing, so one pass does not prove a fix.
 
 ## Soak
 
