@@ -24,6 +24,11 @@ EXTREMES = [
     "event = [{kind = 'backhaul_scale', value = 0, offset_s = 20, farm_fraction = 0.5}]",
     "event = [{kind = 'link_scale', value = 0, offset_s = 10, duration_s = 1000}]",
     "event = [{kind = 'gateway_capacity', value = 0, offset_s = 10, duration_s = 1000}]",
+    "event = [{kind = 'coordinator_outage', offset_s = 10, duration_s = 1000}]",
+    "event = [{kind = 'coordinator_outage', offset_s = 20}]",
+    "fleet = {absence_probability = 0.5, wake_exponent = 3}\nlink.fading_sigma = 2\nsensor.gauge_noise_j = 5",
+    "fleet.absence_probability = 1",
+    "sensor = {cell_fraction = 0.5, cell_charge = [0, 1], cell_age_days = [0, 3000], idle_j = 0.1}",
 ]
 
 

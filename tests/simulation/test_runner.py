@@ -94,6 +94,13 @@ def run_exact_round(overrides, mode=Mode.OFFLOAD, planner=None):
             OFFLOAD_J + 0.04,
         ),
         ("coordinator = {commit_s = 0.5, publish_s = 3}", Mode.OFFLOAD, 45 + 0.5 + 3, OFFLOAD_J),
+        # The last update waits for the end of the outage.
+        (
+            "event = [{kind = 'coordinator_outage', offset_s = 1, duration_s = 99}]",
+            Mode.OFFLOAD,
+            100 - FIRST_POLL_S,
+            OFFLOAD_J,
+        ),
         # Check-ins fail at 0 s and 5 s, and succeed at 15 s.
         (
             "event = [{kind = 'gateway_outage', duration_s = 12}]",
@@ -303,3 +310,42 @@ def test_planner_learns_of_a_sensor_only_at_its_first_check_in():
         simulation.run_round()
         known_counts.append(len(simulation.planner.get_budgets(1800.0)))
     assert known_counts == [5, 10]
+
+
+def test_absent_sensor_sends_nothing_and_is_not_counted_as_awake():
+    overrides = "fleet = {farm_sizes = [40], absence_probability = 0.5}\nround.quorum = 40"
+    measures, jobs = run_exact_round(overrides)
+    is_awake = build_world(EXACT_WORLD, overrides).draw_attendance(0)
+    assert 10 < is_awake.sum() < 30
+    assert jobs["sensor"].tolist() == np.flatnonzero(is_awake).tolist()
+    assert measures.sensor_messages_per_round == 4  # Rekeying, the check-in, a poll and the airtime request.
+
+
+def test_job_runs_at_the_faded_goodput_that_its_check_in_declares():
+    class RecordingPlanner(FixedPlanner):
+        def apply_plan(self, reports, plan, now_s):
+            declared_bps.extend(reports.goodput_bps[:, 0])
+
+    declared_bps = []
+    world = build_world(EXACT_WORLD, "link.fading_sigma = 0.5\nsensor.storage_j = 100")
+    _, jobs = run_rounds(world, PolicyName.GREEDY, 2, RecordingPlanner(Mode.OFFLOAD))
+    assert len(set(declared_bps)) == 8
+    assert jobs["actual_j"] - 0.01 == pytest.approx(5 * 32768 / np.array(declared_bps))
+
+
+def test_job_that_no_sensor_receives_counts_only_for_the_violations():
+    # The decisions are committed, and the backhaul is cut before they reach the gateway.
+    overrides = "coordinator.commit_s = 1\nevent = [{kind = 'backhaul_scale', value = 0, offset_s = 0.5}]"
+    measures, _ = run_exact_round(overrides, planner=FixedPlanner(Mode.OFFLOAD, estimated_j=19))
+    assert (measures.assigned_count, measures.budget_violation_count) == (0, 4)
+
+
+@pytest.mark.parametrize(
+    ("charge", "low_fraction", "shortened_count"), [(0.19, 1, 4), (0.24, 0, 4), (0.25, 0, 0)]
+)
+def test_job_shortens_a_life_if_it_takes_the_energy_of_later_messages(charge, low_fraction, shortened_count):
+    # Two messages in each of the remaining 959 rounds take 19.18 J.
+    cells = f"cell_fraction = 1, cell_capacity_j = 100, cell_service_days = 10, cell_charge = {charge}"
+    measures, _ = run_exact_round(f"sensor = {{{cells}}}")
+    assert measures.low_charge_energy_fraction == low_fraction
+    assert measures.shortened_life_count == shortened_count

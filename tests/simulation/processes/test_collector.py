@@ -9,7 +9,7 @@ from joulefed.protocol.messages import Decision
 from joulefed.protocol.operator import RoundKind, RoundSummary
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 from joulefed.simulation.processes.collector import Collector
-from joulefed.simulation.processes.reports import JobRecord, Report
+from joulefed.simulation.processes.reports import JobRecord, Report, Usage
 from joulefed.simulation.processes.scenario_clock import ScenarioClock
 from joulefed.simulation.world.model import World
 from joulefed.simulation.world.scenario import Scenario
@@ -43,14 +43,14 @@ def create_collector(*events) -> Collector:
 def build_job(sensor: int, reported_s: float = 1.0, estimated_j: float = 1.0) -> JobRecord:
     decision = Decision(Mode.OFFLOAD, DecisionReason.FASTEST, "gateway-0-0", estimated_j, budget_j=10.0)
     return JobRecord(
-        1, f"sensor-{sensor}", decision, 10.0, 0.0, reported_s, reported_s + 1, 30.0, actual_j=1.5
+        1, f"sensor-{sensor}", decision, 10.0, 0.0, reported_s, 1.0, reported_s + 1, 30.0, actual_j=1.5
     )
 
 
 def test_round_is_complete_once_acknowledged_and_held_by_every_gateway(summary):
     collector = create_collector()
     for report in (
-        Report(jobs=[build_job(0), build_job(1)], message_energy_j={1: 0.25}),
+        Report(jobs=[build_job(0), build_job(1)], usage={1: Usage(message_energy_j=0.25)}),
         Report(held_versions=[(0, 1, summary.opened_unix_s + 4.1)]),
         Report(held_versions=[(1, 2, summary.opened_unix_s + 4.5)]),  # A newer version counts too.
         Report(saved_updates=[(1, "sensor-0")]),

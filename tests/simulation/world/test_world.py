@@ -75,3 +75,22 @@ def test_scales_multiply_and_the_later_value_wins():
     assert [events.dropout_probability.get_value(0, time_s) for time_s in (920, 970, 1000)] == [0.3, 0.9, 0.1]
     assert np.sum(events.gateway_power.get_values(np.arange(100), 5) == 0) == 7
     assert np.sum(events.capacity_override.get_values(np.arange(100), 1e6) == 5) == 1
+
+
+def test_half_of_the_sensors_wake_in_the_first_eighth_at_exponent_three():
+    world = build_world("fleet = {farm_sizes = [4000], wake_exponent = 3}")
+    assert np.median(world.draw_wake_offsets(0)) == pytest.approx(30 / 8, rel=0.15)
+
+
+def test_gauge_of_a_cell_only_rounds_and_any_other_gauge_is_noisy():
+    world = build_world(
+        "fleet.farm_sizes = [4000]\nsensor = {cell_fraction = 0.25, gauge_noise_j = 2, gauge_bias_j = 1}"
+    )
+    first_j, second_j = (
+        world.read_gauges(world.all_sensors, np.full(4000, 460.0), index) for index in (0, 1)
+    )
+    assert len(world.cell_sensors) == pytest.approx(1000, rel=0.1)
+    assert set(first_j[world.cell_sensors]) == {600}
+    assert not world.sensors.harvest_j[world.cell_sensors].any()
+    assert np.delete(first_j, world.cell_sensors).mean() == pytest.approx(461, abs=0.15)
+    assert np.delete(first_j - second_j, world.cell_sensors).std() == pytest.approx(2 * 2**0.5, rel=0.05)

@@ -21,6 +21,8 @@ class SimulatedBackhaul:
         self._gateway = gateway
         self._clock = clock
         self._reporter = reporter
+        self._events = world.events
+        self._period_s = world.period_s
         self._scale = world.events.backhaul_scale
         self._byte_s = 8 / world.gateways.backhaul_bps.item(gateway)
         self._latency_s = world.gateways.backhaul_rtt_s.item(gateway) / 2
@@ -28,14 +30,23 @@ class SimulatedBackhaul:
         self._capacity_bound = 0
 
     async def send_request(self, request: Request) -> Reply:
+        if (now_s := self._clock.get_time()) >= 0:
+            self._reporter.report.usage[1 + int(now_s // self._period_s)].backhaul_request_count += 1
         await self._transfer_message(request, "up")
+        await self._wait_for_coordinator()
         sent_s = self._clock.get_time()
         if isinstance(request, Declare):
             self._record_capacity(max(self._capacity_bound, request.profile.capacity))
         reply = await self._client.send_request(request)
         self._record_reply(request, reply, sent_s)
+        await self._wait_for_coordinator()
         await self._transfer_message(reply, "down")
         return reply
+
+    async def _wait_for_coordinator(self) -> None:
+        now_s = self._clock.get_time()
+        if (up_s := self._events.find_coordinator_time(now_s)) > now_s:
+            await self._clock.sleep_until(up_s)
 
     async def _transfer_message(self, message: Request | Reply, direction: str) -> None:
         if (now_s := self._clock.get_time()) < 0:

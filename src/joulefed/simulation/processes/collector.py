@@ -7,10 +7,11 @@ from collections import defaultdict, deque
 from dataclasses import dataclass, field
 
 import numpy as np
+from msgspec.structs import asdict
 
 from joulefed.planner.types import Records
 from joulefed.protocol.operator import RoundSummary
-from joulefed.simulation.processes.reports import JobRecord, Report, Stage
+from joulefed.simulation.processes.reports import JobRecord, Report, Stage, Usage
 from joulefed.simulation.processes.scenario_clock import ScenarioClock
 from joulefed.simulation.reporting.measures import (
     JOB_DTYPE,
@@ -30,7 +31,7 @@ UNSETTLED_ROUND_COUNT = 8
 class _RoundReports:
     jobs: dict[str, JobRecord] = field(default_factory=dict)
     saved_sensor_ids: set[str] = field(default_factory=set)
-    message_energy_j: float = 0.0
+    usage: Usage = field(default_factory=Usage)
 
 
 class Collector:
@@ -39,6 +40,7 @@ class Collector:
         self.violations: list[str] = []  # What the gateways were told, against what the coordinator recorded.
         self._world = world
         self._clock = clock
+        self._energy_j = world.sensors.initial_charge * world.sensors.storage_j
         self._recorder = MeasureRecorder(world)
         self._sensors = {sensor_id: index for index, sensor_id in enumerate(world.sensors.ids)}
         self._gateways = {gateway_id: index for index, gateway_id in enumerate(world.gateways.ids)}
@@ -53,8 +55,10 @@ class Collector:
         self.declared_gateway_count += report.declared_gateway_count
         for job in report.jobs:
             self._reports[job.round_id].jobs[job.sensor_id] = job
-        for round_id, energy_j in report.message_energy_j.items():
-            self._reports[round_id].message_energy_j += energy_j
+        for round_id, usage in report.usage.items():
+            self._reports[round_id].usage.add_usage(usage)
+        for sensor, energy_j in report.cell_energy_j.items():
+            self._energy_j[sensor] = energy_j
         for round_id, sensor_id in report.saved_updates:
             self._reports[round_id].saved_sensor_ids.add(sensor_id)
         for gateway, version, unix_s in report.held_versions:
@@ -113,8 +117,9 @@ class Collector:
                 quorum=summary.quorum,
                 publish_delay_s=publish_delay_s,
                 round_delay_s=round_delay_s,
-                message_energy_j=reports.message_energy_j,
-                jobs=self._build_job_table(jobs),
+                committed_jobs=self._build_job_table(jobs),
+                cell_energy_j=self._energy_j[self._world.cell_sensors],
+                **asdict(reports.usage),
             )
         )
 
@@ -132,7 +137,7 @@ class Collector:
         table["capacity"] = list(map(self._find_capacity, table["gateway"], jobs))
         for name in ("mode", "budget_j", "estimated_j"):
             table[name] = [getattr(job.decision, name) for job in jobs]
-        for name in ("outcome", "reported_j", "measured_s", "reported_s", "ended_s", "actual_j"):
+        for name in ("outcome", "reported_j", "measured_s", "reported_s", "charge", "ended_s", "actual_j"):
             table[name] = [getattr(job, name) for job in jobs]
         return table
 

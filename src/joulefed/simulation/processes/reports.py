@@ -31,10 +31,24 @@ class JobRecord(msgspec.Struct, array_like=True):
     reported_j: float
     measured_s: float
     reported_s: float
+    charge: float
     started_s: float
     ended_s: float
     actual_j: float = 0.0
     outcome: Outcome = Outcome.CANCELLED  # Applies only if no gateway reports the update as saved.
+
+
+class Usage(msgspec.Struct, array_like=True):
+    """What devices have used in one round, apart from their jobs. The fields are those of RoundResult."""
+
+    message_energy_j: float = 0.0
+    wake_count: int = 0
+    sensor_message_count: int = 0
+    backhaul_request_count: int = 0
+
+    def add_usage(self, other: "Usage") -> None:
+        for name in self.__struct_fields__:
+            setattr(self, name, getattr(self, name) + getattr(other, name))
 
 
 class Report(msgspec.Struct, omit_defaults=True):
@@ -44,7 +58,8 @@ class Report(msgspec.Struct, omit_defaults=True):
     declared_gateway_count: int = 0
     is_flush: bool = False
     jobs: list[JobRecord] = []
-    message_energy_j: dict[int, float] = field(default_factory=lambda: defaultdict(float))  # By round id.
+    usage: dict[int, Usage] = field(default_factory=lambda: defaultdict(Usage))  # By round id.
+    cell_energy_j: dict[int, float] = {}  # What primary cells hold, by the sensor's index in the fleet.
     saved_updates: list[tuple[int, str]] = []  # (round_id, sensor_id)
     held_versions: list[tuple[int, int, float]] = []  # (gateway, version, real Unix time)
     # (gateway, time, the highest capacity that the coordinator can hold from then on)

@@ -1,6 +1,6 @@
 """The part of the world that the sensors of one process share."""
 
-from functools import lru_cache
+from functools import lru_cache, partial
 
 import msgspec
 import numpy as np
@@ -33,6 +33,10 @@ class SensorGroup:
         self._profiles = self.world.build_sensor_profiles()
         self.draw_report_times = lru_cache(CACHED_ROUND_COUNT)(self.world.draw_report_times)
         self.draw_job_noise = lru_cache(CACHED_ROUND_COUNT)(self.world.draw_job_noise)
+        self.draw_attendance = lru_cache(CACHED_ROUND_COUNT)(self.world.draw_attendance)
+        self.draw_goodput = lru_cache(CACHED_ROUND_COUNT)(
+            partial(self.world.draw_goodput, self.world.all_sensors)
+        )
 
     def build_profile(self, row: int) -> SensorProfile:
         values = [self._profiles[name].item(row) for name in SensorProfile.__struct_fields__]

@@ -8,7 +8,7 @@ from joulefed.protocol.outcomes import Mode
 from joulefed.protocol.sensor_messages import CheckInReply, JobState
 from joulefed.sensor.config import SensorConfig
 from joulefed.sensor.hardware import EnergyMeasurement, JobLostError, PersistentState, PowerLossError
-from joulefed.simulation.processes.reports import JobRecord, Stage
+from joulefed.simulation.processes.reports import JobRecord, Stage, Usage
 from joulefed.simulation.processes.sensor_group import SensorGroup
 from joulefed.simulation.reporting.measures import Outcome
 from joulefed.simulation.world.model import DOWNLOAD, TRAINING, UNANSWERED_LISTENING_S, UPLOAD
@@ -29,14 +29,9 @@ class SimulatedHardware:
         self._sensor_id = config.sensor_id
         self._fleet_index = self._world.sensors.fleet_index.item(row)
         self._farm = self._world.sensors.farm.item(row)
-        gateway_ids = (gateway.gateway_id for gateway in config.gateways)
-        self._goodput_bps: dict[str, float] = dict(
-            zip(gateway_ids, self._world.sensors.goodput_bps[row].tolist(), strict=True)
-        )
+        self._slots = {gateway.gateway_id: slot for slot, gateway in enumerate(config.gateways)}
         first_gateway = self._world.farms.first_gateway.item(self._farm)
-        self._gateways = {
-            name: np.array([first_gateway + slot]) for slot, name in enumerate(self._goodput_bps)
-        }
+        self._gateways = {name: np.array([first_gateway + slot]) for name, slot in self._slots.items()}
         self._profile = group.build_profile(row)
         self._state = PersistentState()
         self._brownout_count = 0  # The ledger's count at the last boot.
@@ -44,7 +39,7 @@ class SimulatedHardware:
         self._round_id = 0  # The round that the sensor last woke for.
         self._ideal_time_s = 0.0  # What the time would be if the current stage took no processing.
         # The report of the last wake-up, which polls repeat.
-        self._reported_j = self._measured_s = self._reported_s = 0.0
+        self._reported_j = self._measured_s = self._reported_s = self._charge = 0.0
         self._last_job_round_id = 0
         self.job: JobRecord | None = None  # The running job.
         self._durations_s: list[float] = []  # Of its phases, with noise and before `link_scale` events.
@@ -69,10 +64,14 @@ class SimulatedHardware:
         await self._clock.sleep(duration_s)
 
     async def sleep_until_round(self, round_id: int, opening_after_s: float) -> None:
+        opening_s = self._clock.get_time() + opening_after_s
+        while self._is_absent(round_id):
+            await self._clock.sleep_until(opening_s)
+            round_id, opening_s = round_id + 1, opening_s + self._world.period_s
         offset_s = self._get_wake_time(round_id - 1) - (round_id - 1) * self._world.period_s
         if round_id == self._round_id and opening_after_s < self._world.period_s / 2:
             offset_s = 0.0  # The sensor woke before a late opening, so it has slept for its offset.
-        await self._wake_up(round_id, self._clock.get_time() + opening_after_s + offset_s)
+        await self._wake_up(round_id, opening_s + offset_s)
         if self._has_browned_out():
             raise PowerLossError
 
@@ -86,7 +85,7 @@ class SimulatedHardware:
 
     def measure_goodput(self) -> dict[str, float]:
         scale = self._get_link_scale()
-        return {gateway_id: goodput_bps * scale for gateway_id, goodput_bps in self._goodput_bps.items()}
+        return {gateway_id: self._get_goodput(gateway_id) * scale for gateway_id in self._slots}
 
     def read_readings(self) -> bytes:
         raw_bytes = self._profile.raw_bytes
@@ -99,6 +98,7 @@ class SimulatedHardware:
         return self._group.dataset.encode_recent_readings(self._fleet_index, self._clock.get_time())
 
     async def send_message(self) -> None:
+        self._get_usage().sensor_message_count += 1
         await self._spend_energy(message_j=self._profile.message_j)
         if self._get_link_scale() == 0:
             raise UnavailableError("a link_scale event of value=0 is active")
@@ -132,10 +132,10 @@ class SimulatedHardware:
 
     def start_job(self, round_id: int, decision: Decision) -> None:
         now_s = self._clock.get_time()
-        report = (self._reported_j, self._measured_s, self._reported_s)
+        report = (self._reported_j, self._measured_s, self._reported_s, self._charge)
         self.job = JobRecord(round_id, self._sensor_id, decision, *report, started_s=now_s, ended_s=now_s)
         noise = self._group.draw_job_noise(round_id - 1)
-        goodput_bps = np.array([self._goodput_bps[str(decision.gateway_id)]])
+        goodput_bps = np.array([self._get_goodput(str(decision.gateway_id))])
         nominal_s = self._world.compute_phase_durations(self._rows, decision.mode is Mode.LOCAL, goodput_bps)
         durations_s, fractions = self._world.apply_job_noise(noise, self._rows, nominal_s, now_s)
         self._durations_s, self._dropout_fractions = durations_s[0].tolist(), fractions[0].tolist()
@@ -161,8 +161,10 @@ class SimulatedHardware:
         now_s = self._clock.get_time()
         self._ideal_time_s = wake_s
         self._ledger.advance_time(self._rows, now_s)
-        self._round_id = round_id
-        self._is_awake = self._ledger.is_live.item(self._row)
+        is_new_round, self._round_id = round_id != self._round_id, round_id
+        self._is_awake = self._ledger.is_live.item(self._row) and not self._is_absent(round_id)
+        self._get_usage().wake_count += is_new_round and self._is_awake
+        self._charge = self._ledger.energy_j.item(self._row) / self._profile.storage_j
         # The gauge keeps the scenario's schedule, also after a pause or an outage has shifted the rounds.
         period = int(now_s // self._world.period_s)
         if self._get_measurement_time(period) > now_s:
@@ -185,8 +187,12 @@ class SimulatedHardware:
         now_s = self._clock.get_time()
         spent_j, lost_s = self._ledger.consume_energy(self._rows, now_s, duration_s, power_w, message_j)
         has_browned_out = self._has_browned_out()
+        if self._world.sensors.service_life_s.item(self._row):
+            self._group.reporter.report.cell_energy_j[self._fleet_index] = self._ledger.energy_j.item(
+                self._row
+            )
         if self.job is None:
-            self._group.reporter.report.message_energy_j[self._round_id] += spent_j.item()
+            self._get_usage().message_energy_j += spent_j.item()
         else:
             self.job.actual_j += spent_j.item()
             if has_browned_out:
@@ -195,9 +201,18 @@ class SimulatedHardware:
         if has_browned_out:
             raise PowerLossError
 
+    def _get_usage(self) -> Usage:
+        return self._group.reporter.report.usage[self._round_id]
+
     def _has_browned_out(self) -> bool:
         ledger, row = self._ledger, self._row
         return not ledger.is_live[row] or ledger.boot_count.item(row) != self._brownout_count
+
+    def _is_absent(self, round_id: int) -> bool:
+        return not self._group.draw_attendance(round_id - 1)[self._row]
+
+    def _get_goodput(self, gateway_id: str) -> float:
+        return self._group.draw_goodput(self._round_id - 1).item(self._row, self._slots[gateway_id])
 
     def _get_wake_time(self, round_index: int) -> float:
         return self._group.draw_report_times(round_index).wake_s.item(self._row)

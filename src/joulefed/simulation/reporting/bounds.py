@@ -19,6 +19,7 @@ from joulefed.simulation.world.model import World
 
 STEP_ROUND_COUNT = 4
 MAX_INTERVAL_STEPS = 24
+NOISE_SIGMA_COUNT = 3  # Fading and gauge noise are taken as this far in the favour of every job.
 
 
 class Bounds(msgspec.Struct, frozen=True):
@@ -45,7 +46,8 @@ def compute_publish_delay_bound(world: World, round_index: int, quorum: int) -> 
     noise = world.draw_job_noise(round_index)
     probabilities = world.events.dropout_probability.list_values(opened_s, opened_s + world.period_s)
     probability = probabilities.min(axis=0)[columns.farm]
-    if len(sensors := np.flatnonzero(noise.dropout_draw >= probability)) < quorum:
+    sensors = np.flatnonzero((noise.dropout_draw >= probability) & world.draw_attendance(round_index))
+    if len(sensors) < quorum:
         return None
     wake_s = world.draw_wake_offsets(round_index)
     sensors = sensors[order_by_group(columns.farm[sensors], wake_s[sensors])]
@@ -93,12 +95,16 @@ def compute_published_count_bound(world: World) -> int:
     quorum = scenario.build_round_settings().lowest_quorum
     dropout = float(world.events.dropout_probability.list_values().min())
     best_link_scale = world.events.link_scale.list_values().max(initial=1.0)
+    best_link_scale *= math.exp(NOISE_SIGMA_COUNT * scenario.link.fading_sigma)
     new_fraction = np.minimum(columns.reading_bytes / np.maximum(columns.raw_bytes, 1), 1)
     cheapest_j = np.fmin(
         world.cheapest_job_j, world.compute_job_costs(False)[1] * np.maximum(new_fraction, 1e-12)
     )
     job_j = np.maximum(cheapest_j / best_link_scale * (1 - dropout / 2), 1e-12)
-    floor_j = np.maximum(scenario.round.reserve_j - columns.gauge_bias_j, 0)
+    gauge_error_j = (
+        columns.gauge_bias_j + NOISE_SIGMA_COUNT * columns.gauge_noise_j + columns.gauge_step_j / 2
+    )
+    floor_j = np.maximum(scenario.round.reserve_j - gauge_error_j, 0)
     idle_ledger = EnergyLedger(world, has_gauges=False)  # A sensor that never works holds the most energy.
     intervals: deque[_Interval] = deque(maxlen=MAX_INTERVAL_STEPS)
     bound = 0

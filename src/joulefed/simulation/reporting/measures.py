@@ -4,6 +4,7 @@ import math
 from collections import deque
 from dataclasses import dataclass
 from enum import IntEnum
+from functools import cached_property
 
 import msgspec
 import numpy as np
@@ -16,6 +17,8 @@ from joulefed.simulation.world.model import World
 
 ROUNDS_PER_DAY = 96
 BUDGET_TOLERANCE_J = 1e-6
+LOW_CHARGE = 0.2
+SERVICE_MESSAGE_COUNT = 2  # Per round, of a cell that only waits for the end of its service life.
 
 
 class Outcome(IntEnum):
@@ -37,7 +40,8 @@ JOB_DTYPE = np.dtype(
         ("reported_j", "<f8"),
         ("measured_s", "<f8"),  # When `reported_j` was measured.
         ("reported_s", "<f8"),  # When the sensor sent it.
-        ("ended_s", "<f8"),  # When the sensor's part of the job ended.
+        ("ended_s", "<f8"),  # When the sensor's part of the job ended; -inf if it never received the job.
+        ("charge", "<f8"),  # The true fraction of its capacity that the sensor held when it woke.
         ("budget_j", "<f8"),
         ("estimated_j", "<f8"),
         ("actual_j", "<f8"),
@@ -45,14 +49,23 @@ JOB_DTYPE = np.dtype(
 )
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True)
 class RoundResult:
     round_index: int
     quorum: int
     publish_delay_s: float | None  # None if the round was abandoned.
     round_delay_s: float | None
     message_energy_j: float  # Sensor energy that no job's `actual_j` includes: check-ins, polls, listening.
-    jobs: Records  # JOB_DTYPE, in order of assignment.
+    committed_jobs: Records  # JOB_DTYPE, in order of assignment. It includes those that no sensor received.
+    wake_count: int
+    sensor_message_count: int
+    backhaul_request_count: int
+    cell_energy_j: Floats  # What each of `World.cell_sensors` holds after the round.
+
+    @cached_property
+    def jobs(self) -> Records:
+        """The jobs that a sensor was told to run."""
+        return self.committed_jobs.compress(self.committed_jobs["ended_s"] > -np.inf)
 
 
 class RoundMeasures(msgspec.Struct, frozen=True):
@@ -93,6 +106,16 @@ class Measures(msgspec.Struct, frozen=True):
     capacity_violation_count: int
     max_gateway_job_count: int
     load_oscillation: float
+    sensor_messages_per_round: float | None
+    backhaul_requests_per_round: float | None
+    low_charge_energy_fraction: float | None
+    shortened_life_count: int
+
+
+def count_running_gateways(world: World, round_index: int) -> int:
+    """Return how many gateways have power at some time in the round's period."""
+    period_s = round_index * world.period_s, (round_index + 1) * world.period_s
+    return int(world.events.gateway_power.list_values(*period_s).any(axis=0).sum())
 
 
 def compute_round_delay(world: World, opened_s: float, published_s: float, held_s: Floats) -> float:
@@ -107,6 +130,20 @@ def compute_round_delay(world: World, opened_s: float, published_s: float, held_
     return min(float(time_s) - opened_s, world.period_s)
 
 
+@dataclass(slots=True)
+class _Totals:
+    wake_count: int = 0
+    sensor_message_count: int = 0
+    running_gateway_count: int = 0
+    backhaul_request_count: int = 0
+    job_j: float = 0.0
+    low_charge_job_j: float = 0.0
+
+
+def _compute_ratio(numerator: float, denominator: float) -> float | None:
+    return numerator / denominator if denominator else None
+
+
 class MeasureRecorder:
     """Accumulates the results of consecutive rounds of a `world` that has all of its sensors."""
 
@@ -119,9 +156,14 @@ class MeasureRecorder:
         self._job_counts: Indexes | None = None
         self._oscillations: list[float] = []
         self._observation_delays = ObservationDelays(world)
+        self._totals = _Totals()
+        self._has_run_job = np.zeros(len(world.all_sensors), dtype=np.bool_)
+        self._cell_energy_j = np.zeros(len(world.cell_sensors))
 
     def add_round(self, result: RoundResult) -> None:
-        jobs = result.jobs
+        jobs, committed = result.jobs, result.committed_jobs
+        committed_offloads = committed.compress(committed["mode"] == Mode.OFFLOAD)
+        earlier_counts = count_earlier_duplicates(committed_offloads["gateway"])
         applied = jobs.compress(jobs["outcome"] == Outcome.APPLIED)
         offloads = jobs.compress(jobs["mode"] == Mode.OFFLOAD)
         job_counts = np.bincount(offloads["gateway"], minlength=len(self._world.gateways.ids))
@@ -140,13 +182,14 @@ class MeasureRecorder:
                 offload_count=len(offloads),
                 applied_count=len(applied),
                 job_brownout_count=int(np.sum(jobs["outcome"] == Outcome.BROWNOUT)),
-                budget_violation_count=self._count_budget_violations(jobs),
-                capacity_violation_count=int(
-                    np.sum(count_earlier_duplicates(offloads["gateway"]) >= offloads["capacity"])
-                ),
-                max_gateway_job_count=int(job_counts.max()),
+                budget_violation_count=self._count_budget_violations(committed),
+                capacity_violation_count=int(np.sum(earlier_counts >= committed_offloads["capacity"])),
+                max_gateway_job_count=int(earlier_counts.max(initial=-1)) + 1,
             )
         )
+        self._add_totals(result)
+        self._has_run_job[jobs["sensor"]] |= jobs["actual_j"] > 0
+        self._cell_energy_j = result.cell_energy_j
         self._recent_jobs.append(jobs)
         self._has_applied[applied["sensor"]] = True
         self._observation_delays.record_updates(applied["sensor"], applied["reported_s"], result.round_index)
@@ -156,7 +199,7 @@ class MeasureRecorder:
 
     def compute_measures(self) -> Measures:
         """Return the measures so far. Coverage is over complete days, or over a run shorter than one."""
-        rounds = self.rounds
+        rounds, totals = self.rounds, self._totals
         round_delays_s = [entry.round_delay_s for entry in rounds]
         publish_delays_s = [entry.publish_delay_s for entry in rounds]
         applied_count = sum(entry.applied_count for entry in rounds)
@@ -171,9 +214,7 @@ class MeasureRecorder:
             round_delay_p99_s=compute_percentile(round_delays_s, 99),
             publish_delay_p50_s=compute_percentile(publish_delays_s, 50),
             publish_delay_p99_s=compute_percentile(publish_delays_s, 99),
-            energy_per_update_j=sum(entry.energy_j for entry in rounds) / applied_count
-            if applied_count
-            else None,
+            energy_per_update_j=_compute_ratio(sum(entry.energy_j for entry in rounds), applied_count),
             lowered_quorum_count=sum(entry.quorum < quorum for entry in rounds),
             assigned_count=sum(entry.assigned_count for entry in rounds),
             offload_count=sum(entry.offload_count for entry in rounds),
@@ -186,6 +227,30 @@ class MeasureRecorder:
             capacity_violation_count=sum(entry.capacity_violation_count for entry in rounds),
             max_gateway_job_count=max((entry.max_gateway_job_count for entry in rounds), default=0),
             load_oscillation=float(np.mean(self._oscillations or [0.0])),
+            sensor_messages_per_round=_compute_ratio(totals.sensor_message_count, totals.wake_count),
+            backhaul_requests_per_round=_compute_ratio(
+                totals.backhaul_request_count, totals.running_gateway_count
+            ),
+            low_charge_energy_fraction=_compute_ratio(totals.low_charge_job_j, totals.job_j),
+            shortened_life_count=self._count_shortened_lives(),
+        )
+
+    def _add_totals(self, result: RoundResult) -> None:
+        totals, jobs = self._totals, result.jobs
+        totals.wake_count += result.wake_count
+        totals.sensor_message_count += result.sensor_message_count
+        totals.running_gateway_count += count_running_gateways(self._world, result.round_index)
+        totals.backhaul_request_count += result.backhaul_request_count
+        totals.job_j += float(jobs["actual_j"].sum())
+        totals.low_charge_job_j += float(jobs["actual_j"].sum(where=jobs["charge"] < LOW_CHARGE))
+
+    def _count_shortened_lives(self) -> int:
+        world, columns, cells = self._world, self._world.sensors, self._world.cell_sensors
+        end_s = columns.installed_s[cells] + columns.service_life_s[cells]
+        remaining_round_counts = end_s / world.period_s - len(self.rounds)
+        round_j = columns.idle_j[cells] + SERVICE_MESSAGE_COUNT * columns.message_j[cells]
+        return int(
+            np.sum(self._has_run_job[cells] & (self._cell_energy_j < remaining_round_counts * round_j))
         )
 
     def _count_budget_violations(self, jobs: Records) -> int:

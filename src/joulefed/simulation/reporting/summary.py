@@ -24,6 +24,10 @@ MEASURE_FORMATS = {
     "capacity_violation_count": ("capacity violations", ","),
     "max_gateway_job_count": ("most jobs on one gateway", ","),
     "load_oscillation": ("load oscillation", ".3f"),
+    "sensor_messages_per_round": ("messages per sensor and round", ".2f"),
+    "backhaul_requests_per_round": ("requests per gateway and round", ".1f"),
+    "low_charge_energy_fraction": ("job energy from low batteries", ".1%"),
+    "shortened_life_count": ("cells with a shortened life", ","),
 }
 
 

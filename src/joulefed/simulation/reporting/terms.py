@@ -23,6 +23,8 @@ TERM_DEFINITIONS = {
         "Both should be 0."
     ),
     "load oscillation": "Mean change of a gateway's job count between rounds, relative to its capacity.",
+    "low battery": "One that holds less than a fifth of its capacity.",
+    "shortened life": "A primary cell ran a job, and now holds too little for the rest of its service life.",
     "held-out loss": "The model's error on examples that no sensor trains on. Lower is better.",
 }
 POLICY_DEFINITIONS = {

@@ -25,14 +25,20 @@ class VirtualBackhaul:
         self.acknowledgement_delay_s = scenario.coordinator.commit_s + self.latency_s
         self.decision_latency_s = np.full(gateway_count, INITIAL_LATENCY_S)  # Each gateway's own estimate.
         self.model_ready_s: Floats = np.zeros(gateway_count)  # When each holds the newest version.
+        self.request_count = 0  # In the current period.
         self._uplink_free_s = np.zeros(gateway_count)
         self._downlink_free_s = np.zeros(gateway_count)
         bits = scenario.round.precision_bits
         self._block_bytes = scenario.model.block_size * bits / 8 + BLOCK_SCALE_BYTES * (bits < 32)
 
     def send_requests(self, gateways: Indexes, byte_counts: Floats, now_s: float) -> Floats:
-        """Return when a request of each distinct gateway, sent at `now_s`, reaches the coordinator."""
-        return self._send_messages(self._uplink_free_s, gateways, byte_counts, now_s)
+        """Return when a request of each distinct gateway, sent at `now_s`, reaches the coordinator.
+
+        A request that an outage of the coordinator keeps from committing arrives again at the outage's end.
+        """
+        self.request_count += int(np.count_nonzero(np.bincount(gateways)))
+        arrival_s = self._send_messages(self._uplink_free_s, gateways, byte_counts, now_s)
+        return self._world.events.find_coordinator_time(arrival_s, self._world.scenario.coordinator.commit_s)
 
     def send_items(self, gateways: Indexes, item_bytes: int, now_s: float) -> Floats:
         """Return when items reach the coordinator if `gateways`, one per item, send them at `now_s`."""
@@ -51,7 +57,7 @@ class VirtualBackhaul:
 
     def discard_messages(self) -> None:
         """Drop the check-ins, decisions and batches of the last round that are still queued."""
-        self._uplink_free_s[:] = self._downlink_free_s[:] = 0
+        self._uplink_free_s[:] = self._downlink_free_s[:] = self.request_count = 0
 
     def fetch_version(self, published_s: float) -> None:
         """Set `model_ready_s` for a new version: a notification, a request, then the farm's blocks.
@@ -62,6 +68,8 @@ class VirtualBackhaul:
         block_counts = self.count_blocks(world.farms.sensor_count[world.gateways.farm])
         gateways = np.arange(len(block_counts))
         requested_s = np.maximum(published_s + 2 * self.latency_s, self._downlink_free_s)
+        requested_s = world.events.find_coordinator_time(requested_s)
+        self.request_count += int(world.events.gateway_power.get_values(gateways, published_s).sum())
         step_s = self._send_messages(
             self.model_ready_s - self.latency_s, gateways, self._block_bytes * block_counts, requested_s
         )

@@ -15,7 +15,7 @@ from joulefed.protocol.settings import RoundSettings
 from joulefed.simulation.virtual.due_queue import DueQueue
 from joulefed.simulation.virtual.registry import SensorRegistry
 from joulefed.simulation.virtual.report_forwarder import ReportBatch
-from joulefed.simulation.world.scenario import Scenario
+from joulefed.simulation.world.model import World
 from joulefed.storage.refs import BlobKind, BlobRef
 
 _NO_BLOB = BlobRef(0, BlobKind.MODEL, 0, "")
@@ -30,8 +30,10 @@ class VirtualRound:
         registry: SensorRegistry,
         index: int,
         settings: RoundSettings,
-        scenario: Scenario,
+        world: World,
     ) -> None:
+        scenario = world.scenario
+        self._events = world.events
         self._planner = planner
         self._registry = registry
         self._latencies = scenario.coordinator
@@ -61,13 +63,13 @@ class VirtualRound:
     def get_next_time(self) -> float:
         if self.closed_s == math.inf:
             return min(self._updates.next_due_s, self._losses.next_due_s, self._close_by_s)
-        return math.inf if self.has_ended else self.closed_s + self._latencies.publish_s
+        return math.inf if self.has_ended else self._find_end_time()
 
     def advance_time(self, now_s: float, is_period_over: bool) -> None:
         """Commit what has arrived by `now_s`, and close or end the round if that is due."""
         if self.closed_s == math.inf:
             self._commit_results(min(now_s, self._close_by_s))
-        ended_s = self.closed_s + self._latencies.publish_s
+        ended_s = self._find_end_time()
         if not self.has_ended and (ended_s <= now_s or is_period_over):
             self.has_ended = True
             if rounds.has_quorum(self._view):
@@ -87,6 +89,10 @@ class VirtualRound:
             check_plan(self._planner, reports, plan, now_s)
         self._planner.apply_plan(reports, plan, now_s)
         return plan, committed_s
+
+    def _find_end_time(self) -> float:
+        publish_s = self._latencies.publish_s
+        return float(self._events.find_coordinator_time(self.closed_s, publish_s)) + publish_s
 
     def _commit_results(self, now_s: float) -> None:
         if self._updates.next_due_s <= now_s:

@@ -25,6 +25,7 @@ class EnergyMeter:
         self._unsettled_j = np.zeros(len(world.all_sensors))  # Of check-ins and polls.
         self.spent_j = np.zeros(len(world.all_sensors))  # On jobs.
         self.message_energy_j = 0.0  # On check-ins and polls, with listening.
+        self.message_count = 0  # Of all requests that cost `message_j`.
 
     def charge_messages(self, sensors: Indexes, sent_s: Floats, energy_j: Floats) -> Indexes:
         """Charge check-ins or polls, and return the rows of the sensors that brown out."""

@@ -97,7 +97,8 @@ class JobRunner:
         gateways, is_local = self._gateways.job_gateways[sensors], self._is_local[sensors]
         farms = world.sensors.farm[sensors]
         self._next_transfer[sensors] = np.where(is_local, DOWNLOAD, UPLOAD)
-        goodput_bps = world.sensors.goodput_bps[sensors, world.gateways.slot[gateways]]
+        links = np.arange(len(sensors)), world.gateways.slot[gateways]
+        goodput_bps = world.draw_goodput(sensors, self._round_index)[links]
         missing_bytes = self._state.uploads.count_missing_bytes(sensors, gateways, self._round_index)
         durations_s = world.compute_phase_durations(sensors, is_local, goodput_bps, missing_bytes)
         durations_s, fractions = world.apply_job_noise(self._noise, sensors, durations_s, collected_s)
@@ -120,6 +121,7 @@ class JobRunner:
         is_off = world.events.gateway_power.get_values(gateways, request_s) == 0
         request_j = world.sensors.message_j[sensors] + is_off * world.unanswered_request_j[sensors]
         is_live = self._charge_activities(sensors, request_s, 0.0, 0.0, request_j)
+        self._meter.message_count += len(sensors)
         is_granted = is_live & is_reachable & (request_s < self._gateways.get_close_times(gateways))
         lacks_model = (
             is_granted & self._is_local[sensors] & (request_s < self._gateways.model_ready_s[gateways])

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from joulefed.planner.types import REPORT_DTYPE, Floats, Indexes, Reports
+from joulefed.protocol.sensor_energy import DAY_S
 from joulefed.simulation.virtual.backhaul import CHECK_IN_BYTES, VirtualBackhaul
 from joulefed.simulation.virtual.batch_queue import BatchIntervals, BatchQueue
 from joulefed.simulation.virtual.due_queue import DueQueue
@@ -48,6 +49,12 @@ class ReportForwarder:
         self._rows = rows = np.zeros(len(sensors), dtype=REPORT_DTYPE)
         self.reported_j, rows["last_job_round_id"] = ledger.get_report(sensors, round_index)
         rows["energy_j"] = self.reported_j
+        # As `EnergyStorage` does, withhold a cell's share for its service life after the next day.
+        cells, columns = world.cell_sensors, world.sensors
+        age_s = np.maximum(self.times.measured_s[cells] - columns.installed_s[cells], 0)
+        withheld_fraction = np.maximum(1 - (age_s + DAY_S) / columns.service_life_s[cells], 0)
+        withheld_j = columns.storage_j[cells] * withheld_fraction
+        rows["energy_j"][cells] = np.maximum(self.reported_j[cells] - withheld_j, 0)
         rows["boot_count"] = ledger.boot_count
         rows["sequence"] = round_index + 1
         rows["has_labels"] = 1
@@ -97,6 +104,5 @@ class ReportForwarder:
             arrival_s = arrival_s[first_rows]
         rows, sent_s = self._rows.take(sensors), self._sent_s[sensors]
         rows["age_s"] = sent_s - self.times.measured_s[sensors]
-        return ReportBatch(
-            sensors, Reports(rows, self._world.get_goodput(sensors, sent_s)), sent_s, arrival_s
-        )
+        goodput_bps = self._world.get_goodput(sensors, self._round_index, sent_s)
+        return ReportBatch(sensors, Reports(rows, goodput_bps), sent_s, arrival_s)

@@ -5,8 +5,15 @@ import numpy as np
 from joulefed.planner.decisions import concatenate_decisions
 from joulefed.planner.planner import Planner
 from joulefed.planner.types import Indexes, Records
+from joulefed.protocol.messages import WatchRound
 from joulefed.protocol.outcomes import Mode, PolicyName
-from joulefed.simulation.reporting.measures import JOB_DTYPE, Outcome, RoundResult, compute_round_delay
+from joulefed.simulation.reporting.measures import (
+    JOB_DTYPE,
+    Outcome,
+    RoundResult,
+    compute_round_delay,
+    count_running_gateways,
+)
 from joulefed.simulation.virtual.backhaul import VirtualBackhaul
 from joulefed.simulation.virtual.batch_queue import BatchIntervals
 from joulefed.simulation.virtual.check_ins import CheckInRelay, DecisionBatch
@@ -62,6 +69,7 @@ class Simulation:
         if len(changed := profiles[is_up & ((profiles != self.gateway_profiles) | ~self._is_declared)]):
             self.gateway_profiles[changed["gateway"]] = changed
             self.planner.declare_gateways(changed)
+            self.backhaul.request_count += len(changed)
         self._is_declared = is_up
 
 
@@ -79,7 +87,7 @@ class RoundRunner:
         backhaul.discard_messages()
         simulation.declare_gateways(opened_s)
         self._round = VirtualRound(
-            simulation.planner, simulation.registry, round_index, simulation.settings, world.scenario
+            simulation.planner, simulation.registry, round_index, simulation.settings, world
         )
         self._gateways = VirtualGateways(world, backhaul, self._round, intervals)
         self._meter = EnergyMeter(world, ledger, round_index)
@@ -98,7 +106,10 @@ class RoundRunner:
 
     def run_to_end(self) -> RoundResult:
         now_s, end_s = self._intervals.opened_s, self._intervals.end_s
-        self._check_ins.answer_check_ins(np.flatnonzero(self._simulation.ledger.is_live))
+        ledger, round_index = self._simulation.ledger, self._simulation.round_index
+        charges = ledger.energy_j / self._world.sensors.storage_j
+        awake = np.flatnonzero(ledger.is_live & self._world.draw_attendance(round_index))
+        self._check_ins.answer_check_ins(awake)
         round_delay_s = None
         while now_s < end_s:
             sensors_due_s = min(self._check_ins.get_next_time(), self._job_runner.get_next_time(), end_s)
@@ -120,14 +131,31 @@ class RoundRunner:
                 self._decide_check_ins(batch, now_s)
         self._meter.settle_activities()
         published_s = self._round.published_s
+        jobs = self._finish_jobs()
+        jobs["charge"] = charges[jobs["sensor"]]
+        ledger.advance_time(self._world.cell_sensors, end_s)
         return RoundResult(
-            round_index=self._simulation.round_index,
+            round_index=round_index,
             quorum=self._round.entry.quorum,
             publish_delay_s=None if published_s is None else published_s - self._round.opened_s,
             round_delay_s=round_delay_s,
             message_energy_j=self._meter.message_energy_j,
-            jobs=self._finish_jobs(),
+            committed_jobs=jobs,
+            wake_count=len(awake),
+            sensor_message_count=self._meter.message_count,
+            backhaul_request_count=self._simulation.backhaul.request_count + self._count_long_polls(),
+            cell_energy_j=ledger.energy_j[self._world.cell_sensors],
         )
+
+    def _count_long_polls(self) -> int:
+        """Return the period's `WatchRound` requests. Each ends at a timeout, or when the phase changes."""
+        times_s = [
+            self._round.opened_s,
+            min(self._round.closed_s, self._intervals.end_s),
+            self._intervals.end_s,
+        ]
+        poll_count = 1 + int(np.ceil(np.diff(times_s) / WatchRound(0).timeout_s).sum())
+        return poll_count * count_running_gateways(self._world, self._simulation.round_index)
 
     def _find_next_batch_time(self, now_s: float, sensors_due_s: float) -> float:
         """Return the end of the next batching interval in which anything happens."""

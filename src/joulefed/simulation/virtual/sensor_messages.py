@@ -31,15 +31,17 @@ class CheckInSender:
     ) -> tuple[Indexes, Indexes, Floats]:
         """Send one request of each of `sensors`. Return the sensor, gateway and time of each answered one."""
         state = self._state
-        message_j = self._world.sensors.message_j[sensors]
-        is_answered, energy_j = np.ones(len(sensors), dtype=np.bool_), message_j
+        is_answered, message_counts = np.ones(len(sensors), dtype=np.bool_), np.ones_like(sensors)
+        listening_j: Floats | float = 0.0
         if self.has_failures:
-            is_answered, energy_j = self._try_gateways(sensors, sent_s)
+            is_answered, message_counts, listening_j = self._try_gateways(sensors, sent_s)
         if may_rekey:
             boot_counts = self._meter.ledger.boot_count[sensors]
             rows = (is_answered & (boot_counts != state.keyed_boot_counts[sensors])).nonzero()[0]
             state.keyed_boot_counts[sensors[rows]] = boot_counts[rows]
-            energy_j[rows] += message_j[rows]
+            message_counts[rows] += 1
+        self._meter.message_count += int(message_counts.sum())
+        energy_j = self._world.sensors.message_j[sensors] * message_counts + listening_j
         if len(rows := self._meter.charge_messages(sensors, sent_s, energy_j)):
             self.has_browned_out[sensors[rows]] = True
             is_answered[rows] = False
@@ -49,10 +51,13 @@ class CheckInSender:
             sensors, sent_s = sensors[is_answered], sent_s[is_answered]
         return sensors, state.relay_gateways[sensors], sent_s
 
-    def _try_gateways(self, sensors: Indexes, sent_s: Floats) -> tuple[Mask, Floats]:
-        """Make one attempt as `Sensor._check_in` does. Return who succeeds, and joules."""
+    def _try_gateways(self, sensors: Indexes, sent_s: Floats) -> tuple[Mask, Indexes, Floats]:
+        """Make one attempt as `Sensor._check_in` does.
+
+        Return who succeeds, each sensor's message count, and the joules of its listening.
+        """
         world, state, relays = self._world, self._state, self._state.relay_gateways
-        goodput_bps = world.sensors.goodput_bps[sensors]
+        goodput_bps = world.draw_goodput(sensors, self._round_index)
         goodput_bps[np.arange(len(sensors)), world.gateways.slot[relays[sensors]]] += goodput_bps.max(axis=1)
         slot_count = goodput_bps.shape[1]
         ranks = (state.retry_ranks[sensors, None] + np.arange(slot_count)) % slot_count
@@ -77,7 +82,7 @@ class CheckInSender:
         silent_counts = (is_tried & is_silent).sum(axis=1)
         self._set_retry_delays(sensors, is_answered, silent_counts > 0)
         listening_j = world.unanswered_request_j[sensors] * silent_counts
-        return is_answered, world.sensors.message_j[sensors] * is_tried.sum(axis=1) + listening_j
+        return is_answered, is_tried.sum(axis=1), listening_j
 
     def _set_retry_delays(self, sensors: Indexes, is_answered: Mask, has_listened: Mask) -> None:
         state = self._state

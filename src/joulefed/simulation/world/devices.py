@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from joulefed.planner.types import Floats, Indexes
+from joulefed.protocol.sensor_energy import DAY_S
 from joulefed.simulation.world.sampling import Sampler
 from joulefed.simulation.world.scenario import LinkTable, Scenario
 
@@ -22,6 +23,7 @@ SENSOR_KEYS = (
     "gauge_bias_j",
     "cost_scale",
     "observation_interval_s",
+    "gauge_noise_j",
 )
 
 
@@ -61,6 +63,10 @@ class Sensors:
     tx_power_w: Floats
     rx_power_w: Floats
     gauge_bias_j: Floats
+    gauge_noise_j: Floats
+    gauge_step_j: Floats  # 0 for a gauge that does not round.
+    service_life_s: Floats  # 0 unless the sensor has a primary cell.
+    installed_s: Floats  # Start of the service life, from the opening of round 0.
     cost_scale: Floats
     observation_interval_s: Floats
     raw_bytes: Indexes
@@ -134,7 +140,7 @@ def draw_sensors(
         distance_m = radius_m * np.abs(position - gateway_position[farms])
         goodput_bps[:, slot] = compute_goodput(scenario.link, distance_m) * (slot < slot_counts)
     reading_bytes = scenario.sensor.reading_bytes
-    return Sensors(
+    sensors = Sensors(
         ids=ids,
         fleet_index=fleet_indexes,
         farm=farms,
@@ -146,8 +152,24 @@ def draw_sensors(
         goodput_bps=goodput_bps,
         tx_power_w=np.full(len(farms), float(scenario.link.tx_power_w)),
         rx_power_w=np.full(len(farms), float(scenario.link.rx_power_w)),
+        gauge_step_j=np.zeros(len(farms)),
+        service_life_s=np.zeros(len(farms)),
+        installed_s=np.zeros(len(farms)),
         **{key: sampler.draw_range(key, getattr(scenario.sensor, key)) for key in SENSOR_KEYS},
     )
+    _install_cells(scenario, sensors, sampler.select_rows("cell", scenario.sensor.cell_fraction))
+    return sensors
+
+
+def _install_cells(scenario: Scenario, sensors: Sensors, rows: Indexes) -> None:
+    """Replace the energy storage, harvest and gauge in `rows` of `sensors` with those of a primary cell."""
+    table, sampler = scenario.sensor, Sampler(scenario.seed, sensors.fleet_index[rows])
+    sensors.storage_j[rows] = sampler.draw_range("cell_capacity_j", table.cell_capacity_j)
+    sensors.initial_charge[rows] = sampler.draw_range("cell_charge", table.cell_charge)
+    sensors.service_life_s[rows] = DAY_S * sampler.draw_range("cell_service_days", table.cell_service_days)
+    sensors.installed_s[rows] = -DAY_S * sampler.draw_range("cell_age_days", table.cell_age_days)
+    sensors.gauge_step_j[rows] = table.cell_gauge_step * sensors.storage_j[rows]
+    sensors.harvest_j[rows] = sensors.gauge_bias_j[rows] = sensors.gauge_noise_j[rows] = 0
 
 
 def compute_goodput(link: LinkTable, distance_m: Floats) -> Floats:

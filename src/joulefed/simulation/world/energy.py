@@ -73,7 +73,7 @@ class EnergyLedger:
     def get_report(self, sensors: Indexes, round_index: int) -> tuple[Floats, Indexes]:
         """Return the gauge reading and `last_job_round_id` of sensors that have reached their wake time."""
         row = round_index % len(self._measured_j)
-        reported_j = np.maximum(self._measured_j[row, sensors] + self._world.sensors.gauge_bias_j[sensors], 0)
+        reported_j = self._world.read_gauges(sensors, self._measured_j[row, sensors], round_index)
         return reported_j, self._measured_job_round_id[row, sensors].astype(np.int64)
 
     def advance_time(self, sensors: Indexes, until_s: Floats | float, load_w: Floats | float = 0.0) -> Floats:

@@ -4,10 +4,12 @@ import math
 from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from typing import cast
 
 import numpy as np
 
 from joulefed.planner.types import Floats, Indexes, Mask
+from joulefed.protocol.sensor_timing import SecondsT
 from joulefed.simulation.world.devices import Gateways
 from joulefed.simulation.world.sampling import Sampler
 from joulefed.simulation.world.scenario import EventKind, Scenario
@@ -123,14 +125,25 @@ class EventSchedule:
             select_events(EventKind.DROPOUT), farm_count, scenario.sensor.dropout_probability
         )
         self.capacity_override = StepFunction(select_events(EventKind.GATEWAY_CAPACITY), farm_count, -1)
+        self.coordinator_outages_s = sorted(
+            (event.start_s, event.end_s) for event in select_events(EventKind.COORDINATOR_OUTAGE)
+        )
+
+    def find_coordinator_time(self, ready_s: SecondsT, duration_s: float = 0.0) -> SecondsT:
+        """Return the first time from `ready_s` on at which the coordinator stays up for `duration_s`."""
+        for start_s, end_s in self.coordinator_outages_s:
+            is_interrupted = (start_s <= ready_s + duration_s) & (ready_s < end_s)
+            ready_s = cast(SecondsT, np.where(is_interrupted, end_s, ready_s)[()])
+        return ready_s
 
 
 def _schedule_event(scenario: Scenario, index: int, farm_count: int) -> ScheduledEvent:
     event = scenario.event[index]
     order = np.argsort(Sampler(scenario.seed, np.arange(farm_count)).draw_uniform(f"event/{index}"))
     is_affected = np.zeros(farm_count, dtype=np.bool_)
+    fraction = 1.0 if event.farm_fraction is None else event.farm_fraction
     # Rounding first keeps 0.07 * 100, which is 7.000000000000001, at 7 farms.
-    is_affected[order[: math.ceil(round(event.farm_fraction * farm_count, 9))]] = True
+    is_affected[order[: math.ceil(round(fraction * farm_count, 9))]] = True
     start_s = event.start_round * scenario.round.period_s + event.offset_s
     end_s = start_s + (event.duration_s or math.inf)
     return ScheduledEvent(event.kind, event.value or 0.0, start_s, end_s, is_affected, event.gateway_index)

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from joulefed.planner.types import GATEWAY_DTYPE, SENSOR_DTYPE, Floats, Indexes, Mask, Records
+from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM
 from joulefed.simulation.weather import load_weather
 from joulefed.simulation.world.devices import Devices, draw_devices
 from joulefed.simulation.world.events import EventSchedule
@@ -52,6 +53,7 @@ class World:
         self.events = EventSchedule(scenario, len(self.farms.ids), self.gateways)
         self.period_s = scenario.round.period_s
         self.all_sensors: Indexes = np.arange(len(self.sensors.ids))
+        self.cell_sensors: Indexes = np.flatnonzero(self.sensors.service_life_s)  # With a primary cell.
         self.train_s: Floats = self.sensors.train_j / self.sensors.train_power_w
         self.idle_power_w: Floats = self.sensors.idle_j / self.period_s
         # A report is measured in its own round's period or an earlier one: this many are possible.
@@ -59,7 +61,33 @@ class World:
         self._sampler = Sampler(scenario.seed, self.sensors.fleet_index)
 
     def draw_wake_offsets(self, round_index: int) -> Floats:
-        return self._sampler.draw_range(f"wake/{round_index}", (0, self.scenario.fleet.wake_window_s))
+        table = self.scenario.fleet
+        return table.wake_window_s * self._sampler.draw_uniform(f"wake/{round_index}") ** table.wake_exponent
+
+    def draw_attendance(self, round_index: int) -> Mask:
+        """Return whether each sensor wakes for the round, provided that it has power."""
+        return self._sampler.draw_uniform(f"absence/{round_index}") >= self.scenario.fleet.absence_probability
+
+    def read_gauges(self, sensors: Indexes, stored_j: Floats, round_index: int) -> Floats:
+        """Return what the gauges of `sensors`, which hold `stored_j`, read for the round's report."""
+        columns = self.sensors
+        reading_j = stored_j + columns.gauge_bias_j[sensors]
+        if self.scenario.sensor.gauge_noise_j:
+            sampler = Sampler(self.scenario.seed, columns.fleet_index[sensors])
+            reading_j += columns.gauge_noise_j[sensors] * sampler.draw_normal(f"gauge/{round_index}", 1.0)
+        if len(rows := columns.gauge_step_j[sensors].nonzero()[0]):
+            step_j, storage_j = columns.gauge_step_j[sensors[rows]], columns.storage_j[sensors[rows]]
+            reading_j[rows] = np.minimum(np.rint(reading_j[rows] / step_j) * step_j, storage_j)
+        return np.maximum(reading_j, 0)
+
+    def draw_goodput(self, sensors: Indexes, round_index: int) -> Floats:
+        """Return the round's goodput (n, slot_count) of `sensors`, with fading and before events."""
+        goodput_bps = self.sensors.goodput_bps.take(sensors, axis=0)
+        if sigma := self.scenario.link.fading_sigma:
+            first_links = self.sensors.fleet_index[sensors, None] * MAX_GATEWAYS_PER_FARM
+            sampler = Sampler(self.scenario.seed, first_links + np.arange(goodput_bps.shape[1]))
+            goodput_bps *= sampler.draw_log_normal(f"fading/{round_index}", sigma)
+        return goodput_bps
 
     def draw_report_times(self, round_index: int) -> ReportTimes:
         """Return when each sensor checks in for a round, and when it measured the energy that it reports."""
@@ -103,9 +131,9 @@ class World:
         blocks[:, 1:] = 1 + np.sort((distinct + rotation) % max(pool_size, 1))
         return blocks
 
-    def get_goodput(self, sensors: Indexes, times_s: Floats | float) -> Floats:
+    def get_goodput(self, sensors: Indexes, round_index: int, times_s: Floats | float) -> Floats:
         """Return the goodput (n, slot_count) of `sensors` to each gateway of their farm, net of retries."""
-        goodput_bps = self.sensors.goodput_bps.take(sensors, axis=0)
+        goodput_bps = self.draw_goodput(sensors, round_index)
         if self.events.link_scale.change_times_s:
             goodput_bps *= self.events.link_scale.get_values(self.sensors.farm[sensors], times_s)[:, None]
         return goodput_bps

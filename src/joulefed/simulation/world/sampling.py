@@ -47,8 +47,12 @@ class Sampler:
         low, high = get_bounds(value)
         return int(low) + ((high - low + 1) * self.draw_uniform(stream)).astype(np.int64)
 
-    def draw_log_normal(self, stream: str, sigma: float) -> Floats:
-        """Return log-normal values with median 1, by the Box-Muller transform."""
+    def draw_normal(self, stream: str, sigma: float) -> Floats:
+        """Return normal values with mean 0, by the Box-Muller transform."""
         radius = np.sqrt(-2 * np.log1p(-self.draw_uniform(f"{stream}/radius")))
-        values: Floats = np.exp(sigma * radius * np.cos(2 * np.pi * self.draw_uniform(f"{stream}/angle")))
+        values: Floats = sigma * radius * np.cos(2 * np.pi * self.draw_uniform(f"{stream}/angle"))
         return values
+
+    def draw_log_normal(self, stream: str, sigma: float) -> Floats:
+        """Return log-normal values with median 1."""
+        return np.exp(self.draw_normal(stream, sigma))

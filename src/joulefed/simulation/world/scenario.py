@@ -63,6 +63,8 @@ class FleetTable(RangeTable, frozen=True):
     farm_radius_m: NonNegativeRange = 400.0
     gateways_per_farm: Annotated[int, Meta(ge=1, le=MAX_GATEWAYS_PER_FARM)] = 1
     wake_window_s: NonNegative = 30.0
+    wake_exponent: Annotated[float, Meta(gt=0, le=100)] = 1.0
+    absence_probability: Probability = 0.0
 
 
 class GatewayTable(RangeTable, frozen=True):
@@ -87,6 +89,7 @@ class SensorTable(RangeTable, frozen=True):
     cost_scale: PositiveRange = 1.0
     report_age_s: NonNegativeRange = (0.0, 900.0)
     gauge_bias_j: Signed | Pair[Signed] = (-0.3, 0.3)
+    gauge_noise_j: NonNegative = 0.0
     drain_probability: Probability = 0.0
     drain_j: NonNegativeRange = (1.0, 6.0)
     dropout_probability: Probability = 0.1
@@ -94,6 +97,12 @@ class SensorTable(RangeTable, frozen=True):
     reading_bytes: Count | Pair[Count] | None = None  # Default: `raw_bytes`.
     observation_interval_s: Interval | Pair[Interval] = 86400.0
     slice_bytes: PositiveCount = 4096
+    cell_fraction: Probability = 0.0
+    cell_capacity_j: PositiveRange = 30_000.0
+    cell_service_days: PositiveRange = 1825.0
+    cell_age_days: NonNegativeRange = 0.0
+    cell_charge: Probability | Pair[Probability] = 1.0
+    cell_gauge_step: Probability = 0.01
 
 
 class LinkTable(Settings, frozen=True):
@@ -103,6 +112,7 @@ class LinkTable(Settings, frozen=True):
     tx_power_w: NonNegative = 0.66
     rx_power_w: NonNegative = 0.115
     loss_probability: Annotated[float, Meta(ge=0, lt=1)] = 0.01
+    fading_sigma: Annotated[float, Meta(ge=0, le=3)] = 0.0
 
     def __post_init__(self) -> None:
         _check_at_most("link.min_bps", self.min_bps, "link.max_bps", self.max_bps)
@@ -123,6 +133,7 @@ class EventKind(StrEnum):
     DROPOUT = "dropout"
     GATEWAY_CAPACITY = "gateway_capacity"
     GATEWAY_OUTAGE = "gateway_outage"
+    COORDINATOR_OUTAGE = "coordinator_outage"
 
 
 class Event(Settings, frozen=True):
@@ -131,7 +142,7 @@ class Event(Settings, frozen=True):
     start_round: Count = 0
     offset_s: NonNegative = 0.0
     duration_s: Positive | None = None  # Default: until the end of the run.
-    farm_fraction: Probability = 1.0
+    farm_fraction: Probability | None = None  # Default: every farm.
     gateway_index: Count | None = None  # Default: every gateway of an affected farm.
 
     def __post_init__(self) -> None:
@@ -139,10 +150,13 @@ class Event(Settings, frozen=True):
             raise ValueError(f"an event of kind '{self.kind}' takes no gateway_index")
         if self.kind is EventKind.DRAIN and self.duration_s is not None:
             raise ValueError(f"an event of kind '{self.kind}' takes no duration_s")
+        if self.kind is EventKind.COORDINATOR_OUTAGE and self.farm_fraction is not None:
+            raise ValueError(f"an event of kind '{self.kind}' takes no farm_fraction")
+        is_outage = self.kind in (EventKind.GATEWAY_OUTAGE, EventKind.COORDINATOR_OUTAGE)
         if self.value is None:
-            if self.kind is not EventKind.GATEWAY_OUTAGE:
+            if not is_outage:
                 raise ValueError(f"an event of kind '{self.kind}' requires a value")
-        elif self.kind is EventKind.GATEWAY_OUTAGE:
+        elif is_outage:
             raise ValueError(f"an event of kind '{self.kind}' takes no value")
         elif self.kind is EventKind.DROPOUT and self.value > 1:
             raise ValueError(f"value={self.value:g} of a '{self.kind}' event is not a probability")
