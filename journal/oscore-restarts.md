@@ -28,6 +28,27 @@ A gateway holds HKDF(sensor secret, gateway name, key generation). The name alon
 which the sensors know, and a new key. The generation travels as an unauthenticated hint, and a sensor stores it only after a
 response verifies under it. Storing it earlier would let one forged hint lock the sensor out.
 
+## A restart under libcoap
+
+Our libcoap tests started a new client for each request, so no session ever outlived a gateway. With `coap-client -G 3` and a restart
+between the requests, 4.3.4 and 4.3.5 hang. The source shows why. `coap_oscore_decrypt_pdu` reads a response's 'kid context' only while
+`b_2_step` is not `NONE`, so it tries the challenge with the old keys. On that failure `coap_dispatch` drops the request without
+decrementing `con_active`, and every later confirmable request waits behind it.
+
+| option | result |
+| --- | --- |
+| an unprotected 4.01 (not built) | the session would keep its old context for ever |
+| only a rule for firmware | sensors in the field are never visited |
+| derive the old keys from the request's ID Context, and ask for an Echo (B.1.2) | libcoap resends by itself: one extra exchange, as for B.2 |
+
+**Chosen: Echo, for a bare ID Context only.** The reference sensors wrap theirs, and take a protected 4.01 as a final error.
+The challenge needs a sequence number of the gateway's own under an old key, and a stored one is what an old disk repeats. So it is 39
+random bits, and a start draws at most three per sensor: otherwise replays could draw the 2^20 that make a collision likely. A context that
+lives through 100 restarts collides with a probability below 10^-7, and then only between two challenges. All other responses use the
+nonce of a request that is newer than the echoed one. Two copies of one gateway that run at once could both resume a context, and would
+then share nonces if one request reached both; B.2 alone excluded that. After the three challenges B.2 follows, so firmware that sends a bare
+context and lacks Echo recovers too, and libcoap firmware still needs the rule in the protocol page.
+
 ## What went wrong
 
 - We assumed that the 'kid context' is always wrapped in a CBOR byte string. libcoap 4.3.5 wraps it only during the negotiation, so

@@ -3,6 +3,7 @@
 import shutil
 import sqlite3
 from contextlib import closing
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -10,8 +11,6 @@ from msgspec.structs import replace
 
 from joulefed.client.gateway import RequestRejectedError
 from joulefed.errors import InputError, JoulefedError
-from joulefed.gateway.backhaul import delivery
-from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.model_cache import load_cached_model
 from joulefed.gateway.store.outbox import Outbox, OutboxChanges, SealRequest, StoredUpdate
 from joulefed.learning.aggregation import Update
@@ -141,22 +140,38 @@ async def test_damaged_outbox_sends_nothing_wrong_and_the_gateway_goes_on(farm, 
     assert all(np.frombuffer(batch.sums, "<f4").all() for batch in farm.coordinator.accepted_batches)
 
 
-async def test_batch_is_not_sent_until_the_disk_has_stored_it(farm, monkeypatch):
-    attempts = []
+@pytest.mark.parametrize(
+    ("fault", "repair"),
+    [("max_page_count = 1", "max_page_count = 100000"), ("query_only = ON", "query_only = OFF")],
+    ids=["full", "read_only"],
+)
+async def test_updates_are_delivered_while_the_disk_cannot_be_written(farm, monkeypatch, fault, repair):
+    connections, connect = {}, sqlite3.connect
 
-    def fail_commit(*arguments):
-        attempts.append(arguments)
-        raise StorageError("database or disk is full")
+    def record_connection(path, **options):
+        connection = connect(path, **options)
+        connections.setdefault(Path(path).name, connection)
+        return connection
 
-    monkeypatch.setattr(delivery, "DISK_RETRY_INTERVAL_S", 0.001)
-    farm.coordinator.assign_job("a", Mode.LOCAL)
-    await farm.start_gateway()
-    with monkeypatch.context() as patch:
-        patch.setattr(Outbox, "commit_changes", fail_commit)
-        await send_request(channel := farm.open_channel("a"), create_update(), JobStatus)
-        await wait_until(lambda: len(attempts) >= 3)
-        assert farm.coordinator.list_requests(Batch) == []
-    assert await wait_for_final_state(channel) is JobState.SAVED
+    for sensor_id in "abc":
+        farm.coordinator.assign_job(sensor_id, Mode.LOCAL)
+    store_batch(farm, {"a": 0.125, "unassigned": 0.25})  # Sealing "a" again needs its stored update.
+    monkeypatch.setattr(sqlite3, "connect", record_connection)
+    monkeypatch.setattr("joulefed.gateway.store.outbox.DISK_RETRY_INTERVAL_S", 0.0, raising=False)
+    farm.coordinator.set_outage(Batch)
+    await (await farm.start_gateway()).is_declared.wait()
+    connections["outbox.sqlite"].execute(f"PRAGMA {fault}").fetchall()
+    await send_request(farm.open_channel("b"), create_update(), JobStatus)
+    farm.coordinator.set_outage()
+    await wait_until(lambda: farm.coordinator.list_saved_sensors() == ["a", "b"])
+
+    connections["outbox.sqlite"].execute(f"PRAGMA {repair}").fetchall()
+    farm.coordinator.set_outage(Batch)
+    await send_request(farm.open_channel("c"), create_update(), JobStatus)
+    await wait_until(lambda: farm.coordinator.list_requests(Batch)[-1].members[0].sensor_id == "c")
+    await farm.stop_device()
+    await restart_gateway(farm)
+    assert [await wait_for_final_state(farm.open_channel(name)) for name in "abc"] == [JobState.SAVED] * 3
 
 
 async def test_model_survives_a_restart_during_an_outage_and_never_goes_backward(farm):

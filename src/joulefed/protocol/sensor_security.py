@@ -4,6 +4,7 @@ Each side contributes a random nonce to the ID Context, so the keys differ after
 sequence number is stored, and an old or empty disk cannot cause nonce reuse (journal/oscore-restarts.md).
 """
 
+import secrets
 from typing import NamedTuple
 
 import cbor2
@@ -23,7 +24,7 @@ STREAM_BLOCK_BYTES = {Algorithm.CCM: 60 * 1024, Algorithm.GCM: 512 * 1024}
 class SecurityContext(oscore.CanProtect, oscore.CanUnprotect, oscore.SecurityContextUtils):  # type: ignore[misc]
     """The keys for the ID Context `nonces + implicit_suffix`, of which messages carry only `nonces`."""
 
-    echo_recovery = None
+    echo_recovery: bytes | None = None
 
     def __init__(
         self,
@@ -49,8 +50,14 @@ class SecurityContext(oscore.CanProtect, oscore.CanUnprotect, oscore.SecurityCon
         self.recipient_replay_window = oscore.ReplayWindow(REPLAY_WINDOW_SIZE, lambda: None)
         self.recipient_replay_window.initialize_empty()
 
+    def require_echo(self, echo: bytes) -> None:
+        """Resume keys that an earlier start has used: accept no request until one repeats `echo`."""
+        self.echo_recovery = echo
+        self.recipient_replay_window = oscore.ReplayWindow(REPLAY_WINDOW_SIZE, lambda: None)
+        self.sender_sequence_number = secrets.randbelow(oscore.MAX_SEQNO // 2)
+
     def post_seqnoincrease(self) -> None:
-        """Store nothing: these keys are never used again after a restart."""
+        """Store nothing: an old disk would repeat a stored sequence number."""
 
 
 def parse_nonces(kid_context: bytes) -> bytes:

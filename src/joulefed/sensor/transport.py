@@ -1,19 +1,59 @@
-"""The CoAP client sockets of a process."""
+"""The CoAP client sockets of a process.
+
+A TCP connection can be half-open without any error: a NAT has dropped its mapping, or the gateway has lost
+power. So a connection is replaced when a request on it goes unanswered, and also after a sleep, which saves
+the sensor from listening until the timeout. The old one closes when its last request has ended.
+"""
 
 import asyncio
+import time
 from collections import defaultdict
+from collections.abc import Awaitable
+from dataclasses import dataclass
 from typing import Self
 
 from aiocoap import Context, Message, TransportTuning, error
 from aiocoap.message import UndecidedRemote
+from aiocoap.transports.tcp import TcpConnection
 
 from joulefed.errors import UnavailableError
 
 EXCHANGE_TIMEOUT_S = TransportTuning().MAX_TRANSMIT_WAIT  # 93 real seconds (RFC 7252, section 4.8.2).
+MAX_IDLE_S = 60.0  # Real seconds. Mobile NATs drop idle TCP mappings after a few minutes.
 
 
 class UnansweredError(UnavailableError):
     """No reply arrived, so the sensor listened until a timeout."""
+
+
+@dataclass
+class _Stream:
+    """A TCP connection, with the requests that it carries."""
+
+    connection: TcpConnection
+    used_at_s: float
+    request_count: int = 0
+    is_retired: bool = False
+
+    async def wait_for_response(self, response: Awaitable[Message]) -> Message:
+        self.request_count += 1
+        try:
+            return await response
+        except asyncio.CancelledError:  # A timeout, here or in a caller.
+            self.is_retired = True
+            raise
+        finally:
+            self.request_count -= 1
+            self.used_at_s = time.monotonic()
+            if self.is_retired:
+                self.retire_connection()
+
+    def retire_connection(self) -> None:
+        """Make aiocoap open another connection for later requests."""
+        self.is_retired = True
+        self.connection._ctx._evict_from_pool(self.connection)
+        if not self.request_count:
+            self.connection._transport.abort()
 
 
 class SensorTransport:
@@ -22,6 +62,7 @@ class SensorTransport:
     async def __aenter__(self) -> Self:
         self._context = await Context.create_client_context(transports=["simple6", "tcpclient"])
         self._connect_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._streams: dict[str, _Stream] = {}  # The newest, by URI.
         return self
 
     async def __aexit__(self, *_: object) -> None:
@@ -32,11 +73,24 @@ class SensorTransport:
         request.remote = UndecidedRemote(*uri.split("://"))
         try:
             async with asyncio.timeout(EXCHANGE_TIMEOUT_S):
-                # Without the lock, aiocoap opens and leaks one connection per concurrent first request.
-                async with self._connect_locks[uri]:
-                    await self._context.find_remote_and_interface(request)
-                return await self._context.request(request, handle_blockwise=False).response
+                stream = await self._connect_request(uri, request)
+                response = self._context.request(request, handle_blockwise=False).response
+                return await (stream.wait_for_response(response) if stream else response)
         except TimeoutError:
             raise UnansweredError(f"{uri} did not answer in {EXCHANGE_TIMEOUT_S:g} s") from None
         except (error.Error, OSError, RuntimeError) as failure:  # uvloop: RuntimeError on a closed socket.
             raise UnansweredError(f"{uri} is unreachable: {failure.__cause__ or failure!r}") from failure
+
+    async def _connect_request(self, uri: str, request: Message) -> _Stream | None:
+        """Set `request.remote`, and return its stream if it is a TCP connection."""
+        # Without the lock, aiocoap opens and leaks one connection per concurrent first request.
+        async with self._connect_locks[uri]:
+            stream, now_s = self._streams.get(uri), time.monotonic()
+            if stream and not stream.request_count and now_s > stream.used_at_s + MAX_IDLE_S:
+                self._streams.pop(uri).retire_connection()
+            await self._context.find_remote_and_interface(request)
+            if not isinstance(request.remote, TcpConnection):
+                return None
+            if stream is None or stream.connection is not request.remote:
+                stream = self._streams[uri] = _Stream(request.remote, now_s)
+            return stream

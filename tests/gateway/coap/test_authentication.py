@@ -5,7 +5,6 @@ import pytest
 from aiocoap import Code, Message, oscore
 
 from joulefed.errors import UnavailableError
-from joulefed.gateway.jobs.service import SensorService
 from joulefed.protocol.sensor_keys import compute_key_id
 from joulefed.protocol.sensor_messages import CheckInReply, KeyGenerationHint, encode_payload
 from joulefed.sensor.requests import send_request
@@ -39,18 +38,6 @@ def key_nonce_pairs(monkeypatch):
 
     monkeypatch.setattr(oscore.AES_CCM, "encrypt", classmethod(record_encryption))
     return pairs
-
-
-@pytest.fixture
-def executed_requests(monkeypatch):
-    requests, handle_request = [], SensorService.handle_request
-
-    def record_request(service, sensor, request):
-        requests.append(request)
-        return handle_request(service, sensor, request)
-
-    monkeypatch.setattr(SensorService, "handle_request", record_request)
-    return requests
 
 
 @pytest.mark.parametrize("transport_name", ["udp", "tcp"])
@@ -99,6 +86,46 @@ async def test_requests_of_earlier_boots_are_never_executed_again(farm, executed
     for request in recorder.requests:
         await farm.transport.exchange_message(farm.get_uri(), request.copy())
     assert len(executed_requests) == 2
+
+
+async def restart_with_bare_id_context(farm):
+    """Return the channel and the recorder of a sensor that, like libcoap, sends a bare ID Context."""
+    await farm.start_gateway(transports=("udp",))
+    recorder = RecordingTransport(farm.transport)
+    channel = farm.open_channel("a", recorder)
+    await send_request(channel, CHECK_IN, CheckInReply)
+    channel._context.id_context = channel._context.nonces
+    await send_request(channel, CHECK_IN, CheckInReply)
+    await farm.stop_device()
+    await farm.start_gateway(transports=("udp",))
+    return channel, recorder
+
+
+def build_check_in(**options):
+    return Message(code=Code.POST, uri_path=("v1", "check-in"), payload=encode_payload(CHECK_IN), **options)
+
+
+async def test_echo_resumes_a_context_without_repeating_a_request_or_a_nonce(
+    farm, executed_requests, key_nonce_pairs
+):
+    channel, recorder = await restart_with_bare_id_context(farm)
+    for executed_count in (3, 4):
+        await farm.transport.exchange_message(farm.get_uri(), recorder.requests[-1].copy())
+        challenge = await channel.exchange_message(build_check_in())
+        assert challenge.code == Code.UNAUTHORIZED
+        assert (await channel.exchange_message(build_check_in(echo=challenge.opt.echo))).code == Code.CHANGED
+        for request in recorder.requests:
+            await farm.transport.exchange_message(farm.get_uri(), request.copy())
+        assert len(executed_requests) == executed_count
+        await farm.stop_device()
+        await farm.start_gateway(transports=("udp",))
+    assert len(set(key_nonce_pairs)) == len(key_nonce_pairs)
+
+
+async def test_sensor_that_ignores_echo_challenges_gets_a_new_negotiation(farm):
+    channel, _ = await restart_with_bare_id_context(farm)
+    codes = [(await channel.exchange_message(build_check_in())).code for _ in range(4)]
+    assert codes == [Code.UNAUTHORIZED] * 3 + [Code.CHANGED]
 
 
 async def test_false_generation_hint_does_not_lock_the_sensor_out(farm):

@@ -7,7 +7,9 @@ import asyncio
 import math
 import os
 import shutil
+import signal
 import subprocess
+from contextlib import suppress
 
 import cbor2
 import pytest
@@ -30,6 +32,11 @@ rfc8613_b_2,bool,true
 """
 
 pytestmark = pytest.mark.skipif(EXECUTABLE is None, reason="libcoap's coap-client is not installed")
+
+
+def require_oscore():
+    if b"Have OSCORE" not in subprocess.run([EXECUTABLE], capture_output=True).stderr:
+        pytest.skip(f"{EXECUTABLE} was built without OSCORE")
 
 
 async def post_with_libcoap(directory, uri, resource_name, payload, options=()):
@@ -84,8 +91,8 @@ async def test_offload_by_coap_client_is_published_by_a_real_cluster(farm, tmp_p
 @pytest.mark.parametrize("is_protected", [False, True])
 @pytest.mark.parametrize("transport", ["udp", "tcp"])
 async def test_coap_client_transfers_a_slice_and_large_readings(farm, tmp_path, transport, is_protected):
-    if is_protected and b"Have OSCORE" not in subprocess.run([EXECUTABLE], capture_output=True).stderr:
-        pytest.skip(f"{EXECUTABLE} was built without OSCORE")
+    if is_protected:
+        require_oscore()
     enroll_vector_sensor(tmp_path / "gateway")
     farm.coordinator.assign_job(KEYS["sensor_id"], Mode.OFFLOAD)
     gateway = await farm.start_gateway(transports=(transport,), unprotected_port=0)
@@ -101,3 +108,28 @@ async def test_coap_client_transfers_a_slice_and_large_readings(farm, tmp_path, 
     )
     assert reply == [1, JobState.RECEIVED, ""]
     await wait_until(lambda: farm.coordinator.list_saved_sensors() == [KEYS["sensor_id"]])
+
+
+async def test_session_of_coap_client_survives_restarts_of_the_gateway(farm, tmp_path, executed_requests):
+    require_oscore()
+    enroll_vector_sensor(tmp_path / "gateway")
+    await farm.start_gateway(transports=("udp",))
+    (tmp_path / "oscore.conf").write_text(OSCORE_CONFIG)
+    (tmp_path / "request.cbor").write_bytes(PAYLOADS["status-request"])
+    options = ["-m", "post", "-G", "3", "-f", "request.cbor", "-o", "replies.cbor", "-E", "oscore.conf"]
+    client = await asyncio.create_subprocess_exec(
+        EXECUTABLE, *options, f"{farm.get_uri()}/v1/status", cwd=tmp_path
+    )
+    try:
+        for request_count in (1, 2):
+            await wait_until(lambda count=request_count: len(executed_requests) == count)
+            client.send_signal(signal.SIGSTOP)  # As a sensor sleeps between two rounds.
+            await farm.stop_device()
+            await farm.start_gateway(transports=("udp",))
+            client.send_signal(signal.SIGCONT)
+        await wait_until(lambda: client.returncode == 0)
+    finally:
+        with suppress(ProcessLookupError):
+            client.kill()
+        await client.wait()
+    assert (tmp_path / "replies.cbor").read_bytes() == 3 * cbor2.dumps([1, JobState.UNKNOWN, ""])

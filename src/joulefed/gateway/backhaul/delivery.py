@@ -11,7 +11,6 @@ from joulefed.errors import JoulefedError
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.backhaul.waiting_updates import MAX_BATCHES_IN_FLIGHT, WaitingUpdates, has_free_slot
 from joulefed.gateway.hooks import Backhaul
-from joulefed.gateway.store.database import CorruptDatabaseError, StorageError
 from joulefed.gateway.store.outbox import Outbox, OutboxChanges, SealedBatch, SealRequest, StoredUpdate
 from joulefed.learning.aggregation import Update
 from joulefed.protocol.messages import Accepted, Expired, Refused
@@ -20,7 +19,6 @@ from joulefed.protocol.sensor_messages import JobState, JobStatus
 from joulefed.protocol.settings import ModelLayout
 from joulefed.runtime.timeouts import wait_for_event
 
-DISK_RETRY_INTERVAL_S = 1.0  # Real seconds.
 _NO_JOB = JobStatus(0, JobState.UNKNOWN)
 
 logger = structlog.get_logger()
@@ -115,14 +113,7 @@ class UpdateDelivery:
             self._request_seals()
         self._has_changes.clear()
         changes, self._changes = self._changes, OutboxChanges()
-        while True:
-            try:
-                return await asyncio.to_thread(outbox.commit_changes, changes, self._layout)
-            except CorruptDatabaseError:
-                raise  # The next start replaces the file.
-            except StorageError as error:
-                logger.error("outbox_write_failed", error=str(error))
-                await asyncio.sleep(DISK_RETRY_INTERVAL_S)
+        return await asyncio.to_thread(outbox.commit_changes, changes, self._layout)
 
     async def _deliver_batch(self, sealed: SealedBatch) -> None:
         async with self._request_slots:

@@ -1,4 +1,11 @@
-"""The aiocoap sites that identify the sensor of each request."""
+"""The aiocoap sites that identify the sensor of each request.
+
+A gateway stores no OSCORE state. After a restart it can still derive a sensor's keys from the ID Context in
+the request, but it cannot tell a fresh request from a replay. It normally starts a new negotiation (RFC 8613,
+appendix B.2). libcoap accepts that only at the start of a session, and sends nothing more if it comes later.
+Such a client, which shows itself by a bare ID Context, is first asked to prove freshness with an Echo option
+(appendix B.1.2), and keeps its keys.
+"""
 
 import secrets
 from collections import deque
@@ -22,6 +29,9 @@ from joulefed.protocol.sensor_security import (
 )
 
 MAX_PENDING_NONCES = 4
+# Per sensor and start. Each takes a random 39-bit sequence number under a key that earlier starts have used,
+# so replays must not be able to draw many (journal/oscore-restarts.md).
+MAX_ECHO_CHALLENGES = 3
 # Outer blocks are unauthenticated until the last one, so they cannot evict the sensors' inner transfers.
 MAX_UNFRAGMENTED_BYTES = 2**20
 MAX_OUTER_BUFFERED_BYTES = 8 * 2**20
@@ -35,6 +45,8 @@ class _Session:
         self.context: SecurityContext | None = None
         # Each nonce establishes at most one context, so a replay can never reset a replay window.
         self.pending_nonces: deque[bytes] = deque(maxlen=MAX_PENDING_NONCES)
+        self.echo = secrets.token_bytes(NONCE_BYTES)
+        self.echo_challenge_count = 0
 
     def derive_context(self, nonces: bytes, implicit_suffix: bytes = b"") -> SecurityContext:
         return SecurityContext(
@@ -55,11 +67,14 @@ class _Session:
             self.context if self.context and self.context.nonces == nonces else self.derive_context(nonces)
         )
         context.id_context = kid_context  # `unprotect` compares it with the option, wrapped or not.
+        if self.context is None and kid_context == nonces and nonces[:NONCE_BYTES] not in self.pending_nonces:
+            context.require_echo(self.echo)
         return context
 
     def establish_context(self, verified: SecurityContext) -> bool:
-        """Adopt `verified` if it contains a pending nonce. Return whether it is the established context."""
-        if verified.nonces[:NONCE_BYTES] in self.pending_nonces:
+        """Adopt `verified` if its request was fresh. Return whether it is the established context."""
+        has_echoed = self.context is None and verified.echo_recovery is not None
+        if has_echoed or verified.nonces[:NONCE_BYTES] in self.pending_nonces:
             self.pending_nonces.clear()
             self.context = verified
         return verified is self.context
@@ -128,6 +143,11 @@ class ProtectedSite:
             raise error.BadOption(f"Failed to decode COSE: {failure}") from failure
         try:
             request, request_id = context.unprotect(outer)
+        except oscore.ReplayErrorWithEcho as challenge:
+            session.echo_challenge_count += 1
+            if session.echo_challenge_count <= MAX_ECHO_CHALLENGES:
+                return challenge.to_message()
+            return session.build_challenge(context.nonces, challenge.request_id)
         except oscore.ReplayError as failure:
             raise error.Unauthorized("Replay detected") from failure
         except (ValueError, error.UnparsableMessage):

@@ -33,14 +33,15 @@ def rename_corrupt_files(path: Path) -> None:
 class Database:
     """One connection, which threads use in turn. Other processes may open the same file."""
 
-    def __init__(self, path: Path, migrations: Sequence[str]) -> None:
-        """Open `path`. The SQL script `migrations[n]` converts format version n to n + 1."""
-        self._path = path
+    def __init__(self, path: Path | None, migrations: Sequence[str] = ()) -> None:
+        """Open `path`, or a database in memory. The SQL script `migrations[n]` converts format n to n + 1."""
+        self._path = path or ":memory:"
         self._lock = threading.Lock()
         with self._translate_errors():
-            path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-            path.touch(mode=0o600)
-            self._connection = sqlite3.connect(path, timeout=BUSY_TIMEOUT_S, check_same_thread=False)
+            if path:
+                path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+                path.touch(mode=0o600)
+            self._connection = sqlite3.connect(self._path, timeout=BUSY_TIMEOUT_S, check_same_thread=False)
         try:
             self._apply_migrations(migrations)
         except JoulefedError:
@@ -52,6 +53,11 @@ class Database:
         """Yield the connection, and commit with fsync on exit. A failure raises StorageError."""
         with self._lock, self._translate_errors(), self._connection:
             yield self._connection
+
+    def replace_content(self, source: "Database") -> None:
+        """Make this database a copy of `source` in one transaction, or raise StorageError."""
+        with source.begin_transaction() as source_connection, self.begin_transaction() as connection:
+            source_connection.backup(connection)
 
     def close(self) -> None:
         with self._lock:

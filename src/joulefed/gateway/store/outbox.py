@@ -1,7 +1,15 @@
-"""Updates and sealed batches that await a final answer, and each sensor's last job state, in SQLite."""
+"""Updates and sealed batches that await a final answer, and each sensor's last job state, in SQLite.
+
+The file lets updates survive a restart, but no promise rests on it: an update counts as saved only when the
+coordinator has acknowledged it, and the coordinator refuses duplicates. So a full or read-only disk must not
+cost a round. The outbox then moves to memory, and moves back when the file can be written again. A restart in
+between finds an old disk.
+"""
 
 import sqlite3
+import time
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
@@ -11,7 +19,7 @@ import numpy as np
 import structlog
 from blake3 import blake3
 
-from joulefed.gateway.store.database import CorruptDatabaseError, Database, rename_corrupt_files
+from joulefed.gateway.store.database import CorruptDatabaseError, Database, StorageError, rename_corrupt_files
 from joulefed.learning.aggregation import Update, build_batch
 from joulefed.learning.block_sums import round_batch
 from joulefed.learning.blocks import BLOCK_DTYPE, VALUE_DTYPE
@@ -20,6 +28,7 @@ from joulefed.protocol.messages import Batch
 from joulefed.protocol.sensor_messages import JobState, JobStatus
 from joulefed.protocol.settings import ModelLayout, PrecisionBits
 
+DISK_RETRY_INTERVAL_S = 10.0  # Real seconds.
 _MIGRATIONS = [
     """
 CREATE TABLE IF NOT EXISTS batches (digest BLOB PRIMARY KEY, checksum BLOB NOT NULL, content BLOB NOT NULL);
@@ -100,12 +109,41 @@ class Outbox:
             logger.warning("outbox_replaced", error=str(error))
             rename_corrupt_files(path)
             self._database = _open_checked_database(path)
+        self._file = self._database
+        self._retry_at_s = 0.0
 
     def close(self) -> None:
         self._database.close()
+        self._file.close()
 
     def commit_changes(self, changes: OutboxChanges, layout: ModelLayout) -> list[SealedBatch]:
-        """Apply `changes` atomically and durably, and return the new batches. Idempotent."""
+        """Apply `changes` atomically, durably if the disk allows it, and return the new batches."""
+        if self._database is not self._file and time.monotonic() >= self._retry_at_s:
+            self._move_to_file()
+        try:
+            return self._apply_changes(changes, layout)
+        except CorruptDatabaseError:
+            raise  # The next start replaces the file.
+        except StorageError as error:
+            logger.error("outbox_write_failed", error=str(error), effect="a restart loses unsent updates")
+            self._move_to_memory()
+            return self._apply_changes(changes, layout)
+
+    def _move_to_memory(self) -> None:
+        self._retry_at_s = time.monotonic() + DISK_RETRY_INTERVAL_S
+        memory = Database(None)
+        memory.replace_content(self._database)
+        self._database = memory
+
+    def _move_to_file(self) -> None:
+        self._retry_at_s = time.monotonic() + DISK_RETRY_INTERVAL_S
+        with suppress(StorageError):
+            self._file.replace_content(self._database)
+            self._database.close()
+            self._database = self._file
+            logger.info("outbox_write_recovered")
+
+    def _apply_changes(self, changes: OutboxChanges, layout: ModelLayout) -> list[SealedBatch]:
         jobs = [(sensor_id, job.round_id, job.state) for sensor_id, job in changes.finished_jobs]
         with self._database.begin_transaction() as connection:
             for update in changes.updates:

@@ -1,0 +1,75 @@
+import asyncio
+from contextlib import suppress
+
+import pytest
+
+from joulefed.protocol.sensor_messages import JobStatus, StatusRequest
+from joulefed.sensor import transport
+from joulefed.sensor.config import GatewayAddress
+from joulefed.sensor.requests import send_request
+from tests.support.waiting import TIMEOUT_S, wait_until
+
+
+class NatProxy:
+    """Forwards TCP connections. It discards the data of a dropped one without closing it."""
+
+    def __init__(self, target_port):
+        self.target_port = target_port
+        self.opened_count = self.dropped_count = self.closed_count = 0
+
+    def drop_mappings(self):
+        self.dropped_count = self.opened_count
+
+    async def handle_connection(self, client_reader, client_writer):
+        index = self.opened_count
+        self.opened_count += 1
+
+        async def forward_data(reader, writer):
+            with suppress(ConnectionError):
+                while data := await reader.read(65536):
+                    if index >= self.dropped_count:
+                        writer.write(data)
+            writer.close()
+
+        reader, writer = await asyncio.open_connection("127.0.0.1", self.target_port)
+        await asyncio.gather(forward_data(client_reader, writer), forward_data(reader, client_writer))
+        self.closed_count += 1
+
+
+@pytest.fixture
+async def proxy(farm):
+    await farm.start_gateway()
+    proxy = NatProxy(int(farm.get_uri().rpartition(":")[2]))
+    server = await asyncio.start_server(proxy.handle_connection, "127.0.0.1", 0)
+    address = GatewayAddress("gateway", f"coap+tcp://127.0.0.1:{server.sockets[0].getsockname()[1]}")
+    async with server, transport.SensorTransport() as sensor_transport:
+        proxy.channel = farm.open_channel("a", sensor_transport, gateways=(address,))
+        await request_status(proxy)
+        yield proxy
+    await wait_until(lambda: proxy.closed_count == proxy.opened_count)
+
+
+async def request_status(proxy, timeout_s=TIMEOUT_S):
+    async with asyncio.timeout(timeout_s):
+        return await send_request(proxy.channel, StatusRequest(1), JobStatus)
+
+
+@pytest.mark.parametrize(("exchange_timeout_s", "caller_timeout_s"), [(0.05, TIMEOUT_S), (TIMEOUT_S, 0.05)])
+async def test_half_open_connection_is_replaced_after_a_timeout(
+    proxy, monkeypatch, exchange_timeout_s, caller_timeout_s
+):
+    proxy.drop_mappings()
+    with monkeypatch.context() as patch:
+        patch.setattr(transport, "EXCHANGE_TIMEOUT_S", exchange_timeout_s)
+        with pytest.raises((transport.UnansweredError, TimeoutError)):
+            await request_status(proxy, caller_timeout_s)
+    await request_status(proxy)
+    await request_status(proxy)
+    await wait_until(lambda: (proxy.opened_count, proxy.closed_count) == (2, 1))
+
+
+async def test_idle_connection_is_replaced_before_its_next_request(proxy, monkeypatch):
+    proxy.drop_mappings()
+    monkeypatch.setattr(transport, "MAX_IDLE_S", 0.0, raising=False)
+    await request_status(proxy)
+    await wait_until(lambda: (proxy.opened_count, proxy.closed_count) == (2, 1))
