@@ -2,61 +2,111 @@
 
 The first round also registers every sensor. The top-level figures are those of the last round.
 Each fault option applies to one of the last rounds, in order. The wake storm lasts 30 s, and the uploads
-peak near 40 s.
+peak near 40 s. The last round without a fault is followed by `--idle` seconds, from which the CPU time of the
+rest of the period is extrapolated.
+
+For replicas on other machines, first run with `--cluster DIR` and one `--replica` each, which only writes
+their bundles. Bootstrap and run each bundle on its machine, and then run again without `--replica`.
 """
 
 import argparse
 import asyncio
+from functools import partial
+from pathlib import Path
 
 from msgspec.structs import replace
 
-from joulefed.deployment.specification import choose_batch_interval, choose_partition_count
-from joulefed.errors import InputError
+from joulefed.deployment.specification import (
+    ClusterSpecification,
+    choose_batch_interval,
+    choose_partition_count,
+    parse_replica_address,
+)
+from joulefed.errors import InputError, translate_errors
 from joulefed.protocol.outcomes import PolicyName
 from load.command_line import parse_count, parse_duration, run_benchmark
 from load.farm_round import StormGateway
-from load.farms import connect_fleet, scale_reference_fleet
-from load.leader_faults import FAULT_KINDS, LeaderFault
-from load.storm import measure_round
-from load.testbed import READY_TIMEOUT_S, REPLICA_COUNT, Testbed, add_testbed_options, start_testbed
+from load.farms import CONDITIONS, connect_fleet, scale_reference_fleet
+from load.leader_faults import FAULT_KINDS, parse_fault
+from load.storm import PhaseDurations, measure_round
+from load.testbed import (
+    READY_TIMEOUT_S,
+    Testbed,
+    add_testbed_options,
+    connect_testbed,
+    start_testbed,
+    write_remote_bundles,
+)
 
 
 async def wait_for_recovery(testbed: Testbed, reconnection_s: float) -> None:
     """Wait until the replica has its partitions back, and then for the gateways to reconnect."""
     while True:
         owners = (await testbed.operator.get_status(include_replicas=False)).owners
-        if len(set(owners)) == min(len(owners), REPLICA_COUNT):
+        counts = [owners.count(name) for name in testbed.replica_cores]
+        if max(counts) - min(counts) <= 1:
             return await asyncio.sleep(reconnection_s)
         await asyncio.sleep(0.5)
 
 
-async def measure_wake_storm(options: argparse.Namespace) -> dict:
+async def measure_rounds(testbed: Testbed, options: argparse.Namespace) -> list[dict]:
+    rounds, healthy_count = [], options.rounds - len(options.faults)
+    faults = [None] * healthy_count + options.faults
+    for number, fault in enumerate(faults, 1):
+        durations = PhaseDurations(options.lead, options.settle, options.idle * (number == healthy_count))
+        profile_directory = options.profile_dir and options.profile_dir / f"round-{number}"
+        rounds.append(await measure_round(testbed, StormGateway, fault, durations, profile_directory))
+        if fault:
+            testbed.cluster.start()
+            await testbed.operator.wait_until_ready(READY_TIMEOUT_S)
+            if number < len(faults):
+                await wait_for_recovery(testbed, options.recovery)
+    return rounds
+
+
+def check_options(options: argparse.Namespace) -> None:
     if any(fault.kind == "cut" for fault in options.faults) and not options.link_mbps:
         raise InputError("--cut-after requires --link-mbps")
+    if options.addresses and not options.cluster:
+        raise InputError("--replica requires --cluster")
+    if options.cluster and (options.faults or options.cores or options.link_mbps or options.profile_dir):
+        raise InputError("--cluster excludes the fault options, --cores, --link-mbps and --profile-dir")
+    if options.profile_dir and options.profile_dir.exists():
+        raise InputError(f"--profile-dir={options.profile_dir} already exists")
+
+
+async def measure_wake_storm(options: argparse.Namespace) -> dict:
+    check_options(options)
     scenario = scale_reference_fleet(options.sensors, options.seed, wake_window_s=options.wake_window)
     batch_interval_s = options.batch_interval or choose_batch_interval(options.sensors)
     settings = replace(scenario.build_round_settings(options.policy), batch_interval_s=batch_interval_s)
-    async with start_testbed(
-        options, settings, scenario.model, choose_partition_count(options.sensors)
+    partition_count = options.partitions or choose_partition_count(options.sensors)
+    if options.addresses:
+        replicas = tuple(
+            parse_replica_address(text, f"replica-{number}")
+            for number, text in enumerate(options.addresses, 1)
+        )
+        with translate_errors(ValueError, "--replica"):
+            specification = ClusterSpecification(
+                partition_count=partition_count, replicas=replicas, round=settings, model=scenario.model
+            )
+        return write_remote_bundles(options.cluster, specification)
+    async with (
+        connect_testbed(options.cluster)
+        if options.cluster
+        else start_testbed(options, settings, scenario.model, partition_count)
     ) as testbed:
-        await connect_fleet(testbed, scenario, StormGateway)
-        rounds = []
-        faults = [None] * (options.rounds - len(options.faults)) + options.faults
-        for number, fault in enumerate(faults, 1):
-            rounds.append(await measure_round(testbed, StormGateway, fault, options.settle))
-            testbed.cluster.start()
-            await testbed.operator.wait_until_ready(READY_TIMEOUT_S)
-            if fault and number < len(faults):
-                await wait_for_recovery(testbed, options.recovery)
+        await connect_fleet(testbed, scenario, StormGateway, CONDITIONS[options.scenario])
+        rounds = await measure_rounds(testbed, options)
         return {
             "sensor_count": scenario.sensor_count,
             "gateway_count": scenario.farm_count,
-            "partition_count": testbed.cluster.client_config.partition_count,
+            "partition_count": len((await testbed.operator.get_status(include_replicas=False)).owners),
             "policy": settings.policy,
             "batch_interval_s": settings.batch_interval_s,
             "earlier_rounds": rounds[:-1],
             **rounds[-1],
-            "audit": await testbed.run_audit(),
+            "audit": None if options.skip_audit else await testbed.run_audit(),
         }
 
 
@@ -65,6 +115,7 @@ if __name__ == "__main__":
     parser.add_argument("--sensors", type=parse_count, default=40_000)
     parser.add_argument("--rounds", type=parse_count, default=2)
     parser.add_argument("--seed", type=parse_count, default=1)
+    parser.add_argument("--scenario", choices=CONDITIONS, default="hulda_field")
     parser.add_argument("--policy", type=PolicyName, choices=[PolicyName.INCREMENTAL, PolicyName.BATCH])
     parser.add_argument("--wake-window", type=parse_duration, default=30.0, help="seconds; less is more load")
     parser.add_argument("--batch-interval", type=parse_duration, help="seconds; default: as in cluster init")
@@ -75,12 +126,18 @@ if __name__ == "__main__":
             action="append",
             default=[],
             metavar="SECONDS",
-            type=lambda text, kind=kind: LeaderFault(kind, parse_duration(text)),
-            help=f"{description} this far into a round",
+            type=partial(parse_fault, kind),
+            help=f"{description} this long after the opening, or at the `quorum`",
         )
     parser.add_argument("--recovery", type=parse_duration, default=10.0, help="seconds between faulty rounds")
     parser.add_argument(
         "--settle", type=float, default=25.0, help="seconds of deferred work to count per round"
     )
+    parser.add_argument("--lead", type=parse_duration, default=30.0, help="seconds before each opening")
+    parser.add_argument("--idle", type=float, default=50.0, help="seconds of the idle cluster to measure")
+    parser.add_argument("--profile-dir", type=Path, help="attribute CPU time to causes; requires py-spy")
+    parser.add_argument("--skip-audit", action="store_true", help="each version is still verified")
+    parser.add_argument("--cluster", type=Path, help="the directory of a cluster on other machines")
+    parser.add_argument("--replica", dest="addresses", action="append", metavar="HOST[:PORT]")
     add_testbed_options(parser)
     run_benchmark(parser, measure_wake_storm)

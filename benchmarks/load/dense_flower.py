@@ -26,7 +26,7 @@ ENVIRONMENT = {"FLWR_TELEMETRY_ENABLED": "0", "FLWR_DISABLE_UPDATE_CHECK": "1", 
 
 def measure_flower_rounds(options: argparse.Namespace, round_count: int) -> list[dict[str, float]]:
     """With `options.cores`, the server gets the cores of all three replicas."""
-    replica_cores, client_cores = divide_cores(options.cores)
+    replica_cores, client_cores = divide_cores(options.cores, options.replicas)
     with ExitStack() as stack:
         log = stack.enter_context(tempfile.TemporaryFile("w+"))
         port = stack.enter_context(reserve_ports(LOOPBACK_HOST))

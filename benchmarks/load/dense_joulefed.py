@@ -86,9 +86,10 @@ async def measure_joulefed_rounds(
         await testbed.generators.call_actors(DenseGateway.connect)
         for _ in range(round_count):
             round_id, opening_s = await testbed.schedule_round()
-            with testbed.monitor_replicas() as usages:
+            with testbed.monitor_replicas() as monitors:
                 end_times_s = await testbed.generators.call_actors(DenseGateway.run_round, round_id)
                 replicated_at_s = await testbed.wait_for_all_copies(round_id)  # Its CPU and memory count too.
+            usages = {name: monitor.summarize_usage() for name, monitor in monitors.items()}
             await testbed.verify_round(round_id, options.gateways)
             rounds.append(
                 {

@@ -26,6 +26,7 @@ class RoundRecord:
     update_times_s: array = field(default_factory=partial(array, "d"))  # Pairs: due time, acknowledgement.
     late_update_count: int = 0
     request_count: int = 0
+    is_announced: bool = False  # Whether the gateway knew of the round before its opening.
     version_fetched_at_s: float = math.nan
 
 
@@ -44,11 +45,10 @@ class StormGateway(FarmGateway):
     async def run_round(self, round_id: int, opening_s: float) -> RoundRecord:
         farm, record = self.farm, self._record
         window_end_s = opening_s + farm.scenario.fleet.wake_window_s
-        wake_times_s = farm.random.uniform(opening_s, window_end_s, len(farm.sensor_ids)).tolist()
         async with asyncio.TaskGroup() as tasks:
             self._check_ins = Batcher(self.status.batch_interval_s, self._send_check_ins, tasks)
             self._batches = Batcher(self.status.batch_interval_s, self._send_batch, tasks)
-            self._check_ins.add_arrivals((wake_s, sensor) for sensor, wake_s in enumerate(wake_times_s))
+            self._check_ins.add_arrivals((opening_s + wake_s, sensor) for wake_s, sensor in farm.wakes)
             ended_at_s = await self.wait_for_round_end(round_id)
             self._jobs.cancel_jobs()
             tasks.create_task(self._check_ins.drain_arrivals(max(window_end_s, ended_at_s)))

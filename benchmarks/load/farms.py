@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 from functools import partial
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -18,6 +19,18 @@ from load.testbed import Testbed
 from load.updates import TrainedUpdates
 
 
+class Conditions(NamedTuple):
+    """What changes from round to round, with the meanings of docs/reference/scenarios.md."""
+
+    absence_probability: float = 0.0
+    wake_exponent: float = 1.0
+    gauge_noise_j: float = 0.0
+    fading_sigma: float = 0.0
+
+
+CONDITIONS = {"hulda": Conditions(), "hulda_field": Conditions(0.1, 2.0, 0.5, 0.4)}
+
+
 def scale_reference_fleet(sensor_count: int, seed: int, **fleet_overrides: float) -> Scenario:
     """Return the reference scenario with `sensor_count` sensors and the same mean farm size."""
     reference = FleetTable()
@@ -31,7 +44,9 @@ def scale_reference_fleet(sensor_count: int, seed: int, **fleet_overrides: float
 class GeneratedFarm:
     """One farm with one gateway. A sensor is an index into its columns."""
 
-    def __init__(self, world: World, index: int, rows: np.ndarray, profiles: np.ndarray) -> None:
+    def __init__(
+        self, world: World, index: int, rows: np.ndarray, profiles: np.ndarray, conditions: Conditions
+    ) -> None:
         gateways, sensors = world.gateways, world.sensors
         self.scenario = scenario = world.scenario
         self.farm_id = world.farms.ids[index]
@@ -41,10 +56,13 @@ class GeneratedFarm:
         self.sensor_ids = [sensors.ids[row] for row in rows]
         profile_rows = profiles[list(SensorProfile.__struct_fields__)].tolist()
         self.profiles = msgspec.convert(profile_rows, list[SensorProfile], strict=False)
-        self.goodput_bps = sensors.goodput_bps[rows, 0].tolist()
+        self.gateway_id = gateways.ids[index]
+        self.goodput_bps: list[float] = []  # In this period.
+        self.wakes: list[tuple[float, int]] = []  # (time since the opening, sensor), in order.
         self.random = np.random.default_rng([scenario.seed, index])
         self.updates = TrainedUpdates(self.sensor_ids, world.draw_blocks(rows), scenario.model.layout, index)
-        self._links = [{gateways.ids[index]: rate_bps} for rate_bps in self.goodput_bps]
+        self._conditions = conditions
+        self._median_goodput_bps = sensors.goodput_bps[rows, 0]
         self._storage_j = sensors.storage_j[rows]
         self._net_harvest_j = sensors.harvest_j[rows] - sensors.idle_j[rows]
         self._energy_j = sensors.initial_charge[rows] * self._storage_j
@@ -54,12 +72,17 @@ class GeneratedFarm:
         self._reports: list[tuple[float, float, int]] = []
 
     def start_period(self) -> None:
-        """Add one period's harvest, and take a new measurement of every sensor."""
+        """Add one period's harvest, and draw every sensor's measurement, link and wake time."""
+        random, conditions, count = self.random, self._conditions, len(self.sensor_ids)
         self._energy_j = np.clip(self._energy_j + self._net_harvest_j, 0, self._storage_j)
-        ages_s = self.random.uniform(*self.scenario.sensor.report_age_s, len(self.sensor_ids))
-        self._reports = list(
-            zip(self._energy_j.tolist(), ages_s.tolist(), self._last_job_round_ids, strict=True)
-        )
+        measured_j = random.normal(self._energy_j, conditions.gauge_noise_j).clip(0, self._storage_j)
+        ages_s = random.uniform(*self.scenario.sensor.report_age_s, count)
+        self._reports = list(zip(measured_j.tolist(), ages_s.tolist(), self._last_job_round_ids, strict=True))
+        fading = random.lognormal(0, conditions.fading_sigma, count)
+        self.goodput_bps = (self._median_goodput_bps * fading).tolist()
+        sensors = np.flatnonzero(random.random(count) >= conditions.absence_probability)
+        wakes_s = self.scenario.fleet.wake_window_s * random.random(len(sensors)) ** conditions.wake_exponent
+        self.wakes = sorted(zip(wakes_s.tolist(), sensors.tolist(), strict=True))
 
     def build_check_ins(self, sensors: Iterable[int]) -> list[CheckIn]:
         """Return a check-in for each of `sensors`. A sensor's first one carries its profile."""
@@ -70,7 +93,7 @@ class GeneratedFarm:
                 0,
                 self._sequence,
                 *self._reports[sensor],
-                self._links[sensor],
+                {self.gateway_id: self.goodput_bps[sensor]},
                 True,
                 self._unsent_profiles.pop(sensor, None),
             )
@@ -88,21 +111,31 @@ class FarmGateway(GeneratedGateway):
         self.farm = farm
 
 
-async def connect_fleet(testbed: Testbed, scenario: Scenario, gateway_type: type[FarmGateway]) -> None:
+async def connect_fleet(
+    testbed: Testbed,
+    scenario: Scenario,
+    gateway_type: type[FarmGateway],
+    conditions: Conditions = CONDITIONS["hulda"],
+) -> None:
     """Create and connect one `gateway_type` per farm of `scenario`."""
     report_progress(f"connecting {scenario.farm_count} gateways")
     devices = draw_devices(scenario, np.arange(1))
     # By descending size, so that dealing the farms out balances the generator processes.
     configs = [
-        (farm, testbed.cluster.issue_gateway_config(devices.farms.ids[farm], devices.gateways.ids[farm]))
+        (farm, testbed.issue_gateway_config(devices.farms.ids[farm], devices.gateways.ids[farm]))
         for farm in np.argsort(-devices.farms.sensor_count).tolist()
     ]
-    await testbed.generators.create_actors(partial(_create_gateways, scenario, gateway_type), configs)
+    await testbed.generators.create_actors(
+        partial(_create_gateways, scenario, conditions, gateway_type), configs
+    )
     await testbed.generators.call_actors(gateway_type.connect)
 
 
 def _create_gateways(
-    scenario: Scenario, gateway_type: type[FarmGateway], configs: list[tuple[int, ClientConfig]]
+    scenario: Scenario,
+    conditions: Conditions,
+    gateway_type: type[FarmGateway],
+    configs: list[tuple[int, ClientConfig]],
 ) -> list[FarmGateway]:
     sensor_farms = np.repeat(np.arange(scenario.farm_count), draw_farm_sizes(scenario))
     fleet_indexes = np.flatnonzero(np.isin(sensor_farms, [farm for farm, _ in configs]))
@@ -111,5 +144,5 @@ def _create_gateways(
     gateways = []
     for farm, config in configs:
         rows = np.arange(*world.sensors.farm.searchsorted([farm, farm + 1]))
-        gateways.append(gateway_type(config, GeneratedFarm(world, farm, rows, profiles[rows])))
+        gateways.append(gateway_type(config, GeneratedFarm(world, farm, rows, profiles[rows], conditions)))
     return gateways

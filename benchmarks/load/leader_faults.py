@@ -3,17 +3,22 @@
 import asyncio
 import json
 import signal
+import time
 from collections import Counter
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from typing import NamedTuple
 
+from joulefed.client.operator import OperatorClient
 from joulefed.deployment.local import LocalCluster
 from load.command_line import report_progress
 from load.links import drop_generator_packets
 
+RESTART_DELAY_S = 10.0
+QUORUM_FRACTION = 0.99  # A fault at the quorum must precede the publication.
 FAULT_KINDS = {
     "kill": "kill the leader",
+    "restart": f"kill the leader, to start it {RESTART_DELAY_S:g} s later,",
     "freeze": "freeze the leader",
     "cut": "with --link-mbps, drop the packets between the gateways and the leader from",
 }
@@ -21,7 +26,23 @@ FAULT_KINDS = {
 
 class LeaderFault(NamedTuple):
     kind: str
-    after_s: float  # From the opening.
+    after_s: float | None  # From the opening. None stands for the time of the quorum.
+
+
+def parse_fault(kind: str, text: str) -> LeaderFault:
+    return LeaderFault(kind, None if text == "quorum" else float(text))
+
+
+async def wait_for_fault_time(
+    operator: OperatorClient, fault: LeaderFault, round_id: int, opening_s: float
+) -> None:
+    await asyncio.sleep(opening_s + (fault.after_s or 0.0) - time.monotonic())
+    while fault.after_s is None:
+        status = await operator.get_status(include_replicas=False)
+        fraction = status.update_count / status.quorum if status.round_id == round_id else 0.0
+        if fraction >= QUORUM_FRACTION or (fraction and status.phase.has_ended):
+            return
+        await asyncio.sleep(1.0 if fraction < 0.9 else 0.05)
 
 
 @asynccontextmanager
@@ -30,6 +51,11 @@ async def apply_fault(cluster: LocalCluster, name: str, kind: str) -> AsyncItera
     report_progress(f"fault: {kind} {name}")
     if kind == "kill":
         await asyncio.to_thread(cluster.kill_replica, name)
+        yield
+    elif kind == "restart":
+        await asyncio.to_thread(cluster.kill_replica, name)
+        await asyncio.sleep(RESTART_DELAY_S)
+        cluster.start_replica(name)
         yield
     elif kind == "freeze":
         cluster.signal_replica(name, signal.SIGSTOP)

@@ -1,11 +1,11 @@
-"""Three replicas with TLS and fsync, and the generator processes beside them."""
+"""Replicas with TLS and fsync, and the generator processes beside them."""
 
 import argparse
 import asyncio
 import os
 import tempfile
 import time
-from collections.abc import AsyncIterator, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from contextlib import ExitStack, asynccontextmanager, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -14,9 +14,12 @@ from msgspec.structs import replace
 
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.operator import OperatorClient
+from joulefed.config import ClientConfig, ReplicaConfig, load_config, save_config
+from joulefed.deployment.bundles import Deployment
 from joulefed.deployment.local import LocalCluster
-from joulefed.deployment.specification import choose_commit_interval
+from joulefed.deployment.specification import ClusterSpecification, choose_commit_interval
 from joulefed.errors import InputError, JoulefedError
+from joulefed.protocol.identity import Role
 from joulefed.protocol.operator import RoundSummary
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelSettings, RoundSettings
@@ -24,7 +27,7 @@ from load.command_line import parse_count, parse_duration, report_progress
 from load.gateway import GeneratedGateway
 from load.links import create_links
 from load.pool import GeneratorPool
-from load.resources import ReplicaMonitor
+from load.resources import ReplicaMonitor, is_worker, list_process_tree
 from load.updates import verify_version
 
 REPLICA_COUNT = 3
@@ -33,6 +36,7 @@ OPENING_DELAY_S = 1.0
 
 
 def add_testbed_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--replicas", type=parse_count, default=REPLICA_COUNT, help="number of replicas")
     parser.add_argument("--cores", type=parse_count, help="pin each replica to this many cores of its own")
     parser.add_argument("--partitions", type=parse_count, help="default: derived from the load")
     parser.add_argument("--commit-interval", type=parse_duration, help="seconds; default: the replica's")
@@ -41,12 +45,12 @@ def add_testbed_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--data-dir", type=Path, help="keep data and logs here; default: a temporary one")
 
 
-def divide_cores(count_per_replica: int | None) -> tuple[list[list[int]], list[int]]:
+def divide_cores(count_per_replica: int | None, replica_count: int) -> tuple[list[list[int]], list[int]]:
     """Return the cores of each replica and the generator's. Without a count, they all share every core."""
     cores = sorted(os.sched_getaffinity(0))
     if count_per_replica is None:
-        return [cores] * REPLICA_COUNT, cores
-    reserved_count = REPLICA_COUNT * count_per_replica
+        return [cores] * replica_count, cores
+    reserved_count = replica_count * count_per_replica
     if reserved_count >= len(cores):
         raise InputError(f"--cores={count_per_replica} leaves none of {len(cores)} cores for the generator")
     starts = range(0, reserved_count, count_per_replica)
@@ -59,29 +63,40 @@ def build_pinning_prefix(cores: Iterable[int]) -> list[str]:
 
 @dataclass(frozen=True)
 class Testbed:
-    cluster: LocalCluster
     operator: OperatorClient
     generators: GeneratorPool
+    issue_gateway_config: Callable[[str, str], ClientConfig]  # Takes the farm's id and the gateway's.
+    cluster: LocalCluster | None  # None if the replicas are on other machines.
+    replica_cores: dict[str, list[int]]  # Of the replicas on this machine.
 
-    async def schedule_round(self) -> tuple[int, float]:
+    async def schedule_round(self, delay_s: float = OPENING_DELAY_S) -> tuple[int, float]:
         """Schedule the next round. Return its id and its opening time on the monotonic clock."""
-        await self.operator.pause()
-        status = await self.operator.resume(OPENING_DELAY_S)
-        return status.round_id + 1, time.monotonic() + status.next_round_after_s
+        round_id = (await self.operator.pause()).round_id + 1
+        delay_s = (await self.operator.resume(delay_s)).next_round_after_s
+        if self.cluster is None:
+            report_progress(f"round {round_id} opens at Unix time {time.time() + delay_s:.1f}")
+        return round_id, time.monotonic() + delay_s
 
     @contextmanager
-    def monitor_replicas(self) -> Iterator[dict[str, dict[str, float]]]:
-        """Yield a dictionary that holds each replica's resource usage once the context has ended."""
-        usages: dict[str, dict[str, float]] = {}
+    def monitor_replicas(self) -> Iterator[dict[str, ReplicaMonitor]]:
         with ExitStack() as stack:
-            monitors = {
+            yield {
                 name: stack.enter_context(
-                    ReplicaMonitor(self.cluster.processes[name].pid, config.data_directory)
+                    ReplicaMonitor(
+                        lambda name=name: self.cluster.processes[name].pid,
+                        self.cluster.replica_configs[name].data_directory,
+                    )
                 )
-                for name, config in self.cluster.replica_configs.items()
+                for name in self.replica_cores
             }
-            yield usages
-        usages.update({name: monitor.summarize_usage() for name, monitor in monitors.items()})
+
+    def list_worker_ids(self) -> list[int]:
+        names = [name for name in self.replica_cores if self.cluster.is_running(name)]
+        trees = [list_process_tree(self.cluster.processes[name].pid) for name in names]
+        return [process.pid for tree in trees for process in tree if is_worker(process)]
+
+    def count_cores(self, replica_names: Iterable[str]) -> int:
+        return len({core for name in replica_names for core in self.replica_cores[name]})
 
     async def wait_for_all_copies(self, round_id: int) -> float:
         """Return the monotonic time at which every replica holds every staged batch of the round."""
@@ -124,7 +139,7 @@ async def start_testbed(
 ) -> AsyncIterator[Testbed]:
     """Start a paused cluster and idle generator processes."""
     partition_count = options.partitions or default_partition_count
-    replica_cores, generator_cores = divide_cores(options.cores)
+    replica_cores, generator_cores = divide_cores(options.cores, options.replicas)
     cores_by_name = {f"replica-{number}": cores for number, cores in enumerate(replica_cores, 1)}
     with (
         create_links(list(cores_by_name), options.link_mbps) as links,
@@ -144,10 +159,48 @@ async def start_testbed(
         ) as cluster,
     ):
         report_progress(
-            f"starting {REPLICA_COUNT} replicas of {cluster.client_config.partition_count} partitions"
+            f"starting {options.replicas} replicas of {cluster.client_config.partition_count} partitions"
         )
         cluster.start()
-        with GeneratorPool(generator_cores, len(generator_cores)) as generators:
-            async with OperatorClient(cluster.client_config, timeout_s=60.0) as operator:
-                await operator.wait_until_ready(READY_TIMEOUT_S)
-                yield Testbed(cluster, operator, generators)
+        async with _start_clients(cluster.client_config, generator_cores) as clients:
+            yield Testbed(*clients, cluster.issue_gateway_config, cluster, cores_by_name)
+
+
+def write_remote_bundles(directory: Path, specification: ClusterSpecification) -> dict[str, str]:
+    """Write the directory of a cluster that starts paused, and return each replica's configuration path."""
+    deployment = Deployment.create(directory, specification)
+    paths = {item.name: deployment.get_replica_config_path(item.name) for item in specification.replicas}
+    for path in paths.values():
+        save_config(path, replace(load_config(path, ReplicaConfig), start_paused=True))
+    return {name: str(path) for name, path in paths.items()}
+
+
+@asynccontextmanager
+async def connect_testbed(directory: Path) -> AsyncIterator[Testbed]:
+    """Start idle generator processes for the running replicas of `write_remote_bundles`."""
+    deployment = Deployment(directory)
+    config = load_config(deployment.get_client_config_path(), ClientConfig)
+    with tempfile.TemporaryDirectory(prefix="joulefed-benchmark-") as output_directory:
+
+        def issue_gateway_config(farm_id: str, gateway_id: str) -> ClientConfig:
+            files = deployment.authority.issue_certificate(
+                Path(output_directory, farm_id, gateway_id), Role.GATEWAY, gateway_id, farm_id=farm_id
+            )
+            return replace(config, tls=files)
+
+        async with _start_clients(config, sorted(os.sched_getaffinity(0))) as clients:
+            yield Testbed(*clients, issue_gateway_config, None, {})
+
+
+@asynccontextmanager
+async def _start_clients(
+    config: ClientConfig, cores: list[int]
+) -> AsyncIterator[tuple[OperatorClient, GeneratorPool]]:
+    """This process also moves to `cores`, so that its monitors take no time from a replica."""
+    with ExitStack() as stack:
+        stack.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
+        os.sched_setaffinity(0, cores)
+        generators = stack.enter_context(GeneratorPool(cores, len(cores)))
+        async with OperatorClient(config, timeout_s=60.0) as operator:
+            await operator.wait_until_ready(READY_TIMEOUT_S)
+            yield operator, generators
