@@ -1,4 +1,4 @@
-"""The files and messages that record_fixtures.py recorded from release 0.1.0."""
+"""The files and messages that the `record_release_*.py` scripts recorded. Never record a release again."""
 
 import asyncio
 import json
@@ -11,97 +11,138 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.gateway import GatewayClient
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig, ReplicaConfig, load_config
-from joulefed.deployment.backup import restore_replica, write_backup
+from joulefed.deployment.backup import read_manifest, restore_replica, write_backup
 from joulefed.deployment.specification import ClusterSpecification
 from joulefed.gateway.config import GatewayConfig
+from joulefed.gateway.forecast.guard import load_versions
+from joulefed.gateway.jobs.job_labels import JobLabels
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.gateway.store.model_cache import load_cached_model
 from joulefed.gateway.store.outbox import Outbox, OutboxChanges, SealRequest
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.isolation.loading import load_trainer
+from joulefed.learning.labels import LabelKey
 from joulefed.learning.wetness import CHANNEL_NAMES
 from joulefed.protocol import messages, sensor_messages
 from joulefed.protocol.codec import compute_batch_digest, encode_message
 from joulefed.protocol.outcomes import RoundPhase
+from joulefed.protocol.streams import decode_notice
 from joulefed.sensor.config import FileSensorConfig
 from joulefed.sensor.file_hardware import FileHardware
 from tests.support.live_cluster import create_cluster, wait_for_phase
 
-FIXTURES = Path(__file__).with_name("release-0.1.0")
-ENCODED = json.loads((FIXTURES / "messages.json").read_text())
+FIXTURES = Path(__file__).parent
+PARTITION_COUNTS = {"0.1.0": 1, "0.2.0": 2}
+ENCODED = {
+    release: json.loads((FIXTURES / f"release-{release}/messages.json").read_text())
+    for release in PARTITION_COUNTS
+}
 FIRST_BLOCK_BY_VERSION = [0.0, 0.25, 0.375, 0.25]
+GATEWAY_CONFIG = "kits/cluster/gateways/hillside/shed/gateway.toml"
+only_0_2_0 = pytest.mark.parametrize("release", ["0.2.0"])
+
+
+@pytest.fixture(params=PARTITION_COUNTS)
+def release(request):
+    return request.param
 
 
 @pytest.fixture
-def release_directory(tmp_path):
-    return shutil.copytree(FIXTURES, tmp_path / "release")
+def release_directory(tmp_path, release):
+    return shutil.copytree(FIXTURES / f"release-{release}", tmp_path / "release")
 
 
-def load_message(name):
-    data = bytes.fromhex(ENCODED["backhaul"][name])
+def load_message(name, release="0.2.0"):
+    data = bytes.fromhex(ENCODED[release]["backhaul"][name])
     return msgspec.msgpack.decode(data, type=messages.Request | messages.Reply)
 
 
-def check_no_added_fields(value, recorded):
-    """The release encodes every field that it knows, and refuses any other."""
-    if isinstance(value, dict):
-        assert value.keys() <= recorded.keys()
-        value, recorded = list(value.values()), [recorded[key] for key in value]
-    if isinstance(value, list):
-        assert len(value) <= len(recorded), f"{value} is longer than {recorded}"
-        for pair in zip(value, recorded, strict=False):
-            check_no_added_fields(*pair)
+def convert_to_json(value):
+    return json.loads(msgspec.json.encode(value))
 
 
-def check_release_can_decode(message):
-    recorded = bytes.fromhex(ENCODED["backhaul"][type(message).__name__])
-    check_no_added_fields(*map(msgspec.msgpack.decode, (encode_message(message), recorded)))
+def select_recorded_keys(value, recorded):
+    """Return `value` without the keys that later releases added. Raise KeyError if one has been removed."""
+    if isinstance(recorded, dict):
+        return {key: select_recorded_keys(value[key], item) for key, item in recorded.items()}
+    if isinstance(recorded, list) and len(value) == len(recorded):
+        return list(map(select_recorded_keys, value, recorded))
+    return value
 
 
-@pytest.mark.parametrize("name", [name for name in ENCODED["backhaul"] if name[0].isupper()])
-def test_backhaul_message_decodes_and_gains_no_field_when_encoded(name):
-    check_release_can_decode(load_message(name))
+@pytest.mark.parametrize("name", ENCODED["0.2.0"]["backhaul"])
+def test_backhaul_message_keeps_its_encoding(name):
+    assert encode_message(load_message(name)).hex() == ENCODED["0.2.0"]["backhaul"][name]
 
 
-@pytest.mark.parametrize("name", ENCODED["sensor"])
-def test_sensor_message_keeps_its_encoding(name):
-    payload = bytes.fromhex(ENCODED["sensor"][name])
+def test_owner_notice_keeps_its_leading_fields():
+    recorded = bytes.fromhex(ENCODED["0.2.0"]["notice"])
+    fields = msgspec.msgpack.decode(msgspec.msgpack.encode(decode_notice(recorded)))
+    assert fields[:4] == msgspec.msgpack.decode(recorded)
+
+
+@pytest.mark.parametrize("name", ENCODED["0.2.0"]["sensor"])
+def test_sensor_message_keeps_its_encoding(release, name):
+    payload = bytes.fromhex(ENCODED[release]["sensor"][name])
     message = sensor_messages.decode_payload(payload, getattr(sensor_messages, name))
     assert sensor_messages.encode_payload(message) == payload
 
 
-def test_cluster_configuration_files_load():
-    directory = FIXTURES / "kits/cluster"
+@pytest.mark.parametrize("path", ["0.1.0/kits/cluster", "0.2.0/kits/cluster", "0.2.0/kits/three"])
+def test_cluster_configuration_files_load(tmp_path, path):
+    directory = shutil.copytree(FIXTURES / f"release-{path}", tmp_path / "cluster")
     assert load_config(directory / "cluster.toml", ClusterSpecification).round.quorum == 2
     assert load_config(directory / "replicas/replica-1/replica.toml", ReplicaConfig).round.quorum == 2
     assert load_config(directory / "clients/operator/client.toml", ClientConfig).replicas[0].port == 7400
 
 
-def test_gateway_files_open_whole(release_directory):
-    config = load_config(
-        release_directory / "kits/cluster/gateways/hillside/shed/gateway.toml", GatewayConfig
-    )
+def test_gateway_files_open_whole(release, release_directory):
+    config = load_config(release_directory / GATEWAY_CONFIG, GatewayConfig)
     directory = config.data_directory
     with closing(sqlite3.connect(directory / "outbox.sqlite")) as connection:
         (release_digest,) = connection.execute("SELECT digest FROM batches").fetchone()
     with closing(Outbox(directory)) as outbox:
         (sealed,) = outbox.load_batches()
-        changes = OutboxChanges(seal_requests=[SealRequest(4, 3, ["s1"], 32, 10.0)])
-        assert outbox.commit_changes(changes, config.model.layout) == [sealed]
+        request = SealRequest(4, 3, ["s1"], {"0.1.0": 32, "0.2.0": 4}[release], 10.0)
+        assert outbox.commit_changes(OutboxChanges(seal_requests=[request]), config.model.layout) == [sealed]
         assert outbox.load_jobs()["s1"].state is sensor_messages.JobState.SAVED
+        assert len(outbox.load_updates()) == {"0.1.0": 1, "0.2.0": 2}[release]
     assert sealed.digest == compute_batch_digest(sealed.batch) == release_digest
     with FarmStore(directory) as store:
-        assert [(sensor.sensor_id, sensor.plot_id) for sensor in store.list_sensors()] == [("s1", "creek")]
-        assert store.read_observations("creek").values.tolist() == [1.0]
+        sensor_ids = {"0.1.0": ["s1"], "0.2.0": ["a84041000000000b", "cell", "s1"]}[release]
+        assert {item.sensor_id: item.plot_id for item in store.list_sensors()} == dict.fromkeys(
+            sensor_ids, "creek"
+        )
+        history = {"0.1.0": [], "0.2.0": 15 * [1.0, 0.0]}[release]
+        assert store.read_observations("creek").values.tolist() == [*history, 1.0]
     model = load_cached_model(directory, config.model)
     assert (model.version, model.blocks.tolist()) == (3, [0, 1]) and (model.values == 0.25).all()
     with ReadingsStore(directory, CHANNEL_NAMES, config.readings_quota_bytes) as readings:
         assert readings.read_range("s1").values.tolist() == [[18.0, 91.0], [17.0, 95.0]]
+
+
+@only_0_2_0
+def test_gateway_keeps_its_labels_scores_devices_and_served_version(release_directory):
+    config = load_config(release_directory / GATEWAY_CONFIG, GatewayConfig)
+    with FarmStore(config.data_directory) as store:
+        farm = JobLabels(config, load_trainer(config.model), lambda *_: None).load_farm(store)
+        assert store.scores.record_new_labels(farm.observations) == []
+        assert store.scores.sum_losses().week == messages.LossSums(31, 15.5, 7.75, 23.25)
+    # A second draw would weaken the deniability of each scouting result.
+    expected_labels = json.loads((release_directory / "kits/labels.json").read_text())
+    assert farm.observations["creek"].values.tolist() == expected_labels
+    assert farm.key_state.is_accepted
+    assert farm.key_state.key == load_config(release_directory / "kits/label-key.toml", LabelKey)
+    logger, cell, _ = farm.sensors
+    assert logger.is_mqtt and config.mqtt is not None
+    assert (cell.energy.battery_capacity_j, cell.energy.service_life_days) == (30000, 1825)
+    assert sorted(model.version for model in load_versions(config.data_directory, config.model)) == [1, 2]
 
 
 def test_sensor_files_open_whole(release_directory):
@@ -111,18 +152,19 @@ def test_sensor_files_open_whole(release_directory):
 
 
 @asynccontextmanager
-async def start_replica(directory, fill_data_directory):
+async def start_replica(release, directory, fill_data_directory):
     """Yield a running replica and its operator, once it has shown every recorded round and version."""
-    with create_cluster(directory / "cluster", replica_count=1) as cluster:
+    options = {"replica_count": 1, "partition_count": PARTITION_COUNTS[release]}
+    with create_cluster(directory / "cluster", **options) as cluster:
         config = cluster.replica_configs["replica-1"]
         shutil.rmtree(config.data_directory)
         await asyncio.to_thread(fill_data_directory, config)
         cluster.start()
         async with OperatorClient(cluster.client_config) as operator:
             await operator.wait_until_ready()
-            expected_rounds = json.loads((FIXTURES / "rounds.json").read_text())
-            rounds = msgspec.to_builtins(await operator.list_rounds())[-len(expected_rounds) :]
-            assert all(old.items() <= new.items() for old, new in zip(expected_rounds, rounds, strict=True))
+            expected_rounds = json.loads((directory / "rounds.json").read_text())
+            rounds = convert_to_json(await operator.list_rounds())[-len(expected_rounds) :]
+            assert select_recorded_keys(rounds, expected_rounds) == expected_rounds
             for version, value in enumerate(FIRST_BLOCK_BY_VERSION):
                 np.testing.assert_array_equal((await operator.fetch_model(version))[1][0], value)
             yield cluster, operator
@@ -136,40 +178,93 @@ def reset_round_age(metadata_path):
         connection.execute("UPDATE entries SET value = ? WHERE key = 'round'", (value,))
 
 
-async def test_replica_finishes_the_round_that_the_release_opened(release_directory):
-    reset_round_age(release_directory / "replica/metadata.sqlite")
+def start_crashed_replica(release, directory):
+    reset_round_age(directory / "replica/metadata.sqlite")
+    return start_replica(
+        release, directory, lambda config: (directory / "replica").rename(config.data_directory)
+    )
+
+
+async def check_requests_of_0_2_0(gateway, release):
+    """A gateway of 0.2.0 gets replies of the recorded types, and the jobs that `release` assigned."""
+    connected = await gateway.send_request(load_message("Connect"))
+    declaration = replace(load_message("Declare"), connection_number=connected.connection_number)
+    assert (await gateway.send_request(declaration)).label_key_id == load_message("Declared").label_key_id
+    status = (await gateway.send_request(load_message("WatchRound"))).status
+    assert (status.round_id, status.phase, status.version) == (4, RoundPhase.OPEN, 3)
+    assert (await gateway.send_request(load_message("FetchModel"))).values == load_message(
+        "ModelBlocks"
+    ).values
+    decisions = (await gateway.send_request(load_message("CheckIns", release))).decisions
+    for decision, recorded in zip(decisions, load_message("Decisions", release).decisions, strict=True):
+        assert (decision.mode, decision.estimated_j) == (recorded.mode, recorded.estimated_j)
+
+
+async def check_plot_blocks_are_removed(operator):
+    while (await operator.list_rounds(1))[0].kind != "cleanup":
+        await asyncio.sleep(0.02)
+    (_, old), (_, cleaned) = await operator.fetch_model(4), await operator.fetch_model(5)
+    assert (cleaned[0] == old[0]).all() and old[1:].any() and not cleaned[1:].any()
+
+
+async def test_replica_finishes_the_round_that_the_release_opened(release, release_directory):
     async with (
-        start_replica(
-            release_directory, lambda config: (release_directory / "replica").rename(config.data_directory)
-        ) as (cluster, operator),
+        start_crashed_replica(release, release_directory) as (cluster, operator),
         GatewayClient(cluster.issue_gateway_config("farm", "g"), "farm") as gateway,
     ):
-        for name in ("Declare", "Connect", "CheckIns", "Batch", "WatchRound", "FetchModel"):
-            check_release_can_decode(await gateway.send_request(load_message(name)))
-        decisions = (await gateway.send_request(load_message("CheckIns"))).decisions
-        for decision, recorded in zip(decisions, load_message("Decisions").decisions, strict=True):
-            assert (decision.mode, decision.estimated_j) == (recorded.mode, recorded.estimated_j)
-        for prefix in ("published", "saved"):
-            batch, receipt = load_message(f"{prefix}_batch"), load_message(f"{prefix}_reply").receipt
+        await check_requests_of_0_2_0(gateway, release)
+        for prefix in {"0.1.0": ("published", "saved"), "0.2.0": ("published", "rounded", "saved")}[release]:
+            batch = load_message(f"{prefix}_batch", release)
+            receipt = load_message(f"{prefix}_reply", release).receipt
             assert {refusal.receipt for refusal in (await gateway.send_request(batch)).refusals} == {receipt}
             assert receipt.batch_digest == compute_batch_digest(batch)
 
-        assert isinstance(await gateway.send_request(load_message("unsent_batch")), messages.Accepted)
+        reply = await gateway.send_request(load_message("unsent_batch", release))
+        assert isinstance(reply, messages.Accepted)
         await wait_for_phase(gateway, RoundPhase.PUBLISHED)
         np.testing.assert_allclose((await operator.fetch_model(4))[1][0], 0.5, rtol=1e-6)
-        while (await operator.list_rounds(1))[0].kind != "cleanup":
-            await asyncio.sleep(0.02)
-        (_, old), (_, cleaned) = await operator.fetch_model(4), await operator.fetch_model(5)
-        assert (cleaned[0] == old[0]).all() and old[1:].any() and not cleaned[1:].any()
+        if release == "0.1.0":
+            await check_plot_blocks_are_removed(operator)
         report = await audit_cluster(cluster.client_config)
         assert (report.update_count, report.violations) == (6, [])
         assert (await write_backup(operator, release_directory / "backup")).round.version >= 4
 
 
-async def test_backup_of_the_release_is_restored(release_directory):
-    backup_directory = release_directory / "backup"
-    replica = start_replica(release_directory, lambda config: restore_replica(config, backup_directory))
-    async with replica as (_, operator):
+@only_0_2_0
+async def test_operator_api_keeps_its_keys_and_shows_the_recorded_budgets(release, release_directory):
+    recorded = json.loads((release_directory / "operator.json").read_text())
+    async with start_crashed_replica(release, release_directory) as (_, operator):
+        names = [(sensor["sensor_id"], sensor["farm_id"]) for sensor in recorded["sensors"]]
+        results = {
+            "status": await operator.get_status(),
+            "fleet": await operator.get_fleet(),
+            "sensors": [await operator.explain_sensor(*name) for name in names],
+        }
+    results = select_recorded_keys(convert_to_json(results), recorded)
+    times = dict.fromkeys(("elapsed_s", "next_round_after_s", "warning", "silent_s"))
+    assert results["status"] | times == recorded["status"] | times
+    for farm, expected in zip(results["fleet"]["farms"], recorded["fleet"]["farms"], strict=True):
+        assert farm | times == expected | times
+    for sensor, expected in zip(results["sensors"], recorded["sensors"], strict=True):
+        for key in ("reported_j", "budget_j", "local_j", "cost_scale", "has_saved_update"):
+            # The idle drain of a minute is 0.018 J, and the charge of the lost job over 1 J.
+            assert sensor[key] == pytest.approx(expected[key], abs=0.02), (sensor["sensor_id"], key)
+
+
+@pytest.mark.parametrize(
+    ("release", "source"), [("0.1.0", "backup"), ("0.2.0", "backup"), ("0.2.0", "restored-replica")]
+)
+async def test_backup_of_the_release_is_restored(release, source, release_directory):
+    def fill_data_directory(config):
+        if source == "backup":
+            restore_replica(config, release_directory / source)
+        else:
+            (release_directory / source).rename(config.data_directory)
+
+    async with start_replica(release, release_directory, fill_data_directory) as (_, operator):
         version, weights = await operator.fetch_model()
         assert version > 3 and (weights[0] == 0.25).all()
-        assert (await write_backup(operator, backup_directory)).control.revoked_serials == {"abc"}
+        assert (await write_backup(operator, release_directory / "backup")).control.revoked_serials == {"abc"}
+        if release == "0.2.0":
+            assert (await operator.get_status()).quarantined_farm_ids == ("ridge",)
+            assert read_manifest(release_directory / "backup").label_key_ids == {"ridge": 22}

@@ -1,6 +1,6 @@
 """Record the files and messages of release 0.1.0 (commit 7053786) into the directory that the argument names.
 
-Run it in a checkout of that commit: `PYTHONPATH=. .venv/bin/python PATH/record_fixtures.py DIRECTORY`.
+Run it in a checkout of that commit: `PYTHONPATH=. .venv/bin/python PATH/THIS_FILE DIRECTORY`.
 """
 
 import asyncio
