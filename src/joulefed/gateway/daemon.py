@@ -18,6 +18,7 @@ from joulefed.gateway.coap.authentication import ProtectedSite, UnprotectedSite
 from joulefed.gateway.coap.listener import open_listener
 from joulefed.gateway.coap.resources import SensorResources
 from joulefed.gateway.config import GatewayConfig, Transport
+from joulefed.gateway.health import HealthMonitor
 from joulefed.gateway.hooks import Backhaul, GatewayHooks
 from joulefed.gateway.jobs.job_labels import Farm, JobLabels
 from joulefed.gateway.jobs.job_pool import JobPool
@@ -74,6 +75,7 @@ class Gateway:
             self._labels,
         )
         self._scorer = Scorer(self.trainer, self._labels, self.readings, rounds, models, declarer)
+        self._health = HealthMonitor(config, self.readings.wall_clock, declarer)
         self.metrics = GatewayMetrics(self._service, self._scorer)
         session_name = f"{config.farm_id}/{config.gateway_id}"
         self._subscriber = UplinkSubscriber(config.mqtt, session_name, self.readings) if config.mqtt else None
@@ -151,6 +153,7 @@ class Gateway:
             tasks.create_task(service.declarer.send_declarations())
             tasks.create_task(service.check_ins.send_requests())
             tasks.create_task(self._reload_farm(store, data_version))
+            tasks.create_task(self._health.watch_machine())
             tasks.create_task(self.readings.flush_periodically())
             tasks.create_task(self._scorer.report_scores(store.scores))
             if self._subscriber:

@@ -1,7 +1,7 @@
 """Messages between a gateway and the coordinator.
 
 No message has a field for readings or observations, or for the sender's farm or name, which come from
-its certificate. Every time is a duration, so a gateway needs no synchronized clock. Array fields are
+its certificate. A round's times are durations, so a gateway needs no synchronized clock. Array fields are
 little-endian bytes in C order.
 
 A message is extended by appending a field with a default, which is not encoded while it has that value.
@@ -185,6 +185,7 @@ class Declare(Message, frozen=True):
 class Declared(Message, frozen=True):
     status: RoundStatus
     label_key_id: Counter | None = None  # The farm's, in answer to a request that has one.
+    unix_time_s: float | None = None  # When the replica sent this reply.
 
 
 class LostJob(Row, frozen=True):

@@ -49,18 +49,18 @@ def test_plots_are_ranked_by_the_mean_of_their_sensors():
     ]
 
 
-def test_stale_sensor_counts_only_if_the_plot_has_no_newer_one():
+def test_stale_sensor_counts_only_if_the_plot_has_no_newer_one_and_then_ranks_last():
     age_s = 2 * STALE_AGE_S
     assert compute_plots(("a", 1, 0), ("a", 2, age_s), ("b", 2, age_s)) == [
-        PlotForecast("b", pytest.approx(compute_risk(2)), age_s, 1),
         PlotForecast("a", pytest.approx(compute_risk(1)), 0, 1),
+        PlotForecast("b", pytest.approx(compute_risk(2)), age_s, 1),
     ]
 
 
 def test_page_shows_names_as_text_and_marks_stale_and_untrained_results():
     forecast = Forecast(NOW_S, 0, [PlotForecast("<script>", 0.256, 5 * 86400, 1), PlotForecast("<script>2")])
     page = render_forecast_page("<script>3", forecast, is_probability=True)
-    assert "<script>" not in page
+    assert page.count("<script>") == 1  # The page's own.
     assert all(text in page for text in ("&lt;script&gt;", "26%", "5 days (stale)", "No round has trained"))
     assert "<td>0.256<" in render_forecast_page("farm", forecast, is_probability=False)
 

@@ -1,10 +1,14 @@
 """The forecast page in a real browser."""
 
+import structlog.testing
+from msgspec.structs import replace
 from playwright.async_api import expect
 
 from joulefed.gateway.forecast.page import render_forecast_page
 from joulefed.gateway.forecast.risk import Forecast, PlotForecast, SensorFault
+from joulefed.gateway.forecast.server import ForecastServer
 from tests.support.browser import check_page_fits_phone
+from tests.support.gateway_farm import GatewayFarm
 
 FAULT = SensorFault("70B3D57ED0000101", "temperature_c=-999 is outside -50 to 60", is_excluded=True)
 PLOTS = [
@@ -21,11 +25,12 @@ COUNT_LINES = """(cell) => {
 
 async def test_page_fits_a_phone_defines_its_terms_and_marks_old_data(page, tmp_path):
     await page.set_content(
-        render_forecast_page("hillside", Forecast(1751300000, 12, PLOTS), is_probability=True)
+        render_forecast_page("hillside", Forecast(1751300000, 12, PLOTS, 14), is_probability=True)
     )
     await check_page_fits_phone(page, tmp_path / "forecast.png")
     assert await page.get_by_text(PLOTS[0].plot_id).evaluate(COUNT_LINES) == 1
     await expect(page.locator("dt")).to_contain_text(["Risk", "Age", "Sensors"])
+    await expect(page.locator("table ~ dl")).to_contain_text("The newer version 14")
     await expect(page.locator("tr", has_text="dead sensor").locator("meter")).to_have_css(
         "filter", "grayscale(1)"
     )
@@ -34,3 +39,25 @@ async def test_page_fits_a_phone_defines_its_terms_and_marks_old_data(page, tmp_
     await page.evaluate("document.getAnimations().forEach((animation) => { animation.currentTime = 120000 })")
     await expect(page.get_by_text("out of date")).to_be_in_viewport()
     await expect(page.get_by_text("out of date")).to_be_visible()
+
+
+async def test_page_outlasts_a_stopped_gateway_and_refreshes_when_it_returns(page, tmp_path):
+    await page.clock.install()
+    async with GatewayFarm(tmp_path) as farm:
+        farm.enroll_sensors("s", plot_id="east")
+        gateway = await farm.start_gateway()
+        with structlog.testing.capture_logs() as events:
+            async with ForecastServer(replace(gateway._config, forecast_port=0), gateway).serve_forecast():
+                port = next(event["port"] for event in events if event["event"] == "serving_forecast")
+                await page.goto(f"http://127.0.0.1:{port}/")
+        await farm.stop_device()
+        assert await page.locator("meta[http-equiv=refresh]").count() == 0
+        async with page.expect_event("requestfailed"):
+            await page.clock.run_for(60_000)
+        await expect(page.get_by_text("east")).to_be_visible()
+
+        farm.enroll_sensors("t", plot_id="west")
+        gateway = await farm.start_gateway()
+        async with ForecastServer(replace(gateway._config, forecast_port=port), gateway).serve_forecast():
+            await page.clock.run_for(60_000)
+            await expect(page.get_by_text("west", exact=True)).to_be_visible()

@@ -14,7 +14,7 @@ from joulefed.csv_files.readings import load_readings
 from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore
-from joulefed.gateway.store.readings import ReadingsStore, get_latest_reading_time
+from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.isolation.loading import load_trainer
 
 
@@ -34,6 +34,7 @@ def run_command(
     with FarmStore(gateway.data_directory) as farm_store:
         enrolled_ids = {record.sensor_id for record in farm_store.list_sensors()}
     (default_id,) = resolve_spellings([sensor or file.stem], enrolled_ids).values()
+    store = ReadingsStore(gateway.data_directory, trainer.channel_names, gateway.readings_quota_bytes)
     notes: list[str] = []
     by_sensor = load_readings(
         file,
@@ -43,7 +44,7 @@ def run_command(
         known_ids=[default_id] if sensor else enrolled_ids,
         skip_unknown=True,
         farm_id=gateway.farm_id,
-        latest_s=get_latest_reading_time(),
+        latest_s=store.get_latest_time(),
         notes=notes,
     )
     if not by_sensor.keys() <= enrolled_ids:
@@ -51,7 +52,7 @@ def run_command(
             f"sensor {default_id!r} is not enrolled on gateway {gateway.gateway_id!r}: "
             "run `sensor import` first, or name the file's sensor with --sensor"
         )
-    with ReadingsStore(gateway.data_directory, trainer.channel_names, gateway.readings_quota_bytes) as store:
+    with store:
         store.import_readings(by_sensor)
     print_notes(notes)
     reading_count = sum(len(readings.times_s) for readings in by_sensor.values())

@@ -32,6 +32,7 @@ class Declarer:
     ) -> None:
         self.is_declared = asyncio.Event()
         self.on_key_answer: Callable[[LabelKeyState], None] = lambda _: None
+        self.on_declared: Callable[[Declared], None] = lambda _: None
         self._backhaul = backhaul
         self._rounds = rounds
         self._connect_request = Connect(model.layout, PROTOCOL_VERSION, model.trainer)
@@ -94,6 +95,7 @@ class Declarer:
                 connection_number, sequence, self._profile, self._label_policy, self._scores, *key_ids
             )
             reply = cast(Declared, await self._backhaul.send_request(request))
+            self.on_declared(reply)
             if key:
                 self.on_key_answer(LabelKeyState(key, reply.label_key_id))
             status = reply.status

@@ -1,9 +1,12 @@
-"""The forecast as one HTML page without scripts."""
+"""The forecast as one HTML page."""
 
+import base64
+import hashlib
 import time
 from html import escape
 
 from joulefed.gateway.forecast.risk import STALE_AGE_S, Forecast, PlotForecast
+from joulefed.gateway.wall_clock import describe_offset, format_duration
 
 _STYLE = """
 :root { color-scheme: light dark; font: 17px/1.5 system-ui, sans-serif }
@@ -21,10 +24,10 @@ tr:has(.stale) meter { filter: grayscale(1) }
 dl { font-size: .9rem }
 dt { font-weight: 600 }
 dd { margin: 0 0 .5rem }
-/* The page reloads every minute. One that is still shown after this delay has missed its reload. */
-#outdated { position: fixed; inset: 0 0 auto; margin: 0; padding: .7rem 1rem; visibility: hidden;
-  color: white; background: #c2410c; animation: show 0s 90s forwards }
-@keyframes show { to { visibility: visible } }
+/* Each refresh replaces this element. One that is still there after the delay has missed its refresh. */
+#outdated { position: sticky; top: 0; margin: 0; padding: 0 1rem; max-height: 0; visibility: hidden;
+  color: white; background: #c2410c; z-index: 1; animation: show 0s 90s forwards }
+@keyframes show { to { padding-block: .7rem; max-height: 9rem; visibility: visible } }
 @media (max-width: 30rem) {
   table, tbody { display: block }
   tr { display: grid; grid-template-columns: 3fr 3fr 2fr }
@@ -33,6 +36,19 @@ dd { margin: 0 0 .5rem }
   th:first-child { display: none }
 }
 """
+# A reload would replace the last forecast with the browser's error page while the gateway is down.
+_SCRIPT = """
+setInterval(async () => {
+  try {
+    const response = await fetch(location.href, {signal: AbortSignal.timeout(55000)});
+    if (response.ok) document.body = new DOMParser().parseFromString(await response.text(), "text/html").body;
+  } catch {}
+}, 60000);
+"""
+_SCRIPT_DIGEST = base64.b64encode(hashlib.sha256(_SCRIPT.encode()).digest()).decode()
+CONTENT_SECURITY_POLICY = (
+    f"default-src 'none'; style-src 'unsafe-inline'; connect-src 'self'; script-src 'sha256-{_SCRIPT_DIGEST}'"
+)
 _RISK_DEFINITION = (
     "The model's probability that scouting would find the problem now, given the plot's recent readings. "
     "It uses no weather forecast. The bar is green below 20%, and red above 50%."
@@ -44,7 +60,6 @@ _DEFINITIONS = {
         "describes that earlier time, so check the plot's sensors."
     ),
     "Sensors": "The number of sensors in the plot's mean. Faulty and silent ones are left out.",
-    "Model version": "It rises each time that the farms have trained the model together.",
 }
 
 
@@ -52,26 +67,32 @@ def render_forecast_page(farm_id: str, forecast: Forecast, is_probability: bool)
     """Return the page. With `is_probability` a prediction is shown as a percentage, else as a number."""
     title = f"Forecast for {escape(farm_id)}"
     version = forecast.model_version
-    summary = "The gateway has not fetched a model yet." if version is None else f"Model version {version}."
-    if version == 0:
-        summary += " No round has trained it yet."
-    if sentence := forecast.describe_held_version():
-        summary += f' <span class="stale">{sentence}</span>'
+    summary = {
+        None: "The gateway has not fetched a model yet.",
+        0: "No round has trained the model yet.",
+    }.get(version, "")
     rows = "\n".join(_render_row(plot, is_probability) + _render_faults(plot) for plot in forecast.plots)
     value_name = "Risk" if is_probability else "Prediction"
     definitions = {value_name: _RISK_DEFINITION if is_probability else _PREDICTION_DEFINITION, **_DEFINITIONS}
+    if version:
+        definitions[f"Model version {version}"] = (
+            "The version rises each time that the farms have trained the model together. "
+            + forecast.describe_held_version()
+        )
     terms = "\n".join(f"<dt>{term}<dd>{text}" for term, text in definitions.items())
     computed_at = time.strftime("%Y-%m-%d %H:%M %Z", time.localtime(forecast.unix_time_s))
     return f"""<!doctype html>
 <html lang="en">
 <meta charset="utf-8">
 <meta name="viewport" content="width=device-width, initial-scale=1">
-<meta http-equiv="refresh" content="60">
+<noscript><meta http-equiv="refresh" content="60"></noscript>
 <title>{title}</title>
 <style>{_STYLE}</style>
+<script>{_SCRIPT}</script>
 <p id="outdated" role="alert">This page is out of date: the gateway does not answer.</p>
 <h1>{title}</h1>
-<p>As of {computed_at}. {summary} <a href="forecast.json">JSON</a></p>
+<p>As of {computed_at}. {summary}</p>
+{_render_clock_warning(forecast)}
 <table>
 <tr><th>Plot<th>{value_name}<th>Age<th>Sensors</tr>
 {rows or '<tr><td colspan="4">No sensor is enrolled.</tr>'}
@@ -79,8 +100,17 @@ def render_forecast_page(farm_id: str, forecast: Forecast, is_probability: bool)
 <dl>
 {terms}
 </dl>
+<p><a href="forecast.json">JSON</a></p>
 </html>
 """
+
+
+def _render_clock_warning(forecast: Forecast) -> str:
+    if forecast.clock_offset_s is None:
+        return '<p class="stale">The gateway cannot confirm this time. If it is wrong, so is each age.</p>'
+    if offset := describe_offset(forecast.clock_offset_s):
+        return f'<p class="stale">The gateway\'s clock is {offset}. This page corrects for that.</p>'
+    return ""
 
 
 def _render_row(plot: PlotForecast, is_probability: bool) -> str:
@@ -91,8 +121,8 @@ def _render_row(plot: PlotForecast, is_probability: bool) -> str:
     value = f"{plot.risk:.3g}"
     if is_probability:
         value = f'<meter value="{plot.risk:.3f}" low=".2" high=".5" optimum="0"></meter> {plot.risk:.0%}'
-    age = _format_age(plot.age_s)
-    if plot.age_s > STALE_AGE_S:
+    age = format_duration(plot.age_s)
+    if plot.is_stale:
         age = f'<span class="stale">{age} (stale)</span>'
     return f"{start}<td>{value}<td>{age}<td>{plot.sensor_count}</tr>"
 
@@ -101,9 +131,3 @@ def _render_faults(plot: PlotForecast) -> str:
     return "".join(
         f'<tr class="fault"><td colspan="4">{escape(text)}</tr>' for text in plot.describe_faults()
     )
-
-
-def _format_age(age_s: int) -> str:
-    if age_s < 2 * 3600:
-        return f"{age_s // 60} min"
-    return f"{age_s // 3600} h" if age_s < 2 * 86400 else f"{age_s // 86400} days"

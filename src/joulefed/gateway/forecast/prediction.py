@@ -51,6 +51,7 @@ class Predictor:
         self._model = model
         self._newest_version = model.version
         self._corrections: Corrections = {}
+        self._now_s = int(time.time())
         self._trainer = load_isolated_trainer(settings)
         self.notes: list[str] = []  # What was skipped or assumed in the files.
         records = {record.sensor_id: record for record in enrolled}
@@ -75,12 +76,13 @@ class Predictor:
         ):
             sensors = farm_store.list_sensors()
             evidence = collect_evidence(trainer, sensors, farm_store, readings_store, self._readings)
+        self._now_s = int(readings_store.wall_clock.get_unix_time())
         previous = load_versions(directory, self._settings) if may_keep_older else None
         (self._model, self._corrections, _), _ = choose_version(trainer, evidence, previous, self._model)
 
     def compute_forecast(self) -> Forecast:
         forecast = compute_forecast(
-            self._trainer, self._model, self._sensors, self._readings, int(time.time()), self._corrections
+            self._trainer, self._model, self._sensors, self._readings, self._now_s, self._corrections
         )
         return msgspec.structs.replace(
             forecast, newest_version=max(self._newest_version, self._model.version)
@@ -92,7 +94,7 @@ class Predictor:
         """Score `model`, by default the predictor's own."""
         plot_ids = {sensor.plot_id for sensor in self._sensors}
         rows = load_observations(
-            observations_path, farm_id, self._trainer.observation_range, time.time(), plot_ids, self.notes
+            observations_path, farm_id, self._trainer.observation_range, self._now_s, plot_ids, self.notes
         )
         by_plot: dict[str, dict[int, float]] = defaultdict(dict)
         for plot_id, time_s, value, _ in sorted(rows):

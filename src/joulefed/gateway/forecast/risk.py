@@ -40,6 +40,10 @@ class PlotForecast(msgspec.Struct, frozen=True):
     faulty_sensors: tuple[SensorFault, ...] = ()
     error: str | None = None  # Why the trainer gave no prediction.
 
+    @property
+    def is_stale(self) -> bool:
+        return (self.age_s or 0) > STALE_AGE_S
+
     def describe_faults(self) -> list[str]:
         """Return one sentence for `error` and for each faulty sensor."""
         sentences = [f"The model failed: {self.error}."] if self.error else []
@@ -52,8 +56,9 @@ class PlotForecast(msgspec.Struct, frozen=True):
 class Forecast(msgspec.Struct, frozen=True):
     unix_time_s: int
     model_version: int | None  # None until the gateway has fetched a model.
-    plots: list[PlotForecast]  # The highest risk first.
+    plots: list[PlotForecast]  # Current risks, then stale ones, each with the highest first.
     newest_version: int | None = None  # Above `model_version` while it is clearly worse on this farm.
+    clock_offset_s: float | None = None  # `WallClock.get_offset`, which `unix_time_s` already corrects.
 
     def describe_held_version(self) -> str:
         """Return a sentence if the forecast avoids the newest version, or else an empty string."""
@@ -93,10 +98,11 @@ def compute_forecast(
             failure_duration_s += time.monotonic() - start_s
             cause = str(error) if isinstance(error, TrainerError) else f"the trainer failed: {error!r}"
             plots.append(PlotForecast(plot_id, error=cause))
-    plots.sort(
-        key=lambda plot: (math.inf if plot.risk is None else -plot.risk, compute_natural_key(plot.plot_id))
-    )
-    return Forecast(now_s, model.version if model else None, plots)
+    return Forecast(now_s, model.version if model else None, sorted(plots, key=_rank_plot))
+
+
+def _rank_plot(plot: PlotForecast) -> tuple[object, ...]:
+    return plot.risk is None, plot.is_stale, -(plot.risk or 0.0), compute_natural_key(plot.plot_id)
 
 
 def _forecast_plot(

@@ -1,7 +1,6 @@
 """The gateway's HTTP server for the forecast. It does not depend on the backhaul."""
 
 import asyncio
-import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
@@ -11,7 +10,7 @@ from aiohttp import web
 
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.daemon import Gateway
-from joulefed.gateway.forecast.page import render_forecast_page
+from joulefed.gateway.forecast.page import CONTENT_SECURITY_POLICY, render_forecast_page
 from joulefed.gateway.forecast.risk import Forecast, compute_forecast
 from joulefed.gateway.forecast.served_model import ServedModel
 from joulefed.gateway.http_site import serve_routes
@@ -21,7 +20,7 @@ from joulefed.learning.series import Readings
 
 _HEADERS = {
     "Cache-Control": "no-store",
-    "Content-Security-Policy": "default-src 'none'; style-src 'unsafe-inline'",
+    "Content-Security-Policy": CONTENT_SECURITY_POLICY,
     "X-Content-Type-Options": "nosniff",
 }
 
@@ -60,17 +59,20 @@ class ForecastServer:
         return web.Response(text=page, content_type="text/html", headers=_HEADERS)
 
     async def _compute_forecast(self) -> Forecast:
-        gateway = self._gateway
+        gateway, wall_clock = self._gateway, self._gateway.readings.wall_clock
         newest = gateway.model  # Read first: a later version may not have been checked yet.
         model, corrections, _ = await self._model.refresh_model() or (None, None, None)
         async with self._lock:
-            readings, now_s = await asyncio.to_thread(self._read_newest_readings), int(time.time())
+            readings = await asyncio.to_thread(self._read_newest_readings)
+            now_s = int(wall_clock.get_unix_time())
             arguments = (gateway.trainer, model, gateway.farm.sensors, readings, now_s, corrections)
             forecast = await run_in_trainer_thread(DEFAULT_TIMEOUT_S, compute_forecast, *arguments)
         if errors := {plot.plot_id: plot.error for plot in forecast.plots if plot.error}:
             logger.warning("forecast_failed", errors=errors)
         versions = [item.version for item in (model, newest) if item]
-        return msgspec.structs.replace(forecast, newest_version=max(versions, default=None))
+        return msgspec.structs.replace(
+            forecast, newest_version=max(versions, default=None), clock_offset_s=wall_clock.get_offset()
+        )
 
     def _read_newest_readings(self) -> dict[str, Readings]:
         store, span_s = self._gateway.readings, compute_screening_span(self._gateway.trainer)

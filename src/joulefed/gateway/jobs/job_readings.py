@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 
 from joulefed.gateway.store.farm_store import SensorRecord
-from joulefed.gateway.store.readings import ReadingsStore, get_latest_reading_time
+from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.learning.series import (
     MAX_TIME_S,
     Observations,
@@ -69,7 +69,7 @@ class JobReadings:
     def _store_encoded(self, sensor_id: str, encoded: bytes) -> Readings:
         readings = decode_readings(encoded, len(self.store.channel_names))
         # The gateway sets the sensor's clock, so a later row has a wrong time.
-        self.store.queue_readings(sensor_id, readings.select_range(-1, get_latest_reading_time()))
+        self.store.queue_readings(sensor_id, readings.select_range(-1, self.store.get_latest_time()))
         return readings
 
     def _find_rows(self, sensor_id: str, expected: StoredReadings) -> Readings | None:

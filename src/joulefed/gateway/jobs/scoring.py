@@ -5,7 +5,6 @@ The scores leave the farm, so they use only the labels that jobs get, and the ne
 
 import asyncio
 import heapq
-import time
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -108,7 +107,7 @@ class Scorer:
                     losses.append((item.label, *pair))
                 elif item.attempt_count < MAX_ATTEMPT_COUNT:
                     self._pending.append(item)
-            store.add_losses(losses, time.time())
+            store.add_losses(losses, self.readings.wall_clock.get_unix_time())
         return store.sum_losses()
 
     def _compute_losses(

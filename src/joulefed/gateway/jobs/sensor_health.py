@@ -1,7 +1,5 @@
 """Which sensors must not train, because their stored readings are implausible or stuck."""
 
-import time
-
 import structlog
 
 from joulefed.gateway.store.readings import ReadingsStore
@@ -29,7 +27,8 @@ class SensorHealth:
         readings = self._store.read_newest(sensor_id, compute_screening_span(self._trainer))
         screened = screen_readings(self._trainer, readings)
         is_faulty = not screened.is_usable and (
-            has_new_readings or int(readings.times_s[-1]) > time.time() - FAULT_EXPIRY_S
+            has_new_readings
+            or int(readings.times_s[-1]) > self._store.wall_clock.get_unix_time() - FAULT_EXPIRY_S
         )
         if is_faulty and not was_faulty:
             logger.warning("sensor_faulty", sensor_id=sensor_id, fault=screened.fault)

@@ -1,6 +1,5 @@
 """The answer to each request of an authenticated sensor."""
 
-import time
 import zlib
 from dataclasses import dataclass, field
 
@@ -77,6 +76,7 @@ class SensorService:
     airtime: AirtimeSchedule = field(default_factory=AirtimeSchedule)
 
     def __post_init__(self) -> None:
+        self.wall_clock = self.readings.wall_clock
         self.upload_timeouts = UploadTimeouts(self.clock.time_scale, self._report_missing_upload)
         self._health = SensorHealth(self.trainer, self.readings)
         self._job_readings = JobReadings(
@@ -114,12 +114,14 @@ class SensorService:
     def _build_reply(self, sensor: SensorRecord, decision: Decision, status: RoundStatus) -> CheckInReply:
         last_job = self.delivery.get_job_status(sensor.sensor_id)
         delays_s = (status.deadline_after_s, status.next_round_after_s)
-        return CheckInReply(status.round_id, decision, *delays_s, int(time.time()), last_job)
+        return CheckInReply(
+            status.round_id, decision, *delays_s, int(self.wall_clock.get_unix_time()), last_job
+        )
 
     def _build_check_in(self, sensor: SensorRecord, request: CheckInRequest) -> CheckIn:
         try:
             energy_j = sensor.energy.compute_available_energy(
-                request.energy_level, request.energy_unit, time.time() - request.age_s
+                request.energy_level, request.energy_unit, self.wall_clock.get_unix_time() - request.age_s
             )
         except ValueError as error:
             raise InputError(str(error)) from error

@@ -17,7 +17,7 @@ from joulefed.errors import InputError, translate_errors
 from joulefed.gateway.config import DEFAULT_TOPICS, MqttSettings
 from joulefed.gateway.mqtt.client import BrokerClient
 from joulefed.gateway.mqtt.uplinks import ChannelMapper, parse_uplink
-from joulefed.gateway.store.readings import MAX_CLOCK_SKEW_S, ReadingsStore, get_latest_reading_time
+from joulefed.gateway.store.readings import MAX_CLOCK_SKEW_S, ReadingsStore
 from joulefed.learning.series import MAX_TIME_S, Readings
 
 KEEPALIVE_S = 30
@@ -138,7 +138,7 @@ class UplinkSubscriber:
             if not 0 <= uplink.time_s <= MAX_TIME_S:
                 raise InputError("its time is before 1970 or after 2106")
             values = np.array([self._mapper.extract_values(uplink.fields)], np.float32)
-        if uplink.time_s > get_latest_reading_time():
+        if uplink.time_s > self._store.get_latest_time():
             self._warn_once(
                 "uplink_ahead_of_clock",
                 f"the network server's clock is over {MAX_CLOCK_SKEW_S} s ahead of the gateway's",

@@ -9,7 +9,6 @@ import asyncio
 import math
 import sqlite3
 import threading
-import time
 import zlib
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
@@ -21,6 +20,7 @@ import structlog
 
 from joulefed.errors import InputError
 from joulefed.gateway.store.database import CorruptDatabaseError, Database, StorageError, rename_corrupt_files
+from joulefed.gateway.wall_clock import WallClock
 from joulefed.learning.series import (
     MAX_TIME_S,
     Readings,
@@ -77,6 +77,7 @@ class ReadingsStore:
 
     def __init__(self, data_directory: Path, channel_names: Sequence[str], quota_bytes: int) -> None:
         self.channel_names = channel_names
+        self.wall_clock = WallClock(data_directory)
         self._path = data_directory / FILE_NAME
         self._channel_count = len(channel_names)
         self._channels = msgspec.json.encode(list(channel_names)).decode()
@@ -97,6 +98,10 @@ class ReadingsStore:
     def __exit__(self, *_: object) -> None:
         self.flush_queue()
         self._close_databases()
+
+    def get_latest_time(self) -> int:
+        """Return the Unix time after which a reading is ahead of the gateway's clock."""
+        return int(self.wall_clock.get_unix_time()) + MAX_CLOCK_SKEW_S
 
     def queue_readings(self, sensor_id: str, readings: Readings) -> None:
         """Make `readings` readable now, and durable at the next flush. Never waits for the disk."""
@@ -138,7 +143,7 @@ class ReadingsStore:
         self, sensor_id: str, after_s: int = -1, until_s: int = MAX_TIME_S, max_bytes: float = math.inf
     ) -> Readings:
         """Return the rows with `after_s` < time <= `until_s`. Past `max_bytes`, older days are left out."""
-        until_s = min(until_s, get_latest_reading_time())
+        until_s = min(until_s, self.get_latest_time())
         queued = self._get_queued(sensor_id)  # First, because a concurrent flush moves rows to the file.
         contents = self._read_chunks(
             sensor_id, "day BETWEEN ? AND ?", after_s // CHUNK_S, until_s // CHUNK_S, max_bytes=max_bytes
@@ -169,7 +174,7 @@ class ReadingsStore:
     def read_span(self, sensor_id: str) -> Times:
         """Return the times of the sensor's oldest and newest rows, or none if it has no row."""
         queued = self._get_queued(sensor_id)
-        latest_s = get_latest_reading_time()
+        latest_s = self.get_latest_time()
         contents = self._read_chunks(
             sensor_id, _FIRST_AND_LAST_DAYS, latest_s // CHUNK_S, latest_s // CHUNK_S
         )
@@ -290,11 +295,6 @@ class ReadingsStore:
             return
         except (OSError, ValueError, msgspec.DecodeError) as error:
             logger.warning("recent_readings_ignored", path=str(path), error=str(error))
-
-
-def get_latest_reading_time() -> int:
-    """Return the Unix time after which a reading is ahead of the gateway's clock."""
-    return int(time.time()) + MAX_CLOCK_SKEW_S
 
 
 def _measure_used_bytes(connection: sqlite3.Connection) -> int:

@@ -27,6 +27,7 @@ from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.messages import (
     Batch,
     CheckIns,
+    Declared,
     Expired,
     FetchModel,
     Receipt,
@@ -129,6 +130,8 @@ class GatewayService:
         if isinstance(reply, _FAILURE_TYPES):
             self._worker.metrics.count_failure(reply)
             _log_invalid_update(sender, reply)
+        elif isinstance(reply, Declared):
+            reply = msgspec.structs.replace(reply, unix_time_s=time.time())
         send_reply(reply)
 
     def _route_request(self, sender: Identity, request: Request, send_reply: ReplyCallback) -> None:
