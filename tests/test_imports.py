@@ -20,7 +20,7 @@ LAYERS = [
     {"coordinator"},
     {"client"},
     {"storage", "csv_files", "modelfile"},
-    {"tls", "isolation"},
+    {"tls", "isolation", "membership_cache"},
     {"planner", "learning", "config"},
     {"runtime"},
     {"protocol", "errors", "clock", "__init__"},

@@ -10,14 +10,13 @@ from msgspec import Meta
 
 from joulefed.errors import InputError
 from joulefed.protocol.fields import Name, Positive
+from joulefed.protocol.membership import Member, Membership, PartitionCount
+from joulefed.protocol.membership import ReplicaAddress as ReplicaAddress
 from joulefed.protocol.settings import ModelSettings, RoundSettings, Settings, check_cluster_policy
 from joulefed.runtime.addresses import choose_bind_host
 from joulefed.runtime.output_files import write_output_file
 
 MAX_CONFIG_BYTES = 2**22
-MAX_PARTITION_COUNT = 64
-MAX_PORT = 65535
-PartitionCount = Annotated[int, Meta(ge=1, le=MAX_PARTITION_COUNT)]
 ConfigT = TypeVar("ConfigT", bound=msgspec.Struct)
 # tomllib's time and memory are quadratic in the number of parts of a dotted key.
 _DEEP_KEY = re.compile(rb"""(?:\.[ \t]*+(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')[ \t]*+){32}""")
@@ -31,41 +30,17 @@ class TlsFiles(Settings, frozen=True):
     key: Path
 
 
-class ReplicaAddress(Settings, frozen=True):
-    """The advertised address of a replica, which uses `3 + partition_count` ports from `port` up."""
-
-    name: Name
-    host: str
-    port: Annotated[int, Meta(ge=1, le=MAX_PORT)]
-
-    @property
-    def supervisor_url(self) -> str:
-        return self._format_url(0)
-
-    @property
-    def etcd_peer_url(self) -> str:
-        return self._format_url(1)
-
-    @property
-    def etcd_client_url(self) -> str:
-        return self._format_url(2)
-
-    def get_worker_port(self, partition: int) -> int:
-        return self.port + 3 + partition
-
-    def get_worker_url(self, partition: int) -> str:
-        return self._format_url(self.get_worker_port(partition) - self.port)
-
-    def _format_url(self, port_offset: int) -> str:
-        return format_url("https", self.host, self.port + port_offset)
-
-
 class ClientConfig(Settings, frozen=True, kw_only=True):
     """What an operator, a gateway or a replica needs to reach the cluster."""
 
     partition_count: PartitionCount
     replicas: Annotated[tuple[ReplicaAddress, ...], Meta(min_length=1)]
     tls: TlsFiles
+
+    @property
+    def seed_membership(self) -> Membership:
+        """Generation 0, which holds until the cluster's replicas or partitions change."""
+        return Membership(partition_count=self.partition_count, members=tuple(map(Member, self.replicas)))
 
 
 class ReplicaConfig(ClientConfig, frozen=True, kw_only=True):
@@ -111,11 +86,6 @@ class ConfigKind(msgspec.Struct):
 
     name: str | None = None  # Set for a replica.
     gateway_id: str | None = None
-
-
-def format_url(scheme: str, host: str, port: int) -> str:
-    """Return the URL of `host`, which is a name, an IPv4 address or an IPv6 address."""
-    return f"{scheme}://[{host}]:{port}" if ":" in host else f"{scheme}://{host}:{port}"
 
 
 def load_config(path: Path, config_type: type[ConfigT]) -> ConfigT:

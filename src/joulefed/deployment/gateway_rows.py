@@ -5,11 +5,11 @@ from typing import Any
 
 import msgspec
 
-from joulefed.config import MAX_PORT
 from joulefed.csv_files.gateways import group_gateway_rows
 from joulefed.csv_files.spreadsheet import read_spreadsheet
 from joulefed.gateway.config import MAX_CORE_COUNT
 from joulefed.learning.labels import MIN_LABEL_EPSILON, LabelEpsilon
+from joulefed.protocol.membership import MAX_PORT
 
 ID_COLUMNS = ("gateway_id", "farm_id")
 TEXT_COLUMNS = ("listen_host", "forecast_host")

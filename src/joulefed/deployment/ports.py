@@ -6,8 +6,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from joulefed.config import MAX_PARTITION_COUNT
 from joulefed.errors import JoulefedError
+from joulefed.protocol.membership import MAX_PARTITION_COUNT
 
 EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 FIRST_PORT = 6000

@@ -6,8 +6,9 @@ import re
 from itertools import combinations
 from urllib.parse import urlsplit
 
-from joulefed.config import MAX_PARTITION_COUNT, MAX_PORT, PartitionCount, ReplicaAddress
+from joulefed.config import ReplicaAddress
 from joulefed.errors import translate_errors
+from joulefed.protocol.membership import MAX_PARTITION_COUNT, MAX_PORT, PartitionCount
 from joulefed.protocol.settings import ModelSettings, RoundSettings, Settings, check_cluster_policy
 
 DEFAULT_PORT = 7400

@@ -6,9 +6,10 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
-from joulefed.config import MAX_PORT, ClientConfig, format_url
+from joulefed.config import ClientConfig
 from joulefed.learning.labels import DEFAULT_LABEL_EPSILON, LabelEpsilon
 from joulefed.protocol.fields import Count, Name, NonNegative, Positive
+from joulefed.protocol.membership import MAX_PORT, format_url
 from joulefed.protocol.messages import GatewayProfile
 from joulefed.protocol.settings import ModelSettings, Settings
 

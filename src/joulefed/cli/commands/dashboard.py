@@ -13,12 +13,13 @@ from joulefed.cli.model_source import load_model_source, wrap_weights
 from joulefed.cli.output import ConfigOption, print_notes
 from joulefed.cli.sensor_options import ColumnOption
 from joulefed.client.operator import OperatorClient
-from joulefed.config import MAX_PORT, ClientConfig
+from joulefed.config import ClientConfig
 from joulefed.dashboard.losses import track_losses
 from joulefed.dashboard.server import serve_dashboard
 from joulefed.errors import InputError
 from joulefed.gateway.forecast.prediction import Predictor
 from joulefed.learning.blocks import Values
+from joulefed.protocol.membership import MAX_PORT
 
 LossFunction = Callable[[Values], float]
 

@@ -10,9 +10,9 @@ from msgspec.structs import asdict
 
 from joulefed.cli.fleet_options import ScenarioArgument
 from joulefed.cli.output import JsonOption, print_json, print_table
-from joulefed.config import MAX_PARTITION_COUNT, MAX_PORT
 from joulefed.deployment.specification import choose_partition_count
 from joulefed.errors import InputError, JoulefedError
+from joulefed.protocol.membership import MAX_PARTITION_COUNT, MAX_PORT
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.runtime.limits import count_cores
 from joulefed.simulation.processes import sizing

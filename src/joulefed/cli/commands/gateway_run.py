@@ -10,12 +10,13 @@ from msgspec.structs import replace
 from joulefed.cli.daemon import run_until_signal
 from joulefed.cli.output import ConfigOption
 from joulefed.client.gateway import GatewayClient
-from joulefed.config import MAX_PORT, load_config
+from joulefed.config import load_config
 from joulefed.gateway.backhaul.failure_log import log_failures
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.daemon import Gateway
 from joulefed.gateway.forecast.server import ForecastServer
 from joulefed.gateway.http_site import serve_routes
+from joulefed.protocol.membership import MAX_PORT
 from joulefed.runtime.limits import limit_malloc_arenas, raise_open_file_limit
 from joulefed.runtime.logs import configure_logging
 

@@ -1,0 +1,76 @@
+"""The newest member list that a replica, a gateway or an operator's client has seen.
+
+It is stored in the bundle, beside the certificate. So it outlives a restart, and also the replacement of a
+data directory with an old copy. The addresses in the configuration file only serve until it exists.
+"""
+
+import msgspec
+import structlog
+from blake3 import blake3
+
+from joulefed.config import ClientConfig
+from joulefed.errors import InputError, translate_errors
+from joulefed.protocol.membership import Membership
+from joulefed.runtime.fsync import sync_path
+from joulefed.runtime.output_files import write_output_file
+
+CACHE_FILE_NAME = "members.json"
+MAX_FILE_BYTES = 2**20
+logger = structlog.get_logger()
+
+
+class _CacheFile(msgspec.Struct):
+    membership: Membership
+    digest: str  # Of the list and the authority, so that another cluster's file is not used either.
+
+
+class MembershipCache:
+    def __init__(self, config: ClientConfig) -> None:
+        self._authority_path = config.tls.authority
+        self.path = config.tls.certificate.parent / CACHE_FILE_NAME
+        self.membership = self._read_file() or config.seed_membership
+        self.stored_generation = self.membership.generation
+
+    def adopt_membership(self, membership: Membership | None) -> bool:
+        """Keep `membership` if its generation is the highest so far, and return whether it is.
+
+        If the file cannot be written, the list is kept in memory, and the next call tries again.
+        """
+        is_newer = membership is not None and membership.generation > self.membership.generation
+        if membership is not None and is_newer:
+            self.membership = membership
+        if self.stored_generation < self.membership.generation:
+            try:
+                self._write_file()
+            except (OSError, InputError) as error:
+                if is_newer:
+                    logger.warning("member_list_not_stored", error=str(error))
+        return is_newer
+
+    def _read_file(self) -> Membership | None:
+        try:
+            with self.path.open("rb") as file:
+                content = msgspec.json.decode(file.read(MAX_FILE_BYTES), type=_CacheFile)
+            if content.digest != self._compute_digest(content.membership):
+                raise ValueError("the file is damaged, or belongs to another cluster")
+        except FileNotFoundError:
+            return None
+        except (OSError, ValueError, msgspec.DecodeError, RecursionError) as error:
+            logger.warning("member_list_ignored", path=str(self.path), error=str(error))
+            return None
+        return content.membership
+
+    def _write_file(self) -> None:
+        stored = self._read_file()  # Several processes may share a bundle.
+        if stored is None or stored.generation < self.membership.generation:
+            content = _CacheFile(self.membership, self._compute_digest(self.membership))
+            write_output_file(self.path, msgspec.json.format(msgspec.json.encode(content)))
+            sync_path(self.path)
+            sync_path(self.path.parent)
+        self.stored_generation = self.membership.generation
+
+    def _compute_digest(self, membership: Membership) -> str:
+        with translate_errors(OSError, self._authority_path):
+            authority = self._authority_path.read_bytes()
+        fields = (membership.generation, membership.partition_count, membership.members)
+        return blake3(authority + msgspec.json.encode(fields)).hexdigest()

@@ -1,0 +1,127 @@
+"""The member list, and the steps by which it changes. This module performs no I/O.
+
+A replica counts in two kinds of majority: etcd's, and that of the blobs. The two cannot change at one
+instant, so a member passes through states, and only one member at a time is between REGISTERED and ACTIVE, or
+past ACTIVE. While it is COPYING or DRAINING, a blob needs a majority of the list without that member and of
+the list with it. Meanwhile the replicas copy the earlier blobs to a majority of the new list.
+
+Every step is a new generation. Generation 0 is never stored: it is the list in the configuration files of a
+cluster that has not changed.
+"""
+
+from collections.abc import Collection
+from enum import StrEnum
+from typing import Annotated, Self
+
+import msgspec
+from msgspec import Meta
+from msgspec.structs import replace
+
+from joulefed.protocol.fields import Counter, Name
+from joulefed.protocol.settings import Settings
+
+MAX_REPLICA_COUNT = 7
+MAX_PARTITION_COUNT = 64
+MAX_PORT = 65535
+PartitionCount = Annotated[int, Meta(ge=1, le=MAX_PARTITION_COUNT)]
+
+
+class ReplicaAddress(Settings, frozen=True):
+    """The advertised address of a replica, which uses `3 + partition_count` ports from `port` up."""
+
+    name: Name
+    host: str
+    port: Annotated[int, Meta(ge=1, le=MAX_PORT)]
+
+    @property
+    def supervisor_url(self) -> str:
+        return self._format_url(0)
+
+    @property
+    def etcd_peer_url(self) -> str:
+        return self._format_url(1)
+
+    @property
+    def etcd_client_url(self) -> str:
+        return self._format_url(2)
+
+    def get_worker_port(self, partition: int) -> int:
+        return self.port + 3 + partition
+
+    def get_worker_url(self, partition: int) -> str:
+        return self._format_url(self.get_worker_port(partition) - self.port)
+
+    def _format_url(self, port_offset: int) -> str:
+        return format_url("https", self.host, self.port + port_offset)
+
+
+class MemberState(StrEnum):
+    REGISTERED = "registered"  # It has not started yet, and counts in no majority.
+    ADDING = "adding"  # It becomes an etcd learner, then a voter.
+    COPYING = "copying"  # It is in the new list of the blobs.
+    ACTIVE = "active"  # It is in every list, and owns partitions.
+    DRAINING = "draining"  # It is in the old list of the blobs.
+    REMOVING = "removing"  # Only its etcd member is left.
+
+
+class Member(msgspec.Struct, frozen=True):
+    address: ReplicaAddress
+    state: MemberState = MemberState.ACTIVE
+
+    @property
+    def name(self) -> str:
+        return self.address.name
+
+
+class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
+    """The value of the metadata key `members`: where the replicas are, and how many partitions they have."""
+
+    generation: Counter = 0
+    partition_count: PartitionCount
+    members: Annotated[tuple[Member, ...], Meta(min_length=1, max_length=MAX_REPLICA_COUNT)]
+    removed_names: frozenset[Name] = frozenset()  # A name is never used again.
+    revision_offset: Counter = 0  # The last revision of the SQLite store from which etcd was filled.
+
+    @property
+    def addresses(self) -> tuple[ReplicaAddress, ...]:
+        """Of the members that may run etcd and workers."""
+        return tuple(member.address for member in self.members if member.state is not MemberState.REGISTERED)
+
+    @property
+    def owner_names(self) -> list[str]:
+        """Of the members that may take a partition. There is at least one."""
+        return sorted(self.select_names(MemberState.ACTIVE))
+
+    @property
+    def storage_lists(self) -> tuple[frozenset[str], frozenset[str]]:
+        """The old and the new list, which are equal between changes. A blob needs a majority of each."""
+        return (
+            self.select_names(MemberState.ACTIVE, MemberState.DRAINING),
+            self.select_names(MemberState.ACTIVE, MemberState.COPYING),
+        )
+
+    @property
+    def changing_member(self) -> Member | None:
+        settled_states = (MemberState.REGISTERED, MemberState.ACTIVE)
+        return next((member for member in self.members if member.state not in settled_states), None)
+
+    def select_names(self, *states: MemberState) -> frozenset[str]:
+        return frozenset(member.name for member in self.members if member.state in states)
+
+    def find_member(self, name: str | None) -> Member | None:
+        return next((member for member in self.members if member.name == name), None)
+
+    def has_storage_majority(self, names: Collection[str]) -> bool:
+        return all(is_majority(names, storage_list) for storage_list in self.storage_lists)
+
+    def build_successor(self, **changes: object) -> Self:
+        return replace(self, generation=self.generation + 1, **changes)
+
+
+def is_majority(names: Collection[str], all_names: Collection[str]) -> bool:
+    return 2 * sum(name in names for name in all_names) > len(all_names)
+
+
+def format_url(scheme: str, host: str, port: int) -> str:
+    """Return the URL of `host`, which is a name, an IPv4 address or an IPv6 address."""
+    return f"{scheme}://[{host}]:{port}" if ":" in host else f"{scheme}://{host}:{port}"
