@@ -77,7 +77,8 @@ def test_unheard_job_and_erased_counters_expire(planner):
         ({}, {"goodput_bps": 0.0}, DecisionReason.NO_LINK),
         ({"gateway_count": 0}, {}, DecisionReason.NO_LINK),
         ({"capacity": 0}, {"energy_j": 3.0}, DecisionReason.NO_CAPACITY),
-        ({"capacity": 0, "train_s": 700.0}, {}, DecisionReason.DEADLINE),
+        ({"capacity": 0, "train_s": 700.0}, {}, DecisionReason.NO_CAPACITY),
+        ({"capacity": 0, "train_s": 700.0, "tx_power_w": 0.0}, {"goodput_bps": 1e3}, DecisionReason.DEADLINE),
     ],
 )
 def test_sit_out_names_its_reason(policy, fleet, report, reason):

@@ -1,6 +1,7 @@
 import numpy as np
 import pytest
 
+from joulefed.planner import options
 from joulefed.planner.guard import BudgetViolationError, check_plan
 from joulefed.planner.types import Plan
 from tests.support.planner_fleet import build_gateways, build_reports, create_planner, open_round
@@ -17,7 +18,8 @@ def build_proposal(policy="batch", capacity=4):
     ("field", "value", "message"),
     [
         ("estimated_j", 8.001, "exceeds the recorded budget"),
-        ("estimated_j", -1.0, "exceeds the recorded budget"),
+        ("estimated_j", 0.1, "is below the cost"),
+        ("upload_limit_bytes", 10**7, "is below the cost"),
         ("gateway", 1, "leaves the sensor's farm"),
         ("gateway", 2, "undeclared gateway"),
         ("sensor", 0, "second job"),
@@ -29,6 +31,20 @@ def test_guard_refuses_an_altered_assignment(field, value, message):
     plan.assignments[field], plan.assignments["budget_j"] = value, 100.0
     with pytest.raises(BudgetViolationError, match=message):
         check_plan(planner, reports, Plan(plan.assignments, plan.decisions[:0]), 0.0)
+
+
+@pytest.mark.parametrize("cost_name", ["local_j", "offload_j"])
+def test_guard_refuses_a_job_that_the_policy_priced_too_low(monkeypatch, cost_name):
+    def compute_wrong_costs(*arguments):
+        costs = compute_costs(*arguments)
+        return costs._replace(**{cost_name: getattr(costs, cost_name) / 100})
+
+    compute_costs = options.compute_costs
+    monkeypatch.setattr(options, "compute_costs", compute_wrong_costs)
+    planner, reports = create_planner(1, train_j=40.0, raw_bytes=8e6), build_reports([0])
+    open_round(planner, 1, "batch")
+    with pytest.raises(BudgetViolationError, match="is below the cost"):
+        check_plan(planner, reports, planner.build_plan(reports, 0.0), 0.0)
 
 
 def test_guard_refuses_an_answer_that_is_not_charged():

@@ -85,7 +85,7 @@ class MemoryLog:
         return self.send_requests([request], sender)[0]
 
     def connect_gateway(self, sender=GATEWAY):
-        number = self.send_request(Connect(MODEL.layout), sender).connection_number
+        number = self.send_request(Connect(MODEL.layout, 2), sender).connection_number
         self.send_request(Declare(number, 0, GATEWAY_PROFILE), sender)
         return number
 

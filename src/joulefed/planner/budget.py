@@ -111,24 +111,41 @@ class Ledger:
             sensors, budget_j, measured_at_s, goodput_bps, has_labels, relays, missing_bytes, scales
         )
 
+    def compare_counters(self, rows: Records, now_s: float) -> tuple[Mask, Mask]:
+        """Return which of `rows` (REPORT_DTYPE) are outdated, and which reset their sensor's counters.
+
+        Lower counters than the recorded ones come from a delayed copy or from an erased device. They count
+        once the recorded report has expired.
+        """
+        is_lower = self._compute_steps(rows) < 0
+        if not is_lower.any():
+            return is_lower, is_lower
+        expired_round_id = self._find_expired_rounds(now_s - rows["age_s"], rows["age_s"])
+        has_expired = self.reports.recorded_round_id[rows["sensor"]] < expired_round_id
+        return is_lower & ~has_expired, is_lower & has_expired
+
+    def _compute_steps(self, rows: Records) -> Indexes:
+        boot_step = rows["boot_count"] - self.reports.boot_count[rows["sensor"]]
+        sequence_step: Indexes = rows["sequence"] - self.reports.sequence[rows["sensor"]]
+        np.copyto(sequence_step, boot_step, where=boot_step != 0)
+        return sequence_step
+
     def compute_budgets(self, rows: Records, now_s: float) -> Budgets:
         """Return the budgets that hold once `rows` (REPORT_DTYPE) are recorded."""
         table, sensors, age_s = self.reports, rows["sensor"].copy(), rows["age_s"].copy()
         measured_at_s = now_s - age_s
-        boot_step = rows["boot_count"] - table.boot_count[sensors]
-        step = np.where(boot_step, boot_step, rows["sequence"] - table.sequence[sensors])
+        step = self._compute_steps(rows)
         expired_round_id = self._find_expired_rounds(measured_at_s, age_s)
-        is_newer, is_current = step > 0, step >= 0
-        if not is_current.all():
-            # A device whose counters were erased registers again once its recorded report has expired.
-            is_newer |= ~is_current & (table.recorded_round_id[sensors] < expired_round_id)
-            is_current |= is_newer
+        is_outdated, is_reset = self.compare_counters(rows, now_s)
+        is_newer, is_current = (step > 0) | is_reset, ~is_outdated
 
         settled_round_id = np.maximum(rows["last_job_round_id"], expired_round_id)
         is_pending = table.job_round_ids.take(sensors, axis=0) > settled_round_id[:, None]
         pending_j = (table.job_costs_j.take(sensors, axis=0) * is_pending) @ _ONES
         pending_j = np.where(is_newer, pending_j, table.pending_j[sensors])
         energy_j = np.where(is_newer, rows["energy_j"], table.energy_j[sensors])
+        # A repetition never adds energy. It can show less, if the device was erased since.
+        np.minimum(energy_j, rows["energy_j"], out=energy_j, where=is_current)
         measured_at_s = np.where(is_newer, measured_at_s, table.measured_at_s[sensors])
         idle_j = self._compute_idle_energy(sensors, np.where(is_newer, age_s, now_s - measured_at_s))
         return Budgets(

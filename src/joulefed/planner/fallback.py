@@ -1,5 +1,7 @@
 """The plain rule that fills the quorum, whatever the forecast says or raises."""
 
+import copy
+
 import numpy as np
 
 from joulefed.planner.decisions import NO_JOBS, concatenate_decisions
@@ -60,10 +62,14 @@ def fill_quorum(tally: Tally, options: Options, urgencies: Floats, jobs: Records
 
     added = NO_JOBS
     # The latencies are only learned, so a job that they alone make late is the last resort.
-    for limit_at_s in (state.limit_at_s, state.limit_at_s + state.fleet.gateways.latency_s.max()):
+    latency_s, queues = queues.gateways.latency_s, queues.copy()
+    queues.gateways = copy.copy(queues.gateways)
+    for ignored_s in (np.zeros_like(latency_s), latency_s):
+        queues.gateways.latency_s = latency_s - ignored_s
         jobless = options.select_rows(rows[~np.isin(options.sensors[rows], added["sensor"])])
         prefers_local = jobless.local_airtime_s + jobless.train_s <= jobless.duration_s
-        repaired, queues = repair_jobs(jobless, prefers_local, queues, now_s, limit_at_s)
+        repaired, queues = repair_jobs(jobless, prefers_local, queues, now_s, state.limit_at_s)
+        repaired["finish_at_s"] += ignored_s[repaired["gateway"]]
         added = concatenate_decisions((added, repaired))
     all_jobs = concatenate_decisions((jobs, added.take(added["finish_at_s"].argsort(kind="stable"))))
     farms = state.fleet.gateways.farm[all_jobs["gateway"]]

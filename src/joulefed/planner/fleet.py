@@ -3,9 +3,11 @@
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import astuple
 
 from joulefed.planner.table import Table, add_column
 from joulefed.planner.types import Floats, Indexes, Mask, Records
+from joulefed.protocol.messages import SensorProfile
 
 DEFAULT_LATENCY_S = 0.5
 
@@ -21,6 +23,7 @@ class SensorColumns(Table):
     storage_j: Floats = add_column("f8", 0.0)
     raw_bytes: Floats = add_column("f8", 0.0)
     slice_bytes: Floats = add_column("f8", 0.0)
+    has_profile: Mask = add_column("?", True)  # False while the recorded one is disputed.
 
 
 class GatewayColumns(Table):
@@ -70,9 +73,17 @@ class DeclaredFleet:
         self.farms.gateways[gateways["farm"], gateways["slot"]] = gateways["gateway"]
         return has_changed
 
-    def declare_sensors(self, sensors: Records) -> Indexes:
-        """Return the sensors whose declared energy or powers have changed."""
-        return self._upsert_rows(self.sensors, sensors, "sensor", ("train_j", "tx_power_w", "rx_power_w"))
+    def declare_sensors(self, sensors: Records) -> tuple[Indexes, Indexes]:
+        """Return the sensors whose declared energy or powers have changed, and those with any change."""
+        costs = sensors[["sensor", "farm", "train_j", "tx_power_w", "rx_power_w"]]
+        repriced = self._upsert_rows(self.sensors, costs, "sensor")
+        return repriced, np.append(repriced, self._upsert_rows(self.sensors, sensors, "sensor"))
+
+    def find_other_profiles(self, sensors: Indexes, profiles: Sequence[SensorProfile]) -> Mask:
+        """Return which of `profiles` differ from the recorded ones of `sensors`."""
+        recorded = [getattr(self.sensors, name)[sensors] for name in SensorProfile.__struct_fields__]
+        differs: Mask = (np.transpose(recorded) != list(map(astuple, profiles))).any(axis=1)
+        return differs
 
     def count_possible_jobs(self, sensors: Indexes, can_train: Mask) -> Indexes:
         """Return, by farm, how many of `sensors` can train or fit into the farm's free capacity."""
@@ -85,16 +96,15 @@ class DeclaredFleet:
         counts: Indexes = np.minimum(np.bincount(farms, minlength=farm_count), max_counts.astype(np.int64))
         return counts
 
-    def _upsert_rows(self, table: Table, rows: Records, key: str, compared: Sequence[str] = ()) -> Indexes:
-        """Return the keys of the rows that change one of the columns `compared`; by default, any column."""
+    def _upsert_rows(self, table: Table, rows: Records, key: str) -> Indexes:
+        """Return the keys of the rows that change a column."""
         keys = rows[key].copy()
         table.ensure_rows(int(keys.max(initial=-1)) + 1)
         self.farms.ensure_rows(int(rows["farm"].max(initial=-1)) + 1)
         has_changed = np.zeros(len(rows), bool)
         for name in rows.dtype.names or ():
             if name != key:
-                if name in compared or not compared:
-                    has_changed |= getattr(table, name)[keys] != rows[name]
+                has_changed |= getattr(table, name)[keys] != rows[name]
                 getattr(table, name)[keys] = rows[name]
         changed: Indexes = keys[has_changed]
         return changed

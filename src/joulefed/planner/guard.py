@@ -4,9 +4,12 @@ import numpy as np
 
 from joulefed.errors import JoulefedError
 from joulefed.planner.arrays import match_keys
+from joulefed.planner.budget import Balances
 from joulefed.planner.planner import Planner
-from joulefed.planner.types import Mask, Plan, Records, Reports
+from joulefed.planner.types import Floats, Mask, Plan, Records, Reports
 from joulefed.protocol.outcomes import Mode
+
+RELATIVE_TOLERANCE = 1e-9  # Two orders of evaluating a cost differ by rounding.
 
 
 class BudgetViolationError(JoulefedError):
@@ -44,13 +47,18 @@ def check_plan(planner: Planner, reports: Reports, plan: Plan, now_s: float) -> 
         table.farm[gateways] == planner.fleet.sensors.farm[sensors], jobs, "leaves the sensor's farm"
     )
 
+    balances = planner.ledger.get_balances(sensors.copy(), now_s)
     job_rows, rows = match_keys(sensors, reports.rows["sensor"])
-    budget_j = reported_j = planner.ledger.compute_budgets(reports.rows.take(rows), now_s).budget_j
-    if len(rows) < len(sensors):
-        budget_j = planner.ledger.get_balances(sensors, now_s).budget_j
-        budget_j[job_rows] = reported_j
+    reported = Reports(reports.rows.take(rows), reports.goodput_bps[rows])
+    for column, values in zip(balances, planner.ledger.build_update(reported, now_s).balances, strict=True):
+        column[job_rows] = values
+    _require_all(
+        jobs["estimated_j"] >= _recompute_costs(planner, balances, jobs) * (1 - RELATIVE_TOLERANCE),
+        jobs,
+        "is below the cost that the recorded profile and report give",
+    )
     reserve_j = state.spec.settings.reserve_j
-    is_affordable = (jobs["estimated_j"] >= 0) & (jobs["estimated_j"] <= budget_j - reserve_j)
+    is_affordable = jobs["estimated_j"] <= balances.budget_j - reserve_j
     _require_all(is_affordable, jobs, f"exceeds the recorded budget minus reserve_j={reserve_j:g}")
 
     is_offload = jobs["mode"] == Mode.OFFLOAD.value
@@ -58,6 +66,26 @@ def check_plan(planner: Planner, reports: Reports, plan: Plan, now_s: float) -> 
     _require_all(
         ~is_offload | (job_counts <= table.capacity)[gateways], jobs, "exceeds the gateway's capacity"
     )
+
+
+def _recompute_costs(planner: Planner, balances: Balances, jobs: Records) -> Floats:
+    """Return each job's energy. This repeats `costs.py` on purpose: a defect there must not pass here."""
+    profiles, sensors = planner.fleet.sensors, balances.sensors
+    is_offload = jobs["mode"] == Mode.OFFLOAD.value
+    raw_bytes, slice_bytes = profiles.raw_bytes[sensors], profiles.slice_bytes[sensors]
+    has_other_readings = (jobs["gateway"] == balances.relays) & (balances.missing_bytes > 0)
+    np.minimum(raw_bytes, balances.missing_bytes, out=raw_bytes, where=has_other_readings)
+    sent_bits = 8 * np.where(is_offload, np.maximum(raw_bytes, jobs["upload_limit_bytes"]), slice_bytes)
+    received_bits = 8 * slice_bytes * ~is_offload
+    goodput_bps = balances.goodput_bps[np.arange(len(jobs)), planner.fleet.gateways.slot[jobs["gateway"]]]
+    radio_j = np.divide(
+        sent_bits * profiles.tx_power_w[sensors] + received_bits * profiles.rx_power_w[sensors],
+        goodput_bps,
+        out=np.full(len(jobs), np.inf),
+        where=goodput_bps > 0,
+    )
+    costs_j: Floats = (radio_j + profiles.train_j[sensors] * ~is_offload) * balances.cost_scales
+    return costs_j
 
 
 def _compare_jobs(left: Records, right: Records) -> Mask:

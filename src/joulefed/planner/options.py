@@ -88,8 +88,9 @@ def build_options(
     local_airtime_s = _select_slots(costs.local_airtime_s, local_slots)
 
     affords_offload = costs.offload_j <= spendable_j[:, None]
-    cpu_s = np.where(free_slot_counts > 0, table.job_cpu_s, np.inf)
-    offload_s = np.where(affords_offload, costs.offload_airtime_s + cpu_s[costs.gateways], np.inf)
+    offload_s = np.where(affords_offload, costs.offload_airtime_s + table.job_cpu_s[costs.gateways], np.inf)
+    unlimited_s = find_row_minimums(offload_s)  # If every gateway had a free slot.
+    offload_s = np.where((free_slot_counts > 0)[costs.gateways], offload_s, np.inf)
     local_s = np.where(local_j <= spendable_j, local_airtime_s + train_s, np.inf)
     duration_s = np.minimum(find_row_minimums(offload_s), local_s)
     offload_airtime_s = np.where(offload_s <= remaining_s, costs.offload_airtime_s, np.inf)
@@ -97,8 +98,8 @@ def build_options(
     # Each line overrides the lines before it.
     reasons = np.where(local_j < np.inf, DecisionReason.LOW_ENERGY.value, DecisionReason.NO_LINK.value)
     reasons[~balances.has_labels] = DecisionReason.NO_LABELS.value
-    reasons[find_row_minimums(costs.offload_j) <= spendable_j] = DecisionReason.NO_CAPACITY.value
-    reasons[duration_s < np.inf] = DecisionReason.DEADLINE.value
+    reasons[np.minimum(unlimited_s, local_s) < np.inf] = DecisionReason.DEADLINE.value
+    reasons[unlimited_s <= remaining_s] = DecisionReason.NO_CAPACITY.value
     reasons[duration_s <= remaining_s] = DecisionReason.NOT_NEEDED.value
 
     if slot_count > 1:

@@ -91,9 +91,9 @@ class Planner:
     def declare_sensors(self, sensors: Records) -> None:
         """Insert or replace `sensors` (SENSOR_DTYPE). A sensor is declared before its first report."""
         self._proposal = None
-        changed = self.fleet.declare_sensors(sensors)
+        repriced, changed = self.fleet.declare_sensors(sensors)
         self.ledger.load_declarations()
-        self.ledger.energy.cost_scale[changed] = 1.0
+        self.ledger.energy.cost_scale[repriced] = 1.0
         self._history.ensure_rows(self.fleet.sensors.row_count)
         new = sensors["sensor"][self._history.seen_round_number[sensors["sensor"]] == UNDECLARED]
         self._history.seen_round_number[new] = self._statistics.round_number
@@ -101,6 +101,14 @@ class Planner:
         if self._policy:
             self._policy.state.load_declarations()
             self._policy.load_declarations()
+        self.dispute_profiles(changed)
+        self.fleet.sensors.has_profile[sensors["sensor"]] = True
+
+    def dispute_profiles(self, sensors: Indexes) -> None:
+        """Require `sensors` to declare themselves again. Their jobs stay charged, but are not repeated."""
+        self.fleet.sensors.has_profile[sensors] = False
+        if state := self.round_state:
+            state.sensors.is_job_withdrawn[sensors] = state.sensors.job_index[sensors] >= 0
 
     def find_silent_sensors(self, since_s: float) -> Indexes:
         """Return the sensors without a measurement since `since_s`, once their jobs have expired too."""
@@ -167,7 +175,7 @@ class Planner:
             rows, job_rows = match_keys(sensors, jobs["sensor"])
             overwrite_decisions(decisions, rows, jobs.take(job_rows))
         job_indexes = state.sensors.job_index[sensors]
-        if len(rows := (job_indexes >= 0).nonzero()[0]):
+        if len(rows := ((job_indexes >= 0) & ~state.sensors.is_job_withdrawn[sensors]).nonzero()[0]):
             overwrite_decisions(decisions, rows, state.jobs.decisions.take(job_indexes[rows]))
         return Plan(jobs, decisions)
 

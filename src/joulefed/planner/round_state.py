@@ -25,6 +25,7 @@ FORECAST_FRACTION = 1 / 3  # Of a round: the part in which only the forecast dec
 
 class RoundSensors(Table):
     job_index: Indexes = add_column("i8", -1)
+    is_job_withdrawn: Mask = add_column("?", False)  # It was priced with an earlier profile.
     is_known: Mask = add_column("?", False)  # Expected to check in.
     has_arrived: Mask = add_column("?", False)
     can_train: Mask = add_column("?", False)  # At the last check-in.

@@ -7,7 +7,16 @@ from joulefed.coordinator.state import declarations
 from joulefed.coordinator.state.inspection import explain_sensors
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.segments import build_segment
-from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM, Accepted, Connect, Decisions, Declare, Rejected
+from joulefed.protocol.messages import (
+    MAX_GATEWAYS_PER_FARM,
+    Accepted,
+    CheckIns,
+    Connect,
+    Decisions,
+    Declare,
+    LostJob,
+    Rejected,
+)
 from joulefed.protocol.operator import SensorQuery
 from joulefed.protocol.outcomes import DecisionReason, ErrorCode
 from joulefed.protocol.settings import ModelLayout
@@ -25,6 +34,23 @@ def test_repeated_check_in_repeats_the_job():
     log = start_round()
     assert log.assign_jobs("aa")[0].gateway_id == "g"
     assert log.partition.position.counts.assigned_count == 3
+
+
+def test_job_that_a_sibling_withheld_does_not_mark_its_gateway_as_down():
+    log, profile = MemoryLog(quorum=1), replace(SENSOR_PROFILE, train_j=100.0)
+    log.connect_gateway()
+    log.connect_gateway(replace(GATEWAY, name="sibling"))
+    log.send_request(build_check_ins("a", "sibling", profile=profile))
+    log.open_round()
+    assert (
+        log.send_request(build_check_ins("a", "sibling", profile=None)).decisions[0].gateway_id == "sibling"
+    )
+    log.send_request(CheckIns(0, [], (LostJob(1, "a"),)))
+    log.now_s += 400.0
+    assert (
+        log.send_request(build_check_ins("b", "sibling", profile=profile)).decisions[0].gateway_id
+        == "sibling"
+    )
 
 
 def test_discarded_segment_leaves_no_trace():

@@ -163,6 +163,7 @@ class StoredSegment(LogEntry, frozen=True, kw_only=True):
     gateways: tuple[GatewayEntry, ...] = ()
     forgotten_sensors: tuple[int, ...] = ()
     sensors: tuple[SensorEntry, ...] = ()
+    disputed_sensors: tuple[int, ...] = ()  # They must send their profile again.
     ended: RoundEnd | None = None
     planner_error: str | None = None  # A defect that made `plan` a fallback.
 

@@ -69,10 +69,13 @@ def plan_check_ins(
     partition: Partition, view: View, requests: Sequence[ResolvedCheckIns], now_s: float
 ) -> PlannedCheckIns:
     received = _build_reports(requests)
+    _reject_unregistered(partition, requests, received.rows, now_s)
     reports, report_rows = _merge_reports(received)
     if not len(reports.rows):
         return PlannedCheckIns(None, 0, [UNREGISTERED_DECISION] * len(report_rows), {})
     exclusions = _find_exclusions(view.control, requests, reports.rows, now_s)
+    is_outdated, _ = partition.planner.ledger.compare_counters(reports.rows, now_s)
+    exclusions[is_outdated & (exclusions < 0)] = DecisionReason.STALE_REPORT.value
     # For the planner, an excluded sensor has nothing to train on, so no forecast counts on it either.
     reports.rows["has_labels"][exclusions >= 0] = False
     plan, planner_error = _build_plan(partition, view, reports, now_s)
@@ -97,6 +100,19 @@ def plan_check_ins(
     )
 
 
+def _reject_unregistered(
+    partition: Partition, requests: Sequence[ResolvedCheckIns], rows: Records, now_s: float
+) -> None:
+    """Set UNKNOWN_SENSOR in the `rows` that would count, but whose sensor may have another profile."""
+    known = (rows["sensor"] != UNKNOWN_SENSOR).nonzero()[0]
+    is_outdated, is_reset = partition.planner.ledger.compare_counters(rows.take(known), now_s)
+    lacks_profile = ~partition.planner.fleet.sensors.has_profile[rows["sensor"][known]] & ~is_outdated
+    if is_reset.any():
+        is_absent = [item.profile is None for request in requests for item in request.message.check_ins]
+        lacks_profile |= is_reset & np.take(is_absent, known)
+    rows["sensor"][known[lacks_profile]] = UNKNOWN_SENSOR
+
+
 def _find_exclusions(
     control: Control, requests: Sequence[ResolvedCheckIns], rows: Records, now_s: float
 ) -> Indexes:
@@ -118,14 +134,20 @@ def _find_holds(jobs: Records, now_s: float) -> dict[int, float]:
     )
 
 
+def build_report_rows(check_ins: Sequence[CheckIn]) -> Records:
+    """Return REPORT_DTYPE rows whose `sensor` and `gateway` the caller fills in."""
+    rows = np.zeros(len(check_ins), REPORT_DTYPE)
+    for name in _COPIED_FIELDS:
+        rows[name] = np.fromiter(map(attrgetter(name), check_ins), REPORT_DTYPE[name], len(check_ins))
+    return rows
+
+
 def _build_reports(requests: Sequence[ResolvedCheckIns]) -> Reports:
     """Return one row per check-in, so a sensor may be repeated."""
     check_ins = [item for request in requests for item in request.message.check_ins]
-    rows = np.zeros(len(check_ins), REPORT_DTYPE)
+    rows = build_report_rows(check_ins)
     rows["sensor"] = [sensor for request in requests for sensor in request.sensors]
     rows["gateway"] = [request.gateway for request in requests for _ in request.sensors]
-    for name in _COPIED_FIELDS:
-        rows[name] = np.fromiter(map(attrgetter(name), check_ins), REPORT_DTYPE[name], len(rows))
     slot_count = max((len(request.farm.gateways) for request in requests), default=0)
     columns = [[0.0] * len(rows) for _ in range(slot_count)]
     end = 0

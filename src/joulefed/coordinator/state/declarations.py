@@ -2,17 +2,21 @@
 
 from collections import Counter
 from collections.abc import Iterable, Mapping
+from itertools import compress
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from joulefed.coordinator.log.formats import GatewayEntry, SensorEntry
-from joulefed.coordinator.state.check_ins import get_report_order
+from joulefed.coordinator.state.check_ins import build_report_rows, get_report_order
+from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import MAX_SILENCE_S, Registry
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import (
     MAX_GATEWAYS_PER_FARM,
     MAX_SENSORS_PER_FARM,
     PROTOCOL_VERSION,
+    CheckIn,
     CheckIns,
     Connect,
     Connected,
@@ -141,13 +145,43 @@ def _check_compatibility(request: Connect, model: ModelSettings) -> Rejected | N
 
 
 def declare_sensors(
+    partition: Partition, requests: Iterable[tuple[Identity, CheckIns]], forgotten: set[int], now_s: float
+) -> tuple[list[SensorEntry], list[int]]:
+    """Return the new profiles in `requests`, and the sensors whose recorded profile they dispute.
+
+    A profile counts exactly when the report that carries it counts. Another profile on an outdated report is
+    either a delayed copy or the true one of an erased device, so the sensor must then state it again.
+    """
+    found = _collect_profiles(partition.registry, requests, forgotten)
+    new = [item for item in found if item.sensor is None]
+    known = [item for item in found if item.sensor is not None]
+    disputed = []
+    if known:
+        planner = partition.planner
+        rows = build_report_rows([item.check_in for item in known])
+        rows["sensor"] = [item.sensor for item in known]
+        differs = planner.fleet.find_other_profiles(rows["sensor"], [item.entry.profile for item in known])
+        has_profile = planner.fleet.sensors.has_profile[rows["sensor"]]
+        is_outdated, _ = planner.ledger.compare_counters(rows, now_s)
+        new += compress(known, ~is_outdated & (differs | ~has_profile))
+        disputed = rows["sensor"][is_outdated & differs & has_profile].tolist()
+    return [item.entry for item in new], disputed
+
+
+class _DeclaredSensor(NamedTuple):
+    sensor: int | None  # None for a new sensor.
+    check_in: CheckIn
+    entry: SensorEntry
+
+
+def _collect_profiles(
     registry: Registry, requests: Iterable[tuple[Identity, CheckIns]], forgotten: set[int]
-) -> list[SensorEntry]:
-    """Return the profiles in `requests` that are newer than the registry's without the sensors `forgotten`.
+) -> list[_DeclaredSensor]:
+    """Return each sensor's newest profile in `requests`. The sensors `forgotten` count as new.
 
     A request adds none if its gateway must first declare itself, or if its farm would exceed its limit.
     """
-    entries: dict[tuple[str, str], SensorEntry] = {}
+    found: dict[tuple[str, str], _DeclaredSensor] = {}
     added_counts: Counter[str] = Counter()
     for sender, request in requests:
         declared = [(item, item.profile) for item in request.check_ins if item.profile is not None]
@@ -158,14 +192,13 @@ def declare_sensors(
         if forgotten:
             known = {name: sensor for name, sensor in known.items() if sensor not in forgotten}
         sensor_ids = {item.sensor_id for item, _ in declared}
-        added_count = sum(name not in known and (farm_id, name) not in entries for name in sensor_ids)
+        added_count = sum(name not in known and (farm_id, name) not in found for name in sensor_ids)
         if len(known) + added_counts[farm_id] + added_count > MAX_SENSORS_PER_FARM:
             continue
         added_counts[farm_id] += added_count
         for item, profile in declared:
-            key, sensor = (farm_id, item.sensor_id), known.get(item.sensor_id)
-            order = get_report_order(item.boot_count, item.sequence)
-            stored_order = -1 if sensor is None else registry.profile_orders[sensor]
-            if order > (entries[key].report_order if key in entries else stored_order):
-                entries[key] = SensorEntry(*key, order, profile)
-    return list(entries.values())
+            key, order = (farm_id, item.sensor_id), get_report_order(item.boot_count, item.sequence)
+            if key not in found or order > found[key].entry.report_order:
+                entry = SensorEntry(*key, order, profile)
+                found[key] = _DeclaredSensor(known.get(item.sensor_id), item, entry)
+    return list(found.values())

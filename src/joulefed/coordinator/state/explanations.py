@@ -15,7 +15,7 @@ CAUSES = {
     DecisionReason.FAIRNESS: "it is among those that have waited longest",
     DecisionReason.TOP_UP: "the round needed more jobs",
     DecisionReason.LOW_ENERGY: "no job fits its budget",
-    DecisionReason.NO_CAPACITY: "only an offload fits its budget, and its gateways are full",
+    DecisionReason.NO_CAPACITY: "only an offload fits its budget and the deadline, and its gateways are full",
     DecisionReason.DEADLINE: "no job that fits its budget would finish by the deadline",
     DecisionReason.NOT_NEEDED: "the round did not need it",
     DecisionReason.STANDBY: "it is on standby to replace a lost job",
@@ -27,7 +27,7 @@ CAUSES = {
     DecisionReason.UNREGISTERED: "it has not sent its profile",
     DecisionReason.LAYOUT_MISMATCH: "its model has another layout",
     DecisionReason.QUARANTINED: "its farm is in quarantine",
-    DecisionReason.STALE_REPORT: "it has not measured its energy since the cluster was restored",
+    DecisionReason.STALE_REPORT: "its report predates a restore, or its counters have gone back",
 }
 
 

@@ -61,8 +61,13 @@ class Partition:
     def load_checkpoint(cls, checkpoint: Checkpoint, ref: BlobRef, layout: ModelLayout) -> "Partition":
         partition = cls(ref.partition, layout)
         checkpoint = checkpoint.decompress_state()
-        partition.registry = decode_registry(checkpoint.registry, checkpoint.round_id)
+        partition.registry, profile_orders = decode_registry(checkpoint.registry, checkpoint.round_id)
         partition.planner = Planner.import_state(checkpoint.planner)
+        if profile_orders:
+            # Earlier releases kept the profile of an erased sensor, whose counters are now below its own.
+            reports = partition.planner.ledger.reports
+            orders = reports.boot_count.astype(np.int64) << 31 | reports.sequence
+            partition.planner.dispute_profiles(((orders >= 0) & (orders < profile_orders)).nonzero()[0])
         partition.has_checked_in = np.zeros(partition.registry.sensor_index_count, bool)
         partition.apply_checkpoint(checkpoint, ref)
         return partition
@@ -97,6 +102,8 @@ class Partition:
             self.planner.declare_sensors(self.registry.register_sensors(segment.sensors))
             added_count = self.registry.sensor_index_count - len(self.has_checked_in)
             self.has_checked_in = np.append(self.has_checked_in, np.zeros(added_count, bool))
+        if segment.disputed_sensors:
+            self.planner.dispute_profiles(np.array(segment.disputed_sensors))
         if segment.ended is not None:
             self.is_round_active = False
             self.planner.end_round(segment.ended.is_published, segment.ended.closed_at_s)

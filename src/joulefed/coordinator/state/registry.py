@@ -42,7 +42,6 @@ class Registry(msgspec.Struct, dict=True):
 
     farms: dict[str, RegisteredFarm] = msgspec.field(default_factory=dict)
     last_check_in_at_s: list[float | None] = msgspec.field(default_factory=list)  # By gateway.
-    profile_orders: list[int] = msgspec.field(default_factory=list)  # By sensor.
     update_counts: dict[int, int] = msgspec.field(default_factory=dict)  # By gateway, in the last round.
     saved_round_ids: list[int] = msgspec.field(default_factory=list)  # By sensor; -1 without an update.
     free_sensors: list[int] = msgspec.field(default_factory=list)  # Indexes of forgotten sensors.
@@ -53,11 +52,11 @@ class Registry(msgspec.Struct, dict=True):
 
     @property
     def sensor_index_count(self) -> int:
-        return len(self.profile_orders)
+        return len(self.saved_round_ids)
 
     @property
     def sensor_count(self) -> int:
-        return len(self.profile_orders) - len(self.free_sensors)
+        return len(self.saved_round_ids) - len(self.free_sensors)
 
     def is_active(self, gateway: RegisteredGateway, revoked_serials: frozenset[str], now_s: float) -> bool:
         heard_at_s = self.last_check_in_at_s[gateway.index]
@@ -133,20 +132,25 @@ class Registry(msgspec.Struct, dict=True):
             farm = self.farms[entry.farm_id]
             if self.free_sensors and entry.sensor_id not in farm.sensors:
                 farm.sensors[entry.sensor_id] = self.free_sensors.pop()
-            sensor = farm.sensors.setdefault(entry.sensor_id, len(self.profile_orders))
-            if sensor == len(self.profile_orders):
-                self.profile_orders.append(entry.report_order)
+            sensor = farm.sensors.setdefault(entry.sensor_id, len(self.saved_round_ids))
+            if sensor == len(self.saved_round_ids):
                 self.saved_round_ids.append(-1)
-            else:
-                self.profile_orders[sensor] = entry.report_order
             rows.append((sensor, farm.index, *astuple(entry.profile)))
         return np.array(rows, SENSOR_DTYPE)
 
 
-def decode_registry(data: bytes, round_id: int) -> Registry:
-    """Return the registry in the checkpoint of `round_id`. Version 1 lists only that round's updates."""
-    registry = msgspec.msgpack.decode(data, type=Registry)
-    if len(registry.saved_round_ids) < registry.sensor_count:
-        updated = set(msgspec.msgpack.decode(data)["updated_sensors"])
-        registry.saved_round_ids = [round_id if i in updated else -1 for i in range(registry.sensor_count)]
-    return registry
+class _FormerFields(msgspec.Struct):
+    profile_orders: list[int] = []  # Until release 0.2.0: by sensor, the counters of its profile's report.
+    updated_sensors: set[int] = set()  # Release 0.1.0, instead of `saved_round_ids`.
+
+
+def decode_registry(data: bytes, round_id: int) -> tuple[Registry, list[int]]:
+    """Return the registry in the checkpoint of `round_id`, and its `profile_orders` if it has any."""
+    registry, former = (
+        msgspec.msgpack.decode(data, type=Registry),
+        msgspec.msgpack.decode(data, type=_FormerFields),
+    )
+    if not registry.saved_round_ids:
+        sensors = range(len(former.profile_orders))
+        registry.saved_round_ids = [round_id if i in former.updated_sensors else -1 for i in sensors]
+    return registry, former.profile_orders

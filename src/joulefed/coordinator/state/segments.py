@@ -32,12 +32,14 @@ def build_registration(
     ]
     forgotten = partition.planner.find_silent_sensors(now_s - MAX_SILENCE_S).tolist() if declaring else []
     position = partition.position
+    entries, disputed = declare_sensors(partition, declaring, set(forgotten), now_s)
     return Segment(
         round_id=position.round_id,
         previous=position.newest,
         now_s=now_s,
         forgotten_sensors=tuple(forgotten),
-        sensors=tuple(declare_sensors(partition.registry, declaring, set(forgotten))),
+        sensors=tuple(entries),
+        disputed_sensors=tuple(disputed),
     )
 
 
@@ -105,14 +107,17 @@ def build_segment(
 
 
 def _find_lost_sensors(partition: Partition, requests: Sequence[ResolvedCheckIns]) -> tuple[int, ...]:
-    """Return the sensors whose job of this round was reported lost by the job's own gateway."""
+    """Return the sensors whose job of this round was reported lost.
+
+    Any gateway of the farm may report it: the one that relays a check-in can withhold its sibling's job.
+    """
     claims = [
-        (request.farm.sensors[job.sensor_id], request.gateway)
+        request.farm.sensors[job.sensor_id]
         for request in requests
         for job in request.message.lost_jobs
         if job.round_id == partition.position.round_id and job.sensor_id in request.farm.sensors
     ]
     if not claims:
         return ()
-    sensors, gateways = np.array(claims, np.int64).T
-    return tuple(np.unique(sensors[partition.planner.get_job_gateways(sensors) == gateways]).tolist())
+    sensors = np.unique(claims)
+    return tuple(sensors[partition.planner.get_job_gateways(sensors) >= 0].tolist())
