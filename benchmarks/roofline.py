@@ -19,6 +19,7 @@ import numpy as np
 
 from joulefed.deployment.certificates import Authority
 from joulefed.deployment.local import LOOPBACK_HOST
+from joulefed.deployment.specification import choose_commit_interval, choose_partition_count
 from joulefed.learning.rounding import decode_rounded, encode_rounded, round_blocks
 from joulefed.planner.types import DECISION_DTYPE, REPORT_DTYPE
 from joulefed.protocol.codec import decode_request, encode_message
@@ -33,6 +34,10 @@ from load.testbed import REPLICA_COUNT
 
 MODEL_BYTES = 2**21
 SLICE_BYTES = 4096
+ROUND_S = 48.0
+REQUESTS_PER_GATEWAY = 18  # Reports, update batches, the fetch and the round notices.
+OFFERS_PER_UPDATE = 2
+ROUNDED_FRACTION = 0.03  # Of their float32 size: the built-in trainer's blocks at 4 bits, compressed.
 ROUNDED_MODEL = encode_rounded(round_blocks(np.random.default_rng(1).normal(size=(2048, 256)), 4, b"seed"))
 SMALL_MESSAGE = bytes(256)
 LARGE_MESSAGE = bytes(2**15)
@@ -46,32 +51,29 @@ class Workload(NamedTuple):
     update_bytes: float
     model_bytes: float  # Of all gateways' fetches.
     commit_count: float
-    rounded_batch_count: int = 0  # Dense batches that the owner decodes and sums.
+    rounded_value_bytes: float = 0  # The float32 size of the rounded batches, which the owner decodes.
 
 
-def describe_storm(sensor_count: int, partition_count: int, batch_interval_s: float) -> Workload:
-    """A 45 s round of the reference fleet: one check-in per sensor in 30 s, and a commit every 0.16 s."""
+def describe_storm(sensor_count: int) -> Workload:
+    """A round of the reference fleet with offers, from the announcement until the version is held."""
     gateway_count, update_count = sensor_count * 300 / 40_000, sensor_count / 4
-
-    def count_requests(item_count: float, duration_s: float) -> float:
-        interval_count = gateway_count * duration_s / batch_interval_s
-        return interval_count * -math.expm1(-item_count / interval_count)  # Intervals with an arrival.
-
+    partition_count = choose_partition_count(sensor_count)
     used_fraction = -math.expm1(-sensor_count / gateway_count * 0.75 * SLICE_BYTES / MODEL_BYTES)
     return Workload(
-        check_in_count=sensor_count,
-        request_count=count_requests(sensor_count, 30) + count_requests(update_count, 40) + 2 * gateway_count,
-        update_bytes=update_count * SLICE_BYTES,
-        model_bytes=gateway_count * used_fraction * MODEL_BYTES,
-        commit_count=partition_count * 45 / 0.16,
+        check_in_count=round(sensor_count + OFFERS_PER_UPDATE * update_count),  # An offer costs as much.
+        request_count=gateway_count * REQUESTS_PER_GATEWAY,
+        update_bytes=update_count * SLICE_BYTES * ROUNDED_FRACTION,
+        model_bytes=gateway_count * used_fraction * MODEL_BYTES * ROUNDED_FRACTION,
+        commit_count=partition_count * ROUND_S / choose_commit_interval(partition_count),
+        rounded_value_bytes=update_count * SLICE_BYTES,
     )
 
 
+DENSE_BYTES, ROUNDED_DENSE_BYTES = 300 * MODEL_BYTES, 300 * len(ROUNDED_MODEL)
 WORKLOADS = {
-    "sensors_40000": describe_storm(40_000, 1, 0.25),
-    "sensors_1000000": describe_storm(1_000_000, 16, 1.0),
-    "dense_300": Workload(300, 1200, 300 * MODEL_BYTES, 300 * MODEL_BYTES, 300 / 8),
-    "dense_300_at_4_bits": Workload(300, 1200, 300 * len(ROUNDED_MODEL), 300 * len(ROUNDED_MODEL), 8, 300),
+    **{f"sensors_{count}": describe_storm(count) for count in (40_000, 1_000_000, 3_000_000)},
+    "dense_300": Workload(300, 1200, DENSE_BYTES, DENSE_BYTES, 300 / 8),
+    "dense_300_at_4_bits": Workload(300, 1200, ROUNDED_DENSE_BYTES, ROUNDED_DENSE_BYTES, 8, DENSE_BYTES),
 }
 
 
@@ -149,8 +151,8 @@ def compute_bounds(workload: Workload, costs: dict[str, float]) -> dict[str, flo
         workload.request_count * costs["tls_message_s"]
         + (received_bytes + sent_bytes) / 2 * costs["tls_byte_s"]
         + workload.check_in_count * costs["check_in_codec_s"]
-        + (workload.rounded_batch_count * MODEL_BYTES or workload.update_bytes) * costs["accumulate_byte_s"]
-        + workload.rounded_batch_count * costs["rounded_decode_s"]
+        + (workload.rounded_value_bytes or workload.update_bytes) * costs["accumulate_byte_s"]
+        + workload.rounded_value_bytes / MODEL_BYTES * costs["rounded_decode_s"]
         + REPLICA_COUNT * log_bytes * (costs["digest_byte_s"] + costs["blob_byte_s"])
         + REPLICA_COUNT * workload.commit_count * costs["blob_write_s"]
     )

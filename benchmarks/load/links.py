@@ -11,7 +11,13 @@ from joulefed.deployment.local import LOOPBACK_HOST
 from joulefed.errors import InputError
 
 CLONE_NEWNET = 0x40000000
-NETWORK = "198.18.0"  # RFC 2544 reserves it for benchmarks.
+NETWORK = "127.18.0"  # Loopback addresses, which only the private namespaces route to each other.
+LOOPBACK_COMMANDS = (
+    "ip link set lo up",
+    "ip address delete 127.0.0.1/8 dev lo",
+    "ip address add 127.0.0.1/16 dev lo",
+    "sysctl --quiet net.ipv4.conf.all.route_localnet=1",
+)
 # One FIFO for all connections, so bulk transfers delay and drop etcd's packets too.
 QUEUE_OPTIONS = "burst 256kb latency 20ms"
 
@@ -33,7 +39,7 @@ def create_links(replica_names: Sequence[str], rate_mbps: int | None) -> Iterato
     if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET):
         raise InputError(f"--link-mbps={rate_mbps} requires root: {os.strerror(ctypes.get_errno())}")
     _run_commands(
-        "ip link set lo up",
+        *LOOPBACK_COMMANDS,
         "ip link add name switch up type bridge",
         f"ip address add {NETWORK}.254/24 dev switch",
     )
@@ -46,7 +52,7 @@ def create_links(replica_names: Sequence[str], rate_mbps: int | None) -> Iterato
             _run_commands(
                 f"ip link add name {name} type veth peer name eth0 netns {namespace}",
                 f"ip link set {name} master switch up",
-                f"ip -netns {namespace} link set lo up",
+                *(f"ip netns exec {namespace} {command}" for command in LOOPBACK_COMMANDS),
                 f"ip -netns {namespace} link set eth0 up",
                 f"ip -netns {namespace} address add {host}/24 dev eth0",
                 f"tc qdisc add dev {name} root tbf rate {rate_mbps}mbit {QUEUE_OPTIONS}",

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from joulefed.errors import InputError
 
-SAMPLES_PER_S = 97  # A prime, so that the samples do not coincide with timers.
+SAMPLES_PER_S = 37  # Each sampler then takes about an eighth of a core from the generator.
 # A sample belongs to the first cause with a pattern in any of its frames, "function (path:line)".
 CAUSES = {
     "checkpoints": ("checkpoint",),
