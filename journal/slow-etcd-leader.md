@@ -12,7 +12,8 @@ of 1 s had turned a latency just above it into an outage. We first blamed the sc
 | --- | --- |
 | a longer fixed timeout | A proposal to a dead leader is dropped silently, so every failover would take that much longer. |
 | doubling after each timeout | The second attempt of a failover often starts before the election has ended, and would wait 2 s. |
-| three times the mean latency, from 1 to 8 s | Chosen. The two timeouts of an election leave it at 1 s. |
+| three times the mean latency, from 1 to 8 s | Used in release 0.2.0. It counted a timeout as a latency, so a third timeout, or a second on a loaded machine, raised it. |
+| twice the second-highest of the last eight latencies | Chosen. A sampled request stays open for 8 s after its caller has given up, and counts only if it succeeds. A dropped proposal never does, and a read that waits for an election is one sample. |
 | moving the leadership | Chosen too, because swaps of 1.5 s are close to the failover timeout. A supervisor compares the members' status latencies only after a slow read, so a healthy cluster pays one read per replica every 2 s. |
 
 At first every request entered the mean, so the four concurrent timeouts of an election raised the timeout to 1.4 s, and eight to 2.2 s (computed).

@@ -1,6 +1,7 @@
 """The request timeout of `EtcdStore`, on a virtual clock."""
 
 import asyncio
+import math
 import ssl
 from types import SimpleNamespace
 
@@ -8,25 +9,49 @@ import pytest
 
 from joulefed.errors import UnavailableError
 from joulefed.storage import etcd_store
+from tests.support.waiting import wait_until
 
 
-@pytest.mark.parametrize("concurrency", [1, 8])
-async def test_timeout_grows_in_a_long_outage_but_not_in_an_election(monkeypatch, concurrency):
+@pytest.fixture
+async def store():
+    etcd = etcd_store.EtcdStore(["https://127.0.0.1"], ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
+    yield etcd
+    await etcd.close()
+
+
+@pytest.mark.parametrize(
+    "latencies_s", [[math.inf] * 4, [0.2] * 20 + [math.inf] * 2, [math.inf, math.inf, 0.9]]
+)
+async def test_election_does_not_raise_the_timeout(monkeypatch, store, latencies_s):
     now_s, timeouts_s = 0.0, []
 
-    async def time_out_request(session, url, timeout_s, *_, **__):
+    async def send_request(session, url, timeout_s, *_, **__):
         nonlocal now_s
         timeouts_s.append(timeout_s)
-        deadline_s = now_s + timeout_s
+        end_s = now_s + min(latency_s, timeout_s)
         await asyncio.sleep(0)
-        now_s = deadline_s
-        raise UnavailableError("no response")
+        now_s = max(now_s, end_s)
+        if latency_s > timeout_s:
+            raise UnavailableError("no response")
+        return 200, b"{}"
 
-    monkeypatch.setattr(etcd_store, "send_http_request", time_out_request)
+    monkeypatch.setattr(etcd_store, "send_http_request", send_request)
     monkeypatch.setattr(etcd_store, "time", SimpleNamespace(monotonic=lambda: now_s))
-    store = etcd_store.EtcdStore(["https://127.0.0.1"], ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
-    for _ in range(15):
-        await asyncio.gather(*(store.read_snapshot() for _ in range(concurrency)), return_exceptions=True)
-    await store.close()
-    assert set(timeouts_s[: 3 * concurrency]) == {etcd_store.REQUEST_TIMEOUT_S}
-    assert timeouts_s[-1] == etcd_store.MAX_REQUEST_TIMEOUT_S
+    for latency_s in [*latencies_s, 0.0]:  # noqa: B007
+        timeouts_s.clear()
+        await asyncio.gather(*(store.read_snapshot() for _ in range(4)), return_exceptions=True)
+        assert min(timeouts_s) == etcd_store.REQUEST_TIMEOUT_S
+
+
+async def test_responses_that_arrive_after_the_timeout_raise_it(monkeypatch, store):
+    clock, responses = SimpleNamespace(now_s=0.0), asyncio.Queue()
+    monkeypatch.setattr(etcd_store, "send_http_request", lambda *_, **__: responses.get())
+    monkeypatch.setattr(etcd_store, "time", SimpleNamespace(monotonic=lambda: clock.now_s))
+    monkeypatch.setattr(etcd_store, "REQUEST_TIMEOUT_S", 0.01)
+    for _ in range(2):
+        with pytest.raises(UnavailableError, match=r"no response within 0\.01 s"):
+            await store.read_snapshot()
+        clock.now_s += 1.5
+        responses.put_nowait((200, b"{}"))
+        await wait_until(responses.empty)
+    assert store.timeout_s == 3.0

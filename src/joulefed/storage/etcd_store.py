@@ -1,7 +1,9 @@
 """The metadata store of three replicas: etcd, through its JSON API."""
 
+import asyncio
 import ssl
 import time
+from collections import deque
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -9,16 +11,17 @@ import msgspec
 
 from joulefed.errors import UnavailableError
 from joulefed.runtime.http import create_session, send_http_request
+from joulefed.runtime.tasks import BackgroundTasks
+from joulefed.runtime.timeouts import limit_wait
 from joulefed.storage.metadata import Entry, Snapshot, SwapResult
 
 # A proposal that a member forwards to a dead leader is dropped, and etcd reports that only after 5 s
 # plus two election timeouts.
 REQUEST_TIMEOUT_S = 1.0
-# The timeout follows the mean latency, so that a slow etcd is no outage. One request at a time is sampled, so
-# an election adds at most two timeouts to the mean, which leave the timeout at its minimum.
+# The timeout follows the latency, so that a slow etcd is no outage (journal/slow-etcd-leader.md).
 MAX_REQUEST_TIMEOUT_S = 8.0
-TIMEOUT_LATENCY_FACTOR = 3.0
-LATENCY_GAIN = 0.15
+TIMEOUT_LATENCY_FACTOR = 2.0
+LATENCY_SAMPLE_COUNT = 8
 # Longer than an election, during which every member fails.
 PREFERRED_MEMBER_TIMEOUT_S = 3.0
 
@@ -41,8 +44,9 @@ class EtcdStore:
     def __init__(self, urls: Sequence[str], ssl_context: ssl.SSLContext) -> None:
         self._urls = list(urls)
         self._url_index = 0
-        self._mean_latency_s = 0.0
-        self._is_sampling = False
+        self._latencies_s = deque([0.0, 0.0], LATENCY_SAMPLE_COUNT)
+        self._sample: asyncio.Task[bytes] | None = None
+        self._tasks = BackgroundTasks()
         self._failing_since_s: float | None = None
         self._session = create_session(ssl_context)
 
@@ -70,32 +74,53 @@ class EtcdStore:
 
         The message of an `UnavailableError` includes etcd's own.
         """
-        adapted_timeout_s = min(TIMEOUT_LATENCY_FACTOR * self._mean_latency_s, MAX_REQUEST_TIMEOUT_S)
-        timeout_s = timeout_s or max(REQUEST_TIMEOUT_S, adapted_timeout_s)
-        url_index = self._url_index
+        url_index, started_at_s = self._url_index, time.monotonic()
         url = self._urls[url_index] + path
-        headers = _REQUIRE_LEADER if path.startswith("/v3/kv/") else None
-        started_at_s = time.monotonic()
-        is_sample, self._is_sampling = not self._is_sampling, True
         try:
-            status, content = await send_http_request(
-                self._session, url, timeout_s, msgspec.json.encode(body), headers=headers
-            )
-            if status != 200:
-                raise UnavailableError(f"{url}: {content.decode(errors='replace').strip()}")
+            if timeout_s or (self._sample and not self._sample.done()):
+                content = await self._post_request(url, body, timeout_s or self.timeout_s)
+            else:
+                content = await self._post_sampled_request(url, body)
         except UnavailableError:
             if url_index == self._url_index:
                 self._record_failure(started_at_s)
             raise
-        finally:
-            if is_sample:
-                latency_s, self._is_sampling = min(time.monotonic() - started_at_s, timeout_s), False
-                self._mean_latency_s += LATENCY_GAIN * (latency_s - self._mean_latency_s)
         self._failing_since_s = None
         return msgspec.json.decode(content, type=dict[str, Any])
 
     async def close(self) -> None:
         await self._session.close()
+
+    @property
+    def timeout_s(self) -> float:
+        """Ignores the slowest sample: samples never overlap, so an election delays at most one."""
+        timeout_s = TIMEOUT_LATENCY_FACTOR * sorted(self._latencies_s)[-2]
+        return min(max(timeout_s, REQUEST_TIMEOUT_S), MAX_REQUEST_TIMEOUT_S)
+
+    async def _post_request(self, url: str, body: Mapping[str, Any], timeout_s: float) -> bytes:
+        headers = _REQUIRE_LEADER if "/v3/kv/" in url else None
+        status, content = await send_http_request(
+            self._session, url, timeout_s, msgspec.json.encode(body), headers=headers
+        )
+        if status != 200:
+            raise UnavailableError(f"{url}: {content.decode(errors='replace').strip()}")
+        return content
+
+    async def _post_sampled_request(self, url: str, body: Mapping[str, Any]) -> bytes:
+        """The request outlives its timeout, because only a response tells a slow etcd from an outage."""
+
+        async def measure_latency() -> bytes:
+            started_at_s = time.monotonic()
+            content = await self._post_request(url, body, MAX_REQUEST_TIMEOUT_S)
+            self._latencies_s.append(time.monotonic() - started_at_s)
+            return content
+
+        self._sample, timeout_s = self._tasks.start_task(measure_latency()), self.timeout_s
+        try:
+            async with limit_wait(timeout_s):
+                return await asyncio.shield(self._sample)
+        except TimeoutError:
+            raise UnavailableError(f"{url}: no response within {timeout_s:g} s") from None
 
     def _record_failure(self, started_at_s: float) -> None:
         if self._failing_since_s is None:
