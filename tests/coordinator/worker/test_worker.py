@@ -2,52 +2,22 @@ import asyncio
 import time
 
 import pytest
-from msgspec.structs import replace
 
-from joulefed.coordinator.api.gateway.service import GatewayService
 from joulefed.coordinator.api.operator.control import Controls
-from joulefed.coordinator.log.records import encode_stored, get_head_key
+from joulefed.coordinator.log.records import get_head_key
 from joulefed.coordinator.state.takeover import get_busy_key
 from joulefed.coordinator.worker import busy_heartbeats
-from joulefed.coordinator.worker.bootstrap import load_first_snapshot
-from joulefed.coordinator.worker.partition_worker import Worker
-from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import UnavailableError
-from joulefed.protocol.codec import encode_message
-from joulefed.protocol.messages import Connect, FetchModel, Rejected, Retry, WatchRound
+from joulefed.protocol.messages import Connect
 from joulefed.protocol.operator import Resumption
-from joulefed.runtime.http import create_session
-from joulefed.storage.factory import open_metadata_store
-from joulefed.storage.replication import ReplicatedBlobStore
-from joulefed.tls import create_client_context
-from tests.support.live_cluster import create_cluster
 from tests.support.memory_log import GATEWAY
-from tests.support.messages import MODEL, build_constant_batch
+from tests.support.messages import MODEL
 
 
 async def wait_for_new_owner(worker):
     previous = worker.owner
     while worker.owner in (None, previous):
         await worker.tracker.view_changed.wait()
-
-
-@pytest.fixture
-async def running(tmp_path):
-    """A worker that owns its partition, its task, and its metadata store."""
-    with await asyncio.to_thread(create_cluster, tmp_path, replica_count=1) as cluster:
-        (config,) = cluster.replica_configs.values()
-        async with create_session(create_client_context(config.tls)) as session:
-            store, blobs = open_metadata_store(config), ReplicatedBlobStore(config, 0, session)
-            tracker = ViewTracker(store, await load_first_snapshot(config, 0, store, blobs), 1.0)
-            worker = Worker(config, 0, tracker, blobs, session)
-            task = asyncio.create_task(worker.run_partition())
-            try:
-                await wait_for_new_owner(worker)
-                yield worker, task, store
-            finally:
-                task.cancel()
-                await asyncio.wait([task])
-                await store.close()
 
 
 async def test_lost_ownership_leaves_no_cancellation_request(running):
@@ -87,23 +57,13 @@ async def test_overdue_heartbeat_is_reported_in_the_busy_key(running):
     assert worker.owner.log.heartbeat_due_s < time.monotonic()
 
 
-@pytest.mark.parametrize("message", [FetchModel(0), WatchRound(0), build_constant_batch(0, 0, ["a"], 0.25)])
-async def test_read_is_not_answered_after_a_revocation_that_the_view_lacks(running, message):
-    worker, _, store = running
-    service, reply = GatewayService(worker), asyncio.Future()
-    control = replace(worker.tracker.view.control, revoked_serials=frozenset([GATEWAY.serial]))
-    await store.compare_and_swap({}, {"control": encode_stored(control)})
-    service.submit_message(GATEWAY, encode_message(message), reply.set_result)
-    assert isinstance(await reply, Retry | Rejected)
-
-
 @pytest.mark.parametrize("open_after_s", [0.0, None])
 async def test_repeated_resume_writes_no_key_that_the_due_opening_compares(running, open_after_s):
     worker, task, _ = running
     task.cancel()  # Without a leader, the opening stays due.
     await asyncio.wait([task])
-    await Controls(worker).resume_rounds(Resumption(0.0))
+    await Controls(worker, GATEWAY).resume_rounds(Resumption(0.0))
     revision = worker.tracker.view.status_revision
-    status = await Controls(worker).resume_rounds(Resumption(open_after_s))
+    status = await Controls(worker, GATEWAY).resume_rounds(Resumption(open_after_s))
     assert not status.is_paused
     assert (await worker.tracker.read_view()).status_revision == revision

@@ -18,6 +18,12 @@ class AccessDeniedError(Exception):
     """The client's certificate does not permit the request."""
 
 
+def require_unrevoked(identity: Identity, revoked_serials: frozenset[str]) -> Identity:
+    if identity.serial in revoked_serials:
+        raise AccessDeniedError(f"certificate {identity.serial} is revoked")
+    return identity
+
+
 def get_allowed_roles(method: str, route_path: str) -> Collection[Role]:
     if route_path.startswith(PEER_PATH_PREFIX):
         return (Role.REPLICA,)
@@ -57,10 +63,7 @@ class AccessControl:
         return identity
 
     def _get_valid_identity(self, transport: asyncio.Transport | None) -> Identity:
-        identity = self.get_identity(transport)
-        if identity.serial in self._revoked_serials:
-            raise AccessDeniedError(f"certificate {identity.serial} is revoked")
-        return identity
+        return require_unrevoked(self.get_identity(transport), self._revoked_serials)
 
     def get_identity(self, transport: asyncio.Transport | None) -> Identity:
         if transport is None:

@@ -129,7 +129,8 @@ class Server:
             self._apis[0].service.submit_message(sender, message, send_reply)
 
     async def _handle_operation(self, endpoint: Endpoint[Any, Any], request: web.Request) -> web.Response:
-        return await self._get_apis()[1].handle_request(endpoint, request)
+        sender = self._access.get_identity(request.transport)
+        return await self._get_apis()[1].handle_request(endpoint, request, sender)
 
     @web.middleware
     async def _guard_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:

@@ -18,13 +18,12 @@ from joulefed.learning.aggregation import Accumulator
 from joulefed.learning.disease import clear_correction_blocks
 from joulefed.protocol.operator import RoundKind, RoundSummary
 from joulefed.protocol.outcomes import RoundPhase
-from joulefed.storage.metadata import EPOCH_KEY
 from joulefed.storage.refs import BlobKind, BlobRef
 from joulefed.storage.replication import ReplicatedBlobStore
 
 
 class Publisher:
-    """Any number of publishers may race: each swap requires the `round` and `epoch` that it started from."""
+    """Any number of publishers may race: each swap compares the fence of the view that it started from."""
 
     def __init__(self, tracker: ViewTracker, blobs: ReplicatedBlobStore) -> None:
         self._tracker = tracker
@@ -58,8 +57,7 @@ class Publisher:
         record = await build_record(self._blobs.read_blob, entry, summary, model, update_segments)
         ref = await self._blobs.write_to_majority(BlobKind.RECORD, entry.round_id, encode_stored(record))
         ended = replace(entry, phase=summary.phase, version=summary.version, model=model, record=ref)
-        expected = view.select_revisions(ROUND_KEY, EPOCH_KEY)
-        return await self._tracker.swap_values(expected, {ROUND_KEY: ended}) is not None
+        return await self._tracker.swap_values(view.select_fence(), {ROUND_KEY: ended}) is not None
 
     async def publish_cleanup(self, view: View) -> None:
         """Republish the newest version without the plot and farm blocks of release 0.1.0, if it has any."""
@@ -70,7 +68,7 @@ class Publisher:
             if not np.array_equal(weights, clear_correction_blocks(weights)):
                 await self.republish_version(replace(view, round=entry), entry.version, RoundKind.CLEANUP)
                 return
-        await self._tracker.swap_values(view.select_revisions(ROUND_KEY), {ROUND_KEY: entry})
+        await self._tracker.swap_values(view.select_fence(), {ROUND_KEY: entry})
 
     async def republish_version(self, view: View, version: int, kind: RoundKind = RoundKind.ROLLBACK) -> bool:
         """Publish the weights of `version` as the next version, in a round of its own without updates.

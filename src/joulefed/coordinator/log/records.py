@@ -15,7 +15,7 @@ from joulefed.planner.types import PartitionForecast
 from joulefed.protocol.compatibility import decode_tolerantly
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelSettings, RoundSettings
-from joulefed.storage.metadata import Snapshot
+from joulefed.storage.metadata import EPOCH_KEY, Snapshot
 from joulefed.storage.refs import BlobRef
 
 ROUND_KEY = "round"
@@ -150,6 +150,10 @@ class View(Stored, frozen=True, kw_only=True):
 
     def select_revisions(self, *keys: str) -> Mapping[str, int]:
         return {key: self.revisions.get(key, 0) for key in keys}
+
+    def select_fence(self) -> Mapping[str, int]:
+        """Return the revisions that a swap compares if it commits a decision that was made on this view."""
+        return self.select_revisions(ROUND_KEY, CONTROL_KEY, EPOCH_KEY)
 
     def sum_counts(self) -> Counts:
         """Return the newest round's totals over all partitions."""

@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from joulefed.config import ReplicaConfig
 from joulefed.coordinator.log.formats import Segment
 from joulefed.coordinator.log.records import (
-    ROUND_KEY,
     Head,
     LogPosition,
     Stored,
@@ -21,7 +20,6 @@ from joulefed.coordinator.state.partition import Partition, advance_position
 from joulefed.coordinator.state.retention import choose_retained_round
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.runtime.tasks import BackgroundTasks
-from joulefed.storage.metadata import EPOCH_KEY
 from joulefed.storage.refs import BlobKind, BlobRef
 from joulefed.storage.replication import ReplicatedBlobStore
 
@@ -33,7 +31,7 @@ class OwnershipLostError(Exception):
 
 
 class ViewChangedError(Exception):
-    """`round` or `epoch` changed during a commit, so the commit had no effect."""
+    """A key of `View.select_fence` changed during a commit, so the commit had no effect."""
 
 
 class LogWriter:
@@ -123,7 +121,7 @@ class LogWriter:
         )
         expected = {self._key: self._head_revision}
         if view is not None:
-            expected.update(view.select_revisions(ROUND_KEY, EPOCH_KEY))
+            expected.update(view.select_fence())
         swapped = await self._tracker.swap_values(expected, {self._key: head})
         if swapped is None:
             self.check_ownership()

@@ -68,7 +68,7 @@ def resolve_check_ins(registry: Registry, sender: Identity, request: CheckIns) -
 def plan_check_ins(
     partition: Partition, view: View, requests: Sequence[ResolvedCheckIns], now_s: float
 ) -> PlannedCheckIns:
-    received = _build_reports(requests)
+    received = _build_reports(requests, view.control.revoked_serials)
     _reject_unregistered(partition, requests, received.rows, now_s)
     reports, report_rows = _merge_reports(received)
     if not len(reports.rows):
@@ -142,7 +142,7 @@ def build_report_rows(check_ins: Sequence[CheckIn]) -> Records:
     return rows
 
 
-def _build_reports(requests: Sequence[ResolvedCheckIns]) -> Reports:
+def _build_reports(requests: Sequence[ResolvedCheckIns], revoked_serials: frozenset[str]) -> Reports:
     """Return one row per check-in, so a sensor may be repeated."""
     check_ins = [item for request in requests for item in request.message.check_ins]
     rows = build_report_rows(check_ins)
@@ -154,7 +154,7 @@ def _build_reports(requests: Sequence[ResolvedCheckIns]) -> Reports:
     for request in requests:
         start, end = end, end + len(request.sensors)
         for gateway_id, gateway in request.farm.gateways.items():
-            if gateway.entry.can_serve_jobs:
+            if gateway.entry.can_serve_jobs and gateway.entry.serial not in revoked_serials:
                 columns[gateway.slot][start:end] = [
                     item.goodput_bps.get(gateway_id, 0.0) for item in request.message.check_ins
                 ]

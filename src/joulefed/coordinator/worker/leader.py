@@ -8,7 +8,7 @@ import msgspec
 import structlog
 
 from joulefed.coordinator.log.publishing import Publisher
-from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, View
+from joulefed.coordinator.log.records import ROUND_KEY, View
 from joulefed.coordinator.log.replay import merge_partitions, sum_round_updates
 from joulefed.coordinator.state import rounds
 from joulefed.coordinator.worker.quality_monitor import QualityMonitor
@@ -47,12 +47,10 @@ class Leader:
             if rounds.is_cleanup_due(view):
                 await self._publisher.publish_cleanup(view)
             elif rounds.is_opening_due(view, now_s):
-                # Comparing `control` makes a pause final as soon as its swap succeeds.
-                expected = view.select_revisions(ROUND_KEY, CONTROL_KEY)
-                await tracker.swap_values(expected, {ROUND_KEY: rounds.open_round(view, now_s, time.time())})
+                opened = rounds.open_round(view, now_s, time.time())
+                await tracker.swap_values(view.select_fence(), {ROUND_KEY: opened})
             elif rounds.is_closing_due(view, now_s):
-                expected = view.select_revisions(ROUND_KEY)
-                await tracker.swap_values(expected, {ROUND_KEY: rounds.close_round(view, now_s)})
+                await tracker.swap_values(view.select_fence(), {ROUND_KEY: rounds.close_round(view, now_s)})
             elif view.round.phase is RoundPhase.CLOSED:
                 await self._end_round(view)
             elif view.round.has_ended and view.control.is_paused:

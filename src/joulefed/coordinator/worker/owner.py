@@ -174,7 +174,13 @@ class PartitionOwner:
         started_at_s = time.monotonic()
         if not self._is_commit_urgent():
             self._pacer.record_commit(started_at_s)
-        taken = self._queue.take_requests()
+        taken = []
+        for queued in self._queue.take_requests():
+            # The swap compares `control`, so this check covers every revocation that precedes the commit.
+            if queued.sender.serial in view.control.revoked_serials:
+                queued.send_reply(RELEASED_REPLY)
+            else:
+                taken.append(queued)
         try:
             requests = [(queued.sender, queued.request) for queued in taken]
             registration = build_registration(self.partition, requests, now_s)

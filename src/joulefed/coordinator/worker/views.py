@@ -58,6 +58,11 @@ class ViewTracker:
                 raise MetadataUnavailableError(str(error)) from error
         return self.view
 
+    async def refresh_view(self) -> None:
+        """Read the view at once, without waiting to share the read."""
+        started_at_s = time.monotonic()
+        self._record_snapshot(await self._store.read_snapshot(), started_at_s)
+
     async def swap_values(self, expected: Mapping[str, int], values: Mapping[str, Stored]) -> View | None:
         """Return the view right after the swap, or None if a revision differs from `expected`."""
         encoded = {key: encode_stored(self._add_timestamps(value)) for key, value in values.items()}
@@ -74,7 +79,7 @@ class ViewTracker:
     async def _read_snapshot(self) -> None:
         await asyncio.sleep(max(self.current_at_s + self._read_interval_s - time.monotonic(), 0.0))
         started_at_s = time.monotonic()
-        self._record_snapshot(await self._store.read_snapshot(), started_at_s)
+        await self.refresh_view()
         interval_s = READ_INTERVAL_FACTOR * (time.monotonic() - started_at_s)
         self._read_interval_s = min(max(interval_s, MIN_READ_INTERVAL_S), MAX_READ_INTERVAL_S)
 

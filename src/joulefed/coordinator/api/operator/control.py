@@ -1,11 +1,11 @@
 """The operator API's changes. Each public docstring's first line is its OpenAPI summary."""
 
-import asyncio
 from collections.abc import Callable, Mapping
 
 import msgspec
 from msgspec.structs import replace
 
+from joulefed.coordinator.api.access import require_unrevoked
 from joulefed.coordinator.api.operator.queries import OWNER_TIMEOUT_S
 from joulefed.coordinator.log.history import find_model, find_record
 from joulefed.coordinator.log.publishing import Publisher
@@ -16,12 +16,16 @@ from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.errors import InputError, UnavailableError
 from joulefed.protocol import endpoints, operator
 from joulefed.protocol.codec import compute_partition
+from joulefed.protocol.identity import Identity
 from joulefed.protocol.operator import ClusterStatus
 from joulefed.protocol.settings import RoundSettings, check_cluster_policy
 
 
 class Controls:
-    def __init__(self, worker: Worker) -> None:
+    """The commands of one sender. Every commit compares `control`, so a change is final once it returns."""
+
+    def __init__(self, worker: Worker, sender: Identity) -> None:
+        self._sender = sender
         self._worker = worker
         self._tracker = worker.tracker
 
@@ -71,7 +75,7 @@ class Controls:
             raise InputError(
                 f"a rollback needs the worker of partition 0, not of partition {self._worker.index}"
             )
-        view = self._tracker.view
+        view = self._get_authorized_view()
         await find_model(self._worker.blobs.read_blob, view, choice.version)
         publisher = Publisher(self._tracker, self._worker.blobs)
         if view.round.version != choice.newest_version:
@@ -95,7 +99,7 @@ class Controls:
     async def revoke_certificates(self, revocation: operator.Revocation) -> ClusterStatus:
         """Refuse the certificates with these hexadecimal serial numbers, and end their connections."""
         serials = {f"{int(serial, 16):x}" for serial in revocation.serials}
-        return await self._update_all_workers(
+        return await self._update_control(
             lambda control: replace(
                 control,
                 revoked_serials=control.revoked_serials | serials,
@@ -116,7 +120,7 @@ class Controls:
     ) -> ClusterStatus:
         if not choice.force and choice.farm_id not in self._tracker.view.control.quarantined_farm_ids:
             await self._require_known_farm(choice.farm_id)
-        return await self._update_all_workers(
+        return await self._update_control(
             lambda control: replace(control, quarantined_farm_ids=change(control.quarantined_farm_ids))
         )
 
@@ -131,12 +135,6 @@ class Controls:
                 f"no gateway with farm_id={farm_id!r} has connected since the cluster's creation or restore; "
                 "`farm quarantine --force` accepts such a farm"
             )
-
-    async def _update_all_workers(self, change: Callable[[Control], Control]) -> ClusterStatus:
-        status = await self._update_control(change)
-        # Two poll intervals, after which every connected worker has seen the change.
-        await asyncio.sleep(self._worker.config.failover_timeout_s / 2)
-        return status
 
     async def _require_completed_rollback(self, view: View, choice: operator.Rollback) -> None:
         version = choice.newest_version + 1
@@ -154,7 +152,13 @@ class Controls:
 
     async def _update_values(self, build_values: Callable[[View], Mapping[str, Stored]]) -> ClusterStatus:
         while True:
-            view = self._tracker.view
-            values = build_values(view)
-            if swapped := await self._tracker.swap_values(view.select_revisions(*values), values):
+            view = self._get_authorized_view()
+            # Rewriting an unchanged `control` would only make the commits in flight fail.
+            values = {key: value for key, value in build_values(view).items() if value != view.control}
+            if swapped := await self._tracker.swap_values(view.select_fence(), values):
                 return build_cluster_status(swapped, self._tracker.clock.get_time())
+
+    def _get_authorized_view(self) -> View:
+        view = self._tracker.view
+        require_unrevoked(self._sender, view.control.revoked_serials)
+        return view

@@ -7,6 +7,7 @@ import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
+from joulefed.coordinator.api.access import require_unrevoked
 from joulefed.coordinator.api.gateway.service import require_version
 from joulefed.coordinator.api.operator.control import Controls
 from joulefed.coordinator.api.operator.queries import Queries
@@ -15,6 +16,7 @@ from joulefed.errors import InputError
 from joulefed.protocol import endpoints
 from joulefed.protocol.endpoints import MIN_VERSION_HEADER, Endpoint
 from joulefed.protocol.fields import Counter
+from joulefed.protocol.identity import Identity
 
 Operation = Callable[[Any, Any], Awaitable[Any]]
 
@@ -44,16 +46,19 @@ PEER_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
     endpoints.PARTITION_SUMS: Queries.get_partition_sums,
 }
 OPERATIONS = PUBLIC_OPERATIONS | PEER_OPERATIONS
-# These describe one worker or return immutable data. All others start with a linearizable read.
-_LOCAL_ENDPOINTS = {endpoints.HEALTH, endpoints.METRICS, endpoints.BLOB, *PEER_OPERATIONS}
+# These describe one worker, and need no majority. All others start with a linearizable read.
+_LOCAL_ENDPOINTS = {endpoints.HEALTH, endpoints.METRICS, *PEER_OPERATIONS}
 
 
 class OperatorApi:
     def __init__(self, worker: Worker) -> None:
         self._tracker = worker.tracker
-        self._services = {"GET": Queries(worker), "POST": Controls(worker)}
+        self._worker = worker
+        self._queries = Queries(worker)
 
-    async def handle_request(self, endpoint: Endpoint[Any, Any], request: web.Request) -> web.Response:
+    async def handle_request(
+        self, endpoint: Endpoint[Any, Any], request: web.Request, sender: Identity
+    ) -> web.Response:
         try:
             min_version = msgspec.convert(request.headers.get(MIN_VERSION_HEADER, 0), Counter, strict=False)
             if endpoint.method == "GET":
@@ -62,12 +67,16 @@ class OperatorApi:
                 parameters = msgspec.json.decode(await request.read() or b"{}", type=endpoint.parameters_type)
         except (msgspec.DecodeError, ValueError, RecursionError) as error:
             raise InputError(str(error)[:300]) from error
-        if endpoint not in _LOCAL_ENDPOINTS:
+        if endpoint is endpoints.BLOB:
+            await self._tracker.refresh_view()  # An audit reads thousands of blobs, so this writes nothing.
+        elif endpoint not in _LOCAL_ENDPOINTS:
             # A new process sends no min_version, and etcd's reads, unlike its swaps, can be stale after a
             # pause (journal/library-assumptions.md).
             await self._tracker.swap_values({}, {})
             require_version(self._tracker.view, min_version)
-        result = await OPERATIONS[endpoint](self._services[endpoint.method], parameters)
+        require_unrevoked(sender, self._tracker.view.control.revoked_serials)
+        service = self._queries if endpoint.method == "GET" else Controls(self._worker, sender)
+        result = await OPERATIONS[endpoint](service, parameters)
         if endpoint is endpoints.METRICS:
             return web.Response(body=result, headers={"Content-Type": CONTENT_TYPE_LATEST})
         if isinstance(result, bytes):

@@ -1,0 +1,32 @@
+import asyncio
+
+import pytest
+
+from joulefed.coordinator.worker.bootstrap import load_first_snapshot
+from joulefed.coordinator.worker.partition_worker import Worker
+from joulefed.coordinator.worker.views import ViewTracker
+from joulefed.runtime.http import create_session
+from joulefed.storage.factory import open_metadata_store
+from joulefed.storage.replication import ReplicatedBlobStore
+from joulefed.tls import create_client_context
+from tests.support.live_cluster import create_cluster
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+async def running(tmp_path):
+    """A worker that owns its partition, its task, and its metadata store."""
+    with await asyncio.to_thread(create_cluster, tmp_path, replica_count=1, partition_count=1) as cluster:
+        (config,) = cluster.replica_configs.values()
+        async with create_session(create_client_context(config.tls)) as session:
+            store, blobs = open_metadata_store(config), ReplicatedBlobStore(config, 0, session)
+            tracker = ViewTracker(store, await load_first_snapshot(config, 0, store, blobs), 1.0)
+            worker = Worker(config, 0, tracker, blobs, session)
+            task = asyncio.create_task(worker.run_partition())
+            try:
+                await wait_until(lambda: worker.owner)
+                yield worker, task, store
+            finally:
+                task.cancel()
+                await asyncio.wait([task])
+                await store.close()
