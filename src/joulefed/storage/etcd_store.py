@@ -50,6 +50,10 @@ class EtcdStore:
         self._failing_since_s: float | None = None
         self._session = create_session(ssl_context)
 
+    def set_urls(self, urls: Sequence[str]) -> None:
+        if list(urls) != self._urls:
+            self._urls, self._url_index = list(urls), 0
+
     async def read_snapshot(self) -> Snapshot:
         return _parse_snapshot(await self.call_api("/v3/kv/range", ALL_KEYS))
 

@@ -6,6 +6,7 @@ from typing import Protocol
 import msgspec
 
 EPOCH_KEY = "epoch"
+MEMBERS_KEY = "members"
 
 
 class Entry(msgspec.Struct, frozen=True):

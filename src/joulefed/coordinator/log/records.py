@@ -13,9 +13,10 @@ import msgspec
 from joulefed.errors import JoulefedError
 from joulefed.planner.types import PartitionForecast
 from joulefed.protocol.compatibility import decode_tolerantly
+from joulefed.protocol.membership import Membership
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelSettings, RoundSettings
-from joulefed.storage.metadata import EPOCH_KEY, Snapshot
+from joulefed.storage.metadata import EPOCH_KEY, MEMBERS_KEY, Snapshot
 from joulefed.storage.refs import BlobRef
 
 ROUND_KEY = "round"
@@ -143,6 +144,7 @@ class View(Stored, frozen=True, kw_only=True):
     round: RoundEntry
     control: Control
     heads: list[Head]
+    membership: Membership | None = None
 
     @property
     def status_revision(self) -> int:
@@ -178,9 +180,11 @@ class BackupView(View, frozen=True, kw_only=True):
 def parse_view(snapshot: Snapshot) -> View:
     control = decode_stored(snapshot[CONTROL_KEY].value, Control)
     entries = (snapshot.get(get_head_key(partition)) for partition in range(control.partition_count))
+    members = snapshot.get(MEMBERS_KEY)
     return View(
         revisions={key: entry.revision for key, entry in snapshot.items()},
         round=decode_stored(snapshot[ROUND_KEY].value, RoundEntry),
         control=control,
         heads=[Head() if entry is None else decode_stored(entry.value, Head) for entry in entries],
+        membership=None if members is None else msgspec.msgpack.decode(members.value, type=Membership),
     )
