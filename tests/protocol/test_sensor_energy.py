@@ -1,5 +1,6 @@
 import pytest
 
+from joulefed.protocol.messages import Battery
 from joulefed.protocol.sensor_energy import DAY_S, EnergyStorage, EnergyUnit
 
 CELL = EnergyStorage(battery_capacity_j=1000.0, service_life_days=100.0, installed_unix_s=10 * DAY_S)
@@ -16,25 +17,19 @@ CAPACITOR = EnergyStorage(capacitance_f=4.0, cutoff_mv=2000.0)
     ],
 )
 def test_gauge_reading_is_converted_to_joules(storage, level, unit, expected_j):
-    assert storage.compute_available_energy(level, unit, 0.0) == pytest.approx(expected_j)
+    assert storage.compute_charge(level, unit) == pytest.approx(expected_j)
 
 
-def test_cell_that_spends_every_allowance_lasts_its_service_life():
-    remaining_j = 1000.0
-    for day in range(10, 110):
-        allowance_j = CELL.compute_available_energy(remaining_j, EnergyUnit.JOULES, day * DAY_S)
-        assert allowance_j == pytest.approx(10.0)
-        remaining_j -= allowance_j
-
-
-def test_clock_before_the_installation_releases_only_the_first_day():
-    assert CELL.compute_available_energy(100.0, EnergyUnit.BATTERY_PERCENT, 0.0) == pytest.approx(10.0)
+def test_declaration_has_the_end_of_the_service_life_and_the_step_of_a_percent_gauge():
+    assert CELL.describe_battery(EnergyUnit.BATTERY_PERCENT) == Battery(1000, 10, 110 * DAY_S)
+    assert CELL.describe_battery(EnergyUnit.JOULES).gauge_step_j == 0
+    assert CAPACITOR.describe_battery(EnergyUnit.CAPACITOR_MILLIVOLTS) == Battery()
 
 
 def test_impossible_settings_and_readings_are_named():
     with pytest.raises(ValueError, match="service_life_days=365 requires battery_capacity_j"):
         EnergyStorage(service_life_days=365.0)
     with pytest.raises(ValueError, match="battery_percent=255 exceeds 100"):
-        CELL.compute_available_energy(255.0, EnergyUnit.BATTERY_PERCENT, 0.0)
+        CELL.compute_charge(255.0, EnergyUnit.BATTERY_PERCENT)
     with pytest.raises(ValueError, match="battery_percent=50 requires the sensor's battery_capacity_j"):
-        CAPACITOR.compute_available_energy(50.0, EnergyUnit.BATTERY_PERCENT, 0.0)
+        CAPACITOR.compute_charge(50.0, EnergyUnit.BATTERY_PERCENT)

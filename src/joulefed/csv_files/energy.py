@@ -7,10 +7,12 @@ import msgspec
 
 from joulefed.csv_files.spreadsheet import Spreadsheet
 from joulefed.csv_files.times import parse_times
+from joulefed.protocol.messages import Battery
 from joulefed.protocol.sensor_energy import EnergyStorage, EnergyUnit
 
 _POSITIVE_COLUMNS = ("battery_capacity_j", "capacitance_f", "service_life_days")
-STORAGE_COLUMNS = (*_POSITIVE_COLUMNS, "cutoff_mv", "installed_on")
+_NUMBER_COLUMNS = (*_POSITIVE_COLUMNS, "cutoff_mv", "gauge_step_percent")
+STORAGE_COLUMNS = (*_NUMBER_COLUMNS, "installed_on")
 GAUGE_COLUMNS = {
     "energy_j": EnergyUnit.JOULES,
     "battery_percent": EnergyUnit.BATTERY_PERCENT,
@@ -22,10 +24,12 @@ def parse_energy_storages(sheet: Spreadsheet) -> list[EnergyStorage]:
     """Return each row's storage from STORAGE_COLUMNS."""
     installed_s = parse_times(sheet, "installed_on", default_s=0).tolist()
     storages = []
-    for row, fields in enumerate(sheet.parse_filled_numbers((*_POSITIVE_COLUMNS, "cutoff_mv"))):
+    for row, fields in enumerate(sheet.parse_filled_numbers(_NUMBER_COLUMNS)):
         for column, value in fields.items():
             if value == 0 and column in _POSITIVE_COLUMNS:
                 raise sheet.build_cell_error(column, row, "is not positive: leave an unused cell empty")
+        if fields.get("gauge_step_percent", 0) > 100:
+            raise sheet.build_cell_error("gauge_step_percent", row, "exceeds 100")
         if "service_life_days" in fields:
             if "battery_capacity_j" not in fields or not installed_s[row]:
                 raise sheet.build_cell_error(
@@ -36,17 +40,16 @@ def parse_energy_storages(sheet: Spreadsheet) -> list[EnergyStorage]:
     return storages
 
 
-def parse_available_energy(
-    sheet: Spreadsheet, storages: Sequence[EnergyStorage], now_s: float
-) -> list[float]:
-    """Return the joules that each row's one cell in GAUGE_COLUMNS makes available; NaN without one."""
-    energies_j = [math.nan] * sheet.row_count
+def parse_charges(sheet: Spreadsheet, storages: Sequence[EnergyStorage]) -> list[tuple[float, Battery]]:
+    """Return the joules of each row's one cell in GAUGE_COLUMNS, or NaN, and its battery's declaration."""
+    charges = [(math.nan, Battery())] * sheet.row_count
     for row, levels in enumerate(sheet.parse_filled_numbers(GAUGE_COLUMNS)):
         for column, level in levels.items():
             if len(levels) > 1:
                 raise sheet.build_cell_error(column, row, f"conflicts: fill only one of {', '.join(levels)}")
+            storage, unit = storages[row], GAUGE_COLUMNS[column]
             try:
-                energies_j[row] = storages[row].compute_available_energy(level, GAUGE_COLUMNS[column], now_s)
+                charges[row] = storage.compute_charge(level, unit), storage.describe_battery(unit)
             except ValueError as error:
                 raise sheet.build_cell_error(column, row, f"cannot be converted: {error}") from error
-    return energies_j
+    return charges

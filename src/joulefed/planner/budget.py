@@ -4,10 +4,12 @@ from typing import NamedTuple
 
 import numpy as np
 
+from joulefed.planner.batteries import BatteryTable, BatteryUpdate, compute_standing_power
 from joulefed.planner.energy import EnergyTable
 from joulefed.planner.fleet import DeclaredFleet
 from joulefed.planner.table import Table, add_column
 from joulefed.planner.types import Floats, Indexes, Mask, Records, Reports, RoundSpec
+from joulefed.protocol.settings import RoundSettings
 
 JOB_HISTORY_LENGTH = 6
 ROUND_HISTORY_LENGTH = 256
@@ -15,6 +17,7 @@ ROUND_HISTORY_LENGTH = 256
 # measurement's age in periods have opened since. A clock jump alone therefore expires nothing.
 EXPIRY_ROUND_COUNT = 24
 
+_DEFAULT_PERIOD_S = RoundSettings(quorum=1).period_s
 _ONES = np.ones(JOB_HISTORY_LENGTH)
 
 
@@ -29,6 +32,7 @@ class Balances(NamedTuple):
     relays: Indexes  # The gateway that relayed the report; -1 if unknown.
     missing_bytes: Indexes
     cost_scales: Floats  # Multiplies the declared cost of a job.
+    is_last_resort: Mask
 
 
 class Budgets(NamedTuple):
@@ -41,6 +45,7 @@ class Budgets(NamedTuple):
     measured_at_s: Floats
     is_newer: Mask
     is_current: Mask  # Newer, or a repetition of the recorded report.
+    batteries: BatteryUpdate  # Of the newer reports.
 
 
 class LedgerUpdate(NamedTuple):
@@ -55,7 +60,7 @@ class ReportTable(Table):
     boot_count: Indexes = add_column("i4", -1)
     sequence: Indexes = add_column("i4", -1)
     recorded_round_id: Indexes = add_column("i8", 0)
-    energy_j: Floats = add_column("f8", np.nan)
+    energy_j: Floats = add_column("f8", np.nan)  # The reported charge, or the allowance of a cell.
     measured_at_s: Floats = add_column("f8", np.nan)
     pending_j: Floats = add_column("f8", 0.0)  # Cost of the jobs that may have run after the measurement.
     has_labels: Mask = add_column("?", False)
@@ -83,12 +88,23 @@ class Ledger:
         self._fleet = fleet
         self.reports = ReportTable()
         self.energy = EnergyTable()
+        self.batteries = BatteryTable()
         self.expiries = ExpiryTable(ROUND_HISTORY_LENGTH)
 
     def load_declarations(self) -> None:
         self.reports.ensure_width("goodput_bps", self._fleet.farms.gateways.shape[1])
         self.reports.ensure_rows(self._fleet.sensors.row_count)
         self.energy.ensure_rows(self._fleet.sensors.row_count)
+        self.batteries.ensure_rows(self._fleet.sensors.row_count)
+
+    def find_last_resorts(self, sensors: Indexes) -> Mask:
+        """Return which of `sensors` may get a job only if the round would otherwise be lost."""
+        return self.batteries.find_last_resorts(sensors, self._fleet.sensors.idle_power_w[sensors])
+
+    def compute_standing_power(self, sensors: Indexes) -> Floats:
+        table, period_s = self._fleet.sensors, self.expiries.period_s[-1]
+        period_s = period_s if period_s < np.inf else _DEFAULT_PERIOD_S
+        return compute_standing_power(table.idle_power_w[sensors], table.message_j[sensors], period_s)
 
     def record_round(self, spec: RoundSpec) -> None:
         """Bound how long a job of `spec` is charged: a sensor never reports a job that it did not receive."""
@@ -108,7 +124,15 @@ class Ledger:
         missing_bytes = table.missing_bytes[sensors]
         scales = self.energy.estimate_cost_scales(sensors, table.boot_count[sensors])
         return Balances(
-            sensors, budget_j, measured_at_s, goodput_bps, has_labels, relays, missing_bytes, scales
+            sensors,
+            budget_j,
+            measured_at_s,
+            goodput_bps,
+            has_labels,
+            relays,
+            missing_bytes,
+            scales,
+            self.find_last_resorts(sensors),
         )
 
     def compare_counters(self, rows: Records, now_s: float) -> tuple[Mask, Mask]:
@@ -143,13 +167,28 @@ class Ledger:
         is_pending = table.job_round_ids.take(sensors, axis=0) > settled_round_id[:, None]
         pending_j = (table.job_costs_j.take(sensors, axis=0) * is_pending) @ _ONES
         pending_j = np.where(is_newer, pending_j, table.pending_j[sensors])
-        energy_j = np.where(is_newer, rows["energy_j"], table.energy_j[sensors])
+        newer, energy_j = sensors[is_newer], table.energy_j[sensors]
+        batteries = self.batteries.build_update(
+            rows.compress(is_newer),
+            elapsed_s=measured_at_s[is_newer] - table.measured_at_s[newer],
+            job_j=table.pending_j[newer] - pending_j[is_newer],
+            standing_w=self.compute_standing_power(newer),
+            storage_j=self._fleet.sensors.storage_j[newer],
+        )
+        energy_j[is_newer] = batteries.usable_j
         # A repetition never adds energy. It can show less, if the device was erased since.
         np.minimum(energy_j, rows["energy_j"], out=energy_j, where=is_current)
         measured_at_s = np.where(is_newer, measured_at_s, table.measured_at_s[sensors])
         idle_j = self._compute_idle_energy(sensors, np.where(is_newer, age_s, now_s - measured_at_s))
         return Budgets(
-            sensors, energy_j - pending_j - idle_j, energy_j, pending_j, measured_at_s, is_newer, is_current
+            sensors,
+            energy_j - pending_j - idle_j,
+            energy_j,
+            pending_j,
+            measured_at_s,
+            is_newer,
+            is_current,
+            batteries,
         )
 
     def build_update(self, reports: Reports, now_s: float) -> LedgerUpdate:
@@ -168,6 +207,12 @@ class Ledger:
             rows["gateway"].copy(),
             rows["missing_bytes"].copy(),
             self.energy.estimate_cost_scales(budgets.sensors, rows["boot_count"]),
+            self.find_last_resorts(budgets.sensors),
+        )
+        reported = BatteryTable()
+        reported.load_columns(budgets.batteries.columns)
+        balances.is_last_resort[budgets.is_newer] = reported.find_last_resorts(
+            np.arange(reported.row_count), self._fleet.sensors.idle_power_w[budgets.batteries.sensors]
         )
         if len(outdated := (~budgets.is_current).nonzero()[0]):
             for column, stored in zip(
@@ -187,6 +232,7 @@ class Ledger:
         table.measured_at_s[sensors] = budgets.measured_at_s
         table.energy_j[sensors] = budgets.energy_j
         table.pending_j[sensors] = budgets.pending_j
+        self.batteries.apply_update(budgets.batteries)
         newer = budgets.is_newer.nonzero()[0]
         sensors = sensors[newer]
         table.boot_count[sensors] = reports.rows["boot_count"][newer]

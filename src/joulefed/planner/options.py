@@ -101,6 +101,12 @@ def build_options(
     reasons[np.minimum(unlimited_s, local_s) < np.inf] = DecisionReason.DEADLINE.value
     reasons[unlimited_s <= remaining_s] = DecisionReason.NO_CAPACITY.value
     reasons[duration_s <= remaining_s] = DecisionReason.NOT_NEEDED.value
+    if len(rows := (balances.is_last_resort & (duration_s <= remaining_s)).nonzero()[0]):
+        reasons[rows], offload_airtime_s[rows], local_s[rows] = (
+            DecisionReason.LAST_RESORT.value,
+            np.inf,
+            np.inf,
+        )
 
     if slot_count > 1:
         preferred = _choose_home_slots(table, balances.sensors, costs.gateways, offload_airtime_s)

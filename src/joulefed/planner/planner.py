@@ -15,6 +15,7 @@ from joulefed.planner.decisions import NO_JOBS, build_sit_outs, concatenate_deci
 from joulefed.planner.fleet import DeclaredFleet
 from joulefed.planner.forecast.errors import ErrorTrap
 from joulefed.planner.history import KNOWN_ROUND_COUNT, UNDECLARED, SensorHistory, Statistics
+from joulefed.planner.last_resort import add_last_resorts
 from joulefed.planner.liveness import Liveness, observe_relays
 from joulefed.planner.policies.base import Policy, Selection
 from joulefed.planner.policies.batch import BatchPolicy
@@ -122,7 +123,7 @@ class Planner:
     def forget_sensors(self, sensors: Indexes) -> None:
         """Free the indexes of silent `sensors` for other sensors."""
         self._proposal = None
-        for table in (self.ledger.reports, self.ledger.energy, self._history):
+        for table in (self.ledger.reports, self.ledger.energy, self.ledger.batteries, self._history):
             table.reset_rows(sensors)
 
     def open_round(self, spec: RoundSpec) -> None:
@@ -167,7 +168,9 @@ class Planner:
                 NO_JOBS, build_sit_outs(sensors, budget_j, DecisionReason.ROUND_NOT_OPEN.value, np.inf)
             )
         state = self._policy.state
-        selection = self._policy.select_jobs(Tally(state, proposal.batch, peers))
+        tally = Tally(state, proposal.batch, peers)
+        selection = self._policy.select_jobs(tally)
+        selection = add_last_resorts(tally, proposal.update.balances, selection, self._policy.allows_offload)
         self._proposal = proposal._replace(peers=peers, selection=selection)
         jobs = selection.jobs
         decisions = build_sit_outs(sensors, budget_j, selection.reasons, selection.poll_at_s)
@@ -279,6 +282,7 @@ class Planner:
             "farms": self.fleet.farms,
             "reports": self.ledger.reports,
             "energy": self.ledger.energy,
+            "batteries": self.ledger.batteries,
             "expiries": self.ledger.expiries,
             "history": self._history,
         }

@@ -29,6 +29,7 @@ class RoundSensors(Table):
     is_known: Mask = add_column("?", False)  # Expected to check in.
     has_arrived: Mask = add_column("?", False)
     can_train: Mask = add_column("?", False)  # At the last check-in.
+    is_last_resort: Mask = add_column("?", False)
     poll_at_s: Floats = add_column("f8", np.inf)  # Infinite unless the sensor waits for a job.
 
 
@@ -159,7 +160,7 @@ class RoundState:
     def find_waiting_sensors(self, batch: CheckInBatch) -> WaitingSensors:
         """The sensors of `batch` come last, in the order of `find_jobless_rows`."""
         table, options = self.sensors, batch.options
-        is_waiting = table.poll_at_s < np.inf
+        is_waiting = (table.poll_at_s < np.inf) & ~table.is_last_resort
         is_waiting[options.sensors] = False
         others, rows = is_waiting.nonzero()[0], self.find_jobless_rows(options)
         has_time = self.fleet.sensors.train_s[others] < self.limit_at_s - batch.now_s
@@ -181,6 +182,7 @@ class RoundState:
         table, sensors = self.sensors, batch.options.sensors
         self.arrivals, self._stalls = batch.arrivals, batch.stalls
         table.has_arrived[sensors] = True
+        table.is_last_resort[sensors] = batch.options.reasons == DecisionReason.LAST_RESORT.value
         table.can_train[sensors] = batch.options.local_airtime_s < np.inf
         is_sit_out = plan.decisions["mode"] == Mode.SIT_OUT.value
         table.poll_at_s[sensors] = np.where(is_sit_out, plan.decisions["wake_at_s"], np.inf)

@@ -17,6 +17,7 @@ from joulefed.planner.schedule import (
     simulate_jobs,
 )
 from joulefed.planner.types import Floats, Indexes, Mask, PartitionForecast
+from joulefed.protocol.outcomes import DecisionReason
 
 # A farm gets at most this fraction of the quorum, or this multiple of an equal share if that is more.
 MAX_FARM_FRACTION = 1 / 3
@@ -50,6 +51,14 @@ class Tally:
     @cached_property
     def missing_sensors(self) -> Indexes:
         return self.state.find_missing_sensors(self.batch)
+
+    @cached_property
+    def last_resort_count(self) -> int:
+        """The last resorts without a job, if every partition has as many as this one."""
+        table, options = self.state.sensors, self.batch.options
+        is_last_resort = table.is_last_resort.copy()
+        is_last_resort[options.sensors] = options.reasons == DecisionReason.LAST_RESORT.value
+        return int(np.count_nonzero(is_last_resort & (table.job_index < 0))) * (1 + len(self.peers))
 
     @cached_property
     def schedule(self) -> Schedule:
@@ -170,6 +179,7 @@ class Tally:
             count for count, _ in peer_counts
         )
         lost_count = max(lossless_count + sum(count for _, count in peer_counts) - expected_count, 0.0)
+        expected_count += self.last_resort_count
         return expected_count + min(math.sqrt(lost_count), lost_count) >= self.state.spec.quorum - 1e-9
 
     def build_partition_forecast(self) -> PartitionForecast:

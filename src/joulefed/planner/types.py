@@ -44,6 +44,10 @@ REPORT_DTYPE = np.dtype(
         ("has_labels", "<i8"),
         ("missing_bytes", "<i8"),  # Readings that the relaying gateway lacks; 0 stands for `raw_bytes`.
         ("observation_tag", "<i8"),  # Changes when the sensor's plot gets an observation; 0 if unknown.
+        ("battery_kind", "<i4"),  # BatteryKind
+        ("capacity_j", "<f4"),  # 0 stands for `storage_j`.
+        ("gauge_step_j", "<f4"),
+        ("remaining_life_s", "<f4"),  # Of a cell's service life; otherwise 0.
     ]
 )
 DECISION_DTYPE = np.dtype(

@@ -83,6 +83,15 @@ class SensorProfile(Row, frozen=True):
     slice_bytes: Count
 
 
+class Battery(Row, frozen=True):
+    """What the farm's inventory says about a sensor's battery."""
+
+    capacity_j: NonNegative = 0.0  # 0 stands for the profile's `storage_j`.
+    gauge_step_j: NonNegative = 0.0
+    # 0 unless it is a primary cell. It is a date, so that only the cluster's clock releases its energy.
+    service_end_unix_s: NonNegative = 0.0
+
+
 class CheckIn(Row, frozen=True):
     """A sensor's energy report. A poll is a check-in that may repeat an earlier report."""
 
@@ -98,6 +107,8 @@ class CheckIn(Row, frozen=True):
     # The size of an offload to the sending gateway, which holds the other readings. 0 stands for `raw_bytes`.
     missing_bytes: Count = 0
     observation_tag: Count = 0  # Changes when the plot gets an observation, whatever its value. 0 if unknown.
+    # With it, `energy_j` is the real charge. Without, it may be only the part of a cell that jobs may use.
+    battery: Battery | None = None
 
 
 class Decision(Row, frozen=True):

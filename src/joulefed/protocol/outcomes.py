@@ -40,6 +40,8 @@ class DecisionReason(IntEnum):
     # For the following, sensors and gateways of protocol version 1 receive NOT_NEEDED.
     QUARANTINED = 15
     STALE_REPORT = 16  # The measurement predates a restore.
+    # The battery is low and will not recover. It gets a job only if the round would otherwise be lost.
+    LAST_RESORT = 17
 
 
 class RefusalReason(StrEnum):

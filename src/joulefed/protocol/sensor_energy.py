@@ -1,8 +1,12 @@
-"""Conversion of a sensor's gauge reading to the joules that it may spend."""
+"""Conversion of a sensor's gauge reading to joules."""
 
 from enum import IntEnum
+from typing import Annotated
+
+from msgspec import Meta
 
 from joulefed.protocol.fields import MAX_QUANTITY, NonNegative, Positive
+from joulefed.protocol.messages import Battery
 from joulefed.protocol.settings import Settings
 
 DAY_S = 86400.0
@@ -22,6 +26,9 @@ class EnergyStorage(Settings, frozen=True, kw_only=True):
     cutoff_mv: NonNegative = 0.0  # The capacitor voltage at which the sensor browns out.
     service_life_days: Positive | None = None  # Only for a non-rechargeable cell.
     installed_unix_s: NonNegative | None = None  # Start of the service life.
+    gauge_step_percent: Annotated[float, Meta(ge=0, le=100)] | None = (
+        None  # Default: 1 for a gauge in percent.
+    )
 
     def __post_init__(self) -> None:
         if self.service_life_days is not None and None in (self.battery_capacity_j, self.installed_unix_s):
@@ -30,13 +37,21 @@ class EnergyStorage(Settings, frozen=True, kw_only=True):
                 "battery_capacity_j and installed_unix_s"
             )
 
-    def compute_available_energy(self, level: float, unit: EnergyUnit, measured_unix_s: float) -> float:
-        """Return the joules that a gauge reading of `level` in `unit` leaves for jobs and the reserve.
+    def compute_charge(self, level: float, unit: EnergyUnit) -> float:
+        """Return the joules that a gauge reading of `level` in `unit` stands for.
 
         Raises ValueError if `unit` needs a field that is not set, or if a percentage exceeds 100.
         """
-        available_j = self._convert_level(level, unit) - self._compute_withheld_energy(measured_unix_s)
-        return min(max(available_j, 0.0), MAX_QUANTITY)
+        return min(max(self._convert_level(level, unit), 0.0), MAX_QUANTITY)
+
+    def describe_battery(self, unit: EnergyUnit) -> Battery:
+        """Return the declaration that goes with a gauge reading in `unit`."""
+        capacity_j, step_percent, end_unix_s = self.battery_capacity_j or 0.0, self.gauge_step_percent, 0.0
+        if step_percent is None:
+            step_percent = 1.0 if unit is EnergyUnit.BATTERY_PERCENT else 0.0
+        if self.service_life_days is not None and self.installed_unix_s is not None:
+            end_unix_s = min(self.installed_unix_s + self.service_life_days * DAY_S, MAX_QUANTITY)
+        return Battery(capacity_j, capacity_j * step_percent / 100, end_unix_s)
 
     def _convert_level(self, level: float, unit: EnergyUnit) -> float:
         if unit is EnergyUnit.JOULES:
@@ -50,10 +65,3 @@ class EnergyStorage(Settings, frozen=True, kw_only=True):
         if self.capacitance_f is None:
             raise ValueError(f"voltage_mv={level:g} requires the sensor's capacitance_f")
         return self.capacitance_f / 2 * (level**2 - self.cutoff_mv**2) * 1e-6
-
-    def _compute_withheld_energy(self, now_unix_s: float) -> float:
-        """Return the share of a non-rechargeable cell that belongs to its service life after the next day."""
-        if self.service_life_days is None or self.battery_capacity_j is None or self.installed_unix_s is None:
-            return 0.0
-        released_days = max(now_unix_s - self.installed_unix_s, 0.0) / DAY_S + 1
-        return self.battery_capacity_j * max(1 - released_days / self.service_life_days, 0.0)

@@ -5,7 +5,7 @@ import numpy as np
 
 from joulefed.planner.guard import check_plan
 from joulefed.planner.planner import Planner
-from joulefed.planner.types import REPORT_DTYPE, Records, Reports, RoundSpec
+from joulefed.planner.types import Records, Reports, RoundSpec
 from joulefed.protocol.outcomes import DecisionReason, Mode, PolicyName
 from joulefed.simulation.world.imported_fleet import ImportedFleet
 
@@ -67,12 +67,13 @@ def _decide_jobs(fleet: ImportedFleet) -> Records:
     planner.declare_gateways(world.build_gateway_profiles(0.0))
     planner.declare_sensors(world.build_sensor_profiles())
     planner.open_round(RoundSpec(1, 0.0, settings.quorum, settings))
-    rows = np.zeros(len(world.all_sensors), dtype=REPORT_DTYPE)
+    rows = world.build_reports(0.0)
     rows["sensor"] = world.all_sensors
     rows["gateway"] = world.nearest_gateways
     rows["energy_j"] = fleet.energy_j
     rows["age_s"] = fleet.report_age_s
-    rows["has_labels"] = 1
+    # As in a running fleet, the gateway holds all but one round's readings. 0 would stand for `raw_bytes`.
+    rows["missing_bytes"] = np.minimum(world.sensors.reading_bytes, world.sensors.raw_bytes).clip(1)
     reports = Reports(rows, world.sensors.goodput_bps)
     plan = planner.build_plan(reports, 0.0)
     check_plan(planner, reports, plan, 0.0)

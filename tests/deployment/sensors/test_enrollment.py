@@ -138,12 +138,10 @@ def test_every_gauge_unit_reaches_the_gateway_and_a_new_cell_restarts_its_life(i
     records = read_records()
     installed_s = records["cell"].energy.installed_unix_s
     energies_j = {
-        sensor_id: record.energy.compute_available_energy(
-            *FILES.find_config(sensor_id).get_energy_level(), installed_s
-        )
+        sensor_id: record.energy.compute_charge(*FILES.find_config(sensor_id).get_energy_level())
         for sensor_id, record in records.items()
     }
-    assert energies_j == pytest.approx({"j": 7, "percent": 20, "volts": 8, "cell": 10})
+    assert energies_j == pytest.approx({"j": 7, "percent": 20, "volts": 8, "cell": 1000})
     run_command("sensor", "replace", "cell", "new")
     assert read_records()["new"].energy.installed_unix_s > installed_s
 

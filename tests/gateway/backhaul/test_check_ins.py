@@ -174,4 +174,5 @@ async def test_gauge_is_converted_with_the_enrolled_storage(farm):
     await send_check_in(farm, energy_level=95.0, energy_unit=EnergyUnit.BATTERY_PERCENT)
     with pytest.raises(InputError, match="voltage_mv=2500 requires the sensor's capacitance_f"):
         await send_check_in(farm, energy_level=2500.0, energy_unit=EnergyUnit.CAPACITOR_MILLIVOLTS)
-    assert [item.energy_j for item in farm.coordinator.list_check_ins()] == [pytest.approx(50.0, abs=0.1)]
+    (check_in,) = farm.coordinator.list_check_ins()
+    assert (check_in.energy_j, check_in.battery) == (950, cell.describe_battery(EnergyUnit.BATTERY_PERCENT))

@@ -13,6 +13,7 @@ from joulefed.coordinator.log.records import Control, View
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import UNKNOWN_SENSOR, RegisteredFarm, Registry
 from joulefed.coordinator.state.rounds import OVERDUE_POLL_S, is_opening_due
+from joulefed.planner.batteries import write_batteries
 from joulefed.planner.guard import BudgetViolationError, check_plan
 from joulefed.planner.types import REPORT_DTYPE, Indexes, Plan, Records, Reports
 from joulefed.protocol.decision_reasons import UNREGISTERED_DECISION
@@ -68,7 +69,7 @@ def resolve_check_ins(registry: Registry, sender: Identity, request: CheckIns) -
 def plan_check_ins(
     partition: Partition, view: View, requests: Sequence[ResolvedCheckIns], now_s: float
 ) -> PlannedCheckIns:
-    received = _build_reports(requests, view.control.revoked_serials)
+    received = _build_reports(requests, view)
     _reject_unregistered(partition, requests, received.rows, now_s)
     reports, report_rows = _merge_reports(received)
     if not len(reports.rows):
@@ -142,19 +143,20 @@ def build_report_rows(check_ins: Sequence[CheckIn]) -> Records:
     return rows
 
 
-def _build_reports(requests: Sequence[ResolvedCheckIns], revoked_serials: frozenset[str]) -> Reports:
+def _build_reports(requests: Sequence[ResolvedCheckIns], view: View) -> Reports:
     """Return one row per check-in, so a sensor may be repeated."""
     check_ins = [item for request in requests for item in request.message.check_ins]
     rows = build_report_rows(check_ins)
     rows["sensor"] = [sensor for request in requests for sensor in request.sensors]
     rows["gateway"] = [request.gateway for request in requests for _ in request.sensors]
+    write_batteries(rows, [item.battery for item in check_ins], view.round.written_unix_s)
     slot_count = max((len(request.farm.gateways) for request in requests), default=0)
     columns = [[0.0] * len(rows) for _ in range(slot_count)]
     end = 0
     for request in requests:
         start, end = end, end + len(request.sensors)
         for gateway_id, gateway in request.farm.gateways.items():
-            if gateway.entry.can_serve_jobs and gateway.entry.serial not in revoked_serials:
+            if gateway.entry.can_serve_jobs and gateway.entry.serial not in view.control.revoked_serials:
                 columns[gateway.slot][start:end] = [
                     item.goodput_bps.get(gateway_id, 0.0) for item in request.message.check_ins
                 ]

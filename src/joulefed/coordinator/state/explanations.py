@@ -28,6 +28,10 @@ CAUSES = {
     DecisionReason.LAYOUT_MISMATCH: "its model has another layout",
     DecisionReason.QUARANTINED: "its farm is in quarantine",
     DecisionReason.STALE_REPORT: "its report predates a restore, or its counters have gone back",
+    DecisionReason.LAST_RESORT: (
+        "it is a last resort: its battery is below a fifth and is not recovering, "
+        "so it trains only if the round would otherwise be lost"
+    ),
 }
 
 

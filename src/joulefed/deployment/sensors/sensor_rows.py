@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 from joulefed.csv_files.energy import (
     GAUGE_COLUMNS,
     STORAGE_COLUMNS,
-    parse_available_energy,
+    parse_charges,
     parse_energy_storages,
 )
 from joulefed.csv_files.observations import select_farm_rows
@@ -50,7 +50,7 @@ def load_sensor_rows(
     if "plot_id" in sheet:
         columns["plot_id"] = sheet.parse_ids("plot_id", known_ids=known_plot_ids)
     storages = parse_energy_storages(sheet)
-    parse_available_energy(sheet, storages, now_s=0.0)  # Refuses a gauge that the gateway could not convert.
+    parse_charges(sheet, storages)  # Refuses a gauge that the gateway could not convert.
     settings = sheet.parse_filled_numbers(_SETTING_COLUMNS, limits=_BYTE_COLUMNS)
     links = sheet.parse_filled_numbers(("goodput_bps",))
     return [

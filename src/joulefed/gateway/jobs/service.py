@@ -120,9 +120,7 @@ class SensorService:
 
     def _build_check_in(self, sensor: SensorRecord, request: CheckInRequest) -> CheckIn:
         try:
-            energy_j = sensor.energy.compute_available_energy(
-                request.energy_level, request.energy_unit, self.wall_clock.get_unix_time() - request.age_s
-            )
+            energy_j = sensor.energy.compute_charge(request.energy_level, request.energy_unit)
         except ValueError as error:
             raise InputError(str(error)) from error
         round_id = self.rounds.status.round_id
@@ -139,6 +137,7 @@ class SensorService:
             profile=request.profile,
             missing_bytes=request.missing_bytes,
             observation_tag=_compute_observation_tag(self.labels.get_history(sensor.plot_id)),
+            battery=sensor.energy.describe_battery(request.energy_unit),
         )
 
     def _handle_job_request(self, sensor: SensorRecord, request: JobRequest) -> Row:

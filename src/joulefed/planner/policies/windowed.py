@@ -76,7 +76,7 @@ class WindowedPolicy(Policy):
         own_count, has_binding_shares = self._count_reachable_jobs(tally)
         total_count = own_count + sum(peer.reachable_count for peer in tally.current_peers)
         if (
-            total_count < spec.quorum
+            total_count + tally.last_resort_count < spec.quorum
             and len(tally.current_peers) == len(tally.peers)
             and not state.jobs.row_count
         ):

@@ -2,6 +2,7 @@
 
 import secrets
 import socket
+import time
 from contextlib import ExitStack
 
 import numpy as np
@@ -13,6 +14,7 @@ from joulefed.gateway.config import GatewayConfig, format_coap_uri
 from joulefed.gateway.store.farm_store import SensorRecord
 from joulefed.isolation.loading import load_trainer
 from joulefed.planner.types import Indexes
+from joulefed.protocol.sensor_energy import DAY_S, EnergyStorage
 from joulefed.protocol.sensor_keys import SECRET_BYTES, Algorithm, derive_master_secret
 from joulefed.sensor.config import GatewayAddress, SensorConfig
 from joulefed.simulation.dataset import choose_epsilon
@@ -31,6 +33,7 @@ class FleetDeployment:
         self.time_scale = time_scale
         self.dataset = build_dataset(world)
         self._label_epsilon = choose_epsilon(load_trainer(world.scenario.model))
+        self._started_unix_s = time.time()
         self._fleet_key = secrets.token_bytes(32)
         self.gateway_configs = [
             self._build_gateway_config(gateway, cluster, _reserve_port(stack))
@@ -63,9 +66,27 @@ class FleetDeployment:
                 blocks=blocks.tobytes(),
                 master_secret=derive_master_secret(self._derive_secret(sensor_id), gateway_id, 0),
                 algorithm=ALGORITHM,
+                energy=self._describe_storage(sensor),
             )
-            for sensor_id, blocks in zip(sensor_ids, self.world.draw_blocks(sensors), strict=True)
+            for sensor, sensor_id, blocks in zip(
+                sensors, sensor_ids, self.world.draw_blocks(sensors), strict=True
+            )
         ]
+
+    def _describe_storage(self, sensor: int) -> EnergyStorage:
+        columns = self.world.sensors
+        if not columns.service_life_s[sensor]:
+            return EnergyStorage()
+        # Only the end of the service life matters, and an installation before 1970 could not be stored.
+        end_unix_s = (
+            self._started_unix_s + columns.installed_s.item(sensor) + columns.service_life_s.item(sensor)
+        )
+        return EnergyStorage(
+            battery_capacity_j=columns.storage_j.item(sensor),
+            service_life_days=max(end_unix_s / DAY_S, 1.0),
+            installed_unix_s=0.0,
+            gauge_step_percent=100.0 * self.world.scenario.sensor.cell_gauge_step,
+        )
 
     def _derive_secret(self, sensor_id: str) -> bytes:
         return blake3(sensor_id.encode(), key=self._fleet_key).digest(SECRET_BYTES)

@@ -4,8 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from joulefed.planner.types import REPORT_DTYPE, Floats, Indexes, Reports
-from joulefed.protocol.sensor_energy import DAY_S
+from joulefed.planner.types import Floats, Indexes, Reports
 from joulefed.simulation.virtual.backhaul import CHECK_IN_BYTES, VirtualBackhaul
 from joulefed.simulation.virtual.batch_queue import BatchIntervals, BatchQueue
 from joulefed.simulation.virtual.due_queue import DueQueue
@@ -46,18 +45,11 @@ class ReportForwarder:
         self._sent_s = np.zeros(len(sensors))  # When it last sent the report.
         self.times = world.draw_report_times(round_index)
         ledger.advance_time(sensors, self.times.wake_s)
-        self._rows = rows = np.zeros(len(sensors), dtype=REPORT_DTYPE)
+        self._rows = rows = world.build_reports(round_index * world.period_s)
         self.reported_j, rows["last_job_round_id"] = ledger.get_report(sensors, round_index)
         rows["energy_j"] = self.reported_j
-        # As `EnergyStorage` does, withhold a cell's share for its service life after the next day.
-        cells, columns = world.cell_sensors, world.sensors
-        age_s = np.maximum(self.times.measured_s[cells] - columns.installed_s[cells], 0)
-        withheld_fraction = np.maximum(1 - (age_s + DAY_S) / columns.service_life_s[cells], 0)
-        withheld_j = columns.storage_j[cells] * withheld_fraction
-        rows["energy_j"][cells] = np.maximum(self.reported_j[cells] - withheld_j, 0)
         rows["boot_count"] = ledger.boot_count
         rows["sequence"] = round_index + 1
-        rows["has_labels"] = 1
         rows["observation_tag"] = world.count_observations(sensors, self.times.wake_s)
 
     def get_next_time(self) -> float:

@@ -74,6 +74,14 @@ class Sensors:
     slice_bytes: Indexes
     goodput_bps: Floats  # (n, slot_count), net of retries and before events; 0 for no link.
 
+    def install_cells(
+        self, rows: Indexes, installed_s: Floats | float, service_life_s: Floats, gauge_step_j: Floats
+    ) -> None:
+        """Give `rows` primary cells, which harvest nothing and whose gauges only round."""
+        self.installed_s[rows], self.service_life_s[rows] = installed_s, service_life_s
+        self.gauge_step_j[rows] = gauge_step_j
+        self.harvest_j[rows] = self.gauge_bias_j[rows] = self.gauge_noise_j[rows] = 0
+
 
 @dataclass(frozen=True, slots=True)
 class Devices:
@@ -157,19 +165,21 @@ def draw_sensors(
         installed_s=np.zeros(len(farms)),
         **{key: sampler.draw_range(key, getattr(scenario.sensor, key)) for key in SENSOR_KEYS},
     )
-    _install_cells(scenario, sensors, sampler.select_rows("cell", scenario.sensor.cell_fraction))
+    _draw_cells(scenario, sensors, sampler.select_rows("cell", scenario.sensor.cell_fraction))
     return sensors
 
 
-def _install_cells(scenario: Scenario, sensors: Sensors, rows: Indexes) -> None:
+def _draw_cells(scenario: Scenario, sensors: Sensors, rows: Indexes) -> None:
     """Replace the energy storage, harvest and gauge in `rows` of `sensors` with those of a primary cell."""
     table, sampler = scenario.sensor, Sampler(scenario.seed, sensors.fleet_index[rows])
     sensors.storage_j[rows] = sampler.draw_range("cell_capacity_j", table.cell_capacity_j)
     sensors.initial_charge[rows] = sampler.draw_range("cell_charge", table.cell_charge)
-    sensors.service_life_s[rows] = DAY_S * sampler.draw_range("cell_service_days", table.cell_service_days)
-    sensors.installed_s[rows] = -DAY_S * sampler.draw_range("cell_age_days", table.cell_age_days)
-    sensors.gauge_step_j[rows] = table.cell_gauge_step * sensors.storage_j[rows]
-    sensors.harvest_j[rows] = sensors.gauge_bias_j[rows] = sensors.gauge_noise_j[rows] = 0
+    sensors.install_cells(
+        rows,
+        installed_s=-DAY_S * sampler.draw_range("cell_age_days", table.cell_age_days),
+        service_life_s=DAY_S * sampler.draw_range("cell_service_days", table.cell_service_days),
+        gauge_step_j=table.cell_gauge_step * sensors.storage_j[rows],
+    )
 
 
 def compute_goodput(link: LinkTable, distance_m: Floats) -> Floats:

@@ -6,11 +6,12 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import astuple, replace
 
 from joulefed.csv_files.energy import (
     GAUGE_COLUMNS,
     STORAGE_COLUMNS,
-    parse_available_energy,
+    parse_charges,
     parse_energy_storages,
 )
 from joulefed.csv_files.gateways import group_gateway_rows
@@ -45,6 +46,8 @@ SENSOR_LIMITS = {
     "rx_power_w": (0.0, MAX_QUANTITY),
     "gauge_bias_j": (-MAX_QUANTITY, MAX_QUANTITY),
     "raw_bytes": (0.0, MAX_COUNT),
+    "reading_bytes": (0.0, MAX_COUNT),
+    "cost_scale": (MIN_POSITIVE, MAX_QUANTITY),
     "slice_bytes": (1.0, MAX_COUNT),
 }
 # Columns of `sensor import` that state an attribute in another unit.
@@ -83,6 +86,11 @@ def import_fleet(
     )
     sizes = np.bincount(sensor_farms)
     scenario = override_scenario(scenario, quorum=quorum, farm_sizes=sizes.tolist())
+    # Only the sheet says which sensors have cells. Any `reading_bytes` turns incremental uploads on.
+    sensor_table = replace(scenario.sensor, cell_fraction=0.0)
+    if "reading_bytes" in sheet and sensor_table.reading_bytes is None:
+        sensor_table = replace(sensor_table, reading_bytes=MAX_COUNT)
+    scenario = replace(scenario, sensor=sensor_table)
     sheet.note_ignored_columns()
     if gateways_path:
         gateways = _import_gateways(scenario, gateways_path, farm_indexes, notes)
@@ -112,13 +120,21 @@ def _import_energy(sheet: Spreadsheet, sensors: Sensors) -> Floats:
     """Apply the sheet's attributes to `sensors`, and return `energy_j`, which sets the initial charge."""
     if not (gauges := [column for column in GAUGE_COLUMNS if column in sheet]):
         raise InputError(f"{sheet.path}: no column {' or '.join(GAUGE_COLUMNS)} in the header")
-    if gauges == ["energy_j"] and "service_life_days" not in sheet:
+    capacity_j, step_j, end_unix_s = np.zeros((3, sheet.row_count))
+    if gauges == ["energy_j"] and not any(column in sheet for column in STORAGE_COLUMNS):
         energy_j = sheet.parse_numbers("energy_j")
     else:
-        energy_j = np.array(parse_available_energy(sheet, parse_energy_storages(sheet), time.time()))
+        charges = parse_charges(sheet, parse_energy_storages(sheet))
+        energy_j, capacity_j, step_j, end_unix_s = np.array(
+            [(charge_j, *astuple(battery)) for charge_j, battery in charges]
+        ).T
         sheet.check_cells(gauges[0], ~np.isnan(energy_j), "is missing")
     np.maximum(sensors.storage_j, energy_j, out=sensors.storage_j)
     _replace_attributes(sheet, SENSOR_LIMITS, sensors, np.arange(sheet.row_count))
+    # As in a cluster, `battery_capacity_j` takes precedence over `storage_j`.
+    np.copyto(sensors.storage_j, np.maximum(capacity_j, energy_j), where=capacity_j > 0)
+    cells = np.flatnonzero(end_unix_s)
+    sensors.install_cells(cells, -time.time(), end_unix_s[cells], step_j[cells])
     sheet.check_cells("storage_j", energy_j <= sensors.storage_j, "is below the row's energy")
     sensors.initial_charge[:] = energy_j / sensors.storage_j
     return energy_j

@@ -12,7 +12,8 @@ from itertools import pairwise
 import numpy as np
 from numpy.typing import NDArray
 
-from joulefed.planner.types import GATEWAY_DTYPE, SENSOR_DTYPE, Floats, Indexes, Mask, Records
+from joulefed.planner.batteries import BatteryKind
+from joulefed.planner.types import GATEWAY_DTYPE, REPORT_DTYPE, SENSOR_DTYPE, Floats, Indexes, Mask, Records
 from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM
 from joulefed.simulation.weather import load_weather
 from joulefed.simulation.world.devices import Devices, draw_devices
@@ -271,6 +272,15 @@ class World:
         for name in ("farm", "slot", "core_count", "job_cpu_s"):
             profiles[name] = getattr(self.gateways, name)
         return profiles
+
+    def build_reports(self, time_s: float) -> Records:
+        """Return a report (REPORT_DTYPE) of each sensor, with only what its gateway adds at `time_s`."""
+        columns, reports = self.sensors, np.zeros(len(self.all_sensors), dtype=REPORT_DTYPE)
+        reports["has_labels"] = 1
+        reports["battery_kind"] = np.where(columns.service_life_s, BatteryKind.CELL, BatteryKind.ORDINARY)
+        reports["gauge_step_j"] = columns.gauge_step_j
+        reports["remaining_life_s"] = np.maximum(columns.installed_s + columns.service_life_s - time_s, 0)
+        return reports
 
     def build_sensor_profiles(self) -> Records:
         """Return what every sensor declares, as SENSOR_DTYPE."""

@@ -1,0 +1,199 @@
+"""What each sensor's battery holds, how that changes, and how much of it jobs may use.
+
+A report states the real charge. Jobs may use all of it, unless the battery is a primary cell with a service
+life. A cell first sets aside its idle use and messages until that life ends. The rest, its surplus, is
+released evenly over the remaining life into an *allowance*, from which each job is debited.
+
+The gauge alone cannot meter this. A whole percent of a 30 kJ cell is weeks of use, so a budget that follows
+the gauge repeats in every round, and then vanishes when the gauge steps. The table therefore counts the
+jobs, and uses the gauge only as a bound, at the low end of its step.
+
+Any other battery may or may not have a harvester, and none declares one. The table keeps the most that it has
+lately regained in a day. That tells a solar sensor at dawn from a battery that is running out.
+"""
+
+from collections.abc import Sequence
+from enum import IntEnum
+from typing import Any, NamedTuple
+
+import numpy as np
+from msgspec.structs import astuple
+from numpy.typing import NDArray
+
+from joulefed.planner.table import Table, add_column
+from joulefed.planner.types import Floats, Indexes, Mask, Records
+from joulefed.protocol.messages import Battery
+from joulefed.protocol.sensor_energy import DAY_S
+
+LOW_CHARGE = 0.2
+ROUND_MESSAGE_COUNT = 4  # Set aside per round: a check-in, a poll, and as many again for retries.
+TREND_WINDOW_S = 30 * DAY_S  # A time constant. It spans a few steps of a cell's whole-percent gauge.
+# Fractions of the capacity. A gauge that rises by more than the first was misreading, as in a frost.
+# A rise by more than the second between two reports is a new or recharged battery.
+GAUGE_RECOVERY_FRACTION = 0.05
+REPLACEMENT_FRACTION = 0.5
+RECOVERY_DAY_COUNT = 3  # A loss that so many days of harvest restore is weather, not a trend.
+
+
+class BatteryKind(IntEnum):
+    UNSTATED = 0  # The report leaves the recorded declaration in force.
+    ORDINARY = 1
+    CELL = 2  # A primary cell with a service life.
+
+
+class BatteryUpdate(NamedTuple):
+    """The effect of new reports, one row each."""
+
+    sensors: Indexes
+    usable_j: Floats  # What jobs and the reserve may use, as of the measurement.
+    columns: dict[str, NDArray[Any]]  # The new rows of BatteryTable.
+
+
+class BatteryTable(Table):
+    """One row per sensor, as of its newest measurement."""
+
+    is_cell: Mask = add_column("?", False)
+    capacity_j: Floats = add_column("f4", 0.0)
+    gauge_step_j: Floats = add_column("f4", 0.0)
+    reading_j: Floats = add_column("f4", np.nan)
+    # Sums that decay over TREND_WINDOW_S: of time, of the reading's changes, and of the jobs' estimates.
+    observed_s: Floats = add_column("f4", 0.0)
+    change_j: Floats = add_column("f4", 0.0)
+    job_j: Floats = add_column("f4", 0.0)
+    # These decay over a day: the current rise of the charge without jobs, and the peak of that rise.
+    rise_j: Floats = add_column("f4", 0.0)
+    daily_recovery_j: Floats = add_column("f4", 0.0)
+    # Only for cells.
+    remaining_life_s: Floats = add_column("f4", 0.0)
+    allowance_j: Floats = add_column("f8", 0.0)
+    lowest_reading_j: Floats = add_column("f8", 0.0)
+    counted_j: Floats = add_column("f8", 0.0)  # Used since the gauge first read `lowest_reading_j`.
+
+    def build_update(
+        self, reports: Records, elapsed_s: Floats, job_j: Floats, standing_w: Floats, storage_j: Floats
+    ) -> BatteryUpdate:
+        """Return the effect of `reports` (REPORT_DTYPE), each newer than its sensor's recorded one.
+
+        `elapsed_s` is the time between the two measurements, NaN at first. `job_j` is the estimated cost of
+        the jobs that ended between them. `standing_w` is the power that the sensor needs without jobs, and
+        `storage_j` its capacity if the report states none.
+        """
+        sensors, reading_j, kinds = (
+            reports["sensor"].copy(),
+            reports["energy_j"].copy(),
+            reports["battery_kind"],
+        )
+        elapsed_s = np.fmax(elapsed_s, 0.0)
+        new: dict[str, NDArray[Any]] = {
+            "is_cell": kinds == BatteryKind.CELL.value,
+            "capacity_j": np.where(reports["capacity_j"] > 0, reports["capacity_j"], storage_j),
+            "gauge_step_j": reports["gauge_step_j"].copy(),
+            "reading_j": reading_j.copy(),
+            "remaining_life_s": reports["remaining_life_s"].copy(),
+        }
+        # A gateway that states no battery reports a cell's allowance by its own rule, not the charge.
+        if len(rows := (self.is_cell[sensors] & (kinds == BatteryKind.UNSTATED.value)).nonzero()[0]):
+            for name, values in new.items():
+                values[rows] = getattr(self, name)[sensors[rows]]
+        new |= self._compute_trends(sensors, new, elapsed_s, job_j)
+        if new["is_cell"].any():
+            cell_columns, usable_j = self._compute_allowances(sensors, new, elapsed_s, job_j, standing_w)
+            new |= {name: np.where(new["is_cell"], values, 0.0) for name, values in cell_columns.items()}
+            np.minimum(reading_j, usable_j, out=reading_j, where=new["is_cell"])
+        return BatteryUpdate(sensors, reading_j, new)
+
+    def apply_update(self, update: BatteryUpdate) -> None:
+        for name, values in update.columns.items():
+            getattr(self, name)[update.sensors] = values
+
+    def find_last_resorts(self, sensors: Indexes, idle_power_w: Floats) -> Mask:
+        """Return whether each of `sensors` is below LOW_CHARGE, and its harvest will not end that in a day.
+
+        A cell within its service life never is: its allowance protects it.
+        """
+        deficit_j = LOW_CHARGE * self.capacity_j[sensors] - self.reading_j[sensors]
+        # Until a whole day has been observed, assume a harvester that is sized for the sensor's idle use.
+        assumed_j = idle_power_w * DAY_S * (self.observed_s[sensors] < DAY_S)
+        is_low: Mask = deficit_j > np.maximum(self.daily_recovery_j[sensors], assumed_j)
+        return is_low & (self.remaining_life_s[sensors] <= 0)
+
+    def estimate_drain_power(self, sensors: Indexes, standing_w: Floats) -> Floats:
+        """Return the watts that each of `sensors` loses in the long run; 0 if its harvest keeps up.
+
+        It is the declared use plus the jobs, corrected as far as the gauge contradicts that.
+        """
+        observed_s, step_j = self.observed_s[sensors].astype(float), self.gauge_step_j[sensors]
+        loss_j = -self.change_j[sensors]
+        low_w, high_w = np.array([loss_j - step_j, loss_j + step_j]) / np.maximum(observed_s, 1.0)
+        drain_w = np.maximum(standing_w + self.job_j[sensors] / np.maximum(observed_s, DAY_S), low_w)
+        is_falling = loss_j + step_j > RECOVERY_DAY_COUNT * self.daily_recovery_j[sensors]
+        limit_w = np.where(self.is_cell[sensors], np.inf, high_w * is_falling)
+        limited_w: Floats = np.minimum(drain_w, limit_w)
+        return limited_w
+
+    def _compute_trends(
+        self, sensors: Indexes, new: dict[str, NDArray[Any]], elapsed_s: Floats, job_j: Floats
+    ) -> dict[str, Floats]:
+        change_j = new["reading_j"].astype(np.float32) - self.reading_j[sensors]
+        is_same_battery = change_j <= REPLACEMENT_FRACTION * new["capacity_j"]  # False at the first report.
+        window_decay, day_decay = np.exp(elapsed_s / -TREND_WINDOW_S), np.exp(elapsed_s / -DAY_S)
+        rise_j = np.maximum(self.rise_j[sensors] * day_decay + change_j + job_j, 0.0)
+        columns = {
+            "observed_s": self.observed_s[sensors] * window_decay + elapsed_s,
+            "change_j": self.change_j[sensors] * window_decay + change_j,
+            "job_j": self.job_j[sensors] * window_decay + job_j,
+            "rise_j": rise_j,
+            "daily_recovery_j": np.maximum(self.daily_recovery_j[sensors] * day_decay, rise_j),
+        }
+        if not is_same_battery.all():
+            for values in columns.values():
+                values[~is_same_battery] = 0.0
+        return columns
+
+    def _compute_allowances(
+        self,
+        sensors: Indexes,
+        new: dict[str, NDArray[Any]],
+        elapsed_s: Floats,
+        job_j: Floats,
+        standing_w: Floats,
+    ) -> tuple[dict[str, Floats], Floats]:
+        """Return the columns of cells, and the joules that each may use."""
+        reading_j, step_j, remaining_s = new["reading_j"], new["gauge_step_j"], new["remaining_life_s"]
+        is_new_cell = ~self.is_cell[sensors] | (remaining_s > self.remaining_life_s[sensors] + DAY_S)
+        # A gauge that alternates between two values must not restart the count.
+        lowest_j, tolerance_j = (
+            self.lowest_reading_j[sensors],
+            step_j + GAUGE_RECOVERY_FRACTION * new["capacity_j"],
+        )
+        restarts_count = is_new_cell | (reading_j < lowest_j) | (reading_j > lowest_j + tolerance_j)
+        counted_j = np.where(restarts_count, 0.0, self.counted_j[sensors] + standing_w * elapsed_s + job_j)
+        lowest_j = np.where(restarts_count, reading_j, lowest_j)
+        # A gauge may round up, and one that is stuck has missed more than a step.
+        surplus_j = np.maximum(lowest_j - np.maximum(step_j, counted_j) - standing_w * remaining_s, 0.0)
+        allowance_j = np.where(is_new_cell, 0.0, self.allowance_j[sensors] - job_j)
+        released_fraction = np.where(is_new_cell, DAY_S, elapsed_s) / np.maximum(remaining_s, 1.0)
+        allowance_j += np.maximum(surplus_j - allowance_j, 0.0) * np.minimum(released_fraction, 1.0)
+        columns = {
+            "allowance_j": allowance_j,
+            "lowest_reading_j": lowest_j,
+            "counted_j": counted_j,
+        }
+        return columns, np.clip(allowance_j, 0.0, surplus_j)
+
+
+def compute_standing_power(idle_power_w: Floats, message_j: Floats, period_s: float) -> Floats:
+    """Return the watts that sensors need without jobs."""
+    return idle_power_w + ROUND_MESSAGE_COUNT / period_s * message_j
+
+
+def write_batteries(reports: Records, batteries: Sequence[Battery | None], unix_s: float) -> None:
+    """Fill the battery columns of `reports` (REPORT_DTYPE). `unix_s` is the cluster's time."""
+    reports["battery_kind"] = [battery is not None for battery in batteries]
+    declared = [(row, *astuple(item)) for row, item in enumerate(batteries) if item and item.capacity_j]
+    if declared:
+        indexes, capacity_j, step_j, end_unix_s = np.array(declared).T
+        rows = indexes.astype(np.int64)
+        reports["capacity_j"][rows], reports["gauge_step_j"][rows] = capacity_j, step_j
+        reports["remaining_life_s"][rows] = np.maximum(end_unix_s - unix_s, 0.0)
+        reports["battery_kind"][rows[end_unix_s > 0]] = BatteryKind.CELL.value
