@@ -5,8 +5,8 @@ from typing import NamedTuple
 import numpy as np
 
 from joulefed.planner.batteries import BatteryTable, BatteryUpdate, compute_standing_power
-from joulefed.planner.energy import EnergyTable
 from joulefed.planner.fleet import DeclaredFleet
+from joulefed.planner.ledger.energy import EnergyTable
 from joulefed.planner.table import Table, add_column
 from joulefed.planner.types import Floats, Indexes, Mask, Records, Reports, RoundSpec
 from joulefed.protocol.settings import RoundSettings

@@ -3,10 +3,10 @@
 import numpy as np
 
 from joulefed.planner.arrivals import HISTORY_ROUND_COUNT
-from joulefed.planner.energy import Measurements
 from joulefed.planner.forecast.next_round import store_next_round_forecast
 from joulefed.planner.forecast.progress import estimate_progress, store_latencies, store_success_rates
 from joulefed.planner.history import CYCLE_ROUND_COUNT, DEFAULT_SUCCESS_RATE
+from joulefed.planner.ledger.energy import Measurements
 from joulefed.planner.liveness import cancel_expectations
 from joulefed.planner.round_state import RoundState
 from joulefed.planner.schedule import JobPhase

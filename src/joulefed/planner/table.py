@@ -5,6 +5,8 @@ from typing import Any, ClassVar, NamedTuple
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+Columns = dict[str, NDArray[Any]]
+
 
 class _Column(NamedTuple):
     dtype: DTypeLike
@@ -29,7 +31,7 @@ class Table:
         cls.COLUMNS = {name: value for name, value in vars(cls).items() if isinstance(value, _Column)}
 
     def __init__(self, row_count: int = 0) -> None:
-        self._buffers: dict[str, NDArray[Any]] = {
+        self._buffers: Columns = {
             name: np.full((row_count, *width), default, dtype)
             for name, (dtype, default, width) in self.COLUMNS.items()
         }
@@ -52,14 +54,27 @@ class Table:
             self._reallocate_column(name, (len(self._buffers[name]), width))
             self._bind_columns(self.row_count)
 
-    def reset_rows(self, rows: NDArray[np.int64]) -> None:
+    def reset_rows(self, rows: NDArray[np.int64] | slice) -> None:
         for name, column in self.COLUMNS.items():
-            self._buffers[name][rows] = column.default
+            getattr(self, name)[rows] = column.default
 
-    def get_columns(self) -> dict[str, NDArray[Any]]:
+    def read_rows(self, rows: NDArray[np.int64]) -> Columns:
+        return {name: buffer.take(rows, axis=0) for name, buffer in self._buffers.items()}
+
+    def write_rows(self, rows: NDArray[np.int64], columns: Columns) -> None:
+        for name, values in columns.items():
+            self._buffers[name][rows] = values
+
+    def write_records(self, rows: NDArray[np.int64], records: NDArray[np.void]) -> None:
+        """Write each field of `records` that is a column of this table."""
+        self.write_rows(
+            rows, {name: records[name] for name in records.dtype.names or () if name in self.COLUMNS}
+        )
+
+    def get_columns(self) -> Columns:
         return {name: getattr(self, name) for name in self.COLUMNS}
 
-    def load_columns(self, columns: dict[str, NDArray[Any]]) -> None:
+    def load_columns(self, columns: Columns) -> None:
         """Replace the contents with a copy of `columns`.
 
         A missing column gets its default, an unknown one is dropped, and another dtype is converted.

@@ -4,7 +4,7 @@ Farms, gateways and sensors are dense indexes that the caller allocates within o
 `slot` is its position among the gateways of its farm. Times are seconds on the caller's clock.
 """
 
-from dataclasses import dataclass
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -48,6 +48,8 @@ REPORT_DTYPE = np.dtype(
         ("capacity_j", "<f4"),  # 0 stands for `storage_j`.
         ("gauge_step_j", "<f4"),
         ("remaining_life_s", "<f4"),  # Of a cell's service life; otherwise 0.
+        ("waited_s", "<f8"),  # Since the sensor's request.
+        ("poll_after_s", "<f8"),  # Until its next one: 0 if it waits for this answer, MAX_QUANTITY for never.
     ]
 )
 DECISION_DTYPE = np.dtype(
@@ -64,20 +66,60 @@ DECISION_DTYPE = np.dtype(
         ("hold_until_s", "<f8"),  # Until then the gateway may keep the update, to sum it with others; or 0.
     ]
 )
+OFFER_DTYPE = np.dtype(
+    [
+        ("sensor", "<i8"),
+        ("mode", "<i4"),
+        ("reason", "<i4"),
+        ("gateway", "<i8"),  # Carries the job's transfers.
+        ("holder", "<i8"),  # Receives the offer, and hands it over.
+        ("estimated_j", "<f8"),
+        ("limit_j", "<f8"),  # The most that the job may cost at the hand-over.
+        ("budget_j", "<f8"),
+        ("priority_scale", "<f4"),
+        ("headroom_j", "<f4"),
+    ]
+)
+HAND_OVER_DTYPE = np.dtype(
+    [("sensor", "<i8"), ("mode", "<i8"), ("gateway", "<i8"), ("wake_at_s", "<f8"), ("estimated_j", "<f8")]
+)
+TERMS_DTYPE = np.dtype(  # See `OfferTerms`.
+    [
+        ("gateway", "<i8"),
+        ("finish_by_s", "<f8"),
+        ("max_airtime_s", "<f8"),
+        ("max_price_j", "<f8"),
+        ("success_rate", "<f8"),
+        ("hold_until_s", "<f8"),
+        ("report_at_s", "<f8"),
+        ("report_by_s", "<f8"),
+        ("poll_airtimes_s", "<f8", (4,)),
+        ("poll_at_s", "<f8", (4,)),
+    ]
+)
+SEQUENCE_BITS = 32
 
 
-@dataclass(frozen=True, slots=True)
-class Reports:
-    """A batch of check-ins, with at most one row per sensor."""
+class Reports(NamedTuple):
+    """What the gateways report in one commit. Each array has at most one row per sensor or gateway."""
 
     rows: Records  # REPORT_DTYPE (n,)
     goodput_bps: Floats  # (n, slot_count), by gateway slot; 0 for no link. slot_count varies by batch.
+    senders: Indexes = np.empty(0, np.int64)  # Gateways.
+    takes_offers: Mask = np.empty(0, bool)  # By sender.
+    hand_overs: Records = np.empty(0, HAND_OVER_DTYPE)
+    releases: Indexes = np.empty(0, np.int64)  # Sensors.
+    # By sender: connection_number << SEQUENCE_BITS | sequence. Empty if no report is ever repeated.
+    report_numbers: Indexes = np.empty(0, np.int64)
 
 
-@dataclass(frozen=True, slots=True)
-class Plan:
+class Plan(NamedTuple):
     assignments: Records  # DECISION_DTYPE: the new jobs, which may go to sensors outside the batch.
     decisions: Records  # DECISION_DTYPE (n,): the answer to each report. It repeats an existing job.
+    offers: Records = np.empty(0, OFFER_DTYPE)
+    # These two only advise the gateways, so the log omits them.
+    cancelled: Indexes = np.empty(0, np.int64)  # Sensors with an offer.
+    terms: Records = np.empty(0, TERMS_DTYPE)
 
 
 class RoundSpec(msgspec.Struct, frozen=True):

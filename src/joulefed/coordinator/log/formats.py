@@ -124,9 +124,11 @@ class PlanEntry(Row, frozen=True):
     def unpack_arrays(self) -> tuple[Reports, Plan]:
         reports, goodput_bps, *plan = self._decompress_fields()
         rows = self._unpack_records(reports, self.report_columns, REPORT_DTYPE)
-        return (
-            Reports(rows, np.frombuffer(goodput_bps, "<f8").reshape(len(rows), -1)),
-            Plan(*(self._unpack_records(data, self.decision_columns, DECISION_DTYPE) for data in plan)),
+        assignments, decisions = (
+            self._unpack_records(data, self.decision_columns, DECISION_DTYPE) for data in plan
+        )
+        return Reports(rows, np.frombuffer(goodput_bps, "<f8").reshape(len(rows), -1)), Plan(
+            assignments, decisions
         )
 
     def unpack_assignments(self) -> Records:

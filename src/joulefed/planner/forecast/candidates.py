@@ -6,9 +6,9 @@ import numpy as np
 
 from joulefed.planner.arrays import hash_to_unit_interval
 from joulefed.planner.budget import Balances
-from joulefed.planner.energy import compute_full_level, estimate_drain_risks
 from joulefed.planner.fairness import choose_overdue_sensors
 from joulefed.planner.greedy import Pool
+from joulefed.planner.ledger.energy import compute_full_level, estimate_drain_risks
 from joulefed.planner.options import Options
 from joulefed.planner.round_state import CheckInBatch, RoundState
 from joulefed.planner.standby import MIN_INTERVAL_S

@@ -1,0 +1,1 @@
+"""The replicated facts of a partition: all that the budget promise rests on, and no heuristic."""
