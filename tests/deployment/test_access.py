@@ -14,14 +14,14 @@ from joulefed.deployment.certificates import Authority, get_identity
 from joulefed.deployment.revocation import find_gateway_serials, revoke_serials
 from joulefed.errors import UnavailableError
 from joulefed.protocol.identity import Role
-from joulefed.protocol.messages import Accepted, Connect
+from joulefed.protocol.messages import Accepted
 from joulefed.protocol.outcomes import ErrorCode, RefusalReason
 from joulefed.runtime.http import create_session, send_http_request
 from joulefed.supervisor.certificate_files import load_certificates
 from joulefed.supervisor.start_gate.client import RELEASE_HEADER
 from joulefed.tls import create_client_context
 from tests.support.live_cluster import connect_gateway, prepare_batch
-from tests.support.messages import MODEL
+from tests.support.messages import CONNECT
 
 pytestmark = pytest.mark.usefixtures("operator")
 
@@ -98,7 +98,7 @@ async def test_wrong_role_is_refused(cluster, listener, path, body, expected_rol
 async def check_gateway_is_forbidden(config):
     async with GatewayClient(config, "farm") as client:
         with pytest.raises(RequestRejectedError) as rejection:
-            await client.send_request(Connect(MODEL.layout))
+            await client.send_request(CONNECT)
     assert rejection.value.code is ErrorCode.FORBIDDEN
 
 

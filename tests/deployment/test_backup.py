@@ -16,13 +16,13 @@ from joulefed.deployment.revocation import find_gateway_serials
 from joulefed.errors import InputError
 from joulefed.protocol.codec import decode_reply, encode_message
 from joulefed.protocol.endpoints import GATEWAY_PATH
-from joulefed.protocol.messages import CheckIns, Connect, Declare, Expired, Retry
+from joulefed.protocol.messages import CheckIns, Declare, Expired, Retry
 from joulefed.protocol.outcomes import ErrorCode, LabelPolicy, RoundPhase
 from joulefed.runtime.http import create_session, send_http_request
 from joulefed.tls import create_client_context
 from tests.support.in_process_cli import run_for_json
 from tests.support.live_cluster import connect_gateway, create_cluster, publish_round, wait_for_phase
-from tests.support.messages import GATEWAY_PROFILE, MODEL, build_check_ins
+from tests.support.messages import CONNECT, GATEWAY_PROFILE, build_check_ins
 
 
 async def run_round(cluster, backup_directory):
@@ -84,7 +84,7 @@ async def test_restore_readmits_no_revoked_gateway_quarantined_farm_or_earlier_m
             return await asyncio.to_thread(run_for_json, *arguments, "--config", cluster.client_config_path)
 
         async def connect_stolen_gateway():
-            url, body = config.address.get_worker_url(0) + GATEWAY_PATH, encode_message(Connect(MODEL.layout))
+            url, body = config.address.get_worker_url(0) + GATEWAY_PATH, encode_message(CONNECT)
             async with create_session(create_client_context(stolen.tls)) as session:
                 return decode_reply((await send_http_request(session, url, 30.0, body))[1])
 
@@ -130,7 +130,7 @@ async def test_restore_readmits_no_revoked_gateway_quarantined_farm_or_earlier_m
 async def test_label_keys_outlive_restores_even_if_their_farms_do_not_connect_in_between(tmp_path):
     async def declare_key(farm_id, *key_ids):
         async with GatewayClient(cluster.issue_gateway_config(farm_id, "g"), farm_id) as gateway:
-            number = (await gateway.send_request(Connect(MODEL.layout))).connection_number
+            number = (await gateway.send_request(CONNECT)).connection_number
             request = Declare(number, 0, GATEWAY_PROFILE, LabelPolicy.RANDOMIZED, None, *key_ids)
             return (await gateway.send_request(request)).label_key_id
 

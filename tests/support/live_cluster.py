@@ -4,10 +4,10 @@ import asyncio
 
 from joulefed.client.gateway import GatewayClient
 from joulefed.deployment.local import LocalCluster
-from joulefed.protocol.messages import Connect, Declare, WatchRound
+from joulefed.protocol.messages import Declare, WatchRound
 from joulefed.protocol.outcomes import LabelPolicy, Mode, RoundPhase
 from joulefed.protocol.settings import RoundSettings
-from tests.support.messages import GATEWAY_PROFILE, MODEL, build_check_ins, build_constant_batch
+from tests.support.messages import CONNECT, GATEWAY_PROFILE, MODEL, build_check_ins, build_constant_batch
 
 SENSOR_IDS = ["s0", "s1", "s2", "s3"]
 
@@ -19,7 +19,7 @@ def create_cluster(directory, **options):
 
 async def connect_gateway(cluster, farm_id="farm", label_policy=LabelPolicy.RANDOMIZED):
     gateway = GatewayClient(cluster.issue_gateway_config(farm_id, "g"), farm_id)
-    connected = await gateway.send_request(Connect(MODEL.layout))
+    connected = await gateway.send_request(CONNECT)
     await gateway.send_request(Declare(connected.connection_number, 0, GATEWAY_PROFILE, label_policy))
     await gateway.send_request(build_check_ins(SENSOR_IDS))
     return gateway

@@ -3,10 +3,18 @@
 import numpy as np
 
 from joulefed.learning.aggregation import Update, build_batch
-from joulefed.protocol.messages import CheckIn, CheckIns, GatewayProfile, SensorProfile
+from joulefed.protocol.messages import (
+    PROTOCOL_VERSION,
+    CheckIn,
+    CheckIns,
+    Connect,
+    GatewayProfile,
+    SensorProfile,
+)
 from joulefed.protocol.settings import ModelSettings
 
 MODEL = ModelSettings(parameter_count=2048, block_size=256)
+CONNECT = Connect(MODEL.layout, PROTOCOL_VERSION)
 GATEWAY_PROFILE = GatewayProfile(capacity=60, core_count=4, job_cpu_s=0.01)
 SENSOR_PROFILE = SensorProfile(
     train_j=1.0,

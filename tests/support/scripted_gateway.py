@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from joulefed.client.gateway import RequestRejectedError
 from joulefed.protocol.messages import (
+    PROTOCOL_VERSION,
     Connect,
     Declare,
     GatewayProfile,
@@ -18,7 +19,7 @@ from joulefed.protocol.settings import ModelLayout
 
 
 class ScriptedGateway:
-    protocol_version = 1
+    protocol_version = PROTOCOL_VERSION
 
     def __init__(self, client, layout: ModelLayout) -> None:
         self.client = client

@@ -40,7 +40,7 @@ def _is_key_refused(config: GatewayConfig) -> bool:
 
 
 async def check_fleet(config: ClientConfig) -> list[Finding]:
-    """Name the gateways that leak or withhold labels, and report old versions that have plot blocks."""
+    """Name the gateways that are outdated or withhold labels, and report old versions with plot blocks."""
     try:
         async with OperatorClient(config) as client:
             fleet, view = await client.get_fleet(), await RemoteLog(client).read_view()
@@ -49,7 +49,7 @@ async def check_fleet(config: ClientConfig) -> list[Finding]:
     gateways = [(f"{farm.farm_id}/{item.gateway_id}", item) for farm in fleet.farms for item in farm.gateways]
     findings = []
     if names := [name for name, gateway in gateways if gateway.is_outdated]:
-        detail = f"still send plot blocks and train on true labels: {', '.join(map(repr, names))}"
+        detail = f"are refused, because they train on true labels: {', '.join(map(repr, names))}"
         findings.append(Finding("gateways", Severity.WARNING, detail, "upgrade them from release 0.1.0"))
     for policy, cause in _CAUSES.items():
         if names := [name for name, gateway in gateways if gateway.label_policy is policy]:
@@ -58,4 +58,4 @@ async def check_fleet(config: ClientConfig) -> list[Finding]:
     if view.control.pruned_round_id < view.round.cleanup_round_id <= view.round.model.round_id:
         fix = f"run `joulefed model prune --before {view.round.version}`, and replace older backups"
         findings.append(Finding("versions", Severity.WARNING, "old versions have plot blocks", fix))
-    return findings or [Finding("gateways", Severity.OK, "none sends plot blocks or withholds its labels")]
+    return findings or [Finding("gateways", Severity.OK, "none is outdated or withholds its labels")]

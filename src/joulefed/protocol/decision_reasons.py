@@ -9,6 +9,6 @@ UNREGISTERED_DECISION = Decision(Mode.SIT_OUT, DecisionReason.UNREGISTERED, wait
 
 
 def restrict_to_version_1(decision: Decision) -> Decision:
-    """Return `decision` with a reason that every sensor and gateway can decode."""
+    """Return `decision` with a reason that every sensor can decode."""
     is_known = decision.reason < DecisionReason.QUARANTINED
     return decision if is_known else replace(decision, reason=DecisionReason.NOT_NEEDED)

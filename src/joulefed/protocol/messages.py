@@ -24,7 +24,7 @@ from joulefed.protocol.outcomes import (
 )
 from joulefed.protocol.settings import ModelLayout, PrecisionBits
 
-# A gateway of version 1 fails on any unknown field. From version 2 on, it ignores unknown fields.
+MIN_PROTOCOL_VERSION = 2  # Version 1 is release 0.1.0.
 PROTOCOL_VERSION = 2
 MAX_GATEWAYS_PER_FARM = 16
 MAX_SENSORS_PER_FARM = 100_000
@@ -186,7 +186,6 @@ class Declare(Message, frozen=True):
     connection_number: Counter
     sequence: Counter
     profile: GatewayProfile
-    # None stands for release 0.1.0, which trains on the true labels and sends plot and farm blocks.
     label_policy: LabelPolicy | None = None
     scores: Scores | None = None
     label_key_id: Counter | None = None  # A digest of the key that randomizes its labels.

@@ -164,7 +164,7 @@ class GatewayLoad(Result, frozen=True):
     capacity: int
     job_count: int  # Offloaded jobs of the current or last round.
     label_policy: LabelPolicy | None = None
-    is_outdated: bool = False  # It runs release 0.1.0, whose updates reveal its scouting results.
+    is_outdated: bool = False  # It last connected with release 0.1.0, which is refused.
 
 
 class FarmStatus(Result, frozen=True):

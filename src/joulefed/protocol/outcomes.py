@@ -37,7 +37,7 @@ class DecisionReason(IntEnum):
     ROUND_NOT_OPEN = 12
     UNREGISTERED = 13  # The coordinator has no profile of the sensor: resend the check-in with one.
     LAYOUT_MISMATCH = 14
-    # For the following, sensors and gateways of protocol version 1 receive NOT_NEEDED.
+    # For the following, sensors receive NOT_NEEDED.
     QUARANTINED = 15
     STALE_REPORT = 16  # The measurement predates a restore.
     # The battery is low and will not recover. It gets a job only if the round would otherwise be lost.

@@ -9,15 +9,14 @@ from msgspec.structs import replace
 from joulefed.client.gateway import GatewayClient
 from joulefed.client.operator import OperatorClient
 from joulefed.client.stream import Stream
-from joulefed.client.transport import GatewayTransport
 from joulefed.protocol.codec import decode_reply
 from joulefed.protocol.identity import Identity, Role
-from joulefed.protocol.messages import Accepted, Connect, Connected, WatchRound
-from joulefed.protocol.outcomes import ErrorCode, RetryCause
+from joulefed.protocol.messages import Accepted, Connected
+from joulefed.protocol.outcomes import ErrorCode
 from joulefed.protocol.streams import PEER_PROTOCOL_NAME, ForwardedRequest
 from joulefed.tls import create_client_context
 from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
-from tests.support.messages import MODEL
+from tests.support.messages import CONNECT
 
 
 class PeerStream(Stream):
@@ -54,18 +53,10 @@ async def test_gateway_that_cannot_reach_the_owner_completes_a_round(cluster, op
     assert isinstance(reply, Accepted)
 
 
-async def test_standby_neither_claims_ownership_nor_redirects_an_owner_query(cluster, owner):
-    standby = next(replica for replica in cluster.client_config.replicas if replica != owner)
-    transport = GatewayTransport(cluster.issue_gateway_config("farm", "g").tls)
-    reply = await transport.exchange(standby.get_worker_url(0), WatchRound(0, timeout_s=0), 60.0)
-    await transport.close()
-    assert (reply.cause, reply.owner) == (RetryCause.OVERLOADED, None)
-
-
 async def test_owner_accepts_only_a_valid_gateway_identity_and_only_from_a_replica(cluster, operator, owner):
     async def forward_connect(tls, role=Role.GATEWAY, serial="abc"):
         stream = PeerStream(create_client_context(tls, [PEER_PROTOCOL_NAME]), owner.get_worker_url(0))
-        request = ForwardedRequest(Identity(role, "g2", "farm", serial), Connect(MODEL.layout))
+        request = ForwardedRequest(Identity(role, "g2", "farm", serial), CONNECT)
         try:
             return decode_reply(await stream.exchange(msgspec.msgpack.encode(request), 60.0))
         finally:

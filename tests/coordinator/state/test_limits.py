@@ -10,10 +10,10 @@ from joulefed.coordinator.log.replay import replay_log
 from joulefed.coordinator.state.partition import Partition
 from joulefed.learning.aggregation import Update, build_batch
 from joulefed.protocol.identity import Identity, Role
-from joulefed.protocol.messages import Accepted, Connect, Connected, Decisions, Declare
+from joulefed.protocol.messages import Accepted, Connected, Decisions, Declare
 from joulefed.protocol.outcomes import DecisionReason, ErrorCode, LabelPolicy, Mode
 from tests.support.memory_log import GATEWAY, MemoryLog, start_round
-from tests.support.messages import GATEWAY_PROFILE, MODEL, SENSOR_PROFILE, build_check_ins
+from tests.support.messages import CONNECT, GATEWAY_PROFILE, MODEL, SENSOR_PROFILE, build_check_ins
 
 MONTH_S = 31 * 86400.0
 
@@ -28,7 +28,7 @@ async def test_new_gateway_takes_the_place_of_a_revoked_or_long_silent_one(is_re
     for number in range(16):
         log.connect_gateway(build_gateway(number))
         log.send_request(build_check_ins([f"s{number}"]), build_gateway(number))
-    assert log.send_request(Connect(MODEL.layout), build_gateway(16)).code is ErrorCode.LIMIT_EXCEEDED
+    assert log.send_request(CONNECT, build_gateway(16)).code is ErrorCode.LIMIT_EXCEEDED
     if is_revoked:
         log.control = replace(log.control, revoked_serials=frozenset({build_gateway(3).serial}))
     else:
@@ -36,9 +36,9 @@ async def test_new_gateway_takes_the_place_of_a_revoked_or_long_silent_one(is_re
         for number in set(range(16)) - {3}:
             log.send_request(build_check_ins([f"s{number}"], sequence=1), build_gateway(number))
 
-    assert isinstance(log.send_request(Connect(MODEL.layout), build_gateway(16)), Connected)
+    assert isinstance(log.send_request(CONNECT, build_gateway(16)), Connected)
     log.connect_gateway(build_gateway(16))
-    assert log.send_request(Connect(MODEL.layout), build_gateway(17)).code is ErrorCode.LIMIT_EXCEEDED
+    assert log.send_request(CONNECT, build_gateway(17)).code is ErrorCode.LIMIT_EXCEEDED
     follower = await replay_log(log.read_blob, Partition(0, MODEL.layout), log.partition.position.newest)
     assert follower.registry.find_gateway("farm", "g16").slot == 3
     assert follower.registry.find_gateway("farm", "g3") is None
@@ -96,7 +96,7 @@ async def test_farm_that_inflates_its_weights_moves_each_block_by_only_its_share
 def test_farm_keeps_its_first_label_key_until_a_successor_names_it():
     def declare_key(number, *key_ids):
         sender = build_gateway(number)
-        connection_number = log.send_request(Connect(MODEL.layout), sender).connection_number
+        connection_number = log.send_request(CONNECT, sender).connection_number
         request = Declare(connection_number, 1, GATEWAY_PROFILE, LabelPolicy.RANDOMIZED, None, *key_ids)
         (farm_key_id,) = {log.send_request(request, sender).label_key_id for _ in range(2)}
         return farm_key_id
@@ -113,7 +113,7 @@ def test_farm_keeps_its_first_label_key_until_a_successor_names_it():
 
 def test_check_ins_between_connect_and_declare_are_rejected_so_that_sensors_retry():
     log = MemoryLog()
-    log.send_request(Connect(MODEL.layout))
+    log.send_request(CONNECT)
     log.open_round()
     assert log.send_request(build_check_ins("a")).code is ErrorCode.STALE_CONNECTION
     assert log.partition.registry.sensor_count == 0

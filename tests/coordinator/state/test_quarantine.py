@@ -1,10 +1,10 @@
 import pytest
 from msgspec.structs import replace
 
-from joulefed.protocol.messages import Accepted, Connect, Declare
+from joulefed.protocol.messages import Accepted
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 from tests.support.memory_log import GATEWAY, MemoryLog, start_round
-from tests.support.messages import GATEWAY_PROFILE, MODEL, build_check_ins, build_constant_batch
+from tests.support.messages import build_check_ins, build_constant_batch
 
 SUSPECT = replace(GATEWAY, farm_id="suspect", serial="2")
 
@@ -14,21 +14,17 @@ def set_quarantine(log, *farm_ids):
 
 
 @pytest.mark.parametrize("sequence", [4, 5, 6])
-@pytest.mark.parametrize(
-    ("protocol_version", "expected"), [(1, DecisionReason.NOT_NEEDED), (2, DecisionReason.QUARANTINED)]
-)
-async def test_quarantined_farm_sits_out_with_a_reason_that_its_gateway_decodes(
-    protocol_version, expected, sequence
-):
+async def test_quarantined_farm_sits_out_with_the_reason(sequence):
     log = MemoryLog(quorum=2)
     log.connect_gateway()
-    number = log.send_request(Connect(MODEL.layout, protocol_version), SUSPECT).connection_number
-    log.send_request(Declare(number, 0, GATEWAY_PROFILE), SUSPECT)
+    log.connect_gateway(SUSPECT)
     log.send_request(build_check_ins("xyz", sequence=5), SUSPECT)
     set_quarantine(log, "suspect")
     log.open_round()
     decisions = log.send_request(build_check_ins("xyz", sequence=sequence), SUSPECT).decisions
-    assert {(decision.mode, decision.reason) for decision in decisions} == {(Mode.SIT_OUT, expected)}
+    assert {(decision.mode, decision.reason) for decision in decisions} == {
+        (Mode.SIT_OUT, DecisionReason.QUARANTINED)
+    }
     log.assign_jobs("ab")
     assert log.partition.position.counts.assigned_count == 2
 

@@ -5,9 +5,9 @@ from msgspec.structs import replace
 from joulefed.audit.auditor import audit_log
 from joulefed.coordinator.state.segments import build_segment
 from joulefed.learning.block_sums import round_batch
-from joulefed.protocol.messages import PROTOCOL_VERSION, Accepted, Connect, Declare
+from joulefed.protocol.messages import Accepted
 from tests.support.memory_log import GATEWAY, MemoryLog
-from tests.support.messages import GATEWAY_PROFILE, MODEL, build_check_ins, build_constant_batch
+from tests.support.messages import MODEL, build_check_ins, build_constant_batch
 
 
 def start_round(precision_bits):
@@ -46,11 +46,9 @@ async def test_batch_below_the_precision_of_its_round_is_refused_or_fails_the_au
     assert f"below precision_bits={round_bits}" in violation
 
 
-@pytest.mark.parametrize(("protocol_version", "expected_hold_s"), [(1, None), (PROTOCOL_VERSION, 7.0)])
-def test_reply_has_the_shortest_hold_of_its_jobs(monkeypatch, protocol_version, expected_hold_s):
+def test_reply_has_the_shortest_hold_of_its_jobs(monkeypatch):
     log = MemoryLog()
-    number = log.send_request(Connect(MODEL.layout, protocol_version)).connection_number
-    log.send_request(Declare(number, 0, GATEWAY_PROFILE))
+    log.connect_gateway()
     log.open_round()
     build_plan = log.partition.planner.build_plan
 
@@ -61,4 +59,4 @@ def test_reply_has_the_shortest_hold_of_its_jobs(monkeypatch, protocol_version, 
         return plan
 
     monkeypatch.setattr(log.partition.planner, "build_plan", build_plan_with_holds)
-    assert log.send_request(build_check_ins("abc")).hold_s == expected_hold_s
+    assert log.send_request(build_check_ins("abc")).hold_s == 7.0

@@ -11,7 +11,6 @@ from joulefed.protocol.messages import (
     MAX_GATEWAYS_PER_FARM,
     Accepted,
     CheckIns,
-    Connect,
     Decisions,
     Declare,
     LostJob,
@@ -22,6 +21,7 @@ from joulefed.protocol.outcomes import DecisionReason, ErrorCode
 from joulefed.protocol.settings import ModelLayout
 from tests.support.memory_log import GATEWAY, MemoryLog, start_round
 from tests.support.messages import (
+    CONNECT,
     GATEWAY_PROFILE,
     MODEL,
     SENSOR_PROFILE,
@@ -117,10 +117,10 @@ def test_profiles_past_the_sensor_limit_are_rejected(monkeypatch):
 def test_invalid_connections_are_rejected():
     log = MemoryLog()
     assert log.send_request(build_check_ins("a")).code is ErrorCode.STALE_CONNECTION
-    assert log.send_request(Connect(ModelLayout(1, 1))).code is ErrorCode.LAYOUT_MISMATCH
+    assert log.send_request(replace(CONNECT, layout=ModelLayout(1, 1))).code is ErrorCode.LAYOUT_MISMATCH
     for index in range(MAX_GATEWAYS_PER_FARM):
         log.connect_gateway(replace(GATEWAY, name=str(index)))
-    assert log.send_request(Connect(MODEL.layout)).code is ErrorCode.LIMIT_EXCEEDED
+    assert log.send_request(CONNECT).code is ErrorCode.LIMIT_EXCEEDED
 
 
 async def test_replay_rebuilds_the_state_of_the_owner():

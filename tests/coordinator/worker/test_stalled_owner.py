@@ -16,8 +16,6 @@ from joulefed.protocol import endpoints
 from joulefed.protocol.codec import encode_message
 from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.messages import (
-    PROTOCOL_VERSION,
-    Connect,
     Declare,
     FetchModel,
     Rejected,
@@ -26,10 +24,9 @@ from joulefed.protocol.messages import (
 )
 from joulefed.protocol.outcomes import DecisionReason, LabelPolicy, Mode
 from tests.support.memory_log import GATEWAY
-from tests.support.messages import GATEWAY_PROFILE, MODEL, build_check_ins, build_constant_batch
+from tests.support.messages import CONNECT, GATEWAY_PROFILE, build_check_ins, build_constant_batch
 from tests.support.waiting import wait_until
 
-CONNECT = Connect(MODEL.layout, PROTOCOL_VERSION)
 OPERATOR = Identity(Role.OPERATOR, "operator", "", "a1")
 
 

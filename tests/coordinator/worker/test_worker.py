@@ -8,10 +8,9 @@ from joulefed.coordinator.log.records import get_head_key
 from joulefed.coordinator.state.takeover import get_busy_key
 from joulefed.coordinator.worker import busy_heartbeats
 from joulefed.errors import UnavailableError
-from joulefed.protocol.messages import Connect
 from joulefed.protocol.operator import Resumption
 from tests.support.memory_log import GATEWAY
-from tests.support.messages import MODEL
+from tests.support.messages import CONNECT
 
 
 async def wait_for_new_owner(worker):
@@ -42,7 +41,7 @@ async def test_owner_keeps_its_queue_through_a_swap_of_unknown_outcome(running, 
         raise UnavailableError("no response")
 
     store.compare_and_swap = fail_next_commit
-    owner.submit_request(GATEWAY, Connect(MODEL.layout), reply.set_result)
+    owner.submit_request(GATEWAY, CONNECT, reply.set_result)
     assert (await reply).connection_number == (2 if has_landed else 1)
     assert worker.owner is owner
 

@@ -113,13 +113,12 @@ class ScriptedFleet:
         return self._clients[gateway_id]
 
     def _add_gateway(self, farm_id: str, gateway_id: str, sensors: list[ScriptedSensor]) -> None:
-        """Of erratic gateways, every third uses the product's client, and every third protocol version 1."""
+        """Of erratic gateways, every third uses the product's client, and every third fetches copies."""
         variant = len(self.context.gateways) % 3 if self._shape.is_erratic else 2
         gateway_type = ErraticGateway if self._shape.is_erratic else WorkloadGateway
         client = self.add_client(farm_id, gateway_id, is_probing=variant != 2)
         self.context.gateways[gateway_id] = gateway_type(self.context, client, sensors)
-        if variant == 0:
-            self.context.gateways[gateway_id].protocol_version = 1
+        self.context.gateways[gateway_id].fetches_steps = variant != 0
 
     def _notify_waiters(self, exchange: Exchange) -> None:
         for future, matches in self._waiters.items():

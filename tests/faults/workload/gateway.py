@@ -75,7 +75,7 @@ class SuspendableClient:
 
 
 class WorkloadGateway(ScriptedGateway):
-    protocol_version = 2
+    fetches_steps = True
     wake_window_s = WAKE_WINDOW_S
     watch_timeout_s = 25.0
     max_request_count = 8  # In flight, like the gateway daemon. Further work waits and forms larger batches.
@@ -136,9 +136,9 @@ class WorkloadGateway(ScriptedGateway):
         return FetchModel(min_version, bytes(4) + block.to_bytes(4, "little"))
 
     async def fetch_model(self, min_version: int) -> None:
-        """From protocol version 2 on, fetch by steps, from the last version or from any earlier one."""
+        """With `fetches_steps`, fetch by steps, from the last version or from any earlier one."""
         request = self.create_fetch(min_version)
-        if self.protocol_version > 1:
+        if self.fetches_steps:
             base_ids = self.context.generator.choice((self._version_ids, self._version_ids[-1:]))
             base_id = self.context.generator.choice(base_ids)
             request = FetchModel(min_version, block_gaps=self._block_gaps, base_id=base_id)

@@ -12,7 +12,15 @@ from numpy.typing import NDArray
 
 from joulefed.coordinator.log.records import LogPosition, Stored
 from joulefed.planner.types import DECISION_DTYPE, REPORT_DTYPE, Plan, Records, Reports, RoundSpec
-from joulefed.protocol.messages import Batch, GatewayProfile, Receipt, Row, Scores, SensorProfile
+from joulefed.protocol.messages import (
+    MIN_PROTOCOL_VERSION,
+    Batch,
+    GatewayProfile,
+    Receipt,
+    Row,
+    Scores,
+    SensorProfile,
+)
 from joulefed.protocol.operator import RoundSummary
 from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.protocol.settings import ModelLayout, RoundSettings
@@ -58,12 +66,13 @@ class GatewayEntry(Row, frozen=True):
     @property
     def is_outdated(self) -> bool:
         """Whether the gateway runs release 0.1.0, whose updates reveal its scouting results."""
-        return self.label_policy is None and self.profile is not None
+        return self.protocol_version < MIN_PROTOCOL_VERSION and self.label_policy is None
 
     @property
     def can_serve_jobs(self) -> bool:
         """A job gets its labels from the gateway that serves it, whichever relayed the check-in."""
-        return self.profile is not None and (self.label_policy is None or self.label_policy.has_labels)
+        has_labels = self.label_policy is None or self.label_policy.has_labels
+        return self.profile is not None and has_labels and not self.is_outdated
 
 
 class SensorEntry(Row, frozen=True):

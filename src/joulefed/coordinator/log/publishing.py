@@ -61,7 +61,7 @@ class Publisher:
 
     async def publish_cleanup(self, view: View) -> None:
         """Republish the newest version without the plot and farm blocks of release 0.1.0, if it has any."""
-        entry = replace(view.round, outdated_gateway_count=view.count_outdated_gateways())
+        entry = replace(view.round, outdated_gateway_count=0)
         if await asyncio.to_thread(has_built_in_slices, view.control.model):
             entry = replace(entry, cleanup_round_id=entry.round_id + 1)
             weights = (await read_model(self._blobs.read_blob, entry.model)).get_weights()

@@ -72,7 +72,7 @@ class RoundEntry(Stored, frozen=True, kw_only=True):
     # The writer's two clocks at the time of writing.
     written_at_s: float = 0.0
     written_unix_s: float = 0.0
-    # The most gateways of release 0.1.0 since the last cleanup; None until the first one after that release.
+    # Gateways of release 0.1.0 that trained since the last cleanup; None in the data of that release.
     outdated_gateway_count: int | None = None
     cleanup_round_id: int = 0  # Versions of earlier rounds may have plot and farm blocks.
 
@@ -134,7 +134,6 @@ class Head(Stored, frozen=True, kw_only=True):
     outlook: PartitionForecast = msgspec.field(default_factory=PartitionForecast)
     sensor_count: int = 0
     gateway_count: int = 0
-    outdated_gateway_count: int = 0
 
 
 class View(Stored, frozen=True, kw_only=True):
@@ -161,9 +160,6 @@ class View(Stored, frozen=True, kw_only=True):
         """Return the newest round's totals over all partitions."""
         positions = (head.position for head in self.heads)
         return sum((item.counts for item in positions if item.round_id == self.round.round_id), Counts())
-
-    def count_outdated_gateways(self) -> int:
-        return sum(head.outdated_gateway_count for head in self.heads)
 
     def get_update_segments(self) -> list[BlobRef]:
         """Return the last segment with updates of the newest round, for each partition that has one."""

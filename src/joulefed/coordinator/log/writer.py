@@ -115,9 +115,6 @@ class LogWriter:
             outlook=partition.planner.get_partition_forecast(self._tracker.clock.get_time()),
             sensor_count=partition.registry.sensor_count,
             gateway_count=partition.registry.gateway_count,
-            outdated_gateway_count=partition.registry.count_outdated_gateways(
-                self._tracker.view.control.revoked_serials, self._tracker.clock.get_time()
-            ),
         )
         expected = {self._key: self._head_revision}
         if view is not None:

@@ -15,6 +15,7 @@ from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import (
     MAX_GATEWAYS_PER_FARM,
     MAX_SENSORS_PER_FARM,
+    MIN_PROTOCOL_VERSION,
     PROTOCOL_VERSION,
     CheckIn,
     CheckIns,
@@ -23,10 +24,17 @@ from joulefed.protocol.messages import (
     Declare,
     Declared,
     Rejected,
+    Request,
     RoundStatus,
 )
 from joulefed.protocol.outcomes import ErrorCode, LabelPolicy
 from joulefed.protocol.settings import ModelSettings
+
+OUTDATED_REJECTION = Rejected(
+    ErrorCode.FORBIDDEN,
+    f"protocol_version is below {MIN_PROTOCOL_VERSION}: a gateway of release 0.1.0 is refused, because its "
+    "updates disclose the farm's true labels; upgrade the gateway",
+)
 
 
 class Declarations:
@@ -53,6 +61,12 @@ class Declarations:
     def _find_entry(self, sender: Identity) -> GatewayEntry | None:
         gateway = self._registry.find_gateway(sender.farm_id, sender.name)
         return self.gateways.get((sender.farm_id, sender.name), None if gateway is None else gateway.entry)
+
+    def is_sender_outdated(self, sender: Identity, request: Request) -> bool:
+        """A gateway that kept running through the replicas' upgrade sends no new `Connect`."""
+        if isinstance(request, Connect):
+            return request.protocol_version < MIN_PROTOCOL_VERSION
+        return (entry := self._find_entry(sender)) is not None and entry.is_outdated
 
     def _find_replaceable_gateway(self, farm_id: str) -> str | None:
         """Return a gateway of the farm that is revoked or long silent, and that this segment leaves alone."""

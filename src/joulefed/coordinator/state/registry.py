@@ -1,7 +1,6 @@
 """The mapping from a partition's farm, gateway and sensor ids to the planner's dense indexes."""
 
 from collections.abc import Sequence
-from functools import cached_property
 
 import msgspec
 import numpy as np
@@ -37,7 +36,7 @@ class RegisteredFarm(msgspec.Struct):
         return max(entries, key=lambda entry: entry.label_key_generation).label_key_id
 
 
-class Registry(msgspec.Struct, dict=True):
+class Registry(msgspec.Struct):
     """Gateway and sensor ids are unique within a farm, so no farm can name another's devices."""
 
     farms: dict[str, RegisteredFarm] = msgspec.field(default_factory=dict)
@@ -67,23 +66,14 @@ class Registry(msgspec.Struct, dict=True):
         gateways = (gateway for farm in self.farms.values() for gateway in farm.gateways.values())
         return [gateway for gateway in gateways if self.is_active(gateway, revoked_serials, now_s)]
 
-    def count_outdated_gateways(self, revoked_serials: frozenset[str], now_s: float) -> int:
-        return sum(self.is_active(gateway, revoked_serials, now_s) for gateway in self._outdated_gateways)
-
-    @cached_property
-    def _outdated_gateways(self) -> list[RegisteredGateway]:
-        return [
-            item for farm in self.farms.values() for item in farm.gateways.values() if item.entry.is_outdated
-        ]
-
     def find_gateway(self, farm_id: str, gateway_id: str) -> RegisteredGateway | None:
         farm = self.farms.get(farm_id)
         return None if farm is None else farm.gateways.get(gateway_id)
 
     def find_declared_gateway(self, sender: Identity) -> RegisteredGateway | None:
-        """Return the gateway of `sender`, unless it is undeclared or declared a replaced label key."""
+        """Return the gateway of `sender`, unless it is undeclared, outdated or has a replaced label key."""
         gateway = self.find_gateway(sender.farm_id, sender.name)
-        if gateway is None or gateway.entry.profile is None:
+        if gateway is None or gateway.entry.profile is None or gateway.entry.is_outdated:
             return None
         farm_key_id = self.farms[sender.farm_id].get_label_key_id()
         return gateway if gateway.entry.label_key_id in (None, farm_key_id) else None
@@ -95,7 +85,6 @@ class Registry(msgspec.Struct, dict=True):
 
     def register_gateways(self, entries: Sequence[GatewayEntry]) -> Records:
         """Insert or update `entries`, and return their GATEWAY_DTYPE rows."""
-        vars(self).pop("_outdated_gateways", None)
         rows = []
         for entry in entries:
             farm = self.farms.setdefault(entry.farm_id, RegisteredFarm(len(self.farms)))

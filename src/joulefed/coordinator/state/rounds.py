@@ -42,16 +42,8 @@ def is_opening_due(view: View, now_s: float) -> bool:
 
 
 def is_cleanup_due(view: View) -> bool:
-    """Return True once the cluster, or one more of its gateways, has left release 0.1.0."""
-    peak_count = view.round.outdated_gateway_count
-    has_upgraded = peak_count is None or view.count_outdated_gateways() < peak_count
-    return has_upgraded and view.round.has_ended and not view.control.is_paused
-
-
-def _record_outdated_gateways(view: View) -> RoundEntry:
-    if (peak_count := view.round.outdated_gateway_count) is None:
-        return view.round
-    return replace(view.round, outdated_gateway_count=max(peak_count, view.count_outdated_gateways()))
+    """Return True if the newest version may have the plot and farm blocks of release 0.1.0."""
+    return view.round.outdated_gateway_count != 0 and view.round.has_ended and not view.control.is_paused
 
 
 def is_closing_due(view: View, now_s: float) -> bool:
@@ -72,7 +64,7 @@ def open_round(view: View, now_s: float, unix_s: float) -> RoundEntry:
     scheduled_at_s = view.round.next_open_at_s
     is_on_schedule = now_s - scheduled_at_s <= MAX_LATENESS_FRACTION * settings.period_s
     return replace(
-        _record_outdated_gateways(view),
+        view.round,
         round_id=view.round.round_id + 1,
         phase=RoundPhase.OPEN,
         quorum=choose_quorum(settings, [head.outlook for head in view.heads]),
@@ -84,7 +76,7 @@ def open_round(view: View, now_s: float, unix_s: float) -> RoundEntry:
 
 
 def close_round(view: View, now_s: float) -> RoundEntry:
-    return replace(_record_outdated_gateways(view), phase=RoundPhase.CLOSED, closed_at_s=now_s)
+    return replace(view.round, phase=RoundPhase.CLOSED, closed_at_s=now_s)
 
 
 def summarize_round(view: View, now_s: float) -> RoundSummary:

@@ -9,11 +9,10 @@ from joulefed.coordinator.log.formats import Segment
 from joulefed.coordinator.log.records import View
 from joulefed.coordinator.state.batches import BatchValidator
 from joulefed.coordinator.state.check_ins import ResolvedCheckIns, plan_check_ins, resolve_check_ins
-from joulefed.coordinator.state.declarations import Declarations, declare_sensors
+from joulefed.coordinator.state.declarations import OUTDATED_REJECTION, Declarations, declare_sensors
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import MAX_SILENCE_S
 from joulefed.coordinator.state.rounds import build_round_status
-from joulefed.protocol.decision_reasons import restrict_to_version_1
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Batch, CheckIns, Connect, Decisions, Declare, Rejected, Reply
 from joulefed.protocol.outcomes import RoundPhase
@@ -65,7 +64,9 @@ def build_segment(
     batches: dict[int, tuple[Identity, Batch]] = {}
     check_ins: dict[int, ResolvedCheckIns] = {}
     for index, (sender, request) in enumerate(requests):
-        if isinstance(request, CheckIns):
+        if declarations.is_sender_outdated(sender, request):
+            replies[index] = OUTDATED_REJECTION
+        elif isinstance(request, CheckIns):
             resolved = resolve_check_ins(registry, sender, request)
             if isinstance(resolved, Rejected):
                 replies[index] = resolved
@@ -82,11 +83,8 @@ def build_segment(
     decisions = iter(planned.decisions)
     for index, resolved in check_ins.items():
         answers = list(islice(decisions, len(resolved.sensors)))
-        if resolved.entry.protocol_version < 2:
-            replies[index] = Decisions(list(map(restrict_to_version_1, answers)), status)
-        else:
-            hold_s = planned.holds_s.get(resolved.gateway) or None
-            replies[index] = Decisions(answers, status, view.round.settings.reserve_j, hold_s)
+        hold_s = planned.holds_s.get(resolved.gateway) or None
+        replies[index] = Decisions(answers, status, view.round.settings.reserve_j, hold_s)
     validator = BatchValidator(partition, view.round, now_s)
     if batches:
         digests = map(batch_digests.get, batches)

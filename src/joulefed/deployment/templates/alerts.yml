@@ -63,8 +63,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: >-
-            Gateway {{ $labels.gateway }} of farm {{ $labels.farm }} still sends plot blocks and updates that
-            reveal its scouting results.
+            Gateway {{ $labels.gateway }} of farm {{ $labels.farm }} is refused, because it runs
+            release 0.1.0.
       - alert: JoulefedFarmStandsOut
         expr: max by (farm, cause) (joulefed_outlier_farm) == 1
         labels: {severity: warning}

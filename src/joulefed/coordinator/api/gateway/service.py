@@ -10,7 +10,7 @@ import msgspec
 import structlog
 
 from joulefed.coordinator.api.gateway.fetches import FetchService
-from joulefed.coordinator.api.gateway.forwarding import RETRY_AFTER_S, UNAVAILABLE_REPLY, Forwarder
+from joulefed.coordinator.api.gateway.forwarding import UNAVAILABLE_REPLY, Forwarder
 from joulefed.coordinator.api.gateway.replies import ReplyCallback, ServiceReply
 from joulefed.coordinator.log.blob_cache import BlobCache
 from joulefed.coordinator.log.formats import BlobReader, RoundReceipts
@@ -38,14 +38,13 @@ from joulefed.protocol.messages import (
     RoundChanged,
     WatchRound,
 )
-from joulefed.protocol.outcomes import ErrorCode, RefusalReason, RetryCause
+from joulefed.protocol.outcomes import ErrorCode, RefusalReason
 from joulefed.protocol.streams import decode_forwarded_request
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.runtime.timeouts import wait_for_event
 from joulefed.storage.refs import BlobRef
 
 MAX_REQUESTS_PER_GATEWAY = 64  # Unanswered at one time.
-OWNER_QUERY = WatchRound(min_version=0, timeout_s=0)
 _DECODE_ERRORS = (msgspec.DecodeError, ValueError, OverflowError, RecursionError)
 _FAILURE_TYPES = (Retry, Rejected, Refused)
 
@@ -97,22 +96,12 @@ class GatewayService:
     ) -> None:
         request_count = self._request_counts[sender.serial] = self._request_counts[sender.serial] + 1
         finish_request = partial(self._finish_request, sender, send_reply)
-        view = self._tracker.view
         if denial := self._find_denial(sender):
             finish_request(denial)
         elif request_count > MAX_REQUESTS_PER_GATEWAY:
             finish_request(build_overload_reply())
         elif isinstance(request, Rejected):
             finish_request(request)
-        elif (
-            self._worker.owner is None
-            and request == OWNER_QUERY
-            and (view.round.version or request_count == 1)
-        ):
-            # Release 0.1.0 sends this. A gateway that searches for the owner then stays here, and one that
-            # waits for a slow owner keeps waiting. At version 0, it can also be a status request.
-            self._request_counts[sender.serial] -= 1
-            send_reply(Retry(RetryCause.OVERLOADED, RETRY_AFTER_S))
         else:
             self._route_request(sender, request, finish_request)
 
@@ -191,8 +180,8 @@ class GatewayService:
         if self._tracker.view.status_revision == request.revision:
             await wait_for_event(self._tracker.status_changed, request.timeout_s)
         view = require_version(await self._tracker.read_view(arrived_at_s), request.min_version)
-        precision_bits = view.round.settings.precision_bits if request.protocol_version > 1 else 32
-        return RoundChanged(build_round_status(view, self._tracker.clock.get_time()), precision_bits)
+        status = build_round_status(view, self._tracker.clock.get_time())
+        return RoundChanged(status, view.round.settings.precision_bits)
 
     async def _refuse_archived_batch(
         self, partition: Partition, sender: Identity, batch: Batch
