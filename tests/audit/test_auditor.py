@@ -5,6 +5,7 @@ from joulefed.audit import auditor
 from joulefed.audit.auditor import audit_log
 from joulefed.client.operator import OperatorClient
 from joulefed.coordinator.log.formats import AcceptedBatch, PlanEntry
+from joulefed.coordinator.state.exclusions import end_quarantine, start_exclusions
 from joulefed.coordinator.state.segments import build_segment
 from joulefed.planner.types import Plan
 from joulefed.protocol.outcomes import Mode, RoundPhase
@@ -64,6 +65,31 @@ async def test_job_over_budget_is_a_violation():
     assert "budget:" in await find_violations(log)
 
 
+async def test_update_after_a_revocation_is_a_violation():
+    log = start_round()
+    log.send_request(build_constant_batch(1, 0, "a"))
+    log.control = replace(log.control, revoked_serials=frozenset([GATEWAY.serial]))
+    log.control = start_exclusions(log.view)
+    assert not await find_violations(log)
+    log.send_request(build_constant_batch(1, 0, "b"))
+    assert "updates were accepted from the revoked certificate" in await find_violations(log)
+
+
+async def test_only_a_job_during_a_quarantine_is_a_violation():
+    log = start_round()
+    await log.end_round()
+    missed, log.control = log.control, replace(log.control, quarantined_farm_ids=frozenset(["farm"]))
+    quarantined, log.control = start_exclusions(log.view), missed
+    log.open_round()
+    log.assign_jobs("abc")
+    await log.end_round()
+    log.control = end_quarantine(replace(log.view, control=quarantined), "farm")
+    log.open_round()
+    log.assign_jobs("abc")
+    (violation,) = (await audit_log(log.read_blob, log.view)).violations
+    assert violation.startswith("round 2") and "quarantine: farm 'farm' was assigned a job" in violation
+
+
 async def test_update_after_the_frozen_segment_is_a_violation():
     log = start_round()
     log.send_request(build_constant_batch(1, 0, "a"))
@@ -98,6 +124,10 @@ async def test_parallel_processes_give_the_same_report(tmp_path, monkeypatch):
         ):
             for _ in range(2):
                 await publish_round(operator, gateway)
+            await operator.revoke_certificates(["abc"])
+            await operator.quarantine_farm("farm")
+            revocation, quarantine = (await auditor.RemoteLog(operator).read_view()).control.exclusions
+            assert (revocation.serials, quarantine.farm_id, quarantine.start.round_id) == ({"abc"}, "farm", 2)
         monkeypatch.setattr(auditor, "PARTITION_ROUNDS_PER_TASK", 1)
         monkeypatch.setattr(auditor, "MIN_PARALLEL_CHECK_IN_COUNT", 0)
         assert await auditor.audit_cluster(cluster.client_config) == auditor.AuditReport(2, 0, [], 4)

@@ -1,7 +1,7 @@
 """Checks of one partition's log: budgets, capacities, and the admission of each update."""
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from itertools import takewhile
 
@@ -91,10 +91,27 @@ class LogChecker:
                 causes.append(f"budget: {error}")
         if segment.batches:
             causes += self._check_batches(partition, segment)
+        causes += self._check_exclusions(partition, segment)
         location = (
             f"round {segment.round_id}, partition {ref.partition}, segment {partition.position.sequence + 1}"
         )
         self.violations += (f"{location}: {cause}" for cause in causes)
+
+    def _check_exclusions(self, partition: Partition, segment: Segment) -> Iterator[str]:
+        position = (partition.index, segment.round_id, partition.position.sequence + 1)
+        for item in self._view.control.exclusions:
+            if not item.start.precedes_segment(*position) or (
+                item.end and item.end.precedes_segment(*position)
+            ):
+                continue
+            for serial in item.serials.intersection(accepted.serial for accepted in segment.batches):
+                yield f"revocation: updates were accepted from the revoked certificate {serial}"
+            for serial in item.serials.intersection(entry.serial for entry in segment.gateways):
+                yield f"revocation: a declaration was accepted from the revoked certificate {serial}"
+            if segment.plan and (farm := partition.registry.farms.get(item.farm_id or "")):
+                sensors = segment.plan.unpack_assignments()["sensor"]
+                if farm.index in partition.planner.fleet.sensors.farm[sensors]:
+                    yield f"quarantine: farm {item.farm_id!r} was assigned a job"
 
     def _check_batches(self, partition: Partition, segment: Segment) -> list[str]:
         if partition.spec is None or not partition.is_round_active:

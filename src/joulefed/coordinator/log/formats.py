@@ -57,7 +57,7 @@ class GatewayEntry(Row, frozen=True):
     protocol_version: int = 1  # Of the newest `Connect`.
     label_policy: LabelPolicy | None = None
     scores: Scores | None = None
-    serial: str = ""  # Of the certificate of the newest `Connect`.
+    serial: str = ""  # Of the certificate of the newest `Connect` or `Declare`.
     replaced_gateway_id: str | None = None  # The gateway whose index and slot a new gateway takes.
     # The farm's key at this declaration. The entry with the highest generation has the current one.
     label_key_id: int | None = None
@@ -88,6 +88,7 @@ class StoredBatch(Row, frozen=True):
     sensors: list[int]
     batch: Batch | None  # None if it was staged: the blob with the receipt's digest holds it.
     farm: int = -1  # Unknown in a log of release 0.1.0.
+    serial: str = ""  # Of the sender's certificate; unknown until release 0.2.0.
 
     def get_inline_batch(self) -> Batch | None:
         """Release 0.1.0 stored a staged batch with empty sums."""

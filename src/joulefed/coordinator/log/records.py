@@ -85,6 +85,29 @@ class RoundEntry(Stored, frozen=True, kw_only=True):
         return self.opened_at_s + self.settings.close_after_s
 
 
+class LogMark(msgspec.Struct, frozen=True, array_like=True):
+    """The end of every partition's log at one instant."""
+
+    round_id: int
+    sequences: tuple[int, ...]  # By partition.
+
+    def precedes_segment(self, partition: int, round_id: int, sequence: int) -> bool:
+        return (
+            round_id > self.round_id
+            or partition >= len(self.sequences)
+            or sequence > self.sequences[partition]
+        )
+
+
+class Exclusion(msgspec.Struct, frozen=True, array_like=True):
+    """The part of the logs in which `serials` were certainly revoked, or `farm_id` was in quarantine."""
+
+    start: LogMark
+    serials: frozenset[str] = frozenset()
+    farm_id: str | None = None
+    end: LogMark | None = None
+
+
 class Control(Stored, frozen=True, kw_only=True):
     """The value of `control`: what the operator has set."""
 
@@ -100,6 +123,7 @@ class Control(Stored, frozen=True, kw_only=True):
     restore_record: BlobRef | None = None  # The record of round `restored_round_id`.
     awaits_revocations: bool = False  # After a restore, whose backup may predate a revocation.
     quarantined_farm_ids: frozenset[str] = frozenset()
+    exclusions: tuple[Exclusion, ...] = ()
 
 
 class Counts(msgspec.Struct, frozen=True, array_like=True):

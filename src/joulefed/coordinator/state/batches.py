@@ -100,7 +100,7 @@ class BatchValidator:
         )
         self._new_receipts.update(dict.fromkeys(sensors, receipt))
         farm = partition.registry.farms[sender.farm_id].index
-        self.accepted.append(AcceptedBatch(receipt, job_gateways[0], sensors, batch, farm=farm))
+        self.accepted.append(AcceptedBatch(receipt, job_gateways[0], sensors, batch, farm, sender.serial))
         return Accepted(receipt)
 
     def _find_refusals(

@@ -119,6 +119,7 @@ class Declarations:
             entry = replace(
                 entry,
                 sequence=request.sequence,
+                serial=sender.serial,
                 profile=request.profile,
                 label_policy=request.label_policy,
                 scores=request.scores,

@@ -1,16 +1,18 @@
 """The operator API's changes. Each public docstring's first line is its OpenAPI summary."""
 
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 
 import msgspec
 from msgspec.structs import replace
 
-from joulefed.coordinator.api.access import require_unrevoked
+from joulefed.coordinator.api.access import AccessDeniedError, require_unrevoked
 from joulefed.coordinator.api.operator.queries import OWNER_TIMEOUT_S
 from joulefed.coordinator.log.history import find_model, find_record
 from joulefed.coordinator.log.publishing import Publisher
 from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, Control, Stored, View
 from joulefed.coordinator.log.versions import find_full_copy
+from joulefed.coordinator.state.exclusions import end_quarantine, start_exclusions
 from joulefed.coordinator.state.rounds import build_cluster_status, compute_wake_delay
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.errors import InputError, UnavailableError
@@ -99,7 +101,7 @@ class Controls:
     async def revoke_certificates(self, revocation: operator.Revocation) -> ClusterStatus:
         """Refuse the certificates with these hexadecimal serial numbers, and end their connections."""
         serials = {f"{int(serial, 16):x}" for serial in revocation.serials}
-        return await self._update_control(
+        return await self._add_exclusion(
             lambda control: replace(
                 control,
                 revoked_serials=control.revoked_serials | serials,
@@ -109,23 +111,29 @@ class Controls:
 
     async def quarantine_farm(self, choice: operator.FarmChoice) -> ClusterStatus:
         """Assign no further job to the farm's sensors. Jobs that the open round has assigned still count."""
-        return await self._update_quarantine(choice, lambda farm_ids: farm_ids | {choice.farm_id})
+        await self._require_known_farm(choice)
+        return await self._add_exclusion(
+            lambda control: replace(
+                control, quarantined_farm_ids=control.quarantined_farm_ids | {choice.farm_id}
+            )
+        )
 
     async def release_farm(self, choice: operator.FarmChoice) -> ClusterStatus:
         """End the farm's quarantine."""
-        return await self._update_quarantine(choice, lambda farm_ids: farm_ids - {choice.farm_id})
+        await self._require_known_farm(choice)
+        return await self._update_values(lambda view: {CONTROL_KEY: end_quarantine(view, choice.farm_id)})
 
-    async def _update_quarantine(
-        self, choice: operator.FarmChoice, change: Callable[[frozenset[str]], frozenset[str]]
-    ) -> ClusterStatus:
-        if not choice.force and choice.farm_id not in self._tracker.view.control.quarantined_farm_ids:
-            await self._require_known_farm(choice.farm_id)
-        return await self._update_control(
-            lambda control: replace(control, quarantined_farm_ids=change(control.quarantined_farm_ids))
-        )
+    async def _add_exclusion(self, change: Callable[[Control], Control]) -> ClusterStatus:
+        status = await self._update_control(change)
+        with suppress(AccessDeniedError):  # The sender may have revoked its own certificate.
+            await self._update_values(lambda view: {CONTROL_KEY: start_exclusions(view)})
+        return status
 
-    async def _require_known_farm(self, farm_id: str) -> None:
+    async def _require_known_farm(self, choice: operator.FarmChoice) -> None:
         """Refuse a misspelled id, which would leave the intended farm unchanged."""
+        farm_id = choice.farm_id
+        if choice.force or farm_id in self._tracker.view.control.quarantined_farm_ids:
+            return
         partition = compute_partition(farm_id, self._worker.config.partition_count)
         fleet = await self._worker.call_owner(
             partition, endpoints.PARTITION_FLEET, operator.Parameters(), OWNER_TIMEOUT_S
