@@ -7,6 +7,8 @@ little-endian bytes in C order.
 A message is extended by appending a field with a default, which is not encoded while it has that value.
 """
 
+import struct
+import zlib
 from typing import Annotated, ClassVar
 
 import msgspec
@@ -32,6 +34,7 @@ MAX_ITEMS_PER_REQUEST = 4096
 MAX_SCORED_COUNT = 1024
 MAX_WATCH_TIMEOUT_S = 60.0
 MAX_FETCH_BYTES = 2**20
+NO_POLL_S = MAX_QUANTITY  # The `poll_after_s` of a sensor that will not ask again in its round.
 
 
 class Row(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, gc=False):
@@ -82,6 +85,11 @@ class SensorProfile(Row, frozen=True):
     raw_bytes: Count
     slice_bytes: Count
 
+    def compute_tag(self) -> int:
+        """Return the CRC-32 of the fields as little-endian float64, by which an offer names the profile."""
+        values = msgspec.structs.astuple(self)
+        return zlib.crc32(struct.pack(f"<{len(values)}d", *values))
+
 
 class Battery(Row, frozen=True):
     """What the farm's inventory says about a sensor's battery."""
@@ -109,6 +117,8 @@ class CheckIn(Row, frozen=True):
     observation_tag: Count = 0  # Changes when the plot gets an observation, whatever its value. 0 if unknown.
     # With it, `energy_j` is the real charge. Without, it may be only the part of a cell that jobs may use.
     battery: Battery | None = None
+    waited_s: NonNegative = 0.0  # Since the sensor's request.
+    poll_after_s: NonNegative = 0.0  # Until its next request. 0 if it is waiting for this message's reply.
 
 
 class Decision(Row, frozen=True):
@@ -128,6 +138,40 @@ class Decision(Row, frozen=True):
     upload_limit_bytes: int = 0
 
 
+class Offer(Row, frozen=True):
+    """A committed job, which the gateway hands over if the sensor's next check-in affords it.
+
+    No field has a default, so that the encoder needs no Python call per offer.
+    """
+
+    sensor_id: str
+    mode: Mode
+    reason: DecisionReason
+    gateway_id: str  # The gateway that carries the job's transfers.
+    limit_j: float  # The most that the job may cost on the links of that check-in.
+    cost_scale: float  # Multiplies the profile's costs.
+    priority_scale: float  # Multiplies the cost and the airtime that `OfferTerms` limits.
+    headroom_j: float  # Must remain above the reserve after the job.
+    profile_tag: int
+    boot_count: int
+    # (round_id, cost_j) of earlier jobs. Those after a check-in's `last_job_round_id` lower its budget.
+    pending_charges: tuple[tuple[int, float], ...]
+
+
+class OfferTerms(Row, frozen=True):
+    """How a gateway uses its offers until the next reply. Durations count as in that reply's status."""
+
+    finish_after_s: float  # A job that would finish later is not handed over.
+    max_airtime_s: float  # Of an offload.
+    max_price_j: float
+    success_rate: float  # Of uploads.
+    report_after_s: float  # Events wait until then for the next report.
+    report_within_s: float  # The next report is due by then, even if it is empty.
+    # A sensor without a job polls at a time that is interpolated from the airtime of its offload.
+    poll_airtimes_s: tuple[float, ...]  # Increasing.
+    poll_after_s: tuple[float, ...]
+
+
 class RoundStatus(Row, frozen=True):
     """The newest round. `round_id` 0 is the initial model, published as `version` 0."""
 
@@ -141,6 +185,7 @@ class RoundStatus(Row, frozen=True):
     clip_norm: float
     max_weight: float
     is_paused: bool = False
+    opening_after_s: float = 0.0  # Positive while an open round is only announced: no job starts sooner.
 
 
 class Member(Row, frozen=True):
@@ -205,19 +250,50 @@ class LostJob(Row, frozen=True):
     sensor_id: Name
 
 
+class HandOver(Row, frozen=True):
+    """An offer that its sensor was told to run."""
+
+    round_id: Counter
+    sensor_id: Name
+    mode: Mode
+    gateway_id: Name
+    estimated_j: NonNegative  # On the links of the sensor's check-in.
+    start_after_s: Annotated[float, Meta(ge=-MAX_QUANTITY, le=MAX_QUANTITY)]
+
+
+class Release(Row, frozen=True):
+    """No offer for this sensor in an earlier reply on this connection was handed over, or ever will be."""
+
+    round_id: Counter
+    sensor_id: Name
+
+
 class CheckIns(Message, frozen=True):
+    """A gateway's report. With a `sequence`, it also asks for offers.
+
+    Such reports go one at a time, and `sequence` advances when a reply has arrived. So a repeated `sequence`
+    needs the offers of its first reply again, and `releases` cover only the offers of lower ones.
+    """
+
     min_version: Counter  # The highest version that the sender has seen.
     check_ins: Annotated[list[CheckIn], Meta(max_length=MAX_ITEMS_PER_REQUEST)]
     lost_jobs: Annotated[tuple[LostJob, ...], Meta(max_length=MAX_ITEMS_PER_REQUEST)] = ()
+    connection_number: Counter = 0
+    sequence: Counter = 0
+    hand_overs: Annotated[tuple[HandOver, ...], Meta(max_length=MAX_ITEMS_PER_REQUEST)] = ()
+    releases: Annotated[tuple[Release, ...], Meta(max_length=MAX_ITEMS_PER_REQUEST)] = ()
 
 
 class Decisions(Message, frozen=True):
-    """One decision per check-in, in order, for the round `status.round_id`."""
+    """One decision per check-in, in order, and changes to the offers, for the round `status.round_id`."""
 
     decisions: list[Decision]
     status: RoundStatus
-    reserve_j: float | None = None  # The round's. From protocol version 2 on.
-    hold_s: float | None = None  # For this long, the updates of these jobs may wait to be summed with others.
+    reserve_j: float | None = None  # The round's.
+    hold_s: float | None = None  # With a job or `terms`: how long the round's updates may wait for others.
+    terms: OfferTerms | None = None  # Without them, the gateway relays every check-in at once.
+    offers: tuple[Offer, ...] = ()  # Each replaces the sensor's earlier one, unless that was handed over.
+    cancelled_sensor_ids: tuple[str, ...] = ()  # The gateway releases the offers that it still holds.
 
 
 class Batch(Message, frozen=True):
