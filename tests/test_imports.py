@@ -31,7 +31,7 @@ SUBPACKAGE_LAYERS = {
         "api worker api.metrics log worker.views worker.transactions worker.cluster_clock "
         "state log.formats log.records"
     ),
-    "gateway": "forecast mqtt coap jobs backhaul store backhaul.round_tracker",
+    "gateway": "forecast mqtt coap jobs backhaul store backhaul.round_tracker round",
     "simulation": "processes virtual reporting world",
     "supervisor": "start_gate etcd start_gate.gate",
 }
@@ -39,6 +39,7 @@ PURE_PATTERNS = [
     "planner/**/*.py",
     "learning/**/*.py",
     "coordinator/state/*.py",
+    "gateway/round/*.py",
     "supervisor/start_gate/gate.py",
 ]
 # All that a pure module may reach outside joulefed.

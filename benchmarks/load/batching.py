@@ -6,9 +6,9 @@ import math
 import time
 from collections.abc import Awaitable, Callable, Iterable
 
-from joulefed.gateway.backhaul.check_ins import MAX_REQUESTS_IN_FLIGHT
 from joulefed.protocol.messages import MAX_ITEMS_PER_REQUEST
 
+MAX_REQUESTS_IN_FLIGHT = 4
 TIMER_RESOLUTION_S = 0.001
 
 Arrival = tuple[float, int]  # (monotonic time, sensor)

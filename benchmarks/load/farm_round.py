@@ -9,7 +9,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from joulefed.gateway.backhaul.waiting_updates import WaitingUpdates
+from joulefed.gateway.round.waiting_updates import WaitingUpdates
 from joulefed.protocol.messages import CheckIns, LostJob, RoundStatus
 from joulefed.protocol.outcomes import Mode, RoundPhase
 from joulefed.protocol.sensor_timing import INITIAL_LATENCY_S, choose_poll_time, update_latency

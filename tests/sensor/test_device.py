@@ -4,12 +4,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from joulefed.protocol.messages import Decision
+from joulefed.protocol.messages import CheckIns, Decision, Message, Offer, OfferTerms
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 from joulefed.protocol.sensor_keys import Algorithm
 from joulefed.protocol.sensor_messages import JobState, JobStatus
 from joulefed.protocol.settings import ModelSettings
-from tests.support.gateway_farm import MODEL, get_secret
+from tests.support.gateway_farm import MODEL, PROFILE, get_secret
 from tests.support.scripted_hardware import ScriptedHardware
 from tests.support.waiting import wait_until
 
@@ -63,6 +63,32 @@ async def test_later_round_has_no_overhead_messages_and_reports_the_last_job(far
     assert hardware.calls.count("send_message") == hardware.calls.count("record_reply") + transfer_count
     assert hardware.replies[-1].last_job == JobStatus(1, JobState.SAVED)
     assert [item.profile is None for item in farm.coordinator.list_check_ins()] == [False, True]
+
+
+@pytest.mark.parametrize("mode", [Mode.OFFLOAD, Mode.LOCAL])
+async def test_offered_job_needs_one_check_in_and_no_coordinator(farm, mode):
+    gateway = await farm.start_gateway()
+    hardware = await run_first_round(farm, "a")
+    farm.coordinator.assign_job("a", mode)
+    farm.coordinator.repair = {
+        "offers": (
+            Offer("a", mode, DecisionReason.FASTEST, "gateway", 3, 1, 1, 0, PROFILE.compute_tag(), 1, ()),
+        ),
+        "terms": OfferTerms(500.0, 9.0, 9.0, 1.0, 0.0, 0.0, (1.0,), (50.0,)),
+    }
+    report_count = len(farm.coordinator.list_requests(CheckIns))
+    farm.coordinator.update_status(round_id=2, version=1)
+    await wait_until(lambda: gateway.model.version == 1)
+    await wait_until(lambda: len(farm.coordinator.list_requests(CheckIns)) >= report_count + 2)
+    farm.coordinator.set_outage(Message)
+    hardware.replies.clear()
+    await hardware.run_round()
+
+    assert [reply.decision.mode for reply in hardware.replies] == [mode]
+    assert hardware.ended_jobs == [(2, JobState.RECEIVED)]
+    farm.coordinator.set_outage()
+    await wait_until(lambda: farm.coordinator.list_saved_sensors() == ["a"])
+    await wait_until(lambda: any(report.hand_overs for report in farm.coordinator.list_requests(CheckIns)))
 
 
 @pytest.mark.parametrize("mode", [Mode.OFFLOAD, Mode.LOCAL])

@@ -22,7 +22,7 @@ class FakeCoordinator:
         self.status = messages.RoundStatus(1, RoundPhase.OPEN, 0, 1, 600.0, 900.0, 0.001, 10.0, 1000.0)
         self.decisions = {}
         self.precision_bits = 32
-        self.hold_s = None
+        self.repair = {}  # Further fields of every `Decisions`.
         self.label_key_id = None  # The farm's. None accepts any key.
         self.requests = []
         self.accepted_batches = []
@@ -48,6 +48,9 @@ class FakeCoordinator:
 
     def list_check_ins(self):
         return [item for request in self.list_requests(messages.CheckIns) for item in request.check_ins]
+
+    def list_lost_jobs(self):
+        return [job for request in self.list_requests(messages.CheckIns) for job in request.lost_jobs]
 
     def list_saved_sensors(self):
         return sorted(member.sensor_id for batch in self.accepted_batches for member in batch.members)
@@ -75,7 +78,7 @@ class FakeCoordinator:
                 return messages.RoundChanged(self.status, self.precision_bits)
             case messages.CheckIns():
                 decisions = [self.decisions.get(item.sensor_id, SIT_OUT) for item in request.check_ins]
-                return messages.Decisions(decisions, self.status, hold_s=self.hold_s)
+                return messages.Decisions(decisions, self.status, **self.repair)
             case messages.FetchModel():
                 block_count, version = len(request.block_gaps), self.status.version
                 values = np.full((block_count, self.layout.block_size), version / 1024, "<f4")

@@ -5,6 +5,7 @@ import hashlib
 from contextlib import AsyncExitStack, suppress
 
 import numpy as np
+from msgspec.structs import replace
 
 from joulefed.config import ReplicaAddress, TlsFiles
 from joulefed.gateway.config import GatewayConfig
@@ -15,9 +16,17 @@ from joulefed.isolation.trainer import load_isolated_trainer
 from joulefed.learning.labels import LabelKey
 from joulefed.learning.series import Readings, encode_readings
 from joulefed.protocol.messages import SensorProfile
+from joulefed.protocol.outcomes import DecisionReason
 from joulefed.protocol.sensor_energy import EnergyUnit
 from joulefed.protocol.sensor_keys import derive_master_secret
-from joulefed.protocol.sensor_messages import CheckInRequest, JobState, JobStatus, StatusRequest, UpdateUpload
+from joulefed.protocol.sensor_messages import (
+    CheckInReply,
+    CheckInRequest,
+    JobState,
+    JobStatus,
+    StatusRequest,
+    UpdateUpload,
+)
 from joulefed.protocol.settings import ModelSettings
 from joulefed.sensor.config import GatewayAddress, SensorConfig
 from joulefed.sensor.device import Sensor
@@ -52,6 +61,17 @@ def create_update(value=0.01, round_id=1, base_version=0, weight=5.0):
 
 def get_secret(sensor_id):
     return hashlib.sha256(f"secret of {sensor_id}".encode()).digest()[:16]
+
+
+async def send_check_in(farm, sensor_id="a", **changes):
+    """Check in, and poll until the gateway has the coordinator's decision."""
+    channel, request = farm.open_channel(sensor_id), replace(CHECK_IN, **changes)
+    async with asyncio.timeout(TIMEOUT_S):
+        while (
+            reply := await send_request(channel, request, CheckInReply)
+        ).decision.reason is DecisionReason.AWAITING_PLAN:
+            await asyncio.sleep(0.005)
+    return reply
 
 
 async def wait_for_final_state(channel, round_id=1):

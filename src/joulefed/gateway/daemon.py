@@ -10,9 +10,9 @@ import structlog
 from joulefed.client.versions import CachedModel
 from joulefed.clock import Clock
 from joulefed.errors import InputError, JoulefedError
-from joulefed.gateway.backhaul.check_ins import CheckInBatcher
 from joulefed.gateway.backhaul.declarations import Declarer
 from joulefed.gateway.backhaul.delivery import UpdateDelivery
+from joulefed.gateway.backhaul.reports import ReportSender
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.coap.authentication import ProtectedSite, UnprotectedSite
 from joulefed.gateway.coap.listener import open_listener
@@ -52,12 +52,12 @@ class Gateway:
         self.readings = ReadingsStore(
             config.data_directory, self.trainer.channel_names, config.readings_quota_bytes
         )
-        rounds = RoundTracker(backhaul, clock)
+        rounds = RoundTracker(backhaul, clock, config.gateway_id, config.profile)
         declarer = Declarer(backhaul, rounds, config.model, config.profile)
         models = ModelCache(config.data_directory, config.model, backhaul, rounds, clock, hooks)
-        check_ins = CheckInBatcher(backhaul, rounds, declarer, clock)
+        reports = ReportSender(backhaul, rounds, declarer, clock)
         delivery = UpdateDelivery(backhaul, rounds, clock, config.model.layout)
-        jobs = JobPool(self.trainer, rounds, clock, models, delivery, check_ins, hooks)
+        jobs = JobPool(self.trainer, rounds, clock, models, delivery, reports, hooks)
         self._config = config
         self._labels = JobLabels(config, self.trainer, declarer.set_label_policy)
         declarer.on_key_answer = self._record_key_answer
@@ -69,7 +69,7 @@ class Gateway:
             rounds,
             declarer,
             models,
-            check_ins,
+            reports,
             jobs,
             delivery,
             self._labels,
@@ -151,7 +151,7 @@ class Gateway:
         service = self._service
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(service.declarer.send_declarations())
-            tasks.create_task(service.check_ins.send_requests())
+            tasks.create_task(service.reports.send_reports())
             tasks.create_task(self._reload_farm(store, data_version))
             tasks.create_task(self._health.watch_machine())
             tasks.create_task(self.readings.flush_periodically())
@@ -166,6 +166,7 @@ class Gateway:
                     version=service.rounds.min_version,
                     fix="if this is a new cluster, stop the gateway and delete model*.bin and outbox.sqlite*",
                 )
+            tasks.create_task(service.reports.send_heartbeats())
             tasks.create_task(service.rounds.watch_rounds())
             tasks.create_task(service.models.fetch_versions())
             tasks.create_task(service.delivery.deliver_batches(outbox))

@@ -9,6 +9,7 @@ from joulefed.protocol.fields import MAX_QUANTITY, Count, NonNegative, Positive,
 from joulefed.protocol.outcomes import PolicyName
 
 MAX_PARAMETER_COUNT = 2**22
+CLOSE_FRACTION = 0.95  # Of the deadline.
 PrecisionBits = Literal[32, 8, 4]
 RoundDuration = Annotated[float, Meta(ge=0.001, le=MAX_QUANTITY)]  # The planner divides by it.
 
@@ -44,7 +45,7 @@ class RoundSettings(Settings, frozen=True, kw_only=True):
     @property
     def close_after_s(self) -> float:
         """When a round short of quorum closes. The rest of the deadline is reserved for publishing."""
-        return 0.95 * self.deadline_s
+        return CLOSE_FRACTION * self.deadline_s
 
 
 def check_cluster_policy(settings: RoundSettings) -> None:

@@ -2,25 +2,27 @@ from contextlib import closing
 
 import pytest
 
-from joulefed.gateway.backhaul import waiting_updates
+from joulefed.gateway.round import waiting_updates
 from joulefed.gateway.store.outbox import Outbox
 from joulefed.learning.block_sums import decode_block_sums
 from joulefed.protocol.messages import Batch
 from joulefed.protocol.outcomes import Mode, RoundPhase
-from joulefed.protocol.sensor_messages import CheckInReply, JobState, JobStatus
+from joulefed.protocol.sensor_messages import JobState, JobStatus
 from joulefed.sensor.requests import send_request
-from tests.support.gateway_farm import CHECK_IN, MODEL, create_update, wait_for_final_state
+from tests.support.gateway_farm import MODEL, create_update, send_check_in, wait_for_final_state
 from tests.support.waiting import wait_until
+
+
+async def assign_job(farm, sensor_id, hold_s):
+    farm.coordinator.assign_job(sensor_id, Mode.LOCAL)
+    farm.coordinator.repair = {"hold_s": hold_s}
+    await send_check_in(farm, sensor_id)
 
 
 async def run_job(farm, sensor_id, hold_s=None):
     """Assign a job with `hold_s`, and upload an update of 0.25 with a weight of 5."""
-    farm.coordinator.assign_job(sensor_id, Mode.LOCAL)
-    channel, rounds = farm.open_channel(sensor_id), farm.gateways["gateway"]._service.rounds
-    if hold_s is not None:
-        farm.coordinator.hold_s = hold_s
-        await send_request(channel, CHECK_IN, CheckInReply)
-        await wait_until(lambda: rounds.get_hold_end(1, sensor_id) > 0)
+    await assign_job(farm, sensor_id, hold_s)
+    channel = farm.open_channel(sensor_id)
     await send_request(channel, create_update(0.25), JobStatus)
     return channel
 
@@ -32,15 +34,16 @@ def list_members(farm):
 
 
 @pytest.mark.parametrize("precision_bits", [32, 8, 4])
-async def test_held_updates_leave_with_an_urgent_one_at_the_precision_of_the_round(farm, precision_bits):
+async def test_held_updates_leave_when_a_job_is_urgent_at_the_precision_of_the_round(farm, precision_bits):
     farm.coordinator.precision_bits = precision_bits
     await farm.start_gateway()
     await run_job(farm, "a", hold_s=500.0)
-    await run_job(farm, "b", hold_s=500.0)
-    assert await wait_for_final_state(await run_job(farm, "c")) is JobState.SAVED
+    channel = await run_job(farm, "b", hold_s=500.0)
+    await assign_job(farm, "c", hold_s=None)
+    assert await wait_for_final_state(channel) is JobState.SAVED
     (batch,) = farm.coordinator.accepted_batches
-    assert (list_members(farm), batch.precision_bits) == (["abc"], precision_bits)
-    assert decode_block_sums(batch, MODEL.layout).sums == pytest.approx(3 * 5 * 0.25)
+    assert (list_members(farm), batch.precision_bits) == (["ab"], precision_bits)
+    assert decode_block_sums(batch, MODEL.layout).sums == pytest.approx(2 * 5 * 0.25)
 
 
 async def test_held_update_leaves_when_its_hold_ends(farm):

@@ -80,8 +80,8 @@ async def test_upload_counts_as_lost_only_after_consecutive_losses(
     farm, relay, monkeypatch, losses, expected_lost_jobs
 ):
     lost_jobs = []
-    check_ins = farm.gateways["gateway"]._service.check_ins
-    monkeypatch.setattr(check_ins, "report_lost_job", lambda *job: lost_jobs.append(job))
+    reports = farm.gateways["gateway"]._service.reports
+    monkeypatch.setattr(reports, "report_lost_job", lambda *job: lost_jobs.append(job))
 
     async def upload_readings():
         await send_request(relay.channel, AirtimeRequest(1, Transfer.READINGS, 0.001), AirtimeReply)

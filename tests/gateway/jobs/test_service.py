@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from joulefed.errors import UnavailableError
 from joulefed.gateway.hooks import GatewayHooks
 from joulefed.learning.series import encode_readings
-from joulefed.protocol.messages import Batch, CheckIns, Declare, FetchModel, GatewayProfile, LostJob
+from joulefed.protocol.messages import Batch, Declare, FetchModel, GatewayProfile, LostJob
 from joulefed.protocol.outcomes import Mode, RoundPhase
 from joulefed.protocol.sensor_messages import (
     AirtimeReply,
@@ -139,14 +139,14 @@ async def test_failed_job_is_reported_lost_and_the_pool_goes_on(farm):
     await upload_readings(farm, "b")
     assert await wait_for_final_state(channel) is JobState.INVALID_UPDATE
     assert await wait_for_final_state(farm.open_channel("b")) is JobState.SAVED
-    assert farm.coordinator.list_requests(CheckIns)[0].lost_jobs == (LostJob(1, "a"),)
+    assert farm.coordinator.list_lost_jobs() == [LostJob(1, "a")]
 
 
 async def test_upload_that_never_arrives_is_reported_lost(farm):
     await farm.start_gateway(time_scale=10.0)
     await send_request(farm.open_channel("a"), AirtimeRequest(1, Transfer.READINGS, 0.001), AirtimeReply)
-    await wait_until(lambda: farm.coordinator.list_requests(CheckIns))
-    assert farm.coordinator.list_requests(CheckIns)[0].lost_jobs == (LostJob(1, "a"),)
+    await wait_until(farm.coordinator.list_lost_jobs)
+    assert farm.coordinator.list_lost_jobs() == [LostJob(1, "a")]
 
 
 async def test_slice_is_served_only_from_the_base_version_of_its_round(farm):

@@ -45,7 +45,7 @@ class Declarer:
         self._peak = (0, 0)  # (round_id, the highest capacity that was replaced during that round)
 
     def set_profile(self, profile: GatewayProfile) -> None:
-        self._profile = profile
+        self._profile = self._rounds.core.profile = profile
         self._is_due.set()
 
     def set_label_policy(self, policy: LabelPolicy, key: LabelKey | None) -> None:
@@ -101,6 +101,7 @@ class Declarer:
             status = reply.status
             self._peak = (status.round_id, self.get_job_limit(status.round_id))
             self._declared_capacity = request.profile.capacity
+            self._rounds.core.record_connection(connection_number)
             self._rounds.record_status(status)
             self.is_declared.set()
             await self._is_due.wait()

@@ -9,15 +9,14 @@ from joulefed.client.gateway import RequestRejectedError
 from joulefed.clock import Clock
 from joulefed.errors import JoulefedError
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
-from joulefed.gateway.backhaul.waiting_updates import MAX_BATCHES_IN_FLIGHT, WaitingUpdates, has_free_slot
 from joulefed.gateway.hooks import Backhaul
+from joulefed.gateway.round.waiting_updates import MAX_BATCHES_IN_FLIGHT
 from joulefed.gateway.store.outbox import Outbox, OutboxChanges, SealedBatch, SealRequest, StoredUpdate
 from joulefed.learning.aggregation import Update
 from joulefed.protocol.messages import Accepted, Expired, Refused
 from joulefed.protocol.outcomes import ErrorCode, RoundPhase
 from joulefed.protocol.sensor_messages import JobState, JobStatus
 from joulefed.protocol.settings import ModelLayout
-from joulefed.runtime.timeouts import wait_for_event
 
 _NO_JOB = JobStatus(0, JobState.UNKNOWN)
 
@@ -33,13 +32,11 @@ class UpdateDelivery:
         self._clock = clock
         self._layout = layout
         self._jobs: dict[str, JobStatus] = {}
-        self._waiting = WaitingUpdates()
+        self._core = rounds.core
         self._unanswered: dict[bytes, SealedBatch] = {}  # By digest.
         self._recovered_round_id = 0  # The newest round of an earlier run's updates.
         self._request_slots = asyncio.Semaphore(MAX_BATCHES_IN_FLIGHT)
         self._changes = OutboxChanges()
-        self._has_changes = asyncio.Event()
-        self._sealed_at_s = -math.inf
 
     def recover_state(self, outbox: Outbox) -> None:
         """Load what an earlier run left in `outbox`."""
@@ -54,7 +51,7 @@ class UpdateDelivery:
             self._recovered_round_id = max(self._recovered_round_id, update.round_id)
             self.set_job_status(update.sensor_id, JobStatus(update.round_id, JobState.RECEIVED))
             if (update.round_id, update.sensor_id) not in sealed_jobs:
-                self._waiting.add_update(update.round_id, update.base_version, update.sensor_id)
+                self._core.record_update(update.round_id, update.base_version, update.sensor_id)
 
     def get_job_status(self, sensor_id: str) -> JobStatus:
         """Return the status of the newest upload of `sensor_id`."""
@@ -65,14 +62,13 @@ class UpdateDelivery:
             self._jobs[sensor_id] = status
         if status.state is not JobState.RECEIVED:
             self._changes.finished_jobs.append((sensor_id, status))
-            self._has_changes.set()
+            self._rounds.core_changes.notify_waiters()
 
     def add_update(self, round_id: int, base_version: int, sensor_id: str, clipped_update: Update) -> None:
         stored = StoredUpdate.pack_update(round_id, base_version, sensor_id, clipped_update)
         self._changes.updates.append(stored)
-        hold_until_s = self._rounds.get_hold_end(round_id, sensor_id)
-        self._waiting.add_update(round_id, base_version, sensor_id, stored.blocks, hold_until_s)
-        self._has_changes.set()
+        self._core.record_update(round_id, base_version, sensor_id, stored.blocks)
+        self._rounds.core_changes.notify_waiters()
 
     async def deliver_batches(self, outbox: Outbox) -> None:
         """Store each update at once, seal those that are due, and deliver them, forever."""
@@ -82,23 +78,19 @@ class UpdateDelivery:
                 for sealed in batches:
                     self._unanswered[sealed.digest] = sealed
                     tasks.create_task(self._deliver_batch(sealed))
-                await self._wait_for_work()
+                await self._rounds.wait_until_due(self._get_commit_time)
                 batches = await self._commit_changes(outbox)
 
-    def _compute_seal_delay(self) -> float:
-        if not has_free_slot([len(batch.sums) for _, batch in self._unanswered.values()]):
-            return math.inf
-        due_s = max(self._waiting.get_due_time(), self._sealed_at_s + self._rounds.status.batch_interval_s)
-        return due_s - self._clock.get_time()
+    def _get_seal_time(self) -> float:
+        return self._core.get_seal_time([len(batch.sums) for _, batch in self._unanswered.values()])
 
-    async def _wait_for_work(self) -> None:
-        while not self._has_changes.is_set() and (delay_s := self._compute_seal_delay()) > 0:
-            await wait_for_event(self._has_changes, delay_s / self._clock.time_scale)
+    def _get_commit_time(self) -> float:
+        return self._get_seal_time() if self._changes == OutboxChanges() else -math.inf
 
     def _request_seals(self) -> None:
-        status, self._sealed_at_s = self._rounds.status, self._clock.get_time()
+        status = self._rounds.status
         first_open_round_id = status.round_id + (status.phase is not RoundPhase.OPEN)
-        for round_id, base_version, sensor_ids in self._waiting.take_groups():
+        for round_id, base_version, sensor_ids in self._core.take_update_groups(self._clock.get_time()):
             # An earlier run may have sent an update that an old disk lists as unsealed.
             if self._recovered_round_id < round_id < first_open_round_id:
                 for sensor_id in sensor_ids:
@@ -109,9 +101,8 @@ class UpdateDelivery:
                 self._changes.seal_requests.append(request)
 
     async def _commit_changes(self, outbox: Outbox) -> list[SealedBatch]:
-        if self._compute_seal_delay() <= 0:
+        if self._get_seal_time() <= self._clock.get_time():
             self._request_seals()
-        self._has_changes.clear()
         changes, self._changes = self._changes, OutboxChanges()
         return await asyncio.to_thread(outbox.commit_changes, changes, self._layout)
 
@@ -124,8 +115,8 @@ class UpdateDelivery:
             if sensor_id in states:
                 self.set_job_status(sensor_id, JobStatus(batch.round_id, states[sensor_id]))
             else:
-                self._waiting.add_update(batch.round_id, batch.base_version, sensor_id)
-        self._has_changes.set()
+                self._core.record_update(batch.round_id, batch.base_version, sensor_id)
+        self._rounds.core_changes.notify_waiters()
 
     async def _send_batch(self, sealed: SealedBatch) -> dict[str, JobState]:
         """Return the final state of each member that has one."""

@@ -8,8 +8,8 @@ import structlog
 
 from joulefed.clock import Clock
 from joulefed.errors import InputError
-from joulefed.gateway.backhaul.check_ins import CheckInBatcher
 from joulefed.gateway.backhaul.delivery import UpdateDelivery
+from joulefed.gateway.backhaul.reports import ReportSender
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.hooks import GatewayHooks
 from joulefed.gateway.store.model_cache import ModelCache
@@ -42,7 +42,7 @@ class JobPool:
     clock: Clock
     models: ModelCache
     delivery: UpdateDelivery
-    check_ins: CheckInBatcher
+    reports: ReportSender
     hooks: GatewayHooks
     _queue: asyncio.Queue[OffloadedJob] = field(default_factory=asyncio.Queue)
     _round_id: int = 0
@@ -70,7 +70,7 @@ class JobPool:
             result = await self._run_job(job)
             if isinstance(result, JobStatus):
                 self.delivery.set_job_status(job.sensor_id, result)
-                self.check_ins.report_lost_job(round_id, job.sensor_id)
+                self.reports.report_lost_job(round_id, job.sensor_id)
             else:
                 self.delivery.add_update(round_id, job.status.version, job.sensor_id, result)
             if round_id == self._round_id:

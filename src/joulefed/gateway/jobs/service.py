@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from joulefed.clock import Clock
 from joulefed.errors import InputError, UnavailableError
-from joulefed.gateway.backhaul.check_ins import CheckInBatcher
 from joulefed.gateway.backhaul.declarations import Declarer
 from joulefed.gateway.backhaul.delivery import UpdateDelivery
+from joulefed.gateway.backhaul.reports import ReportSender
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.jobs.airtime import AirtimeSchedule
@@ -69,7 +69,7 @@ class SensorService:
     rounds: RoundTracker
     declarer: Declarer
     models: ModelCache
-    check_ins: CheckInBatcher
+    reports: ReportSender
     jobs: JobPool
     delivery: UpdateDelivery
     labels: JobLabels
@@ -100,23 +100,25 @@ class SensorService:
         return self._handle_job_request(sensor, request)
 
     def _handle_check_in(self, sensor: SensorRecord, request: CheckInRequest) -> CheckInReply:
-        layout, status = self.config.model.layout, self.rounds.get_current_status()
+        layout = self.config.model.layout
         has_other_trainer = request.trainer_id not in (None, compute_trainer_id(self.config.model.trainer))
         if has_other_trainer or request.layout != (layout.block_count, layout.block_size):
-            status = replace(status, deadline_after_s=0.0, next_round_after_s=LAYOUT_MISMATCH_POLL_INTERVAL_S)
-            return self._build_reply(sensor, Decision(Mode.SIT_OUT, DecisionReason.LAYOUT_MISMATCH), status)
+            reply = self._build_reply(sensor, Decision(Mode.SIT_OUT, DecisionReason.LAYOUT_MISMATCH))
+            return replace(reply, deadline_after_s=0.0, next_round_after_s=LAYOUT_MISMATCH_POLL_INTERVAL_S)
         is_stored = self._job_readings.store_check_in(sensor.sensor_id, request)
         if request.stored and not is_stored:
             request = replace(request, missing_bytes=UNKNOWN_MISSING_BYTES)
-        decision = self.check_ins.answer_check_in(self._build_check_in(sensor, request), status)
-        return replace(self._build_reply(sensor, decision, status), is_stored=is_stored)
+        decision = self.reports.answer_check_in(self._build_check_in(sensor, request))
+        return replace(self._build_reply(sensor, decision), is_stored=is_stored)
 
-    def _build_reply(self, sensor: SensorRecord, decision: Decision, status: RoundStatus) -> CheckInReply:
+    def _build_reply(self, sensor: SensorRecord, decision: Decision) -> CheckInReply:
         last_job = self.delivery.get_job_status(sensor.sensor_id)
-        delays_s = (status.deadline_after_s, status.next_round_after_s)
-        return CheckInReply(
-            status.round_id, decision, *delays_s, int(self.wall_clock.get_unix_time()), last_job
+        round_id = max(self.rounds.status.round_id, 0)
+        delays_s = (
+            max(self.rounds.get_time_to_deadline(), 0.0),
+            max(self.rounds.get_time_to_next_round(), 0.0),
         )
+        return CheckInReply(round_id, decision, *delays_s, int(self.wall_clock.get_unix_time()), last_job)
 
     def _build_check_in(self, sensor: SensorRecord, request: CheckInRequest) -> CheckIn:
         try:
@@ -185,7 +187,7 @@ class SensorService:
 
     def _report_missing_upload(self, round_id: int, sensor_id: str) -> None:
         if self.delivery.get_job_status(sensor_id).round_id < round_id:
-            self.check_ins.report_lost_job(round_id, sensor_id)
+            self.reports.report_lost_job(round_id, sensor_id)
 
     def _serve_slice(self, sensor: SensorRecord, request: SliceRequest, status: RoundStatus) -> SliceReply:
         if status.version < request.min_version:
@@ -208,6 +210,7 @@ class SensorService:
         readings = self._job_readings.collect_readings(sensor, request, observations.times_s)
         blocks, labels = self._get_blocks(sensor), encode_observations(observations)
         self.jobs.submit_job(OffloadedJob(status, sensor.sensor_id, blocks, readings, labels))
+        self.rounds.core.record_upload(sensor.sensor_id)
 
     def _queue_update(self, sensor: SensorRecord, request: UpdateUpload, status: RoundStatus) -> None:
         if request.base_version != status.version:

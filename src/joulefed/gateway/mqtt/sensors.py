@@ -59,6 +59,7 @@ class MqttSensors:
                 task.cancel()
 
     async def _run_round(self, round_id: int) -> None:
+        await self._service.clock.sleep(self._service.rounds.get_time_to_opening())
         window_s = min(WAKE_WINDOW_S, WAKE_WINDOW_FRACTION * self._service.rounds.get_time_to_deadline())
         async with asyncio.TaskGroup() as group:
             for sensor in self._service.labels.farm.sensors:
@@ -86,7 +87,7 @@ class MqttSensors:
             except JobRefusedError as error:
                 if error.status.state is not JobState.DUPLICATE:
                     logger.info("job_failed", sensor_id=sensor.sensor_id, error=str(error))
-                    self._service.check_ins.report_lost_job(error.status.round_id, sensor.sensor_id)
+                    self._service.reports.report_lost_job(error.status.round_id, sensor.sensor_id)
                 return
 
     def _check_in(self, sensor: SensorRecord, round_id: int, profile: SensorProfile | None) -> CheckInReply:

@@ -1,8 +1,8 @@
-"""When the gateways send their updates: the array form of gateway/backhaul/waiting_updates.py."""
+"""When the gateways send their updates: the array form of gateway/round/waiting_updates.py."""
 
 import numpy as np
 
-from joulefed.gateway.backhaul.waiting_updates import (
+from joulefed.gateway.round.waiting_updates import (
     MAX_BATCHES_IN_FLIGHT,
     MAX_HELD_SLICE_COUNT,
     MAX_PIPELINED_BYTES,

@@ -1,12 +1,10 @@
-import asyncio
 import time
 
 import pytest
-from msgspec.structs import replace
 
 from joulefed.client.gateway import RequestRejectedError
 from joulefed.errors import InputError, UnavailableError
-from joulefed.gateway.backhaul import check_ins
+from joulefed.gateway.backhaul import round_tracker
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.learning.series import encode_readings
 from joulefed.protocol.codec import encode_message
@@ -15,21 +13,10 @@ from joulefed.protocol.outcomes import DecisionReason, ErrorCode, Mode, RoundPha
 from joulefed.protocol.sensor_energy import DAY_S, EnergyStorage, EnergyUnit
 from joulefed.protocol.sensor_messages import AirtimeReply, AirtimeRequest, CheckInReply, Transfer
 from joulefed.sensor.requests import send_request
-from tests.support.gateway_farm import CHECK_IN, START_S, create_readings
-from tests.support.waiting import TIMEOUT_S, wait_until
+from tests.support.gateway_farm import CHECK_IN, START_S, create_readings, send_check_in
+from tests.support.waiting import wait_until
 
 RECENT_READINGS = encode_readings(create_readings(4))
-
-
-async def send_check_in(farm, sensor_id="a", **changes):
-    """Check in, and poll until the gateway has the coordinator's decision."""
-    channel, request = farm.open_channel(sensor_id), replace(CHECK_IN, **changes)
-    async with asyncio.timeout(TIMEOUT_S):
-        while (
-            reply := await send_request(channel, request, CheckInReply)
-        ).decision.reason is DecisionReason.AWAITING_PLAN:
-            await asyncio.sleep(0.005)
-    return reply
 
 
 async def test_waiting_check_ins_share_one_request_and_get_their_own_decisions(farm):
@@ -48,13 +35,13 @@ async def test_waiting_check_ins_share_one_request_and_get_their_own_decisions(f
     farm.coordinator.set_outage()
 
     assert [(await send_check_in(farm, name)).decision.budget_j for name in sensor_ids] == list(range(50))
-    assert len(farm.coordinator.list_requests(CheckIns)) <= check_ins.MAX_REQUESTS_IN_FLIGHT + 1
+    assert len(farm.coordinator.list_requests(CheckIns)) == 2
     assert all(item.age_s > CHECK_IN.age_s for item in farm.coordinator.list_check_ins())
 
 
 async def test_outage_is_answered_without_the_backhaul_and_readings_stay_on_the_gateway(farm, monkeypatch):
     farm.coordinator.set_outage(Message)
-    monkeypatch.setattr(check_ins, "BACKHAUL_TIMEOUT_S", 0.5)
+    monkeypatch.setattr(round_tracker, "BACKHAUL_TIMEOUT_S", 0.5)
     store = (await farm.start_gateway()).readings
     with pytest.raises(UnavailableError, match="coordinator is unreachable"):
         await send_check_in(farm)
@@ -100,7 +87,7 @@ async def test_sensor_whose_readings_follow_every_observation_has_no_labels(farm
     assert [item.has_labels for item in farm.coordinator.list_check_ins()] == [True, False]
 
 
-async def test_poll_after_the_round_closed_is_answered_locally_once(farm):
+async def test_poll_after_the_round_closed_is_answered_locally(farm):
     farm.coordinator.decisions["a"] = Decision(Mode.SIT_OUT, DecisionReason.STANDBY, wait_s=60.0)
     gateway = await farm.start_gateway()
     await send_check_in(farm)
@@ -110,8 +97,6 @@ async def test_poll_after_the_round_closed_is_answered_locally_once(farm):
     reply = await send_check_in(farm, profile=None)
     assert (reply.round_id, reply.decision.reason) == (1, DecisionReason.ROUND_NOT_OPEN)
     assert len(farm.coordinator.list_check_ins()) == 1
-    await send_check_in(farm, profile=None)
-    assert len(farm.coordinator.list_check_ins()) == 2
 
 
 async def test_unregistered_sensor_makes_the_gateway_declare_again(farm):
@@ -122,8 +107,8 @@ async def test_unregistered_sensor_makes_the_gateway_declare_again(farm):
 
 
 async def test_coordinator_that_forgot_the_gateway_makes_it_declare_again(farm):
-    farm.coordinator.scripted_replies[CheckIns] = RequestRejectedError(ErrorCode.STALE_CONNECTION, "unknown")
     await farm.start_gateway()
+    farm.coordinator.scripted_replies[CheckIns] = RequestRejectedError(ErrorCode.STALE_CONNECTION, "unknown")
     with pytest.raises(UnavailableError, match="stale_connection"):
         await send_check_in(farm)
     await wait_until(lambda: len(farm.coordinator.list_requests(Declare)) == 2)

@@ -24,6 +24,9 @@ class WaitingUpdates:
         self._blocks: set[int] = set()
         self._due_s = math.inf
 
+    def __bool__(self) -> bool:
+        return bool(self._groups)
+
     def add_update(
         self,
         round_id: int,

@@ -1,0 +1,1 @@
+"""A gateway's logic for a round, without I/O. Start with `core.py`."""

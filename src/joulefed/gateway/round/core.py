@@ -1,0 +1,370 @@
+"""What a gateway does in a round: events in, answers and requests out, and the time as a parameter.
+
+A round is announced before it opens. The gateway then sends a *report*, and the reply has its *offers*: jobs
+that the coordinator has already committed, with the *terms* for using them. When a sensor wakes, the gateway
+hands its offer over in the first reply, or releases it. It needs no backhaul for that, and never creates a
+job. Check-ins, hand-overs, releases and losses collect until the terms ask for the next report, whose reply
+repairs the plan. Without terms, as in a first round, every check-in is relayed at once.
+
+A release frees the offer's charge on the battery, so a released offer must never run. Three rules ensure it:
+
+- Offers live only in memory, so no disk can bring one back.
+- One report is in flight at a time. The gateway has then seen every offer that its release could cover.
+- A sensor that has a job gets no release in that round, whatever is offered to it later.
+
+The caller passes each event to a `record_` method or to `answer_check_in`. At `get_report_time` it sends
+`take_report`, and at `get_seal_time` it sums `take_update_groups`. Any event can change those times.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from itertools import islice
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from joulefed.errors import UnavailableError
+from joulefed.gateway.round.hand_over import JobPrice, JobQueues, TimedTerms, compute_budget, compute_price
+from joulefed.gateway.round.relay import CheckInRelay, Exchange
+from joulefed.gateway.round.status import RoundView
+from joulefed.gateway.round.waiting_updates import WaitingUpdates, has_free_slot
+from joulefed.protocol.decision_reasons import UNREGISTERED_DECISION
+from joulefed.protocol.messages import (
+    MAX_ITEMS_PER_REQUEST,
+    CheckIn,
+    CheckIns,
+    Decision,
+    Decisions,
+    GatewayProfile,
+    HandOver,
+    LostJob,
+    Offer,
+    Release,
+    RoundStatus,
+)
+from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
+from joulefed.protocol.settings import CLOSE_FRACTION
+
+IDLE_REPORT_INTERVAL_S = 10.0  # Between rounds. It also keeps the last report out of the way of the fetch.
+MAX_UNAFFORDABLE_COUNT = 3  # After this many offers in a row, the gateway is running out of work.
+# With terms, most sensors need no decision, so a silent coordinator is tolerated this many times longer.
+OFFER_TIMEOUT_FACTOR = 4
+
+_ROUND_NOT_OPEN = Decision(Mode.SIT_OUT, DecisionReason.ROUND_NOT_OPEN)
+
+RowT = TypeVar("RowT")
+
+
+@dataclass(slots=True)
+class _RoundPlan:
+    """What the gateway holds for the open round. It is empty between rounds."""
+
+    queues: JobQueues
+    offers: dict[str, Offer] = field(default_factory=dict)
+    assigned_ids: set[str] = field(default_factory=set)  # Sensors with a hand-over or a job in a decision.
+    terms: TimedTerms | None = None
+    hold_until_s: float = -math.inf
+    unaffordable_count: int = 0  # In a row.
+    needs_repair: bool = False
+
+
+class RoundCore:
+    """The daemon, the load generator and the fault tests all drive this class."""
+
+    def __init__(self, gateway_id: str, profile: GatewayProfile, timeout_s: float) -> None:
+        """Sensors are sent to other gateways once the coordinator has been silent for `timeout_s`."""
+        self.view = RoundView()
+        self.profile = profile  # A lower capacity applies to the offers that are still held.
+        self._gateway_id = gateway_id
+        self._timeout_s = timeout_s
+        self._relay = CheckInRelay(self.view, timeout_s)
+        self._plan = _RoundPlan(JobQueues(profile))
+        self._updates = WaitingUpdates()
+        self._sealed_at_s = -math.inf
+        self._reserve_j = 0.0
+        # The events for the next report, as ordered sets.
+        self._hand_overs: dict[HandOver, None] = {}
+        self._releases: dict[Release, None] = {}
+        self._lost_jobs: dict[LostJob, None] = {}
+        self._connection_number = 0
+        self._sequence = 1
+        self._is_report_in_flight = False
+        self._sent_at_s = -math.inf
+        self._silent_since_s = math.inf
+        self._report_at_s = -math.inf  # Events wait until then.
+        self._report_by_s = math.inf  # A report is due then, even without events.
+
+    def record_connection(self, connection_number: int) -> None:
+        """The coordinator has accepted a declaration on this connection. No report precedes the first."""
+        if not self._connection_number:
+            self._silent_since_s = math.inf
+        self._connection_number = connection_number
+
+    def record_status(self, status: RoundStatus, now_s: float) -> None:
+        previous = self.view.status
+        self.view.record_status(status, now_s)
+        status = self.view.status
+        is_open = status.phase is RoundPhase.OPEN
+        if (status.round_id, is_open) == (previous.round_id, previous.phase is RoundPhase.OPEN):
+            return
+        self._releases |= {Release(previous.round_id, sensor_id): None for sensor_id in self._plan.offers}
+        self._plan = _RoundPlan(JobQueues(self.profile))
+        self._report_at_s = -math.inf if is_open else now_s + IDLE_REPORT_INTERVAL_S
+        self._report_by_s = now_s if is_open else math.inf
+
+    def answer_check_in(self, report: CheckIn, now_s: float) -> Decision:
+        """Return the answer for round `view.status.round_id`, or raise UnavailableError."""
+        relay, sensor_id = self._relay, report.sensor_id
+        if not self._connection_number:
+            self._silent_since_s = min(self._silent_since_s, now_s)
+        exchange = relay.take_exchange(report, now_s)
+        offer = self._plan.offers.get(sensor_id) if self._is_round_open(now_s) else None
+        if report.profile is not None:
+            relay.record_profile(sensor_id, report.profile)
+        elif offer and sensor_id in relay.profiles and relay.profiles[sensor_id][1] != offer.profile_tag:
+            relay.forget_outdated_profile(sensor_id)  # The sensor changed it through another gateway.
+        has_profile = sensor_id in relay.profiles
+        if offer and has_profile and (job := self._use_offer(offer, report, now_s)):
+            return job
+        if error := self._find_backhaul_error(exchange, now_s):
+            relay.forget_sensor(sensor_id)
+            raise UnavailableError(error)
+        if not has_profile:
+            return UNREGISTERED_DECISION
+        if exchange is None:
+            return self._answer_first_request(report, now_s)
+        return self._answer_poll(exchange, report, now_s)
+
+    def is_backhaul_down(self, now_s: float) -> bool:
+        factor = OFFER_TIMEOUT_FACTOR if self._plan.terms else 1
+        return now_s > self._silent_since_s + factor * self._timeout_s
+
+    def record_upload(self, sensor_id: str) -> None:
+        """The readings of an offload of the open round have arrived."""
+        self._plan.queues.record_upload(sensor_id, is_complete=True)
+
+    def record_lost_job(self, round_id: int, sensor_id: str, now_s: float) -> None:
+        if self.view.is_open(round_id, now_s):
+            self._plan.queues.record_upload(sensor_id, is_complete=False)
+            self._lost_jobs[LostJob(round_id, sensor_id)] = None
+
+    def get_report_time(self) -> float:
+        if self._is_report_in_flight or not self._connection_number:
+            return math.inf
+        due_s = -math.inf if self._plan.needs_repair else min(self._report_by_s, self._relay.get_due_time())
+        if self._relay.has_deferred_check_ins() or self._hand_overs or self._releases or self._lost_jobs:
+            due_s = min(due_s, self._report_at_s)
+        return max(due_s, self._sent_at_s + self.view.status.batch_interval_s)
+
+    def take_report(self, now_s: float) -> CheckIns | None:
+        """Return the report to send, if one is due. `record_reply` or `record_failure` must follow it."""
+        self._relay.discard_obsolete_exchanges(now_s)
+        if self.get_report_time() > now_s:
+            return None
+        self._is_report_in_flight, self._sent_at_s, self._report_by_s = True, now_s, math.inf
+        self._silent_since_s = min(self._silent_since_s, now_s)
+        self._plan.needs_repair = False
+        if timed := self._plan.terms:  # Until the reply says otherwise, expect the same interval again.
+            self._report_at_s = now_s + max(self._report_at_s - max(timed.origin_s, self.view.opens_at_s), 0)
+        return CheckIns(
+            min_version=self.view.min_version,
+            check_ins=self._relay.take_check_ins(now_s),
+            lost_jobs=_take_rows(self._lost_jobs),
+            connection_number=self._connection_number,
+            sequence=self._sequence,
+            hand_overs=tuple(
+                replace(row, start_after_s=row.start_after_s - now_s) for row in _take_rows(self._hand_overs)
+            ),
+            releases=_take_rows(self._releases),
+        )
+
+    def record_reply(self, reply: Decisions, now_s: float) -> None:
+        self._is_report_in_flight, self._silent_since_s = False, math.inf
+        self._sequence += 1
+        self._reserve_j = reply.reserve_j or 0.0
+        self.record_status(reply.status, now_s)
+        assigned_ids = self._relay.record_decisions(reply, self._sent_at_s, now_s)
+        if self.view.is_open(reply.status.round_id, now_s):
+            self._record_repair(reply, assigned_ids)
+        elif not self._is_round_open(now_s):
+            self._report_at_s = now_s + IDLE_REPORT_INTERVAL_S
+
+    def record_failure(self, error: str, is_rejected: bool) -> None:
+        """The report was rejected or timed out. Its events are dropped, so their charges remain."""
+        self._is_report_in_flight = False
+        self._relay.record_failure(error)
+        if is_rejected:
+            self._silent_since_s = math.inf
+        else:
+            self._report_by_s = -math.inf  # Only a reply shows that the backhaul is back.
+
+    def record_update(self, round_id: int, base_version: int, sensor_id: str, blocks: bytes = b"") -> None:
+        """An update of `blocks` awaits a batch. Without `blocks`, as after a refusal, it is due at once."""
+        self._updates.add_update(round_id, base_version, sensor_id, blocks, math.inf)
+
+    def get_seal_time(self, in_flight_bytes: Sequence[int]) -> float:
+        """Return when to sum the waiting updates, given the sizes of the unanswered batches."""
+        if not self._updates or not has_free_slot(in_flight_bytes):
+            return math.inf
+        due_s = min(self._updates.get_due_time(), self._plan.hold_until_s)
+        return max(due_s, self._sealed_at_s + self.view.status.batch_interval_s)
+
+    def take_update_groups(self, now_s: float) -> Iterator[tuple[int, int, list[str]]]:
+        """Remove the waiting updates, and return the (round_id, base_version, sensor_ids) of each batch."""
+        self._sealed_at_s = now_s
+        return self._updates.take_groups()
+
+    def _is_round_open(self, now_s: float) -> bool:
+        return self.view.is_open(self.view.status.round_id, now_s)
+
+    def _find_backhaul_error(self, exchange: Exchange | None, now_s: float) -> str | None:
+        if exchange and (exchange.decision or exchange.error):
+            return exchange.error
+        return "the coordinator is unreachable" if self.is_backhaul_down(now_s) else None
+
+    def _record_repair(self, reply: Decisions, assigned_ids: list[str]) -> None:
+        plan, view = self._plan, self.view
+        origin_s = view.deadline_at_s - reply.status.deadline_after_s
+        if reply.terms or assigned_ids:
+            plan.hold_until_s = origin_s + (reply.hold_s or 0.0)
+        plan.terms, self._report_at_s, self._report_by_s = None, -math.inf, math.inf
+        if terms := reply.terms:
+            close_at_s = view.opens_at_s + CLOSE_FRACTION * (view.deadline_at_s - view.opens_at_s)
+            plan.terms = TimedTerms(terms, origin_s, close_at_s)
+            plan.queues.success_rate = terms.success_rate
+            self._report_at_s = origin_s + min(terms.report_after_s, terms.report_within_s)
+            self._report_by_s = origin_s + terms.report_within_s
+        plan.assigned_ids.update(assigned_ids)
+        for sensor_id in assigned_ids:
+            plan.offers.pop(sensor_id, None)
+            self._releases.pop(Release(view.status.round_id, sensor_id), None)
+        for sensor_id in reply.cancelled_sensor_ids:
+            self._release_offer(sensor_id)
+        for offer in reply.offers:
+            if offer.sensor_id not in plan.assigned_ids:
+                plan.offers[offer.sensor_id] = offer
+                # An unsent release of the earlier offer would also cover this one.
+                self._releases.pop(Release(view.status.round_id, offer.sensor_id), None)
+
+    def _release_offer(self, sensor_id: str) -> None:
+        if self._plan.offers.pop(sensor_id, None):
+            self._releases[Release(self.view.status.round_id, sensor_id)] = None
+
+    def _use_offer(self, offer: Offer, report: CheckIn, now_s: float) -> Decision | None:
+        """Hand `offer` over and return its job, or else release it."""
+        plan, (profile, profile_tag) = self._plan, self._relay.profiles[report.sensor_id]
+        price = self._compute_price(offer.mode, offer.gateway_id, report, offer.cost_scale)
+        budget_j = compute_budget(offer, report, profile)
+        is_affordable = (
+            (profile_tag, report.boot_count, report.has_labels) == (offer.profile_tag, offer.boot_count, True)
+            and price.cost_j <= offer.limit_j
+            and price.cost_j + offer.headroom_j <= budget_j - self._reserve_j
+        )
+        plan.unaffordable_count = 0 if is_affordable else plan.unaffordable_count + 1
+        plan.needs_repair |= plan.unaffordable_count == MAX_UNAFFORDABLE_COUNT
+        # A sibling's queues are unknown here. The coordinator's repair corrects for them.
+        queues = plan.queues if offer.gateway_id == self._gateway_id else JobQueues(self.profile)
+        is_full = queues is plan.queues and queues.offload_count >= self.profile.capacity
+        start_s = max(now_s, self.view.opens_at_s)
+        if (
+            not is_affordable
+            or (is_full and offer.mode is Mode.OFFLOAD)
+            or (plan.terms and not plan.terms.admits_job(offer, price, profile.train_s, queues, start_s))
+        ):
+            self._release_offer(report.sensor_id)
+            return None
+        start_s += queues.book_job(report.sensor_id, offer.mode, price.airtime_s, start_s)
+        limit_bytes = price.upload_bytes if report.missing_bytes else 0
+        job = Decision(
+            offer.mode, offer.reason, offer.gateway_id, price.cost_j, budget_j, start_s - now_s, limit_bytes
+        )
+        self._record_hand_over(job, report, now_s)
+        return job
+
+    def _record_hand_over(self, job: Decision, report: CheckIn, now_s: float) -> None:
+        offer, status = self._plan.offers.pop(report.sensor_id), self.view.status
+        self._plan.assigned_ids.add(report.sensor_id)
+        start_s = now_s + (job.wait_s or 0.0)  # `take_report` makes it a duration.
+        row = HandOver(status.round_id, offer.sensor_id, job.mode, offer.gateway_id, job.estimated_j, start_s)
+        self._hand_overs[row] = None
+        exchange = Exchange(report, now_s, status, decision=job, decided_at_s=now_s, is_job_started=True)
+        self._relay.queue_exchange(exchange)
+        self._relay.keep_exchange(exchange)  # The sensor asks again if this reply is lost.
+
+    def _compute_price(self, mode: Mode, gateway_id: str, report: CheckIn, scale: float = 1.0) -> JobPrice:
+        profile, _ = self._relay.profiles[report.sensor_id]
+        return compute_price(mode, gateway_id, self._gateway_id, report, profile, scale)
+
+    def _answer_first_request(self, report: CheckIn, now_s: float) -> Decision:
+        relay, timed, is_open = self._relay, self._plan.terms, self._is_round_open(now_s)
+        if not is_open and self.view.next_round_at_s > now_s + IDLE_REPORT_INTERVAL_S:
+            relay.queue_exchange(Exchange(report, now_s))
+            return _ROUND_NOT_OPEN
+        if not is_open or timed is None:
+            return self._queue_urgently(
+                Exchange(report, now_s, due_s=max(now_s, self.view.opens_at_s)), now_s
+            )
+        exchange = Exchange(report, now_s, self.view.status)
+        exchange.send_by_s = self._predict_send_time(self._report_at_s, now_s)
+        relay.queue_exchange(exchange)
+        airtime_s = self._compute_price(Mode.OFFLOAD, self._gateway_id, report).airtime_s
+        train_s = relay.profiles[report.sensor_id][0].train_s
+        return relay.schedule_poll(exchange, now_s, timed.choose_first_poll_time(airtime_s, train_s, now_s))
+
+    def _queue_urgently(self, exchange: Exchange, now_s: float) -> Decision:
+        exchange.send_by_s = self._predict_send_time(exchange.due_s, now_s)
+        self._relay.queue_exchange(exchange)
+        return self._relay.schedule_poll(exchange, now_s)
+
+    def _predict_send_time(self, due_s: float, now_s: float) -> float:
+        """Return the time by which a report leaves that is due at `due_s`."""
+        interval_s = self.view.status.batch_interval_s
+        busy_s = max(interval_s, self._relay.latency_s * self._is_report_in_flight)
+        return max(due_s + interval_s if due_s > now_s else now_s, self._sent_at_s + busy_s)
+
+    def _answer_poll(self, exchange: Exchange, poll: CheckIn, now_s: float) -> Decision:
+        decision = exchange.decision
+        is_final = decision and decision.mode is Mode.SIT_OUT and decision.wait_s is None
+        if decision and (is_final or decision.reason is DecisionReason.UNREGISTERED):
+            return decision
+        if self._relay.has_round_closed(exchange, now_s):
+            return _ROUND_NOT_OPEN
+        if decision is None:
+            if not exchange.is_sent:
+                exchange.report, exchange.reported_at_s = poll, now_s
+                if exchange.due_s == math.inf and not self._is_report_in_flight:
+                    exchange.send_by_s = self._predict_send_time(self._report_at_s, now_s)
+            return self._relay.schedule_poll(exchange, now_s)
+        wake_at_s = max(exchange.decided_at_s + (decision.wait_s or 0.0), now_s)
+        if decision.mode is Mode.SIT_OUT:
+            return self._queue_urgently(Exchange(poll, now_s, exchange.status, wake_at_s, decision), now_s)
+        return self._deliver_job(exchange, replace(decision, wait_s=wake_at_s - now_s), poll, now_s)
+
+    def _deliver_job(self, exchange: Exchange, job: Decision, poll: CheckIn, now_s: float) -> Decision:
+        """Return `job`, unless `poll` shows that the energy or the link has fallen too far since."""
+        decided, gateway_id = exchange.report, job.gateway_id or ""
+        # The budget already lacks the jobs that ended between the two measurements.
+        is_comparable = poll.last_job_round_id == decided.last_job_round_id
+        lost_j = max(decided.energy_j - poll.energy_j, 0.0) * is_comparable
+        budget_j, cost_j = min(job.budget_j - lost_j, poll.energy_j), job.estimated_j
+        old_bps, new_bps = decided.goodput_bps.get(gateway_id, 0.0), poll.goodput_bps.get(gateway_id, 0.0)
+        if job.mode is Mode.OFFLOAD and new_bps < old_bps:
+            cost_j = cost_j * old_bps / new_bps if new_bps else math.inf
+        if cost_j > budget_j - self._reserve_j:
+            self.record_lost_job(self.view.status.round_id, poll.sensor_id, now_s)
+            return Decision(Mode.SIT_OUT, DecisionReason.LOW_ENERGY, budget_j=budget_j)
+        if not exchange.is_job_started and gateway_id == self._gateway_id and new_bps:
+            airtime_s = self._compute_price(job.mode, gateway_id, poll).airtime_s
+            self._plan.queues.book_job(poll.sensor_id, job.mode, airtime_s, now_s)
+        exchange.is_job_started = True
+        self._relay.keep_exchange(exchange)
+        return job
+
+
+def _take_rows(rows: dict[RowT, None]) -> tuple[RowT, ...]:
+    """Remove and return the oldest of `rows` that fit one request."""
+    taken = tuple(islice(rows, MAX_ITEMS_PER_REQUEST))
+    for row in taken:
+        del rows[row]
+    return taken

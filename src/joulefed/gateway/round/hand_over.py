@@ -1,0 +1,131 @@
+"""The rules by which a gateway uses its offers. simulation/virtual has their array form.
+
+The coordinator made each offer from last round's report. At the check-in the gateway prices it again on the
+fresh report, and hands it over only if it is affordable, is cheap enough for the terms, and finishes in time
+behind the jobs that are already booked. Only the first test protects a battery. The others choose among
+committed jobs, so a mistake in them costs only time or energy.
+"""
+
+import math
+from bisect import bisect_right
+from collections import deque
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from joulefed.protocol.messages import CheckIn, GatewayProfile, Offer, OfferTerms, SensorProfile
+from joulefed.protocol.outcomes import Mode
+
+# An upload on an idle channel delays nobody, so it counts less against `max_airtime_s`.
+BACKLOGS_S, AIRTIME_WEIGHTS = (0.0, 2.0), (0.65, 1.0)
+# A sensor asks for airtime before its booked turn, so that a lost upload leaves no gap.
+WAIT_FRACTION, WAIT_MARGIN_S = 0.85, 2.0
+MAX_DOWNLOAD_WAIT_S = 4.0  # Uploads that are booked for later have not yet reserved the channel.
+TRAINING_MARGIN = 1.25
+
+
+class JobPrice(NamedTuple):
+    cost_j: float  # Infinite without a link.
+    airtime_s: float  # Of a local job: both transfers.
+    upload_bytes: int  # Of an offload's readings; 0 for a local job.
+
+
+def compute_price(
+    mode: Mode, gateway_id: str, relay_id: str, report: CheckIn, profile: SensorProfile, scale: float = 1.0
+) -> JobPrice:
+    """Return the price of a job at `gateway_id`, for a `report` that reached the gateway `relay_id`."""
+    if not (goodput_bps := report.goodput_bps.get(gateway_id)) or (byte_s := 8 / goodput_bps) == math.inf:
+        return JobPrice(math.inf, math.inf, 0)
+    if mode is Mode.LOCAL:
+        slice_s = profile.slice_bytes * byte_s
+        cost_j = profile.train_j + (profile.tx_power_w + profile.rx_power_w) * slice_s
+        return JobPrice(cost_j * scale, 2 * slice_s, 0)
+    upload_bytes = profile.raw_bytes
+    if report.missing_bytes and gateway_id == relay_id:
+        upload_bytes = min(report.missing_bytes, upload_bytes)
+    return JobPrice(profile.tx_power_w * upload_bytes * byte_s * scale, upload_bytes * byte_s, upload_bytes)
+
+
+def compute_budget(offer: Offer, report: CheckIn, profile: SensorProfile) -> float:
+    """Return the budget on the fresh `report`, before the reserve is subtracted."""
+    budget_j = report.energy_j - profile.idle_power_w * report.age_s
+    for round_id, cost_j in offer.pending_charges:
+        if round_id > report.last_job_round_id:
+            budget_j -= cost_j
+    return budget_j
+
+
+class JobQueues:
+    """When the gateway's channel and cores will be free of the jobs that it has handed over in one round."""
+
+    def __init__(self, profile: GatewayProfile) -> None:
+        self.success_rate = 1.0
+        self.offload_count = 0
+        self._job_cpu_s = profile.job_cpu_s
+        self._channel_free_s = -math.inf
+        self._cores_free_s = deque([-math.inf] * profile.core_count)  # The next in rotation first.
+        self._uploading_ids: set[str] = set()
+
+    def get_backlog(self, now_s: float) -> float:
+        return max(self._channel_free_s - now_s, 0.0)
+
+    def predict_finish(self, mode: Mode, airtime_s: float, train_s: float, now_s: float) -> float:
+        backlog_s = self.get_backlog(now_s)
+        sent_s = now_s + backlog_s + airtime_s
+        if mode is Mode.LOCAL:
+            return max(now_s + min(backlog_s, MAX_DOWNLOAD_WAIT_S) + airtime_s + train_s, sent_s)
+        return max(sent_s, self._cores_free_s[0]) + self._job_cpu_s
+
+    def book_job(self, sensor_id: str, mode: Mode, airtime_s: float, now_s: float) -> float:
+        """Add a job to the queues, and return how long its sensor should sleep first."""
+        backlog_s = self.get_backlog(now_s)
+        self._channel_free_s = now_s + backlog_s + airtime_s
+        if mode is Mode.LOCAL:
+            return 0.0
+        begin_s = max(self._channel_free_s, self._cores_free_s.popleft())
+        self._cores_free_s.append(begin_s + self.success_rate * self._job_cpu_s)
+        self._uploading_ids.add(sensor_id)
+        self.offload_count += 1
+        return max(WAIT_FRACTION * backlog_s - WAIT_MARGIN_S, 0.0)
+
+    def record_upload(self, sensor_id: str, is_complete: bool) -> None:
+        """Replace the expected CPU time of a booked offload with its real one."""
+        if sensor_id in self._uploading_ids:
+            self._uploading_ids.remove(sensor_id)
+            shift_s = (is_complete - self.success_rate) * self._job_cpu_s / len(self._cores_free_s)
+            self._cores_free_s = deque([free_s + shift_s for free_s in self._cores_free_s])
+
+
+class TimedTerms(NamedTuple):
+    """`OfferTerms`, with the time on the gateway's clock from which their durations count."""
+
+    terms: OfferTerms
+    origin_s: float
+    close_at_s: float  # When a round that lacks its quorum closes.
+
+    def admits_job(
+        self, offer: Offer, price: JobPrice, train_s: float, queues: JobQueues, now_s: float
+    ) -> bool:
+        terms = self.terms
+        if price.cost_j * offer.priority_scale > terms.max_price_j:
+            return False
+        if offer.mode is Mode.OFFLOAD:
+            weight = _interpolate_value(queues.get_backlog(now_s), BACKLOGS_S, AIRTIME_WEIGHTS)
+            if price.airtime_s * offer.priority_scale * weight > terms.max_airtime_s:
+                return False
+        finish_s = queues.predict_finish(offer.mode, price.airtime_s, train_s, now_s)
+        return finish_s <= self.origin_s + terms.finish_after_s
+
+    def choose_first_poll_time(self, offload_airtime_s: float, train_s: float, now_s: float) -> float:
+        """A faster sensor polls sooner, and any sensor polls while it could still train locally."""
+        terms = self.terms
+        delay_s = _interpolate_value(offload_airtime_s, terms.poll_airtimes_s, terms.poll_after_s)
+        slack_s = self.close_at_s - TRAINING_MARGIN * train_s - now_s
+        return min(self.origin_s + delay_s, now_s + slack_s / 2 if slack_s > 0 else self.close_at_s)
+
+
+def _interpolate_value(x: float, xs: Sequence[float], ys: Sequence[float]) -> float:
+    """Return `np.interp(x, xs, ys)`, which takes ten times as long for one value."""
+    index = bisect_right(xs, x)
+    if index in (0, len(xs)):
+        return ys[-1] if index else ys[0]
+    return ys[index - 1] + (ys[index] - ys[index - 1]) * (x - xs[index - 1]) / (xs[index] - xs[index - 1])
