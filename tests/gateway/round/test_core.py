@@ -267,6 +267,23 @@ def test_profile_that_changed_at_a_sibling_is_requested_again():
     assert driver.check_in(9.0).mode is Mode.OFFLOAD
 
 
+@pytest.mark.parametrize(
+    ("gateway_ids", "changes", "is_requested"),
+    [
+        (["gateway", "sibling"], {"sequence": 2}, False),
+        (["gateway", "sibling"], {"sequence": 3}, True),
+        (["gateway"], {"sequence": 3}, False),
+        (["gateway"], {"boot_count": 0}, True),
+    ],
+)
+def test_profile_that_a_sibling_may_have_lost_is_requested_again(gateway_ids, changes, is_requested):
+    driver = start_with_offers()
+    driver.check_in(0.0, goodput_bps=dict.fromkeys(gateway_ids, 1e6))
+    driver.exchange_report(8.0, 8.0, terms=TERMS, offers=(OFFER,))
+    expected_reason = DecisionReason.UNREGISTERED if is_requested else OFFER.reason
+    assert driver.check_in(9.0, POLL, **changes).reason is expected_reason
+
+
 def test_sensor_without_an_offer_polls_by_its_airtime_and_then_takes_a_later_offer():
     driver = start_with_offers()
     assert driver.check_in(1.0, goodput_bps={"gateway": 5e5}).wait_s == 59.0

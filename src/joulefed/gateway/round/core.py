@@ -120,10 +120,8 @@ class RoundCore:
             self._silent_since_s = min(self._silent_since_s, now_s)
         exchange = relay.take_exchange(report, now_s)
         offer = self._plan.offers.get(sensor_id) if self._is_round_open(now_s) else None
-        if report.profile is not None:
-            relay.record_profile(sensor_id, report.profile)
-        elif offer and sensor_id in relay.profiles and relay.profiles[sensor_id][1] != offer.profile_tag:
-            relay.forget_outdated_profile(sensor_id)  # The sensor changed it through another gateway.
+        if offer:
+            relay.profiles.record_coordinator_tag(sensor_id, offer.profile_tag)
         has_profile = sensor_id in relay.profiles
         if offer and has_profile and (job := self._use_offer(offer, report, now_s)):
             return job
@@ -253,11 +251,11 @@ class RoundCore:
 
     def _use_offer(self, offer: Offer, report: CheckIn, now_s: float) -> Decision | None:
         """Hand `offer` over and return its job, or else release it."""
-        plan, (profile, profile_tag) = self._plan, self._relay.profiles[report.sensor_id]
+        plan, known = self._plan, self._relay.profiles[report.sensor_id]
         price = self._compute_price(offer.mode, offer.gateway_id, report, offer.cost_scale)
-        budget_j = compute_budget(offer, report, profile)
+        budget_j = compute_budget(offer, report, known.profile)
         is_affordable = (
-            (profile_tag, report.boot_count, report.has_labels) == (offer.profile_tag, offer.boot_count, True)
+            (known.tag, report.boot_count, report.has_labels) == (offer.profile_tag, offer.boot_count, True)
             and price.cost_j <= offer.limit_j
             and price.cost_j + offer.headroom_j <= budget_j - self._reserve_j
         )
@@ -270,7 +268,9 @@ class RoundCore:
         if (
             not is_affordable
             or (is_full and offer.mode is Mode.OFFLOAD)
-            or (plan.terms and not plan.terms.admits_job(offer, price, profile.train_s, queues, start_s))
+            or (
+                plan.terms and not plan.terms.admits_job(offer, price, known.profile.train_s, queues, start_s)
+            )
         ):
             self._release_offer(report.sensor_id)
             return None
@@ -293,7 +293,7 @@ class RoundCore:
         self._relay.keep_exchange(exchange)  # The sensor asks again if this reply is lost.
 
     def _compute_price(self, mode: Mode, gateway_id: str, report: CheckIn, scale: float = 1.0) -> JobPrice:
-        profile, _ = self._relay.profiles[report.sensor_id]
+        profile = self._relay.profiles[report.sensor_id].profile
         return compute_price(mode, gateway_id, self._gateway_id, report, profile, scale)
 
     def _answer_first_request(self, report: CheckIn, now_s: float) -> Decision:
@@ -301,7 +301,7 @@ class RoundCore:
         if not is_open and self.view.next_round_at_s > now_s + IDLE_REPORT_INTERVAL_S:
             relay.queue_exchange(Exchange(report, now_s))
             return _ROUND_NOT_OPEN
-        if not is_open or timed is None:
+        if not is_open or timed is None or report.sensor_id in self._plan.assigned_ids:
             return self._queue_urgently(
                 Exchange(report, now_s, due_s=max(now_s, self.view.opens_at_s)), now_s
             )
@@ -309,7 +309,7 @@ class RoundCore:
         exchange.send_by_s = self._predict_send_time(self._report_at_s, now_s)
         relay.queue_exchange(exchange)
         airtime_s = self._compute_price(Mode.OFFLOAD, self._gateway_id, report).airtime_s
-        train_s = relay.profiles[report.sensor_id][0].train_s
+        train_s = relay.profiles[report.sensor_id].profile.train_s
         return relay.schedule_poll(exchange, now_s, timed.choose_first_poll_time(airtime_s, train_s, now_s))
 
     def _queue_urgently(self, exchange: Exchange, now_s: float) -> Decision:

@@ -16,6 +16,7 @@ from itertools import islice
 
 from msgspec.structs import replace
 
+from joulefed.gateway.round.profiles import SensorProfiles
 from joulefed.gateway.round.status import RoundView
 from joulefed.protocol.fields import MAX_QUANTITY
 from joulefed.protocol.messages import (
@@ -25,7 +26,6 @@ from joulefed.protocol.messages import (
     Decision,
     Decisions,
     RoundStatus,
-    SensorProfile,
 )
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 from joulefed.protocol.sensor_timing import (
@@ -66,41 +66,29 @@ class Exchange:
 class CheckInRelay:
     def __init__(self, view: RoundView, timeout_s: float) -> None:
         self.latency_s = INITIAL_LATENCY_S  # From sending check-ins to their decisions.
-        self.profiles: dict[str, tuple[SensorProfile, int]] = {}  # With their tags. Lost at a restart.
+        self.profiles = SensorProfiles()
         self._view = view
         self._expiry_s = timeout_s + MAX_RETRY_DELAY_S  # After a missed poll.
-        self._unsent_profile_ids: set[str] = set()
         self._exchanges: dict[str, Exchange] = {}  # Those that a poll may ask for.
         self._urgent: list[Exchange] = []  # A heap. It also holds exchanges that have been replaced.
         self._deferred: dict[str, Exchange] = {}
         self._in_flight: list[Exchange] = []
 
-    def record_profile(self, sensor_id: str, profile: SensorProfile) -> None:
-        self.profiles[sensor_id] = (profile, profile.compute_tag())
-        self._unsent_profile_ids.add(sensor_id)
-
-    def forget_outdated_profile(self, sensor_id: str) -> None:
-        """The coordinator has another profile or none. Ask the sensor, unless this one is on its way."""
-        if sensor_id not in self._unsent_profile_ids:
-            self.profiles.pop(sensor_id, None)
-
     def forget_sensor(self, sensor_id: str) -> None:
         """The sensor goes to another gateway, which may deliver a newer report and profile."""
-        self._unsent_profile_ids.discard(sensor_id)
         self.profiles.pop(sensor_id, None)
         self._deferred.pop(sensor_id, None)
 
     def take_exchange(self, report: CheckIn, now_s: float) -> Exchange | None:
         """Remove and return the exchange that `report` polls for; None if `report` starts a new one."""
+        has_new_profile = self.profiles.record_check_in(report)
         exchange, view = self._exchanges.pop(report.sensor_id, None), self._view
         if exchange is None or now_s >= exchange.poll_at_s + self._expiry_s:
             return None
         is_next_round_due = now_s >= view.next_round_at_s and not view.is_open(view.status.round_id, now_s)
         if exchange.status and (exchange.status.round_id != view.status.round_id or is_next_round_due):
             return None
-        known_profile, _ = self.profiles.get(report.sensor_id, (None, 0))
-        is_outdated = (exchange.is_sent or exchange.decision) and report.profile not in (None, known_profile)
-        return None if is_outdated else exchange
+        return None if has_new_profile and (exchange.is_sent or exchange.decision) else exchange
 
     def keep_exchange(self, exchange: Exchange) -> None:
         self._exchanges[exchange.report.sensor_id] = exchange
@@ -159,10 +147,10 @@ class CheckInRelay:
         exchanges, self._in_flight, assigned_ids = self._in_flight, [], []
         for exchange, decision in zip(exchanges, reply.decisions, strict=True):
             sensor_id, profile = exchange.report.sensor_id, exchange.report.profile
-            if profile is not None and profile == self.profiles.get(sensor_id, (None, 0))[0]:
-                self._unsent_profile_ids.discard(sensor_id)
-            if profile is None and decision.reason is DecisionReason.UNREGISTERED:
-                self.forget_outdated_profile(sensor_id)
+            if profile is not None:
+                self.profiles.record_reported_profile(sensor_id, profile)
+            elif decision.reason is DecisionReason.UNREGISTERED:
+                self.profiles.record_coordinator_tag(sensor_id, None)
             if exchange.decision is None:
                 exchange.decision, exchange.status, exchange.decided_at_s = decision, reply.status, now_s
                 if decision.mode is not Mode.SIT_OUT:
@@ -187,12 +175,11 @@ class CheckInRelay:
 
     def _send_exchange(self, exchange: Exchange, poll_after_s: float, now_s: float) -> CheckIn:
         report, waited_s = exchange.report, now_s - exchange.reported_at_s
-        has_profile = report.sensor_id in self._unsent_profile_ids
         exchange.is_sent = True
         exchange.report = replace(
             report,
             age_s=min(report.age_s + waited_s, MAX_AGE_S),
-            profile=self.profiles[report.sensor_id][0] if has_profile else None,
+            profile=self.profiles.get_unreported_profile(report.sensor_id),
             waited_s=waited_s,
             poll_after_s=poll_after_s,
         )
