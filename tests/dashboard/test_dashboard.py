@@ -15,11 +15,12 @@ from msgspec.structs import replace
 from playwright.async_api import expect
 
 from joulefed.client.operator import OperatorClient
+from joulefed.client.replicas import mark_lost_majority
 from joulefed.dashboard.losses import track_losses
 from joulefed.dashboard.server import serve_dashboard
 from joulefed.deployment.local import LocalCluster
 from joulefed.errors import InputError
-from joulefed.protocol.operator import FarmStatus, Fleet, GatewayLoad
+from joulefed.protocol.operator import FarmStatus, Fleet, GatewayLoad, ReplicaStatus
 from joulefed.protocol.quality import Outlier, OutlierCause, Quality
 from joulefed.protocol.settings import RoundSettings
 from tests.support.browser import PHONE_VIEWPORT, check_page_fits_phone
@@ -44,8 +45,12 @@ async def test_page_follows_the_cluster_and_shows_names_as_text(tmp_path, page, 
             tracking.cancel()
             assert losses[0] < losses[1]
             await check_drill_down(page)
+            async with await connect_gateway(cluster, HOSTILE_FARM_ID) as gateway:
+                await check_large_farm(page, gateway)
             await check_large_fleet(page, client, monkeypatch)
             await check_outlier_in_quarantine(page, client, monkeypatch)
+            await check_charts_are_legible(page)
+            await check_lost_majority(page, client, monkeypatch)
             cluster.kill_replica(next(iter(cluster.replica_configs)))
             await expect(page.locator("#replicas")).to_contain_text("not ready")
             await expect(page.get_by_role("alert")).to_contain_text("out of date")
@@ -63,8 +68,11 @@ async def check_published_round(page):
 async def check_drill_down(page):
     await page.get_by_role("button", name=HOSTILE_FARM_ID).click()
     await expect(page.locator("#sensors-title")).to_have_text(f"Sensors of {HOSTILE_FARM_ID}")
-    await page.get_by_role("button", name="s2").click()
+    await page.locator("#sensors").get_by_role("button", name="s2").click()
     await expect(page.locator("#explanation")).to_contain_text("Reserve2.00 J")
+    await page.locator("#batteries").get_by_role("button", name="s3").click()
+    await expect(page.locator("#explanation h3")).to_have_text("s3")
+    await expect(page.locator("#explanation")).to_contain_text("Its battery is at 75%")
     await expect(page.locator("body script, body img")).to_have_count(0)
     await page.get_by_label("Sensor id").fill("unknown")
     await page.get_by_role("button", name="Explain").click()
@@ -75,14 +83,17 @@ async def check_large_fleet(page, client, monkeypatch):
     async def get_large_fleet():
         load = [GatewayLoad("g", 30, 60)]
         return Fleet(
-            [FarmStatus(f"farm-{index}", 130, 27, 9.0, index == 250, load) for index in range(300)], []
+            [FarmStatus(f"farm-{index}", 130, 27, 9.0, index == 250, load) for index in range(620)], []
         )
 
     monkeypatch.setattr(client, "get_fleet", get_large_fleet)
     rows = page.locator("#farms tbody tr")
-    await expect(rows).to_have_count(300)
+    await expect(rows).to_have_count(500)
     await expect(rows.first).to_contain_text("farm-250")
     await expect(page.locator("#farm-summary")).to_contain_text("1 silent")
+    await page.locator("#farms").get_by_role("button", name="Next").click()
+    await expect(rows).to_have_count(120)
+    await expect(rows.last).to_contain_text("farm-619")
     await page.get_by_label("Filter farms").fill("farm-29")
     await expect(rows).to_have_count(11)
     await page.get_by_label("Filter farms").fill("absent")
@@ -107,6 +118,36 @@ async def check_outlier_in_quarantine(page, client, monkeypatch):
     await expect(page.locator("#fleet-loss")).to_contain_text("0.350 ± 0.020 on 900 observations")
     expected = ["in quarantine", "its loss stands out: 1.25 against 0.310"]
     await expect(page.locator("#farms .bad")).to_have_text(expected)
+    await client.quarantine_farm("unconnected", force=True)
+    await expect(page.locator("#farms")).to_contain_text("unconnectedin quarantine")
+
+
+async def check_charts_are_legible(page):
+    labels = page.locator("#fleet-loss text[text-anchor=end]")
+    assert all(0.3 < float(text) < 0.4 for text in await labels.all_text_contents())
+    assert page.viewport_size["width"] == 1280
+    assert (await labels.first.bounding_box())["height"] >= 12
+
+
+async def check_lost_majority(page, client, monkeypatch):
+    states = {"a": "serving", "b": "unreachable", "c": "unreachable"}
+    replicas = mark_lost_majority([ReplicaStatus(name, False, state) for name, state in states.items()])
+    with monkeypatch.context() as patch:
+        patch.setattr(client, "get_replicas", AsyncMock(return_value=replicas))
+        await expect(page.locator("#majority")).to_contain_text("the majority is lost: 1 of 3 replicas run")
+        await expect(page.locator("#replicas")).to_contain_text("a: not ready (no majority)")
+    await expect(page.locator("#majority")).to_be_empty()
+
+
+async def check_large_farm(page, gateway):
+    await gateway.send_request(build_check_ins([f"s{index}" for index in range(4, 1100)]))
+    await page.locator("#farms").get_by_role("button", name=HOSTILE_FARM_ID).click()
+    for expected_range in ("501 to 1,000", "1,001 to 1,100"):
+        await page.locator("#sensors nav").get_by_role("button", name="Next").click()
+        await expect(page.locator("#sensors nav")).to_contain_text(expected_range)
+    await expect(page.locator("#sensors tbody tr").last).to_contain_text("s1099")
+    await expect(page.locator("#sensors nav").get_by_role("button", name="Next")).to_be_disabled()
+    await page.go_back()
 
 
 async def test_phone_shows_a_dead_sensor_a_rollback_a_failing_round_and_a_hung_server(tmp_path, page):
@@ -122,6 +163,8 @@ async def test_phone_shows_a_dead_sensor_a_rollback_a_failing_round_and_a_hung_s
             await page.set_viewport_size(PHONE_VIEWPORT)
             await page.goto(url)
             await expect(page.locator("#history")).to_contain_text("version 4: rollback of version 1")
+            await expect(page.locator("#round")).to_contain_text("Version 4 was published without training.")
+            await expect(page.locator("#round")).not_to_contain_text("0 of 0")
             await check_dead_sensor(page, tmp_path / "sensor.png")
             await check_axis_labels_are_apart(page)
 
@@ -136,7 +179,7 @@ async def check_dead_sensor(page, screenshot_path):
     await page.get_by_role("button", name="farm").click()
     await expect(page.locator("#sensors button")).to_have_text(["s0", "s1", "s2", "s3", "s10"])
     await expect(page.locator("#sensors .bad")).to_have_count(1)
-    await page.get_by_role("button", name="s10").click()
+    await page.locator("#sensors").get_by_role("button", name="s10").click()
     await expect(page.locator("#explanation")).to_contain_text("Silent")
     await expect(page.locator("#explanation")).to_be_in_viewport(ratio=0.99)
     await check_page_fits_phone(page, screenshot_path)

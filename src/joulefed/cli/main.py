@@ -23,6 +23,7 @@ GROUP_HELP = {
     "certificate": "Issue, renew and revoke certificates.",
     "coordinator": "Run a coordinator replica.",
     "farm": "Exclude a farm from training, and admit it again.",
+    "fleet": "Inspect and export the running fleet.",
     "gateway": "Enroll and run gateways.",
     "model": "Export, apply and roll back the model.",
     "observations": "Manage the scouting results on a gateway.",

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from joulefed.client.calls import call_endpoint
-from joulefed.client.replicas import inspect_replica
+from joulefed.client.replicas import inspect_replica, mark_lost_majority
 from joulefed.config import ClientConfig
 from joulefed.errors import InputError, UnavailableError
 from joulefed.protocol import endpoints, operator
@@ -89,8 +89,10 @@ class OperatorClient(AsyncClosable):
     async def get_replicas(self) -> list[operator.ReplicaStatus]:
         """Ask each replica for its own state. This works without a quorum."""
         count = self._config.partition_count
-        return await asyncio.gather(
-            *(inspect_replica(self._session, item, count) for item in self._config.replicas)
+        return mark_lost_majority(
+            await asyncio.gather(
+                *(inspect_replica(self._session, item, count) for item in self._config.replicas)
+            )
         )
 
     async def wait_until_ready(self, timeout_s: float = 60.0) -> ClusterStatus:
@@ -137,6 +139,10 @@ class OperatorClient(AsyncClosable):
     async def list_sensors(self, farm_id: str, limit: int = 1000) -> list[operator.SensorExplanation]:
         query = operator.SensorQuery(farm_id=farm_id, limit=limit)
         return (await self.call_endpoint(endpoints.SENSORS, query)).sensors
+
+    async def list_batteries(self, farm_id: str | None = None, limit: int = 100) -> operator.BatteryList:
+        """Return the `limit` batteries that will run out first."""
+        return await self.call_endpoint(endpoints.BATTERIES, operator.BatteryQuery(farm_id, limit))
 
     async def explain_sensor(self, sensor_id: str, farm_id: str | None = None) -> operator.SensorExplanation:
         matches = (

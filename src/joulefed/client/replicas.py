@@ -4,6 +4,7 @@ import asyncio
 
 import aiohttp
 import msgspec
+from msgspec.structs import replace
 
 from joulefed.client.calls import call_endpoint
 from joulefed.config import ReplicaAddress
@@ -32,6 +33,20 @@ async def inspect_replica(
     errors = [str(result) for result in results if not isinstance(result, Health)]
     owned = tuple(result.partition for result in results if isinstance(result, Health) and result.is_owner)
     return ReplicaStatus(address.name, not errors, gate.state, gate.detail or "".join(errors[:1]), owned)
+
+
+def mark_lost_majority(replicas: list[ReplicaStatus]) -> list[ReplicaStatus]:
+    """Give the state `no_majority` to each of `replicas` that runs, but cannot serve without the others."""
+    running_count, required_count = sum(item.state == "serving" for item in replicas), len(replicas) // 2 + 1
+    detail = (
+        f"the majority is lost: {running_count} of {len(replicas)} replicas run, and {required_count} must"
+    )
+    return [
+        replace(item, state="no_majority", detail=detail)
+        if item.state == "serving" and not item.is_ready and running_count < required_count
+        else item
+        for item in replicas
+    ]
 
 
 async def fetch_worker_health(

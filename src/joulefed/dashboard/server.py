@@ -61,6 +61,7 @@ def _create_application(client: OperatorClient, losses: Mapping[int, float] | No
         "replicas": lambda _: client.get_replicas(),
         "rounds": lambda _: client.list_rounds(HISTORY_ROUND_COUNT),
         "fleet": lambda _: client.get_fleet(),
+        "batteries": lambda _: client.list_batteries(),
         "losses": get_losses,
         "sensors": find_sensors,
     }

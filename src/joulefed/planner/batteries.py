@@ -117,6 +117,12 @@ class BatteryTable(Table):
         is_low: Mask = deficit_j > np.maximum(self.daily_recovery_j[sensors], assumed_j)
         return is_low & (self.remaining_life_s[sensors] <= 0)
 
+    def bound_cell_charges(self, sensors: Indexes) -> Floats:
+        """Return the joules that each of `sensors`, if it has a cell, holds at least."""
+        return _bound_charges(
+            self.lowest_reading_j[sensors], self.gauge_step_j[sensors], self.counted_j[sensors]
+        )
+
     def estimate_drain_power(self, sensors: Indexes, standing_w: Floats) -> Floats:
         """Return the watts that each of `sensors` loses in the long run; 0 if its harvest keeps up.
 
@@ -169,8 +175,7 @@ class BatteryTable(Table):
         restarts_count = is_new_cell | (reading_j < lowest_j) | (reading_j > lowest_j + tolerance_j)
         counted_j = np.where(restarts_count, 0.0, self.counted_j[sensors] + standing_w * elapsed_s + job_j)
         lowest_j = np.where(restarts_count, reading_j, lowest_j)
-        # A gauge may round up, and one that is stuck has missed more than a step.
-        surplus_j = np.maximum(lowest_j - np.maximum(step_j, counted_j) - standing_w * remaining_s, 0.0)
+        surplus_j = np.maximum(_bound_charges(lowest_j, step_j, counted_j) - standing_w * remaining_s, 0.0)
         allowance_j = np.where(is_new_cell, 0.0, self.allowance_j[sensors] - job_j)
         released_fraction = np.where(is_new_cell, DAY_S, elapsed_s) / np.maximum(remaining_s, 1.0)
         allowance_j += np.maximum(surplus_j - allowance_j, 0.0) * np.minimum(released_fraction, 1.0)
@@ -180,6 +185,12 @@ class BatteryTable(Table):
             "counted_j": counted_j,
         }
         return columns, np.clip(allowance_j, 0.0, surplus_j)
+
+
+def _bound_charges(reading_j: Floats, gauge_step_j: Floats, counted_j: Floats) -> Floats:
+    """A gauge may round up, and one that is stuck has missed more than a step."""
+    charge_j: Floats = reading_j - np.maximum(gauge_step_j, counted_j)
+    return charge_j
 
 
 def compute_standing_power(idle_power_w: Floats, message_j: Floats, period_s: float) -> Floats:

@@ -33,6 +33,7 @@ ROUNDS = Endpoint("GET", "/v1/rounds", operator.RoundsQuery, operator.RoundHisto
 MODEL = Endpoint("GET", "/v1/model", operator.ModelQuery, bytes)
 FLEET = Endpoint("GET", "/v1/fleet", operator.Parameters, operator.Fleet)
 SENSORS = Endpoint("GET", "/v1/sensors", operator.SensorQuery, operator.SensorList)
+BATTERIES = Endpoint("GET", "/v1/batteries", operator.BatteryQuery, operator.BatteryList)
 METADATA = Endpoint("GET", "/v1/log/metadata", operator.Parameters, bytes)
 BLOB = Endpoint("GET", "/v1/log/blob", operator.BlobQuery, bytes)
 PAUSE = Endpoint("POST", "/v1/pause", operator.Parameters, operator.ClusterStatus)
@@ -47,5 +48,6 @@ RELEASE = Endpoint("POST", "/v1/farms/release", operator.FarmChoice, operator.Cl
 # Between replicas; the owner of a partition answers them.
 PARTITION_FLEET = Endpoint("GET", "/v1/peer/fleet", operator.Parameters, operator.Fleet)
 PARTITION_SENSORS = Endpoint("GET", "/v1/peer/sensors", operator.SensorQuery, operator.SensorList)
+PARTITION_BATTERIES = Endpoint("GET", "/v1/peer/batteries", operator.BatteryQuery, operator.BatteryList)
 PARTITION_FIGURES = Endpoint("GET", "/v1/peer/figures", operator.Parameters, bytes)  # MessagePack.
 PARTITION_SUMS = Endpoint("GET", "/v1/peer/sums", operator.BlobQuery, bytes)

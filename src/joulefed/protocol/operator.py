@@ -6,12 +6,13 @@ from typing import Annotated, Any
 import msgspec
 from msgspec import Meta
 
-from joulefed.protocol.fields import Counter, Name, NonNegative
+from joulefed.protocol.fields import Count, Counter, Name, NonNegative
 from joulefed.protocol.outcomes import LabelPolicy, RoundPhase
 from joulefed.protocol.quality import Quality
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 
 MAX_ROUNDS_PER_PAGE = 1000
+MAX_LISTED_BATTERY_COUNT = 50_000
 ENERGY_BIN_EDGES_J = (0.0, 1.0, 2.0, 3.0, 4.0, 6.0, 8.0, 10.0, 12.0, 15.0, 18.0, 25.0, 100.0, 1000.0)
 
 
@@ -32,10 +33,18 @@ class SensorQuery(Parameters, frozen=True):
     sensor_id: Name | None = None
     farm_id: Name | None = None
     limit: Annotated[int, Meta(ge=1, le=5000)] = 1000
+    offset: Count = 0  # Skips the first sensors of `farm_id`.
 
     def __post_init__(self) -> None:
         if self.sensor_id is None and self.farm_id is None:
             raise ValueError("sensor_id or farm_id is required")
+        if self.offset and self.farm_id is None:
+            raise ValueError(f"offset={self.offset} requires farm_id")
+
+
+class BatteryQuery(Parameters, frozen=True):
+    farm_id: Name | None = None
+    limit: Annotated[int, Meta(ge=1, le=MAX_LISTED_BATTERY_COUNT)] = 100
 
 
 class BlobQuery(Parameters, frozen=True):
@@ -183,6 +192,31 @@ class Fleet(Result, frozen=True):
     energy_bin_edges_j: tuple[float, ...] = ENERGY_BIN_EDGES_J
 
 
+class BatteryState(StrEnum):
+    LAST_RESORT = "last_resort"  # It gets a job only if the round would otherwise be lost.
+    NO_SURPLUS = "no_surplus"  # A cell that needs all of its charge for its service life.
+    BUDGETED = "budgeted"  # A cell that trains on its allowance.
+    FALLING = "falling"
+    STEADY = "steady"
+
+
+class BatteryStatus(Result, frozen=True, gc=False):
+    sensor_id: str
+    farm_id: str
+    charge_percent: float
+    charge_j: float
+    capacity_j: float
+    daily_loss_j: float  # Net of harvest.
+    days_left: float | None  # None if the charge is not falling.
+    service_days_left: float | None  # None without a declared service life.
+    state: BatteryState
+
+
+class BatteryList(Result, frozen=True):
+    batteries: list[BatteryStatus]  # By `days_left`, then by `charge_percent`.
+    sensor_count: int  # Including those beyond the query's limit.
+
+
 class SensorExplanation(Result, frozen=True, kw_only=True):
     sensor_id: str
     farm_id: str
@@ -201,6 +235,7 @@ class SensorExplanation(Result, frozen=True, kw_only=True):
     is_silent: bool = False  # No check-in in the last two rounds, so `mode` and `reason` are outdated.
     summary: str = ""  # The sensor's state, in sentences.
     notes: tuple[str, ...] = ()  # Its earlier decision and its learned cost, in sentences.
+    battery: BatteryStatus | None = None
 
 
 class SensorList(Result, frozen=True):

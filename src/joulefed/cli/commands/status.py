@@ -26,7 +26,8 @@ def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
     schedule = "paused" if status.is_paused else f"in {status.next_round_after_s:.0f} s"
     print(f"leader   {status.leader or '-'}")
     print(f"version  {status.model_version}")
-    print(f"round    {status.round_id}, {status.phase}, {status.update_count} of {status.quorum} updates")
+    progress = f", {status.update_count} of {status.quorum} updates" if status.quorum else " without training"
+    print(f"round    {status.round_id}, {status.phase}{progress}")
     if status.warning:
         print(f"warning  {status.warning}")
     print(f"next     {schedule}")

@@ -198,6 +198,7 @@ def convert_struct(source: msgspec.Struct, target_type: type[StructT], **changes
 class RetainedRound(Row, frozen=True):
     opened_at_s: float
     receipts: BlobRef | None
+    checkpoint: BlobRef | None = None  # The first after the round's end. Release 0.2.0 recorded none.
 
 
 class Checkpoint(LogEntry, frozen=True, kw_only=True):

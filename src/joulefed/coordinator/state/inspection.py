@@ -7,6 +7,7 @@ from itertools import islice
 import numpy as np
 
 from joulefed.coordinator.log.records import View
+from joulefed.coordinator.state.batteries import build_battery_statuses, describe_battery
 from joulefed.coordinator.state.explanations import describe_sensor
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import RegisteredFarm
@@ -61,19 +62,28 @@ def explain_sensors(
     partition: Partition, query: SensorQuery, settings: RoundSettings, now_s: float
 ) -> SensorList:
     explanations = []
-    for farm_id, farm, sensor_id in islice(_match_sensors(partition, query), query.limit):
+    for farm_id, farm, sensor_id in islice(
+        _match_sensors(partition, query), query.offset, query.offset + query.limit
+    ):
         sensor = farm.sensors[sensor_id]
         explanation = partition.planner.explain_sensor(sensor, now_s)
         has_saved_update = partition.registry.saved_round_ids[sensor] == explanation.round_id
         missed_round_count = partition.position.round_id - partition.is_round_active - explanation.round_id
         is_silent = missed_round_count >= SILENT_PERIOD_COUNT
         summary, notes = describe_sensor(explanation, settings.reserve_j, has_saved_update, is_silent)
+        battery = None
+        if partition.planner.ledger.batteries.capacity_j[sensor]:
+            (battery,) = build_battery_statuses(partition, np.array([sensor]), [(farm_id, sensor_id)], now_s)
+            if battery.service_days_left is not None and explanation.reason == DecisionReason.LOW_ENERGY:
+                summary = f"{summary} {describe_battery(battery)}"
+            else:
+                notes = (*notes, describe_battery(battery))
         explanations.append(
             SensorExplanation(
                 sensor_id=sensor_id,
                 farm_id=farm_id,
                 round_id=explanation.round_id,
-                reported_j=explanation.reported_j,
+                reported_j=battery.charge_j if battery else explanation.reported_j,
                 report_age_s=explanation.report_age_s,
                 budget_j=explanation.budget_j,
                 reserve_j=settings.reserve_j,
@@ -87,6 +97,7 @@ def explain_sensors(
                 is_silent=is_silent,
                 summary=summary,
                 notes=notes,
+                battery=battery,
             )
         )
     return SensorList(explanations)

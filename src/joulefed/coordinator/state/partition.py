@@ -149,7 +149,9 @@ class Partition:
     def apply_checkpoint(self, checkpoint: Checkpoint, ref: BlobRef) -> None:
         """Advance past a committed checkpoint of this state."""
         self.position = replace(checkpoint.position, newest=ref)
-        self.retained_rounds = checkpoint.retained_rounds
+        self.retained_rounds = dict(checkpoint.retained_rounds)
+        if (ended := self.retained_rounds.get(checkpoint.round_id)) and ended.checkpoint is None:
+            self.retained_rounds[checkpoint.round_id] = replace(ended, checkpoint=ref)
         self.segment_count = 0
         self.spec, self.receipts = None, {}
 

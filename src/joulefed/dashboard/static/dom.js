@@ -1,5 +1,7 @@
 // Elements and text formats. Strings become text nodes only, so no name is ever parsed as HTML.
 
+export const PAGE_ROW_COUNT = 500;
+
 const countFormat = new Intl.NumberFormat("en");
 
 export const getElement = (id) => document.getElementById(id);
@@ -58,4 +60,25 @@ function updateChildren(current, expected) {
     else if (oldNode.cloneNode().isEqualNode(node.cloneNode())) updateChildren(oldNode, node);
     else oldNode.replaceWith(node);
   });
+}
+
+/** Return the buttons that move the list `name` between its pages. The current one starts at `offset`. */
+export function createPager(name, offset, rowCount, hasMore) {
+  if (!offset && !hasMore) return "";
+  const createButton = (label, target, isEnabled) =>
+    createElement("button", { "data-list": name, "data-offset": target, ...(isEnabled ? {} : { disabled: "" }) }, label);
+  return createElement(
+    "nav",
+    { "aria-label": `Pages of ${name}` },
+    createButton("Previous", Math.max(offset - PAGE_ROW_COUNT, 0), offset > 0),
+    `${formatCount(offset + 1)} to ${formatCount(offset + rowCount)}`,
+    createButton("Next", offset + PAGE_ROW_COUNT, hasMore),
+  );
+}
+
+/** Return a table of the page of `items` that starts at `offset`, or of the last one, and its pager. */
+export function createPagedTable(name, header, items, createRow, offset) {
+  const start = Math.min(offset, PAGE_ROW_COUNT * Math.floor((items.length - 1) / PAGE_ROW_COUNT));
+  const rows = items.slice(start, start + PAGE_ROW_COUNT).map(createRow);
+  return [createTable(header, rows), createPager(name, start, rows.length, start + rows.length < items.length)];
 }

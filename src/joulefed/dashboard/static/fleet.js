@@ -1,10 +1,9 @@
 // The panels for the farms and the fleet's energy.
 
 import { drawBarChart, formatTick } from "./charts.js";
-import { createElement, createLabel, createMeter, createNote, createTable } from "./dom.js";
+import { createElement, createLabel, createMeter, createNote, createPagedTable } from "./dom.js";
 import { formatCount, formatDuration, setContent } from "./dom.js";
 
-const MAX_FARM_ROW_COUNT = 500;
 const naturalOrder = new Intl.Collator("en", { numeric: true });
 
 const getPeakLoad = (farm) => Math.max(0, ...farm.gateways.map((item) => item.job_count / (item.capacity || 1)));
@@ -15,7 +14,7 @@ function createGatewayLoad({ gateway_id, job_count, capacity }) {
 }
 
 /** List the farms whose id contains `filterText`: those with a warning first, then by their busiest gateway. */
-export function renderFarms(farms, listWarnings, filterText) {
+export function renderFarms(farms, listWarnings, filterText, offset) {
   const getPriority = (farm) => 2 * listWarnings(farm).length + farm.is_silent;
   const silentCount = farms.filter((farm) => farm.is_silent).length;
   const fullCount = farms.filter((farm) => getPeakLoad(farm) >= 1).length;
@@ -28,7 +27,7 @@ export function renderFarms(farms, listWarnings, filterText) {
     .filter((farm) => farm.farm_id.toLowerCase().includes(filterText.toLowerCase()))
     .sort((left, right) => naturalOrder.compare(left.farm_id, right.farm_id))
     .sort((left, right) => getPriority(right) - getPriority(left) || getPeakLoad(right) - getPeakLoad(left));
-  const rows = matches.slice(0, MAX_FARM_ROW_COUNT).map((farm) => {
+  const createRow = (farm) => {
     const age = farm.silent_s === null ? "never" : `${formatDuration(Math.round(farm.silent_s))} ago`;
     return [
       createElement(
@@ -42,13 +41,12 @@ export function renderFarms(farms, listWarnings, filterText) {
       createElement("div", {}, ...farm.gateways.map(createGatewayLoad)),
       farm.is_silent ? createLabel(`silent: ${age}`, "bad") : age,
     ];
-  });
+  };
   const header = ["Farm", "Sensors", "Updates", "Jobs / capacity", "Last check-in"];
   const emptyText = farms.length ? `No farm matches "${filterText}".` : "No gateway has connected.";
   setContent(
     "farms",
-    rows.length ? createTable(header, rows) : createNote(emptyText),
-    matches.length > rows.length ? createNote(`Filter to see the other ${matches.length - rows.length} farms.`) : "",
+    ...(matches.length ? createPagedTable("farms", header, matches, createRow, offset) : [createNote(emptyText)]),
   );
 }
 
@@ -57,5 +55,5 @@ export function renderEnergy({ energy_counts, energy_bin_edges_j }) {
     const [low, high = Infinity] = energy_bin_edges_j.slice(index);
     return { label: formatTick(low), value: count, tooltip: `${formatCount(count)} sensors from ${low} to ${high} J` };
   });
-  setContent("energy", drawBarChart(points, "Sensors by energy budget", { isHistogram: true }));
+  setContent("energy", drawBarChart("energy", points, "Sensors by energy budget", { isHistogram: true }));
 }

@@ -1,24 +1,35 @@
 // Navigation. The URL fragment holds the selected farm and sensor, so a view can be linked.
 
-import { getElement } from "./dom.js";
+import { renderBatteries } from "./batteries.js";
+import { PAGE_ROW_COUNT, getElement } from "./dom.js";
 import { fetchJson, startFeed } from "./feeds.js";
 import { renderEnergy, renderFarms } from "./fleet.js";
 import { describeOutlier, findNewestQuality, renderFleetLoss, renderHeldOutLoss } from "./quality.js";
 import { renderHistory, renderReplicas, renderStatus } from "./rounds.js";
-import { MAX_SENSOR_ROW_COUNT, clearSensors, renderExplanation, renderSensors } from "./sensors.js";
+import { clearSensors, renderExplanation, renderSensors } from "./sensors.js";
 
 const FAST_INTERVAL_MS = 1000;
 const SLOW_INTERVAL_MS = 3000;
+const BATTERY_INTERVAL_MS = 15000;
 
+const offsets = { farms: 0, sensors: 0 }; // Of the page that each list shows.
 let farms = [];
 let quarantinedFarmIds = [];
 let outliers = [];
 
+const getSelection = () => Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
 const listWarnings = ({ farm_id }) => [
   ...(quarantinedFarmIds.includes(farm_id) ? ["in quarantine"] : []),
   ...outliers.filter((outlier) => outlier.farm_id === farm_id).map(describeOutlier),
 ];
-const showFarms = () => renderFarms(farms, listWarnings, getElement("farm-filter").value);
+
+function showFarms() {
+  // A forced quarantine names a farm that has not connected.
+  const unconnected = quarantinedFarmIds
+    .filter((farmId) => !farms.some((farm) => farm.farm_id === farmId))
+    .map((farm_id) => ({ farm_id, sensor_count: 0, update_count: 0, silent_s: null, is_silent: true, gateways: [] }));
+  renderFarms([...farms, ...unconnected], listWarnings, getElement("farm-filter").value, offsets.farms);
+}
 
 async function refreshStatus() {
   const status = await fetchJson("status");
@@ -41,15 +52,15 @@ async function refreshFleet() {
 }
 
 async function refreshSensors() {
-  const fragment = location.hash;
-  const { farm, sensor } = Object.fromEntries(new URLSearchParams(fragment.slice(1)));
+  const [fragment, offset] = [location.hash, offsets.sensors];
+  const { farm, sensor } = getSelection();
   if (!farm && !sensor) return clearSensors();
-  const findSensors = async (query) => (await fetchJson("sensors", { ...query, limit: MAX_SENSOR_ROW_COUNT })).sensors;
+  const findSensors = async (query) => (await fetchJson("sensors", { ...query, limit: PAGE_ROW_COUNT + 1 })).sensors;
   const farmQuery = farm ? { farm_id: farm } : {};
   const matches = sensor ? await findSensors({ ...farmQuery, sensor_id: sensor }) : [];
-  const listed = farm ? await findSensors(farmQuery) : matches;
-  if (fragment !== location.hash) return;
-  renderSensors(farm ? `Sensors of ${farm}` : `Sensors with the id ${sensor}`, listed, !farm);
+  const listed = farm ? await findSensors({ ...farmQuery, offset }) : matches;
+  if (fragment !== location.hash || offset !== offsets.sensors) return;
+  renderSensors(farm ? `Sensors of ${farm}` : `Sensors with the id ${sensor}`, listed, !farm, offset);
   renderExplanation(matches.length === 1 ? matches[0] : null);
 }
 
@@ -58,6 +69,7 @@ startFeed(["replicas"], SLOW_INTERVAL_MS, async () => renderReplicas(await fetch
 startFeed(["history", "history-chart", "fleet-loss"], SLOW_INTERVAL_MS, refreshRounds);
 startFeed(["loss"], SLOW_INTERVAL_MS, async () => renderHeldOutLoss(await fetchJson("losses")));
 startFeed(["farms", "farm-summary", "energy"], SLOW_INTERVAL_MS, refreshFleet);
+startFeed(["batteries"], BATTERY_INTERVAL_MS, async () => renderBatteries(await fetchJson("batteries")));
 const refreshSensorFeed = startFeed(["sensors", "explanation"], SLOW_INTERVAL_MS, refreshSensors);
 
 async function showSelection() {
@@ -67,9 +79,16 @@ async function showSelection() {
 }
 
 function selectView(selection) {
+  if (selection.farm !== getSelection().farm) offsets.sensors = 0;
   const fragment = `#${new URLSearchParams(selection)}`;
   if (fragment !== location.hash) history.pushState(null, "", fragment);
   showSelection();
+}
+
+async function turnPage(name, offset) {
+  offsets[name] = offset;
+  await { farms: showFarms, sensors: refreshSensorFeed }[name]();
+  getElement(name).scrollTop = 0;
 }
 
 getElement("farm-filter").addEventListener("input", showFarms);
@@ -79,5 +98,6 @@ getElement("sensor-search").addEventListener("submit", (event) => {
 });
 document.addEventListener("click", ({ target }) => {
   if (target.dataset.farm) selectView({ ...target.dataset });
+  if (target.dataset.list) turnPage(target.dataset.list, Number(target.dataset.offset));
 });
-window.addEventListener("hashchange", refreshSensorFeed);
+window.addEventListener("hashchange", () => turnPage("sensors", 0));

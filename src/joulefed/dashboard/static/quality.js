@@ -30,7 +30,7 @@ export function renderFleetLoss(rounds) {
   const count = quality?.outlier_count;
   setContent(
     "fleet-loss",
-    points.length ? drawLineChart(points, "Fleet loss by round") : "",
+    points.length ? drawLineChart("fleet-loss", points, "Fleet loss by round") : "",
     createNote(summary),
     count ? createElement("p", { class: "bad" }, `Outliers: ${formatCount(count)}. See Farms.`) : "",
   );
@@ -42,5 +42,5 @@ export function renderHeldOutLoss(losses) {
   const points = (losses ?? [])
     .filter(([, loss]) => loss !== null)
     .map(([version, loss]) => ({ label: version, value: loss, tooltip: `version ${version}: ${loss.toFixed(4)}` }));
-  setContent("loss", drawLineChart(points, "Held-out loss by version"));
+  setContent("loss", drawLineChart("loss", points, "Held-out loss by version"));
 }

@@ -34,6 +34,8 @@ export function renderStatus(status) {
     createProgress("Sensors checked in", status.check_in_count, status.sensor_count, formatCount),
     createProgress("Jobs offloaded", status.offload_count, status.assigned_count, formatCount),
   ];
+  // The initial version, a rollback and a restore take a round id, but collect no updates.
+  if (!status.quorum) indicators.splice(0, Infinity, createNote(`Version ${status.model_version} was published without training.`));
   if (isRunning) {
     indicators.push(createProgress("Time against the deadline", status.elapsed_s, status.deadline_s, formatDuration));
   } else if (!status.is_paused) {
@@ -46,8 +48,10 @@ export function renderReplicas(replicas) {
   const createItem = ({ name, is_ready, state, detail, partitions }) =>
     is_ready
       ? createElement("li", { class: "good", title: `owns partitions [${partitions}]` }, `${name}: ready`)
-      : createElement("li", { class: "bad", title: detail }, `${name}: not ready (${state})`);
+      : createElement("li", { class: "bad", title: detail }, `${name}: not ready (${state.replaceAll("_", " ")})`);
   setContent("replicas", ...replicas.map(createItem));
+  const survivor = replicas.find((replica) => replica.state === "no_majority");
+  setContent("majority", survivor ? `No round can run, because ${survivor.detail}.` : "");
 }
 
 function describeOutcome(round) {
@@ -79,5 +83,6 @@ export function renderHistory(rounds) {
       style: getStyle(round),
       tooltip: `round ${round.round_id}, ${formatDuration(getDelay(round))}, ${describeOutcome(round)}`,
     }));
-  setContent("history-chart", points.length ? drawBarChart(points, "Delay by round") : createNote("No round has ended."));
+  const chart = drawBarChart("history-chart", points, "Delay by round");
+  setContent("history-chart", points.length ? chart : createNote("No round has ended."));
 }

@@ -1,9 +1,7 @@
 // The panel for a farm's sensors and for one sensor's details.
 
-import { createElement, createLabel, createNote, createTable } from "./dom.js";
-import { formatDuration, formatEnergy, setContent } from "./dom.js";
-
-export const MAX_SENSOR_ROW_COUNT = 1000;
+import { createElement, createLabel, createNote, createPager, createTable } from "./dom.js";
+import { PAGE_ROW_COUNT, formatDuration, formatEnergy, setContent } from "./dom.js";
 
 export function clearSensors() {
   setContent("sensors-title", "Sensors");
@@ -11,8 +9,9 @@ export function clearSensors() {
   setContent("explanation");
 }
 
-export function renderSensors(title, sensors, showsFarm) {
-  const rows = sensors.map((sensor) => [
+/** `sensors` starts at `offset`, and has one more than a page if another page follows. */
+export function renderSensors(title, sensors, showsFarm, offset) {
+  const rows = sensors.slice(0, PAGE_ROW_COUNT).map((sensor) => [
     createElement(
       "button",
       { "data-farm": sensor.farm_id, "data-sensor": sensor.sensor_id },
@@ -25,7 +24,9 @@ export function renderSensors(title, sensors, showsFarm) {
   setContent(
     "sensors",
     rows.length ? createTable(["Sensor", "Budget", "Last decision"], rows) : createNote("No such sensor has checked in."),
-    rows.length >= MAX_SENSOR_ROW_COUNT ? createNote("The list is truncated. Enter a sensor id to see another.") : "",
+    showsFarm && sensors.length > rows.length
+      ? createNote("More farms have a sensor with this id. Select the farm first.")
+      : createPager("sensors", offset, rows.length, sensors.length > rows.length),
   );
 }
 
@@ -34,9 +35,10 @@ export function renderExplanation(sensor) {
     setContent("explanation");
     return;
   }
+  const source = Number.isFinite(sensor.battery?.service_days_left) ? "allowance" : "report";
   const facts = {
     "Last report": `${formatEnergy(sensor.reported_j)}, measured ${formatDuration(sensor.report_age_s)} ago`,
-    Budget: `${formatEnergy(sensor.budget_j)}: the report, less idle use and later jobs`,
+    Budget: `${formatEnergy(sensor.budget_j)}: the ${source}, less idle use and later jobs`,
     Reserve: `${formatEnergy(sensor.reserve_j)}, which no job may use`,
     "Local cost": formatEnergy(sensor.local_j),
     "Offload cost": formatEnergy(sensor.offload_j),

@@ -28,6 +28,7 @@ PUBLIC_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
     endpoints.MODEL: Queries.get_model,
     endpoints.FLEET: Queries.get_fleet,
     endpoints.SENSORS: Queries.explain_sensors,
+    endpoints.BATTERIES: Queries.list_batteries,
     endpoints.METADATA: Queries.get_metadata,
     endpoints.BLOB: Queries.get_blob,
     endpoints.PAUSE: Controls.pause_rounds,
@@ -42,6 +43,7 @@ PUBLIC_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
 PEER_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
     endpoints.PARTITION_FLEET: Queries.get_partition_fleet,
     endpoints.PARTITION_SENSORS: Queries.explain_partition_sensors,
+    endpoints.PARTITION_BATTERIES: Queries.list_partition_batteries,
     endpoints.PARTITION_FIGURES: Queries.get_partition_figures,
     endpoints.PARTITION_SUMS: Queries.get_partition_sums,
 }

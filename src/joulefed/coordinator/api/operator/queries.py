@@ -11,12 +11,14 @@ from joulefed.coordinator.log import history
 from joulefed.coordinator.log.formats import RoundRecord
 from joulefed.coordinator.log.records import encode_stored
 from joulefed.coordinator.state import inspection
+from joulefed.coordinator.state.batteries import list_batteries
 from joulefed.coordinator.state.quality import collect_figures
 from joulefed.coordinator.state.rounds import build_cluster_status
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.errors import InputError
 from joulefed.protocol import endpoints, operator
 from joulefed.protocol.codec import compute_partition
+from joulefed.protocol.endpoints import Endpoint, ParametersT, ResultT
 from joulefed.protocol.quality import Quality
 from joulefed.storage.blobs import BlobNotFoundError
 from joulefed.storage.refs import BlobKind, BlobRef
@@ -95,14 +97,19 @@ class Queries:
         )
         return encode_stored(replace(model, step=None, step_count=0))
 
+    async def _ask_owners(
+        self, endpoint: Endpoint[ParametersT, ResultT], parameters: ParametersT, farm_id: str | None = None
+    ) -> list[ResultT]:
+        """Return the answer of each partition's owner; with `farm_id`, only that of the farm's partition."""
+        count = self._worker.config.partition_count
+        partitions = range(count) if farm_id is None else [compute_partition(farm_id, count)]
+        return await asyncio.gather(
+            *(self._worker.call_owner(index, endpoint, parameters, OWNER_TIMEOUT_S) for index in partitions)
+        )
+
     async def get_fleet(self, parameters: operator.Parameters) -> operator.Fleet:
         """Return each farm's activity and gateway load, and a histogram of the sensors' budgets."""
-        parts = await asyncio.gather(
-            *(
-                self._worker.call_owner(partition, endpoints.PARTITION_FLEET, parameters, OWNER_TIMEOUT_S)
-                for partition in range(self._worker.config.partition_count)
-            )
-        )
+        parts = await self._ask_owners(endpoints.PARTITION_FLEET, parameters)
         farms = sorted((farm for part in parts for farm in part.farms), key=lambda farm: farm.farm_id)
         return operator.Fleet(
             farms, list(map(sum, zip(*(part.energy_counts for part in parts), strict=True)))
@@ -110,16 +117,17 @@ class Queries:
 
     async def explain_sensors(self, query: operator.SensorQuery) -> operator.SensorList:
         """Return the budget, the costs and the last decision of a sensor, or of a farm's sensors."""
-        count = self._worker.config.partition_count
-        parts = await asyncio.gather(
-            *(
-                self._worker.call_owner(partition, endpoints.PARTITION_SENSORS, query, OWNER_TIMEOUT_S)
-                for partition in (
-                    range(count) if query.farm_id is None else [compute_partition(query.farm_id, count)]
-                )
-            )
-        )
+        parts = await self._ask_owners(endpoints.PARTITION_SENSORS, query, query.farm_id)
         return operator.SensorList([sensor for part in parts for sensor in part.sensors][: query.limit])
+
+    async def list_batteries(self, query: operator.BatteryQuery) -> operator.BatteryList:
+        """List the sensors whose batteries will run out first."""
+        parts = await self._ask_owners(endpoints.PARTITION_BATTERIES, query, query.farm_id)
+        batteries = sorted(
+            (battery for part in parts for battery in part.batteries),
+            key=lambda battery: (battery.days_left is None, battery.days_left or 0.0, battery.charge_percent),
+        )
+        return operator.BatteryList(batteries[: query.limit], sum(part.sensor_count for part in parts))
 
     async def get_metadata(self, _: operator.Parameters) -> bytes:
         """Return every metadata value as MessagePack, for audits and backups."""
@@ -147,6 +155,9 @@ class Queries:
     async def explain_partition_sensors(self, query: operator.SensorQuery) -> operator.SensorList:
         settings, now_s = self._tracker.view.round.settings, self._tracker.clock.get_time()
         return inspection.explain_sensors(self._worker.get_owned_partition(), query, settings, now_s)
+
+    async def list_partition_batteries(self, query: operator.BatteryQuery) -> operator.BatteryList:
+        return list_batteries(self._worker.get_owned_partition(), query, self._tracker.clock.get_time())
 
     async def get_partition_sums(self, query: operator.BlobQuery) -> bytes:
         return self._worker.get_sums(query.digest).to_bytes()

@@ -1,0 +1,96 @@
+"""The state of a partition's batteries, for the operator. No I/O."""
+
+import numpy as np
+
+from joulefed.coordinator.state.partition import Partition
+from joulefed.planner.batteries import BatteryTable
+from joulefed.planner.types import Floats, Indexes
+from joulefed.protocol.operator import BatteryList, BatteryQuery, BatteryState, BatteryStatus
+from joulefed.protocol.sensor_energy import DAY_S
+
+MAX_DAYS_LEFT = 36_500  # A slower loss is the noise of a steady charge.
+
+
+def list_batteries(partition: Partition, query: BatteryQuery, now_s: float) -> BatteryList:
+    """Return the batteries that will run out first. Only those are converted to objects."""
+    table = partition.planner.ledger.batteries
+    farms = [item for item in partition.registry.farms.items() if query.farm_id in (None, item[0])]
+    by_farm = [np.fromiter(farm.sensors.values(), np.int64) for _, farm in farms]
+    sensors = np.concatenate([np.empty(0, np.int64), *by_farm])
+    starts = np.cumsum([0, *map(len, by_farm)])
+    rows = np.flatnonzero(table.capacity_j[sensors] > 0)
+    days_left = _estimate_lifetimes(partition, sensors[rows], now_s)[1]
+    listed = np.sort(rows[np.lexsort((_compute_charges(table, sensors[rows]), days_left))[: query.limit]])
+    names = []
+    for (farm_id, farm), start, farm_rows in zip(
+        farms, starts, np.split(listed, listed.searchsorted(starts[1:])), strict=False
+    ):
+        if len(farm_rows):
+            sensor_ids = list(farm.sensors)
+            names += [(farm_id, sensor_ids[row]) for row in (farm_rows - start).tolist()]
+    return BatteryList(build_battery_statuses(partition, sensors[listed], names, now_s), len(rows))
+
+
+def build_battery_statuses(
+    partition: Partition, sensors: Indexes, names: list[tuple[str, str]], now_s: float
+) -> list[BatteryStatus]:
+    """`names` has the (farm_id, sensor_id) of each of `sensors`."""
+    ledger = partition.planner.ledger
+    table, age_s = ledger.batteries, np.fmax(now_s - ledger.reports.measured_at_s[sensors], 0.0)
+    daily_loss_j, days_left = _estimate_lifetimes(partition, sensors, now_s)
+    remaining_s = table.remaining_life_s[sensors]
+    required_j = ledger.compute_standing_power(sensors) * remaining_s
+    conditions = {
+        BatteryState.LAST_RESORT: ledger.find_last_resorts(sensors),
+        BatteryState.NO_SURPLUS: table.is_cell[sensors] & (table.bound_cell_charges(sensors) <= required_j),
+        BatteryState.BUDGETED: remaining_s > 0,
+        BatteryState.FALLING: days_left < np.inf,
+        BatteryState.STEADY: np.ones(len(sensors), bool),
+    }
+    columns = (
+        _compute_charges(table, sensors).round(2),
+        table.reading_j[sensors].astype(float).round(3),
+        table.capacity_j[sensors].astype(float).round(3),
+        daily_loss_j.round(3),
+        np.where(days_left < np.inf, days_left.round(1), np.array(None)),
+        np.where(table.is_cell[sensors], ((remaining_s - age_s) / DAY_S).clip(0).round(1), np.array(None)),
+        np.array(list(conditions), object)[np.argmax(list(conditions.values()), axis=0)],
+    )
+    rows = zip(names, *(column.tolist() for column in columns), strict=True)
+    return [BatteryStatus(sensor_id, farm_id, *values) for (farm_id, sensor_id), *values in rows]
+
+
+def describe_battery(battery: BatteryStatus) -> str:
+    charge = f"Its battery is at {battery.charge_percent:.3g}%"
+    if battery.days_left is None:
+        return f"{charge}, and is not falling."
+    duration = _format_days(battery.days_left)
+    trend = f"{charge}, which lasts about {duration} at {battery.daily_loss_j:.3g} J a day."
+    life = f"the remaining {_format_days(battery.service_days_left or 0)} of its service life"
+    if battery.state is BatteryState.NO_SURPLUS:
+        return f"{trend} It gets no jobs, because it needs all of that for {life}."
+    if battery.state is BatteryState.BUDGETED:
+        return f"{trend} Its budget is an allowance, which releases the surplus evenly over {life}."
+    return trend
+
+
+def _format_days(day_count: float) -> str:
+    return f"{day_count:,.{int(day_count < 10)}f} days"
+
+
+def _compute_charges(table: BatteryTable, sensors: Indexes) -> Floats:
+    """Return the percent of its capacity that each of `sensors` holds."""
+    capacity_j = np.maximum(table.capacity_j[sensors], 1e-9, dtype=float)
+    percents: Floats = np.fmin(100 * (table.reading_j[sensors] / capacity_j), 100.0)
+    return percents
+
+
+def _estimate_lifetimes(partition: Partition, sensors: Indexes, now_s: float) -> tuple[Floats, Floats]:
+    """Return the joules that each of `sensors` loses a day, and its days left; infinity if it is steady."""
+    ledger = partition.planner.ledger
+    daily_loss_j = DAY_S * ledger.batteries.estimate_drain_power(
+        sensors, ledger.compute_standing_power(sensors)
+    )
+    age_days = np.fmax(now_s - ledger.reports.measured_at_s[sensors], 0.0) / DAY_S
+    days_left = ledger.batteries.reading_j[sensors] / daily_loss_j.clip(1e-12) - age_days
+    return daily_loss_j, np.where(days_left <= MAX_DAYS_LEFT, days_left.clip(0), np.inf)
