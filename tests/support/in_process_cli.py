@@ -1,6 +1,7 @@
 """Running one command in this process."""
 
 import json
+import sys
 
 from typer.testing import CliRunner
 
@@ -12,6 +13,7 @@ def run_in_process(*arguments):
     arguments = [str(argument) for argument in arguments]
     result = CliRunner().invoke(build_app(arguments), arguments, catch_exceptions=False)
     assert result.exit_code == 0, result.output
+    sys.stderr.write(result.stderr)
     return result.stdout
 
 

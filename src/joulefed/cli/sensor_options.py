@@ -14,6 +14,9 @@ GatewayConfigOption = Annotated[
 SensorDirectoryOption = Annotated[
     Path, typer.Option(metavar="DIR", help="The sensors' files, with their secrets. Keep it off the gateway.")
 ]
+ReadingsSensorOption = Annotated[
+    str | None, typer.Option(help="The only sensor to read. Default without sensor_id: the file's name.")
+]
 ColumnOption = Annotated[
     list[str] | None,
     typer.Option(

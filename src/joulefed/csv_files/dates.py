@@ -1,7 +1,7 @@
 """One date or time of day. The text of a ValueError continues a sentence about the cell."""
 
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from datetime import date, datetime, time, timedelta
 from enum import StrEnum
@@ -28,9 +28,12 @@ _ORDER_FORMATS = {
 _TIME_FORMATS = ("%H:%M", "%H:%M:%S", "%I:%M%p", "%I:%M:%S%p")
 
 
-def find_date_orders(date_texts: Iterable[str]) -> list[DateOrder]:
-    """Return the orders that the dates like 01/02/25 among `date_texts` leave possible."""
-    texts = [text for text in date_texts if _NUMERIC_DATE.fullmatch(text)]
+def find_date_orders(date_texts: Iterable[str], add_note: Callable[[str], None]) -> list[DateOrder]:
+    """Return the orders that the dates like 01/02/25 among `date_texts` leave possible.
+
+    Dots stand for the day first, with a note, unless the dates lie closer together with the month first.
+    """
+    texts = sorted(filter(_NUMERIC_DATE.fullmatch, date_texts))
     dates = {
         order: [day for text in texts if (day := _match_formats(text, formats))]
         for order, formats in _ORDER_FORMATS.items()
@@ -38,9 +41,15 @@ def find_date_orders(date_texts: Iterable[str]) -> list[DateOrder]:
     year_first = dates.pop(DateOrder.YEAR_FIRST)
     orders = [order for order, days in dates.items() if any(day.day > 12 for day in days)]
     if not orders:
+        day_first, month_first = dates.values()
         is_dotted = all("." in text for text in texts)
-        is_symmetric = dates[DateOrder.DAY_FIRST] == dates[DateOrder.MONTH_FIRST]
-        orders = [DateOrder.DAY_FIRST] if is_dotted or is_symmetric else list(dates)
+        if day_first == month_first:
+            orders = [DateOrder.DAY_FIRST]
+        elif is_dotted and _compute_span(day_first) <= _compute_span(month_first):
+            orders = [DateOrder.DAY_FIRST]
+            add_note(f"no date shows its order, so day_first was assumed: {texts[0]!r} is {day_first[0]}")
+        else:
+            orders = list(dates)
     is_year_first_valid = len(year_first) == len(texts) > 0 and all(map(_TWO_DIGIT_FIELDS.fullmatch, texts))
     if is_year_first_valid and _is_more_plausible(year_first, dates[orders[0]]):
         orders.append(DateOrder.YEAR_FIRST)
@@ -51,7 +60,11 @@ def _is_more_plausible(days: Sequence[date], other_days: Sequence[date]) -> bool
     """Return True if `days` are not in the future, and span less than `other_days` or else end later."""
     if not other_days or max(days) > date.today() + timedelta(days=1):
         return False
-    return (min(days) - max(days), max(days)) > (min(other_days) - max(other_days), max(other_days))
+    return (-_compute_span(days), max(days)) > (-_compute_span(other_days), max(other_days))
+
+
+def _compute_span(days: Sequence[date]) -> timedelta:
+    return max(days) - min(days)
 
 
 def parse_date(text: str, orders: Sequence[DateOrder]) -> date:

@@ -37,18 +37,19 @@ def load_readings(
     skip_unknown: bool = False,
     farm_id: str | None = None,
     latest_s: float = MAX_TIME_S,
+    allow_skipped_times: bool = False,
     notes: list[str] | None = None,
 ) -> dict[str, Readings]:
     """Return each sensor's readings, with NaN for a missing value. `mappings` are those of `--column`.
 
     A file without a `sensor_id` column belongs to `default_sensor_id`. Ids take their spelling from
-    `known_ids`, and `skip_unknown` leaves out the rows of other sensors.
+    `known_ids`, and `skip_unknown` leaves out the rows of other sensors. A row without a value is no reading.
     """
     sources = parse_mappings(mappings, trainer.channel_names, _OTHER_TARGETS)
     sheet = _read_sheet(path, trainer.channel_names, sources, notes)
     sheet.keep_rows(select_farm_rows(sheet, farm_id))
     sensor_ids = _select_sensors(sheet, default_sensor_id, set(known_ids), skip_unknown)
-    times_s = _parse_reading_times(sheet, sources, sensor_ids, latest_s)
+    times_s = _parse_reading_times(sheet, sources, sensor_ids, latest_s, allow_skipped_times)
     row_lists = defaultdict(list)
     for row in times_s.argsort(kind="stable").tolist():
         row_lists[sensor_ids[row]].append(row)
@@ -66,7 +67,16 @@ def load_readings(
         for index, name in enumerate(trainer.channel_names)
     ]
     values = np.stack(channels, axis=1, dtype=np.float32)
-    by_sensor = {sensor_id: Readings(times_s[rows], values[rows]) for sensor_id, rows in sensor_rows.items()}
+    has_value = ~np.isnan(values).all(axis=1)
+    if not has_value.any():
+        raise InputError(f"{path}: no row has a value of {' or '.join(trainer.channel_names)}")
+    if not has_value.all():
+        sheet.add_note(f"skipped {(~has_value).sum()} row(s) without values")
+    by_sensor = {
+        sensor_id: Readings(times_s[filled_rows], values[filled_rows])
+        for sensor_id, rows in sensor_rows.items()
+        if len(filled_rows := rows[has_value[rows]])
+    }
     _check_repeated_times(sheet, list(by_sensor.values()))
     return {sensor_id: merge_readings(readings) for sensor_id, readings in by_sensor.items()}
 
@@ -127,13 +137,21 @@ def _select_sensors(
 
 
 def _parse_reading_times(
-    sheet: Spreadsheet, sources: Mapping[str, FieldSource], sensor_ids: Sequence[str], latest_s: float
+    sheet: Spreadsheet,
+    sources: Mapping[str, FieldSource],
+    sensor_ids: Sequence[str],
+    latest_s: float,
+    allow_skipped_times: bool,
 ) -> Times:
     column = find_time_column(sheet)
     unit = sources[column].unit if column in sources else None
     try:
         times_s = parse_times(
-            sheet, column, date_order=DateOrder(unit) if unit else None, series_ids=sensor_ids
+            sheet,
+            column,
+            date_order=DateOrder(unit) if unit else None,
+            series_ids=sensor_ids,
+            allow_skipped_times=allow_skipped_times,
         )
     except InputError as error:
         if isinstance(error.__cause__, AmbiguousDateError):

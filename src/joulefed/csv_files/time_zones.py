@@ -14,7 +14,7 @@ _OFFSET = r"([-+\N{MINUS SIGN}\N{EN DASH}])(?: (?=\d\d?(?::\d\d|[)\]]|\s*$)))?(\
 UTC_OFFSET = re.compile(rf"(?<![a-z/])(?:UTC|GMT)(?![a-z])(?: ?{_OFFSET})?", re.IGNORECASE)
 _ZONE_NAME = re.compile(r"\b(?:US|[A-Z][a-z]{2,12})(?:/[A-Z][-+\w]{1,30}){1,2}")
 _ZONE_STATEMENT = re.compile(r"\b(?:time[ _]?zone|times|timestamps)\b(.{0,80})", re.IGNORECASE)
-_LABELLED_NAME = re.compile(r"time[ _]?zone\W+(?!local\b)(\w+)", re.IGNORECASE)
+_LABELLED_NAME = re.compile(r"time[ _]?zone\W+(?!local\b)(\w+(?:[-+]\d+)?)", re.IGNORECASE)
 # One abbreviation can stand for several zones, so it is only compared with those of the local zone.
 _ABBREVIATION = re.compile(r"\b(?:(?:[PMCE]|A[CEW]|NZ)[SD]T|[CEW]EST|[CE]ET|BST|SAST|JST|IST)\b")
 _POSIX_ZONE = re.compile(r"(?:[A-Za-z]{3,}|<[-+\w]+>)[-+]?\d.*")
@@ -72,6 +72,18 @@ def load_local_zone() -> tzinfo | None:
     if name and not (zone or name == "UTC" or _POSIX_ZONE.fullmatch(name) or Path(name).is_file()):
         raise ValueError(f"has no UTC offset, and TZ={name!r} names no known zone, such as Europe/Berlin")
     return zone
+
+
+def format_standard_zone(zone: tzinfo | None, year: int) -> str | None:
+    """Return the `TZ` of `zone` without summer time, such as `CST6`, or None if it has no summer time."""
+    moments = [datetime(year, month, 1, tzinfo=UTC).astimezone(zone) for month in (1, 7)]
+    names = {moment.utcoffset() or timedelta(): moment.tzname() or "" for moment in moments}
+    if len(names) == 1:
+        return None
+    offset, name = min(names.items())
+    hours, minutes = divmod(abs(offset) // timedelta(minutes=1), 60)
+    sign = "-" if offset > timedelta() else ""  # POSIX counts westwards.
+    return f"{name if name.isalpha() else 'STD'}{sign}{hours}:{minutes:02}".removesuffix(":00")
 
 
 def _load_zone(name: str) -> ZoneInfo | None:

@@ -4,6 +4,7 @@ import re
 from collections.abc import Sequence
 from datetime import UTC, datetime, time, timedelta, tzinfo
 from functools import cache, partial
+from operator import countOf
 
 import numpy as np
 
@@ -14,6 +15,7 @@ from joulefed.csv_files.time_zones import (
     check_stated_names,
     find_title_zone,
     find_zone,
+    format_standard_zone,
     list_zone_statements,
     load_local_zone,
 )
@@ -57,20 +59,24 @@ def parse_times(
     date_order: DateOrder | None = None,
     series_ids: Sequence[str] | None = None,
     local_times_s: dict[int, int] | None = None,
+    allow_skipped_times: bool = False,
 ) -> Times:
     """Return `column` as Unix seconds. A date alone means `default_hour`, and an empty cell `default_s`.
 
     With `series_ids`, the order of a series' rows separates the two passes of a repeated local hour.
     `local_times_s` receives, for each result that depends on the machine's zone, the same cell read as UTC.
+    A time that the start of summer time skips is refused, unless `allow_skipped_times` is set.
     """
     cells = _join_columns(sheet, column)
     parts = _split_cells(set(cells))
-    orders = [date_order] if date_order else find_date_orders({date_text for date_text, _ in parts.values()})
+    date_texts = {date_text for date_text, _ in parts.values()}
+    orders = [date_order] if date_order else find_date_orders(date_texts, sheet.add_note)
     get_date, get_time_of_day = cache(partial(parse_date, orders=orders)), cache(parse_time_of_day)
     get_local_zone = cache(partial(_load_and_note_local_zone, sheet, column))
     keys = list(zip(cells, _list_zones(sheet, column), strict=True))
     times_s: dict[tuple[str, tzinfo | None], int] = {}
     repeated_s: dict[tuple[str, tzinfo | None], int] = {}
+    skipped: dict[tuple[str, tzinfo | None], datetime] = {}
     for key in dict.fromkeys(keys):
         (date_text, time_text), zone = parts[key[0]], key[1]
         try:
@@ -87,13 +93,18 @@ def parse_times(
                 times_s[key] = int(moment.timestamp())
                 if local_times_s is not None and not (time_of_day.tzinfo or zone):
                     local_times_s[times_s[key]] = int(moment.replace(tzinfo=UTC).timestamp())
-                if series_ids and (later_s := int(moment.replace(fold=1).timestamp())) > times_s[key]:
-                    repeated_s[key] = later_s
+                if (folded_s := int(moment.replace(fold=1).timestamp())) > times_s[key]:
+                    repeated_s[key] = folded_s
+                elif folded_s < times_s[key] and time_text and not allow_skipped_times:
+                    skipped[key] = moment
             if not 0 <= times_s[key] <= MAX_TIME_S:
                 raise OverflowError
         except (ValueError, OverflowError) as error:
             problem = str(error) if isinstance(error, ValueError) else "is outside the years 1970 to 2105"
             raise sheet.build_cell_error(column, keys.index(key), problem) from error
+    for key, moment in skipped.items():
+        if problem := _describe_skipped_time(moment, countOf(times_s.values(), times_s[key])):
+            raise sheet.build_cell_error(column, keys.index(key), problem)
     result = np.array([times_s[key] for key in keys], np.int64)
     if series_ids and repeated_s:
         rows = [row for row, key in enumerate(keys) if key in repeated_s]
@@ -102,6 +113,21 @@ def parse_times(
             if first_rows.setdefault((series_ids[row], cells[row]), row) != row:
                 result[row] = repeated_s[keys[row]]
     return result
+
+
+def _describe_skipped_time(moment: datetime, spelling_count: int) -> str:
+    """Return the problem of a skipped `moment`, whose instant the column spells in `spelling_count` ways.
+
+    A logger that follows summer time may still write the instant of the change in the old time, but only so.
+    """
+    previous = moment - timedelta(seconds=1)
+    if spelling_count == 1 and previous.timestamp() == previous.replace(fold=1).timestamp():
+        return ""
+    return (
+        f"has the time {moment:%R on %F}, which does not exist in {moment.tzinfo or 'the local zone'}: "
+        f"if the logger stays on standard time, set TZ={format_standard_zone(moment.tzinfo, moment.year)}, "
+        "or state that UTC offset as the file's zone"
+    )
 
 
 def _has_dates(sheet: Spreadsheet) -> bool:
@@ -166,5 +192,8 @@ def _load_and_note_local_zone(sheet: Spreadsheet, column: str) -> tzinfo | None:
         zone, names, [_join_headings(sheet, column), *list_zone_statements(sheet.header.rows[:-1])]
     )
     name = zone or f"{datetime.now().astimezone():%Z, now %z}"
-    sheet.add_note(f"times without a UTC offset were read as local time ({name}); set TZ for another zone")
+    note = f"times without a UTC offset were read as local time ({name}); set TZ for another zone"
+    if standard_zone := format_standard_zone(zone, datetime.now(UTC).year):
+        note += f", or TZ={standard_zone} for a logger that ignores summer time"
+    sheet.add_note(note)
     return zone

@@ -1,5 +1,6 @@
 """`gateway readings import`."""
 
+import time
 from pathlib import Path
 
 import numpy as np
@@ -10,6 +11,12 @@ from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.learning.wetness import CHANNEL_NAMES
 
 HEADER = "sensor_id,time,temperature_c,humidity_percent\n"
+
+
+@pytest.fixture(autouse=True, scope="module")
+def reload_local_zone():
+    yield
+    time.tzset()
 
 
 @pytest.fixture
@@ -48,3 +55,51 @@ def test_refused_file_stores_nothing(import_text, text, message):
     with pytest.raises(InputError, match=message):
         import_text(text)
     assert len(read_stored().times_s) == 0
+
+
+def test_missing_or_implausible_value_never_replaces_a_stored_one(import_text, capsys):
+    import_text(HEADER + "".join(f"station,175000000{index},1{index},50\n" for index in range(3)))
+    rows = ["1750000000,#N/A,#N/A", "1750000001,,60", "1750000002,-9999,-9999", "1750000003,,"]
+    assert import_text(HEADER + "".join(f"station,{row}\n" for row in rows))["reading_count"] == 2
+    assert "skipped 2 row(s) without values" in capsys.readouterr().err
+    np.testing.assert_equal(read_stored().values, [[10, 50], [11, 60], [12, 50]])
+
+
+def test_dotted_dates_are_read_day_first_only_with_a_note(import_text, capsys):
+    with pytest.raises(InputError, match="ambiguous between the orders day_first and month_first"):
+        import_text(HEADER + "station,05.06.24 23:45Z,10,50\nstation,05.07.24 00:00Z,10,50")
+    import_text(HEADER + "station,06.05.24 23:45Z,10,50\nstation,07.05.24 00:00Z,10,50")
+    assert "day_first was assumed: '06.05.24' is 2024-05-06" in capsys.readouterr().err
+    assert np.diff(read_stored().times_s) == [900]
+
+
+@pytest.mark.parametrize(
+    ("zone", "times", "standard_zone"),
+    [
+        ("America/Chicago", ("2025-03-09 02:00", "2025-03-09 03:00"), "CST6"),
+        ("Australia/Adelaide", ("2025-10-05 02:30",), "ACST-9:30"),
+    ],
+)
+def test_time_that_summer_time_skips_is_refused(import_text, monkeypatch, zone, times, standard_zone):
+    monkeypatch.setenv("TZ", zone)
+    with pytest.raises(InputError, match=f"row 2.*does not exist in {zone}.*TZ={standard_zone},"):
+        import_text(HEADER + "".join(f"station,{text},10,50\n" for text in times))
+
+
+def test_logger_may_write_the_instant_of_the_change_in_standard_time(import_text, monkeypatch):
+    monkeypatch.setenv("TZ", "America/Chicago")
+    import_text(HEADER + "station,2025-03-09 02:00,10,50\nstation,2025-03-09 03:15,10,50")
+    assert np.diff(read_stored().times_s) == [900]
+
+
+def test_deletion_removes_what_is_left_of_a_wrong_import(import_text, run_command, monkeypatch):
+    text = HEADER + "station,2025-06-14 18:00,15,95\nstation,2025-06-14 19:00,16,"
+    for zone in ("America/Chicago", "America/Regina"):
+        monkeypatch.setenv("TZ", zone)
+        summary = import_text(text)
+    monkeypatch.setenv("TZ", "America/Chicago")
+    assert run_command("gateway", "readings", "delete", "export.csv")["deleted_count"] == 1
+    times_s = [summary["oldest_unix_s"], summary["newest_unix_s"]]
+    np.testing.assert_equal(read_stored(), (times_s, [[15, 95], [16, np.nan]]))
+    with ReadingsStore(Path("a"), CHANNEL_NAMES, 2**30) as store:
+        assert store.read_span("station").tolist() == times_s

@@ -139,6 +139,18 @@ class ReadingsStore:
         """Store all of `by_sensor` durably, or raise InputError and store nothing if it exceeds the quota."""
         self._write_readings({key: merge_readings(rows) for key, rows in by_sensor.items()}, may_evict=False)
 
+    def delete_readings(self, by_sensor: Mapping[str, Times]) -> None:
+        """Delete each sensor's stored rows at the given times, in one transaction."""
+        with self._writer.begin_transaction() as connection:
+            connection.execute("BEGIN IMMEDIATE")
+            for sensor_id, times_s in by_sensor.items():
+                for day in np.unique(times_s // CHUNK_S).tolist():
+                    content = b"".join(self._select_chunks(connection, sensor_id, "day = ?", day))
+                    stored = self._decode_chunk(content)
+                    is_kept = ~np.isin(stored.times_s, times_s)
+                    content = encode_rows(stored.times_s[is_kept], stored.values[is_kept])
+                    self._replace_chunk(connection, sensor_id, day, content)
+
     def read_range(
         self, sensor_id: str, after_s: int = -1, until_s: int = MAX_TIME_S, max_bytes: float = math.inf
     ) -> Readings:
@@ -233,11 +245,21 @@ class ReadingsStore:
         if not content.startswith(stored):
             content = encode_rows(*merge_readings(self._decode_chunk(stored), rows))
         if content != stored:
+            self._replace_chunk(connection, sensor_id, day, content)
+
+    def _replace_chunk(
+        self, connection: sqlite3.Connection, sensor_id: str, day: int, content: bytes
+    ) -> None:
+        series, key = "FROM series WHERE sensor_id = ? AND channels = ?", (sensor_id, self._channels)
+        if content:
             connection.execute(
-                "INSERT INTO chunks SELECT series_id, ?, ?, ? FROM series "
-                "WHERE sensor_id = ? AND channels = ? ON CONFLICT (series_id, day) "
+                f"INSERT INTO chunks SELECT series_id, ?, ?, ? {series} ON CONFLICT (series_id, day) "
                 "DO UPDATE SET checksum = excluded.checksum, content = excluded.content",
-                (day, zlib.crc32(content), content, sensor_id, self._channels),
+                (day, zlib.crc32(content), content, *key),
+            )
+        else:
+            connection.execute(
+                f"DELETE FROM chunks WHERE day = ? AND series_id = (SELECT series_id {series})", (day, *key)
             )
 
     def _enforce_quota(self, connection: sqlite3.Connection, may_evict: bool) -> None:

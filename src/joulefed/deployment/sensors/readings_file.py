@@ -1,0 +1,94 @@
+"""Importing a CSV file of readings into a gateway's store, and undoing that."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from joulefed.csv_files.ids import resolve_spellings
+from joulefed.csv_files.readings import load_readings
+from joulefed.errors import InputError
+from joulefed.gateway.config import GatewayConfig
+from joulefed.gateway.store.farm_store import FarmStore
+from joulefed.gateway.store.readings import ReadingsStore
+from joulefed.isolation.loading import load_trainer
+from joulefed.learning.blocks import Values
+from joulefed.learning.plausibility import Mask, find_implausible_values
+from joulefed.learning.series import Readings
+
+
+@dataclass
+class ReadingsFile:
+    gateway: GatewayConfig
+    path: Path
+    sensor_id: str | None  # The only sensor to read.
+    mappings: Sequence[str]
+    notes: list[str]
+
+    def __post_init__(self) -> None:
+        self._trainer = load_trainer(self.gateway.model)
+        self._store = ReadingsStore(
+            self.gateway.data_directory, self._trainer.channel_names, self.gateway.readings_quota_bytes
+        )
+
+    def import_rows(self) -> dict[str, Readings]:
+        """Store and return the readings. A missing or implausible value never replaces a usable one."""
+        by_sensor, changed_count = self._load_rows(allow_skipped_times=False), 0
+        with self._store:
+            for sensor_id, readings in by_sensor.items():
+                stored = self._read_stored_values(sensor_id, readings)
+                is_stored = self._find_usable_values(stored)
+                np.copyto(
+                    readings.values, stored, where=is_stored & ~self._find_usable_values(readings.values)
+                )
+                changed_count += int((is_stored & (stored != readings.values)).any(axis=1).sum())
+            self._store.import_readings(by_sensor)
+        if changed_count:
+            self.notes.append(f"{self.path}: {changed_count} stored reading(s) now have other values")
+        return by_sensor
+
+    def delete_rows(self) -> tuple[int, int]:
+        """Delete the stored readings that equal a row. Return their count, and the file's."""
+        by_sensor, times_s = self._load_rows(allow_skipped_times=True), {}
+        with self._store:
+            for sensor_id, readings in by_sensor.items():
+                is_equal = self._read_stored_values(sensor_id, readings) == readings.values
+                times_s[sensor_id] = readings.times_s[(is_equal | np.isnan(readings.values)).all(axis=1)]
+            self._store.delete_readings(times_s)
+        return sum(map(len, times_s.values())), sum(len(rows.times_s) for rows in by_sensor.values())
+
+    def _load_rows(self, allow_skipped_times: bool) -> dict[str, Readings]:
+        with FarmStore(self.gateway.data_directory) as farm_store:
+            enrolled_ids = {record.sensor_id for record in farm_store.list_sensors()}
+        (default_id,) = resolve_spellings([self.sensor_id or self.path.stem], enrolled_ids).values()
+        by_sensor = load_readings(
+            self.path,
+            self._trainer,
+            default_id,
+            self.mappings,
+            known_ids=[default_id] if self.sensor_id else enrolled_ids,
+            skip_unknown=True,
+            farm_id=self.gateway.farm_id,
+            latest_s=self._store.get_latest_time(),
+            allow_skipped_times=allow_skipped_times,
+            notes=self.notes,
+        )
+        if not by_sensor.keys() <= enrolled_ids:
+            raise InputError(
+                f"sensor {default_id!r} is not enrolled on gateway {self.gateway.gateway_id!r}: "
+                "run `sensor import` first, or name the file's sensor with --sensor"
+            )
+        return by_sensor
+
+    def _read_stored_values(self, sensor_id: str, readings: Readings) -> Values:
+        """Return the stored values at the times of `readings`, with NaN where there is no row."""
+        stored = self._store.read_range(sensor_id, int(readings.times_s[0]) - 1, int(readings.times_s[-1]))
+        _, rows, stored_rows = np.intersect1d(readings.times_s, stored.times_s, return_indices=True)
+        values = np.full_like(readings.values, np.nan)
+        values[rows] = stored.values[stored_rows]
+        return values
+
+    def _find_usable_values(self, values: Values) -> Mask:
+        is_usable: Mask = ~(np.isnan(values) | find_implausible_values(self._trainer, values))
+        return is_usable
