@@ -19,7 +19,7 @@ def format_time(time_s, suffix):
     return f"{datetime.fromtimestamp(time_s, UTC):%Y-%m-%dT%H:%M:%S}.123456789{suffix}"
 
 
-def build_chirpstack_uplink(dev_eui, time_s, fields):
+def build_chirpstack_uplink(dev_eui, time_s, fields, device_type="Hygrometer"):
     """Return the topic and the payload of ChirpStack 4's `up` event."""
     event = {
         "deduplicationId": f"00000000-0000-4000-8000-{time_s:012x}",
@@ -27,7 +27,7 @@ def build_chirpstack_uplink(dev_eui, time_s, fields):
         "deviceInfo": {
             "tenantName": "Hillside",
             "applicationId": APPLICATION_ID,
-            "deviceProfileName": "Hygrometer",
+            "deviceProfileName": device_type,
             "deviceName": "Row 7",
             "devEui": dev_eui.lower(),
             "tags": {},
@@ -44,7 +44,7 @@ def build_chirpstack_uplink(dev_eui, time_s, fields):
     return f"application/{APPLICATION_ID}/device/{dev_eui.lower()}/event/up", json.dumps(event).encode()
 
 
-def build_things_stack_uplink(dev_eui, time_s, fields):
+def build_things_stack_uplink(dev_eui, time_s, fields, device_type="Hygrometer"):
     """Return the topic and the payload of The Things Stack's uplink message."""
     device_id = f"node-{dev_eui[-4:].lower()}"
     message = {
@@ -61,6 +61,7 @@ def build_things_stack_uplink(dev_eui, time_s, fields):
             "f_cnt": time_s % 65536,
             "frm_payload": "AQID",
             "decoded_payload": fields,
+            "version_ids": {"model_id": device_type},
             "rx_metadata": [{"gateway_ids": {"gateway_id": "shed"}, "rssi": -90, "snr": 7.5}],
             "settings": {"data_rate": {"lora": {"spreading_factor": 7}}, "frequency": "868100000"},
             "received_at": format_time(time_s, "Z"),

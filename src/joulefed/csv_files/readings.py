@@ -67,7 +67,7 @@ def load_readings(
         for index, name in enumerate(trainer.channel_names)
     ]
     values = np.stack(channels, axis=1, dtype=np.float32)
-    has_value = ~np.isnan(values).all(axis=1)
+    has_value = np.asarray(np.isfinite(values).any(axis=1))
     if not has_value.any():
         raise InputError(f"{path}: no row has a value of {' or '.join(trainer.channel_names)}")
     if not has_value.all():

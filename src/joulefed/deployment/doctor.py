@@ -12,16 +12,18 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
 
 from joulefed.client.calls import call_endpoint
 from joulefed.config import ClientConfig, ConfigKind, ReplicaAddress, ReplicaConfig, load_config
 from joulefed.deployment.certificates import RENEWAL_DAYS, get_identity, parse_host
 from joulefed.deployment.findings import Finding, Severity
+from joulefed.deployment.gateway_checks import check_broker
 from joulefed.deployment.ports import check_port_is_free
 from joulefed.deployment.privacy_checks import check_fleet, check_labels
 from joulefed.errors import InputError, JoulefedError, UnavailableError
+from joulefed.gateway.certificate import COPY_BUNDLE_FIX, RENEWAL_FIX, find_certificate_fault
 from joulefed.gateway.config import GatewayConfig
+from joulefed.gateway.connection_faults import classify_error
 from joulefed.isolation.loading import load_trainer
 from joulefed.protocol.endpoints import HEALTH
 from joulefed.protocol.identity import Role
@@ -42,7 +44,6 @@ MAX_FSYNC_S = 0.1
 MIN_FREE_BYTES = 2**30
 MIN_MAINTAINED_ETCD_VERSION = (3, 5)
 REQUEST_TIMEOUT_S = 3.0
-COPY_BUNDLE_FIX = "copy the three .pem files of this bundle again"
 
 
 def diagnose_config(path: Path) -> list[Finding]:
@@ -58,7 +59,7 @@ def diagnose_config(path: Path) -> list[Finding]:
     if isinstance(config, ReplicaConfig):
         findings += [_check_ports(config), *_check_listen_host(config), *_check_metadata_store(config)]
     if isinstance(config, GatewayConfig):
-        findings += check_labels(config)
+        findings += [*check_labels(config), *check_broker(config)]
     elif any(item.check.startswith("replica ") and item.status is Severity.OK for item in findings):
         findings += asyncio.run(check_fleet(config))
     return findings
@@ -67,29 +68,19 @@ def diagnose_config(path: Path) -> list[Finding]:
 def _check_certificate(config: ClientConfig) -> Finding:
     try:
         create_client_context(config.tls)
-        certificate = load_certificates(config.tls.certificate)[0]
-        roots = {root.subject: root for root in load_certificates(config.tls.authority)}
-        certificate.verify_directly_issued_by(roots[certificate.issuer])
     except InputError as error:
         return Finding("certificate", Severity.FAILED, str(error), COPY_BUNDLE_FIX)
-    except (KeyError, InvalidSignature):
-        return Finding(
-            "certificate", Severity.FAILED, f"not issued by {config.tls.authority}", COPY_BUNDLE_FIX
-        )
+    if fault := find_certificate_fault(config.tls):
+        return Finding("certificate", Severity.FAILED, fault.error, fault.fix)
+    certificate = load_certificates(config.tls.certificate)[0]
     identity, expiry = get_identity(certificate), certificate.not_valid_after_utc
     detail = f"{identity.role} {identity.name!r}, valid until {expiry:%Y-%m-%d}"
     if not _matches_config(certificate, config):
         return Finding(
             "certificate", Severity.FAILED, f"{detail}, is for another name or host", COPY_BUNDLE_FIX
         )
-    now = datetime.now(UTC)
-    if now < certificate.not_valid_before_utc:
-        return Finding("certificate", Severity.FAILED, f"not yet valid on {now:%Y-%m-%d}", "set the clock")
-    if (expiry - now).days < RENEWAL_DAYS:
-        severity = Severity.FAILED if now > expiry else Severity.WARNING
-        return Finding(
-            "certificate", severity, detail, f"run `joulefed certificate renew` and {COPY_BUNDLE_FIX}"
-        )
+    if (expiry - datetime.now(UTC)).days < RENEWAL_DAYS:
+        return Finding("certificate", Severity.WARNING, detail, RENEWAL_FIX)
     return Finding("certificate", Severity.OK, detail)
 
 
@@ -136,7 +127,7 @@ async def _check_replica(gates: GateClient, config: ClientConfig, replica: Repli
         try:
             gate = await gates.fetch_status(replica)
         except UnavailableError:
-            fix = f"start it, and open its ports from {replica.port} up in the firewall"
+            fix = f"{classify_error('replica', str(error)).fix}; it uses the ports from {replica.port} up"
             return [Finding(check, Severity.WARNING, str(error), fix)]
         detail = f"{gate.state}: {gate.detail or error}"
         finding, unix_time_s = Finding(check, Severity.WARNING, detail, "read its log"), gate.unix_time_s

@@ -4,7 +4,7 @@ import re
 from pathlib import Path
 from typing import Annotated, Literal
 
-from msgspec import Meta
+from msgspec import Meta, field
 
 from joulefed.config import ClientConfig
 from joulefed.learning.labels import DEFAULT_LABEL_EPSILON, LabelEpsilon
@@ -35,6 +35,8 @@ class MqttSettings(Settings, frozen=True, kw_only=True):
     authority: Path | None = None  # The PEM file that verifies the broker. Setting it turns TLS on.
     topics: Annotated[tuple[TopicFilter, ...], Meta(min_length=1)] = DEFAULT_TOPICS
     fields: tuple[str, ...] = ()  # CHANNEL=FIELD[:UNIT]
+    # What replaces `fields`, by device type, device name or DevEUI.
+    device_types: dict[str, tuple[str, ...]] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         if not _HOST.fullmatch(self.host):

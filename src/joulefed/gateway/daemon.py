@@ -26,7 +26,7 @@ from joulefed.gateway.jobs.scoring import Scorer
 from joulefed.gateway.jobs.service import SensorService
 from joulefed.gateway.metrics import GatewayMetrics
 from joulefed.gateway.mqtt.sensors import MqttSensors
-from joulefed.gateway.mqtt.subscriber import UplinkSubscriber
+from joulefed.gateway.mqtt.subscriber import SessionFile, UplinkSubscriber
 from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.farm_store import FarmStore, LabelKeyState, SensorRecord
 from joulefed.gateway.store.model_cache import ModelCache
@@ -77,8 +77,12 @@ class Gateway:
         self._scorer = Scorer(self.trainer, self._labels, self.readings, rounds, models, declarer)
         self._health = HealthMonitor(config, self.readings.wall_clock, declarer)
         self.metrics = GatewayMetrics(self._service, self._scorer)
-        session_name = f"{config.farm_id}/{config.gateway_id}"
-        self._subscriber = UplinkSubscriber(config.mqtt, session_name, self.readings) if config.mqtt else None
+        self._session = SessionFile(config)
+        self._subscriber = (
+            UplinkSubscriber(config.mqtt, self._session, self.readings) if config.mqtt else None
+        )
+        if self._subscriber:
+            self.metrics.fault_sources["broker"] = self._subscriber.find_fault
         resources = SensorResources(self._service)
         self._protected_site = ProtectedSite(resources)
         self._unprotected_site = UnprotectedSite(resources)
@@ -118,6 +122,7 @@ class Gateway:
         config = self._config
         async with AsyncExitStack() as stack:
             store = stack.enter_context(await asyncio.to_thread(FarmStore, config.data_directory))
+            await self._session.save_changes()
             outbox = stack.enter_context(closing(await asyncio.to_thread(Outbox, config.data_directory)))
             stack.enter_context(self.readings)
             data_version = store.read_data_version()

@@ -2,14 +2,15 @@
 
 import shutil
 from collections import Counter
-from collections.abc import Iterator
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
 
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
+from joulefed.gateway.connection_faults import ConnectionFault, FaultCause
 from joulefed.gateway.jobs.scoring import Scorer
 from joulefed.gateway.jobs.service import SensorService
 from joulefed.protocol.outcomes import LabelPolicy
@@ -22,6 +23,7 @@ _PREFIX = "joulefed_gateway_"
 class GatewayMetrics(Collector):
     service: SensorService
     scorer: Scorer
+    fault_sources: dict[str, Callable[[], ConnectionFault | None]] = field(default_factory=dict)  # By peer.
 
     async def handle_request(self, _: web.Request) -> web.Response:
         return web.Response(body=generate_latest(self), headers={"Content-Type": CONTENT_TYPE_LATEST})
@@ -45,6 +47,14 @@ class GatewayMetrics(Collector):
         for state in JobState:
             jobs.add_metric([state.name.lower()], counts[state])
         yield jobs
+        faults = GaugeMetricFamily(
+            _PREFIX + "connection_fault", "1 for why a connection delivers nothing.", labels=["peer", "cause"]
+        )
+        for peer, find_fault in self.fault_sources.items():
+            fault = find_fault()
+            for cause in FaultCause:
+                faults.add_metric([peer, cause], fault is not None and fault.cause is cause)
+        yield faults
 
     def _list_samples(self) -> Iterator[tuple[str, str, float]]:
         service, farm = self.service, self.service.labels.farm

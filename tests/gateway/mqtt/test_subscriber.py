@@ -1,14 +1,20 @@
 """A gateway that subscribes to a real Mosquitto."""
 
 import asyncio
+import shutil
 import time
 import tracemalloc
 
+import msgspec
+import numpy as np
 import pytest
 import structlog.testing
+from blake3 import blake3
+from prometheus_client import generate_latest
 
 from joulefed.config import convert_fields
 from joulefed.deployment.certificates import Authority
+from joulefed.deployment.doctor import diagnose_config
 from joulefed.deployment.ports import reserve_ports
 from joulefed.errors import InputError
 from joulefed.gateway.config import MqttSettings
@@ -16,7 +22,7 @@ from joulefed.gateway.mqtt import subscriber
 from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.protocol.identity import Role
-from tests.support.gateway_farm import START_S
+from tests.support.gateway_farm import START_S, GatewayFarm
 from tests.support.mqtt import HOST, Broker, build_chirpstack_uplink, build_things_stack_uplink
 from tests.support.waiting import wait_until
 
@@ -175,3 +181,127 @@ async def test_refused_login_over_tls_is_logged_with_its_cause(farm, tmp_path, p
 def test_setting_that_mqtt_cannot_send_is_refused(fields):
     with pytest.raises(InputError, match=next(iter(fields))):
         convert_fields(fields, MqttSettings)
+
+
+def diagnose_gateway(gateway, tmp_path):
+    """Return the details of the failed checks, by name."""
+    fields = msgspec.to_builtins(gateway._config, enc_hook=str)
+    for table in (fields, fields["mqtt"], fields["model"]):
+        for key in [key for key, value in table.items() if value is None]:
+            del table[key]
+    (tmp_path / "gateway.toml").write_bytes(msgspec.toml.encode(fields))
+    findings = diagnose_config(tmp_path / "gateway.toml")
+    return {finding.check: finding.detail for finding in findings if finding.status == "failed"}
+
+
+def has_fault_metric(gateway, cause):
+    return f'connection_fault{{cause="{cause}",peer="broker"}} 1' in generate_latest(gateway.metrics).decode()
+
+
+@pytest.mark.parametrize(
+    ("authority_name", "text", "cause"),
+    [("other", "certificate failed verification", "peer_certificate"), (None, "no answer in MQTT", "closed")],
+)
+async def test_tls_fault_is_named_in_the_log_a_metric_and_doctor(
+    farm, tmp_path, port, events, authority_name, text, cause
+):
+    for name in ("other", "broker"):
+        authority = Authority.create(tmp_path / name / "ca")
+        tls = authority.issue_certificate(tmp_path / name, Role.REPLICA, "broker", host=HOST)
+    with Broker(tmp_path, port, f"certfile {tls.certificate}\nkeyfile {tls.key}"):
+        gateway = await start_gateway(
+            farm, port, authority=authority_name and tmp_path / authority_name / "authority.pem"
+        )
+        await wait_until(lambda: select_events(events, "mqtt_unavailable"))
+        assert text in select_events(events, "mqtt_unavailable")[0]["error"]
+        assert has_fault_metric(gateway, cause)
+        assert text in diagnose_gateway(gateway, tmp_path)["broker"]
+
+
+async def test_subscription_without_uplinks_is_named_in_the_log_a_metric_and_doctor(
+    farm, tmp_path, port, events, monkeypatch
+):
+    monkeypatch.setattr(subscriber, "CHECK_INTERVAL_S", 0.01)
+    monkeypatch.setattr(subscriber, "MAX_SILENCE_S", 0.0)
+    with Broker(tmp_path, port):
+        gateway = await start_gateway(farm, port, topics=("misspelled/#",))
+        await wait_until(lambda: subscriber.read_session_state(tmp_path / "gateway").delivery_fault)
+        assert select_events(events, "mqtt_silent")
+        assert has_fault_metric(gateway, "no_uplinks")
+        failures = diagnose_gateway(gateway, tmp_path)
+    assert "broker" not in failures
+    assert "no uplink has arrived" in failures["uplinks"]
+
+
+AIR = {"temperature": 18, "humidity": 91}
+MESSAGES = [{"type": "temperature", "value": 18}, {"type": "humidity", "value": 91}]
+OTHER_MESSAGES = [{"type": "wind_direction", "value": 42}, {"type": "rain", "value": 3}]
+
+
+@pytest.mark.parametrize(
+    ("paths", "uplinks", "offsets_s"),
+    [
+        (
+            ("temperature", "humidity"),
+            [({"temperature": 9, "humidity": 31, "ec": 200}, "Probe"), (AIR, "EM300-TH"), (AIR, "Freezer")],
+            [1],
+        ),
+        (
+            ("messages[type=temperature].value", "messages[type=humidity].value"),
+            [({"messages": items},) for items in (MESSAGES, [{"type": "id"}, *MESSAGES], OTHER_MESSAGES)],
+            [0, 1],
+        ),
+        (
+            ("messages.0.value", "messages.1.value"),
+            [({"messages": items},) for items in (MESSAGES, OTHER_MESSAGES)],
+            [0],
+        ),
+        (
+            ("history[*].temperature", "history[*].humidity", "history[*].timestamp"),
+            [({"history": [AIR | {"timestamp": START_S - age_s} for age_s in (7200, 3600)]},)],
+            [-7200, -3600],
+        ),
+    ],
+    ids=["device_type", "element_key", "element_index", "stored_samples"],
+)
+async def test_only_the_mapped_quantity_is_stored(farm, tmp_path, port, events, paths, uplinks, offsets_s):
+    templates = ("temperature_c={}:celsius", "humidity_percent={}:percent", "time={}")
+    with Broker(tmp_path, port) as broker:
+        gateway = await start_gateway(farm, port, fields=tuple(map(str.format, templates, paths)))
+        await wait_until(lambda: select_events(events, "mqtt_subscribed"))
+        messages = [
+            build_chirpstack_uplink(DEV_EUI, START_S + index, *item) for index, item in enumerate(uplinks)
+        ]
+        broker.publish_messages([*messages, build_uplink(7, "00000000000000ff", build_things_stack_uplink)])
+        await wait_for_offsets(gateway, [7], "node-00ff")
+    times_s, values = gateway.readings.read_range(SENSOR_ID)
+    np.testing.assert_equal((times_s - START_S, values), (offsets_s, [[18, 91]] * len(offsets_s)))
+
+
+@pytest.mark.parametrize("has_run", [False, True])
+async def test_copy_of_a_gateway_gets_a_session_of_its_own(farm, tmp_path, port, events, has_run):
+    with Broker(tmp_path, port) as broker:
+        farm.enroll_sensors(SENSOR_ID, is_mqtt=True)
+        if has_run:
+            await farm.start_gateway()
+            await farm.stop_device()
+        shutil.copytree(tmp_path / "gateway", tmp_path / "copy" / "gateway")
+        async with GatewayFarm(tmp_path / "copy") as other_farm:
+            gateways = [await start_gateway(item, port) for item in (farm, other_farm)]
+            if has_run:
+                await wait_until(lambda: select_events(events, "mqtt_client_id_changed"))
+                await wait_until(lambda: not any(has_fault_metric(item, "closed") for item in gateways))
+            else:
+                await wait_until(lambda: len(select_events(events, "mqtt_subscribed")) >= 4)
+            broker.publish_messages(map(build_uplink, range(5)))
+            for gateway in gateways:
+                await wait_for_offsets(gateway, list(range(5)))
+
+
+async def test_upgraded_gateway_keeps_the_session_of_release_0_2_0(farm, tmp_path):
+    await farm.start_gateway()
+    await farm.stop_device()
+    (tmp_path / "gateway" / "mqtt.json").unlink()
+    await farm.start_gateway()
+    expected_id = f"joulefed{blake3(b'farm/gateway').hexdigest(7)}"
+    assert subscriber.read_session_state(tmp_path / "gateway").client_id == expected_id

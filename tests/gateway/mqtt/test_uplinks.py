@@ -4,11 +4,27 @@ import numpy as np
 import pytest
 
 from joulefed.errors import InputError
-from joulefed.gateway.mqtt.uplinks import MAX_MESSAGE_BYTES, ChannelMapper, parse_uplink
+from joulefed.gateway.config import MqttSettings
+from joulefed.gateway.mqtt.mapping import ChannelMapper
+from joulefed.gateway.mqtt.uplinks import MAX_MESSAGE_BYTES, parse_uplink
 from tests.support.mqtt import build_chirpstack_uplink, build_things_stack_uplink, format_time
 
 DEV_EUI, TIME_S = "a84041000000000b", 1_750_000_000
-MAPPER = ChannelMapper(("air_c", "rh_percent"), ["air_c=TempF:fahrenheit", "air_c=probes.1.value:x0.1"])
+MAPPINGS = ("air_c=TempF:fahrenheit", "air_c=probes.1.value:x0.1")
+HISTORY_MAPPINGS = (
+    "air_c=t:c",
+    "air_c=history[*].t:c",
+    "rh_percent=history[*].rh:percent",
+    "time=history[*].at",
+)
+
+
+def create_mapper(mappings=MAPPINGS, channel_names=("air_c", "rh_percent"), **settings):
+    return ChannelMapper(channel_names, MqttSettings(fields=mappings, **settings), {})
+
+
+def extract_samples(mapper, fields, device_type="Hygrometer", build=build_chirpstack_uplink):
+    return mapper.extract_samples(parse_uplink(build(DEV_EUI, TIME_S, fields, device_type)[1]))
 
 
 @pytest.mark.parametrize("build_uplink", [build_chirpstack_uplink, build_things_stack_uplink])
@@ -33,7 +49,7 @@ def test_chirpstack_uplink_is_not_timed_by_the_wrong_clock_of_a_radio_gateway():
     ],
 )
 def test_first_field_with_a_number_is_converted(fields, expected):
-    np.testing.assert_allclose(MAPPER.extract_values(fields), expected)
+    np.testing.assert_allclose(extract_samples(create_mapper(), fields).readings.values, [expected])
 
 
 @pytest.mark.parametrize(
@@ -47,17 +63,70 @@ def test_first_field_with_a_number_is_converted(fields, expected):
         (b'{"end_device_ids": {"device_id": "a"}, "join_accept": {}}', "neither"),
         (b'{"deviceInfo": {"devEui": "a"}}', "no time"),
         (b'{"simulated": true}', "simulated"),
-        (build_chirpstack_uplink(DEV_EUI, TIME_S, None)[1], "codec or payload formatter"),
-        (build_chirpstack_uplink(DEV_EUI, TIME_S, {"Hum": 1, "BatV": 3})[1], "among the fields BatV, Hum"),
     ],
     ids=lambda value: value if isinstance(value, str) else "",
 )
 def test_unusable_message_is_refused_with_its_cause(payload, message):
     with pytest.raises(InputError, match=message):
-        MAPPER.extract_values(parse_uplink(payload).fields)
+        parse_uplink(payload)
 
 
-def test_mapping_without_a_unit_is_refused_if_its_channel_has_several():
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [
+        (None, "codec or payload formatter"),
+        ({"Hum": 1, "BatV": 3}, "among the fields BatV, Hum"),
+        ({"probes": [{}, {"value": 1, "timestamp": TIME_S - 7200}]}, "add 'time=ARRAY[*].timestamp'"),
+    ],
+)
+def test_uplink_without_a_reading_has_its_cause(fields, message):
+    readings, (error,) = extract_samples(create_mapper(), fields)
+    assert len(readings.times_s) == 0
+    assert message in error
+
+
+def test_incomplete_mapping_is_refused():
     with pytest.raises(InputError, match=r"'air_c=TempF', which states no unit: .* :fahrenheit"):
-        ChannelMapper(["air_c"], ["air_c=TempF"])
-    assert ChannelMapper(["wetness"], ["wetness=Leaf"]).extract_values({"Leaf": 3}) == [3]
+        create_mapper(["air_c=TempF"])
+    with pytest.raises(InputError, match=r"add 'time=history\[\*\].FIELD'"):
+        create_mapper(HISTORY_MAPPINGS[:2])
+    assert extract_samples(create_mapper(["wetness=Leaf"], ["wetness"]), {"Leaf": 3}).readings.values == [[3]]
+
+
+def test_element_is_selected_by_a_number_that_is_written_as_a_float():
+    fields = {"items": [None, {"id": 4098.0, "value": 90}, {"id": 4097.0, "value": 18}]}
+    readings, _ = extract_samples(create_mapper(["air_c=items[id=4097].value:c"]), fields)
+    np.testing.assert_equal(readings.values, [[18, np.nan]])
+
+
+def test_samples_keep_their_own_times_and_those_without_a_plausible_one_are_left_out():
+    times = [
+        TIME_S - 30,
+        (TIME_S - 20) * 1000,
+        format_time(TIME_S - 10, "Z"),
+        12,
+        TIME_S + 7200,
+        "noon",
+        None,
+    ]
+    history = [{"at": value, "t": index} for index, value in enumerate(times)]
+    readings, errors = extract_samples(create_mapper(HISTORY_MAPPINGS), {"t": 9, "history": history})
+    assert (readings.times_s - TIME_S).tolist() == [-30, -20, -10, 0]
+    assert readings.values[:, 0].tolist() == [0, 1, 2, 9]
+    assert len(errors) == 4
+
+
+@pytest.mark.parametrize("build", [build_chirpstack_uplink, build_things_stack_uplink])
+def test_each_device_type_has_its_own_mappings(build):
+    device_types = {
+        "em300-*": ("air_c=temperature:c",),
+        "EM500-SMTC": ("soil_c=temperature:c",),
+        "EM300-MCS": (),
+    }
+    mapper = create_mapper((), ("air_c", "soil_c"), device_types=device_types)
+    air, soil, door = (
+        extract_samples(mapper, {"temperature": 8}, name, build)
+        for name in ("EM300-TH", "em500-smtc", "EM300-MCS")
+    )
+    np.testing.assert_equal([air.readings.values, soil.readings.values], [[[8, np.nan]], [[np.nan, 8]]])
+    assert door is None

@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import AsyncExitStack
+from functools import partial
 from typing import Annotated
 
 import typer
@@ -11,8 +12,8 @@ from joulefed.cli.daemon import run_until_signal
 from joulefed.cli.output import ConfigOption
 from joulefed.client.gateway import GatewayClient
 from joulefed.config import load_config
-from joulefed.gateway.backhaul.failure_log import log_failures
 from joulefed.gateway.config import GatewayConfig
+from joulefed.gateway.connection_faults import find_backhaul_fault, log_backhaul_faults
 from joulefed.gateway.daemon import Gateway
 from joulefed.gateway.forecast.server import ForecastServer
 from joulefed.gateway.http_site import serve_routes
@@ -40,8 +41,9 @@ def run_command(
 
 async def _run_gateway(config: GatewayConfig) -> None:
     async with GatewayClient(config, config.farm_id) as client, AsyncExitStack() as stack:
-        stack.callback(asyncio.create_task(log_failures(client)).cancel)
+        stack.callback(asyncio.create_task(log_backhaul_faults(client, config.tls)).cancel)
         gateway = Gateway(config, client)
+        gateway.metrics.fault_sources["coordinator"] = partial(find_backhaul_fault, client, config.tls)
         if config.forecast_port is not None:
             await stack.enter_async_context(ForecastServer(config, gateway).serve_forecast())
         if config.metrics_port is not None:

@@ -1,65 +1,132 @@
-"""The subscription that fills the store of readings from the farm's MQTT broker."""
+"""The subscription that fills the store of readings from the farm's MQTT broker.
+
+The session is persistent, and a message is acknowledged only after its readings are on disk. The broker knows
+the session by its client id, and gives it to whoever connected last. Two gateways with one id would each get
+half of the uplinks, so the id is random and kept in `mqtt.json`. A copy of a data directory still shares it.
+That shows as connections which the broker closes again and again, and then the gateway takes a new id.
+"""
 
 import asyncio
+import math
+import secrets
 import time
 from collections.abc import Iterable
-from typing import Any
+from contextlib import suppress
+from pathlib import Path
+from typing import Annotated, Any
 
-import numpy as np
+import msgspec
 import structlog
 from blake3 import blake3
 from paho.mqtt.client import Client, MQTTMessage
-from paho.mqtt.enums import CallbackAPIVersion
-from paho.mqtt.reasoncodes import ReasonCode
 
 from joulefed.csv_files.ids import normalize_id
-from joulefed.errors import InputError, translate_errors
-from joulefed.gateway.config import DEFAULT_TOPICS, MqttSettings
+from joulefed.errors import InputError
+from joulefed.gateway.config import GatewayConfig, MqttSettings
+from joulefed.gateway.connection_faults import ConnectionFault, FaultCause
 from joulefed.gateway.mqtt.client import BrokerClient
-from joulefed.gateway.mqtt.uplinks import ChannelMapper, parse_uplink
+from joulefed.gateway.mqtt.mapping import ChannelMapper
+from joulefed.gateway.mqtt.uplinks import parse_uplink
 from joulefed.gateway.store.readings import MAX_CLOCK_SKEW_S, ReadingsStore
-from joulefed.learning.series import MAX_TIME_S, Readings
+from joulefed.runtime.fsync import replace_file
+from joulefed.runtime.timeouts import wait_for_event
 
-KEEPALIVE_S = 30
-MAX_RECONNECT_DELAY_S = 4
+FILE_NAME = "mqtt.json"
 WRITE_RETRY_INTERVAL_S = 1.0
+CHECK_INTERVAL_S = 60.0
+MAX_SILENCE_S = 2 * 3600.0
 LOG_INTERVAL_S = 3600.0  # An identical warning is logged once in this time.
 MAX_WARNINGS_PER_INTERVAL = 200
 MAX_DETAIL_LENGTH = 300
+# This many subscriptions in a row that the broker ends so soon mean that another client has the same id.
+TAKEOVER_COUNT = 3
+TAKEOVER_INTERVAL_S = 6.0
 
 logger = structlog.get_logger()
 
 
+class SessionState(msgspec.Struct):
+    client_id: Annotated[str, msgspec.Meta(pattern=r"^\w{1,23}$")]
+    mappings_digest: str = ""  # Of the settings under which `bindings` were made.
+    bindings: dict[str, str] = {}  # Of `ChannelMapper`.
+    delivery_fault: ConnectionFault | None = None  # For `doctor`.
+
+
+def create_client_id() -> str:
+    return f"joulefed{secrets.token_hex(7)}"
+
+
+def read_session_state(data_directory: Path) -> SessionState | None:
+    with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
+        return msgspec.json.decode((data_directory / FILE_NAME).read_bytes(), type=SessionState)
+    return None
+
+
+class SessionFile:
+    """`mqtt.json`. Every start writes it, so a gateway that has run but lacks it is being upgraded."""
+
+    def __init__(self, config: GatewayConfig) -> None:
+        self._path = config.data_directory / FILE_NAME
+        stored = read_session_state(config.data_directory)
+        self._content = msgspec.json.encode(stored)
+        self.state = stored or SessionState(create_client_id())
+        if not self._path.exists() and (config.data_directory / "outbox.sqlite").exists():
+            # The id of release 0.2.0, under which the broker has queued uplinks since the gateway stopped.
+            digest = blake3(f"{config.farm_id}/{config.gateway_id}".encode()).hexdigest(7)
+            self.state.client_id = f"joulefed{digest}"
+
+    async def save_changes(self) -> None:
+        if (content := msgspec.json.encode(self.state)) != self._content:
+            with suppress(OSError):  # The next call tries again.
+                await asyncio.to_thread(replace_file, self._path, content)
+                self._content = content
+
+
 class UplinkSubscriber:
-    """A persistent MQTT 3.1.1 session. A message is acknowledged only after its reading is on disk.
+    """The client's own thread runs the `_handle_*` callbacks."""
 
-    The client's own thread connects, reconnects and runs the `_handle_*` callbacks.
-    """
-
-    def __init__(self, settings: MqttSettings, session_name: str, store: ReadingsStore) -> None:
+    def __init__(self, settings: MqttSettings, session: SessionFile, store: ReadingsStore) -> None:
         self._settings = settings
+        self._session = session
         self._store = store
-        self._mapper = ChannelMapper(store.channel_names, settings.fields)
-        self._client = self._create_client(f"joulefed{blake3(session_name.encode()).hexdigest(7)}")
+        digest = blake3(msgspec.json.encode((settings.fields, settings.device_types))).hexdigest(8)
+        if digest != session.state.mappings_digest:
+            session.state = SessionState(session.state.client_id, digest)
+        self._mapper = ChannelMapper(store.channel_names, settings, session.state.bindings)
+        self._client = client = BrokerClient(settings, session.state.client_id, is_persistent=True)
+        client.on_fault = self._handle_fault
+        client.on_subscribed = self._handle_subscription
+        client.on_closed = self._handle_disconnection
+        client.on_message = self._handle_message
         self._sensor_ids: dict[str, str] = {}  # By normalize_id.
         # (message id, QoS) of the queued readings. A list belongs to one connection.
         self._unacknowledged: list[tuple[int, int]] = []
-        self._has_messages = asyncio.Event()
+        self._has_changes = asyncio.Event()
         self._warnings: set[tuple[str, ...]] = set()
         self._warnings_expire_s = 0.0
+        self._connection_fault: ConnectionFault | None = None
+        self._subscribed_at_s = -math.inf
+        self._takeover_count = 0
+        self._started_at_s = time.monotonic()
+        self._stored_at_s: dict[str, float] = {}  # By sensor.
+        self._sensor_errors: dict[str, str] = {}  # Of the sensors that send uplinks, but no readings.
+        self._last_error = ""
 
     def set_sensors(self, sensor_ids: Iterable[str]) -> None:
         self._sensor_ids = {normalize_id(sensor_id): sensor_id for sensor_id in sensor_ids}
+        self._sensor_errors = {}
+
+    def find_fault(self) -> ConnectionFault | None:
+        return self._connection_fault or self._find_delivery_fault()
 
     async def receive_uplinks(self) -> None:
         """Store uplinks forever. One write commits all that arrived during the previous one."""
         self._loop = asyncio.get_running_loop()
-        self._client.connect_async(self._settings.host, self._settings.effective_port, KEEPALIVE_S)
-        self._client.loop_start()
+        self._client.start()
         try:
             while True:
-                await self._has_messages.wait()
-                self._has_messages.clear()
+                await wait_for_event(self._has_changes, CHECK_INTERVAL_S)
+                self._has_changes.clear()
                 messages, count = self._unacknowledged, len(self._unacknowledged)
                 while not await asyncio.to_thread(self._store.flush_queue):
                     await asyncio.sleep(WRITE_RETRY_INTERVAL_S)
@@ -67,53 +134,48 @@ class UplinkSubscriber:
                     for message_id, qos in messages[:count]:
                         self._client.ack(message_id, qos)
                     del messages[:count]
+                self._session.state.delivery_fault = fault = self._find_delivery_fault()
+                if fault and fault.cause is FaultCause.NO_UPLINKS and not self._connection_fault:
+                    self._warn_once("mqtt_silent", **msgspec.to_builtins(fault))
+                await self._session.save_changes()
         finally:
-            self._client.disconnect()
-            await asyncio.to_thread(self._client.loop_stop)
+            await asyncio.to_thread(self._client.stop)
 
-    def _create_client(self, client_id: str) -> Client:
-        settings = self._settings
-        client = BrokerClient(CallbackAPIVersion.VERSION2, client_id, clean_session=False, manual_ack=True)
-        client.disable_logger()
-        client.username_pw_set(settings.username, settings.password)
-        client.reconnect_delay_set(1, MAX_RECONNECT_DELAY_S)
-        if settings.authority:
-            try:
-                client.tls_set(str(settings.authority))
-            except OSError as error:
-                raise InputError(f"mqtt.authority={settings.authority}: {error}") from error
-        client.on_connect = self._handle_connection
-        client.on_connect_fail = lambda *_: self._warn_once("mqtt_unavailable", "the connection failed")
-        client.on_error = lambda error: self._warn_once("mqtt_unavailable", repr(error))
-        client.on_disconnect = self._handle_disconnection
-        client.on_subscribe = self._handle_subscription
-        client.on_message = self._handle_message
-        return client
+    def _find_delivery_fault(self) -> ConnectionFault | None:
+        silence_s = time.monotonic() - max(self._stored_at_s.copy().values(), default=self._started_at_s)
+        errors = list(self._sensor_errors.values())
+        if error := min(errors, default=self._last_error if silence_s > MAX_SILENCE_S else ""):
+            return ConnectionFault(FaultCause.UPLINKS_IGNORED, error, "read `uplink_ignored` in the log")
+        if silence_s > MAX_SILENCE_S:
+            error = f"no uplink has arrived for {MAX_SILENCE_S / 3600:g} hours"
+            fix = "check the network server, mqtt.topics, and that the broker lets this user read them"
+            return ConnectionFault(FaultCause.NO_UPLINKS, error, fix)
+        return None
 
-    def _handle_connection(self, client: Client, _user: Any, _flags: Any, reason: ReasonCode, _: Any) -> None:
-        if reason.is_failure:
-            self._warn_once("mqtt_unavailable", f"the broker refused the connection: {reason}")
-        else:
-            client.subscribe([(topic, 1) for topic in self._settings.topics])
+    def _handle_fault(self, fault: ConnectionFault) -> None:
+        self._connection_fault = fault
+        is_refusal = fault.cause is FaultCause.SUBSCRIPTION_REFUSED
+        event = "mqtt_subscription_refused" if is_refusal else "mqtt_unavailable"
+        self._warn_once(event, **msgspec.to_builtins(fault))
 
-    def _handle_disconnection(
-        self, _client: Client, _user: Any, _flags: Any, reason: ReasonCode, _: Any
-    ) -> None:
-        self._unacknowledged = []
-        if reason.is_failure:
-            self._warn_once("mqtt_unavailable", "the connection was lost")
-
-    def _handle_subscription(
-        self, _client: Client, _user: Any, _id: int, reasons: list[ReasonCode], _: Any
-    ) -> None:
+    def _handle_subscription(self, topics: list[str]) -> None:
+        self._connection_fault, self._subscribed_at_s = None, time.monotonic()
         self._warnings.clear()
-        topics = self._settings.topics
-        for topic, reason in zip(topics, reasons, strict=False):
-            if not reason.is_failure:
-                logger.info("mqtt_subscribed", topic=topic)
-            # The Things Stack refuses ChirpStack's topic.
-            elif topics != DEFAULT_TOPICS or all(item.is_failure for item in reasons):
-                self._warn_once("mqtt_subscription_refused", f"topic={topic!r}")
+        for topic in topics:
+            logger.info("mqtt_subscribed", topic=topic)
+
+    def _handle_disconnection(self, is_closed_by_broker: bool) -> None:
+        self._unacknowledged = []
+        is_takeover = is_closed_by_broker and time.monotonic() < self._subscribed_at_s + TAKEOVER_INTERVAL_S
+        self._subscribed_at_s = -math.inf
+        self._takeover_count = self._takeover_count + 1 if is_takeover else 0
+        if self._takeover_count == TAKEOVER_COUNT:
+            self._warn_once(
+                "mqtt_client_id_changed", "another client had the same id, as a copied gateway has"
+            )
+            self._session.state.client_id = create_client_id()
+            self._client.set_client_id(self._session.state.client_id)
+            self._loop.call_soon_threadsafe(self._has_changes.set)
 
     def _handle_message(self, _client: Client, _user: Any, message: MQTTMessage) -> None:
         if message.qos == 0:  # The publisher's QoS bounds that of the subscription.
@@ -125,32 +187,42 @@ class UplinkSubscriber:
         try:
             self._queue_uplink(bytes(message.payload))
         except Exception as error:  # The broker would resend the message forever, ahead of all later ones.
-            self._warn_once("uplink_ignored", str(error) if isinstance(error, InputError) else repr(error))
+            self._record_ignored(str(error) if isinstance(error, InputError) else repr(error))
         self._unacknowledged.append((message.mid, message.qos))
-        self._loop.call_soon_threadsafe(self._has_messages.set)
+        self._loop.call_soon_threadsafe(self._has_changes.set)
 
     def _queue_uplink(self, payload: bytes) -> None:
-        uplink = parse_uplink(payload)
+        uplink, now_s = parse_uplink(payload), time.monotonic()
+        device = f"device {uplink.dev_eui or uplink.device_name!r}"
         matches = (self._sensor_ids.get(normalize_id(name)) for name in (uplink.dev_eui, uplink.device_name))
-        with translate_errors(InputError, f"device {uplink.dev_eui or uplink.device_name!r}"):
-            if (sensor_id := next(filter(None, matches), None)) is None:
-                raise InputError("not enrolled with `sensor import --mqtt`")
-            if not 0 <= uplink.time_s <= MAX_TIME_S:
-                raise InputError("its time is before 1970 or after 2106")
-            values = np.array([self._mapper.extract_values(uplink.fields)], np.float32)
+        if (sensor_id := next(filter(None, matches), None)) is None:
+            raise InputError(f"{device}: not enrolled with `sensor import --mqtt`")
+        if (samples := self._mapper.extract_samples(uplink)) is None:
+            return
+        if len(samples.readings.times_s):
+            self._store.queue_readings(sensor_id, samples.readings)
+            self._stored_at_s[sensor_id], self._last_error = now_s, ""
+            self._sensor_errors.pop(sensor_id, None)
+        if samples.errors:
+            self._record_ignored(f"{device}: {samples.errors[0]}")
+            # Many devices also send status uplinks between their readings.
+            if now_s - self._stored_at_s.get(sensor_id, -math.inf) > MAX_SILENCE_S:
+                self._sensor_errors[sensor_id] = self._last_error
         if uplink.time_s > self._store.get_latest_time():
             self._warn_once(
                 "uplink_ahead_of_clock",
                 f"the network server's clock is over {MAX_CLOCK_SKEW_S} s ahead of the gateway's",
             )
-        self._store.queue_readings(sensor_id, Readings(np.array([uplink.time_s]), values))
 
-    def _warn_once(self, event: str, error: str) -> None:
+    def _record_ignored(self, error: str) -> None:
+        self._last_error = error[:MAX_DETAIL_LENGTH]
+        self._warn_once("uplink_ignored", error)
+
+    def _warn_once(self, event: str, error: str, **fields: str) -> None:
         if (now_s := time.monotonic()) > self._warnings_expire_s:
             self._warnings, self._warnings_expire_s = set(), now_s + LOG_INTERVAL_S
         key = (event, error[:MAX_DETAIL_LENGTH])
         if key not in self._warnings and len(self._warnings) < MAX_WARNINGS_PER_INTERVAL:
             self._warnings.add(key)
-            logger.warning(
-                event, error=key[1], broker=f"{self._settings.host}:{self._settings.effective_port}"
-            )
+            broker = f"{self._settings.host}:{self._settings.effective_port}"
+            logger.warning(event, error=key[1], broker=broker, **fields)

@@ -1,8 +1,5 @@
 """Decoded LoRaWAN uplinks, in the JSON of ChirpStack 4 or of The Things Stack. No I/O."""
 
-import math
-from collections.abc import Sequence
-from contextlib import suppress
 from datetime import datetime
 from typing import Annotated, Any, NamedTuple
 
@@ -10,8 +7,7 @@ import msgspec
 from msgspec import Meta
 
 from joulefed.errors import InputError
-from joulefed.learning.field_mapping import FieldSource, list_conversions, parse_mappings
-from joulefed.protocol.fields import MAX_QUANTITY
+from joulefed.learning.series import MAX_TIME_S
 
 MAX_MESSAGE_BYTES = 2**16
 
@@ -21,6 +17,7 @@ _Timestamp = Annotated[datetime, Meta(tz=True)]
 class Uplink(NamedTuple):
     dev_eui: str
     device_name: str
+    device_type: str  # ChirpStack's device profile, or The Things Stack's model. It may be empty.
     time_s: int  # When the network server received it, so a repeated or late message keeps its time.
     fields: dict[str, Any]
 
@@ -28,6 +25,7 @@ class Uplink(NamedTuple):
 class _DeviceInfo(msgspec.Struct, rename="camel"):
     dev_eui: str
     device_name: str = ""
+    device_profile_name: str = ""
 
 
 class _Reception(msgspec.Struct, rename="camel"):
@@ -39,7 +37,12 @@ class _EndDeviceIds(msgspec.Struct):
     dev_eui: str = ""
 
 
+class _VersionIds(msgspec.Struct, frozen=True):
+    model_id: str = ""
+
+
 class _UplinkMessage(msgspec.Struct):
+    version_ids: _VersionIds = _VersionIds()
     received_at: _Timestamp | None = None
     decoded_payload: dict[str, Any] | None = None
 
@@ -71,51 +74,15 @@ def parse_uplink(payload: bytes) -> Uplink:
     if event.simulated:
         raise InputError("the uplink is simulated")
     if device := event.device_info:
-        names, fields = (device.dev_eui, device.device_name), event.decoded_object
+        names, fields = (device.dev_eui, device.device_name, device.device_profile_name), event.decoded_object
         received_at = min((item.ns_time for item in event.receptions if item.ns_time), default=event.time)
     elif (ids := event.end_device_ids) and (message := event.uplink_message):
-        names, fields = (ids.dev_eui, ids.device_id), message.decoded_payload
+        names, fields = (ids.dev_eui, ids.device_id, message.version_ids.model_id), message.decoded_payload
         received_at = message.received_at or event.received_at
     else:
         raise InputError("the message has neither deviceInfo, nor end_device_ids and uplink_message")
     if received_at is None:
         raise InputError("the uplink has no time or received_at")
+    if not 0 <= received_at.timestamp() <= MAX_TIME_S:
+        raise InputError("the uplink's time is before 1970 or after 2106")
     return Uplink(*names, int(received_at.timestamp()), fields or {})
-
-
-class ChannelMapper:
-    """Converts an uplink's fields to channels. Of a channel's sources, the first with a number counts."""
-
-    def __init__(self, channel_names: Sequence[str], mappings: Sequence[str]) -> None:
-        sources: dict[str, list[FieldSource]] = {name: [] for name in channel_names}
-        for text in mappings:
-            ((name, source),) = parse_mappings([text], channel_names, {}).items()
-            # One reading cannot show its unit: 50 is a plausible temperature in two of them.
-            if source.unit is None and source.name != name and (units := list_conversions(name)):
-                raise InputError(
-                    f"mqtt.fields has {text!r}, which states no unit: append one of :{', :'.join(units)}"
-                )
-            sources[name].append(source)
-        self._sources = [[*mapped, FieldSource(name)] for name, mapped in sources.items()]
-
-    def extract_values(self, fields: dict[str, Any]) -> list[float]:
-        """Return one value per channel, with NaN for a missing one. Raises InputError if all are missing."""
-        if not fields:
-            raise InputError("the uplink has no decoded payload: set the device's codec or payload formatter")
-        candidates = ((_read_number(fields, source) for source in sources) for sources in self._sources)
-        values = [next(filter(math.isfinite, numbers), math.nan) for numbers in candidates]
-        if not any(map(math.isfinite, values)):
-            raise InputError(f"mqtt.fields maps no number among the fields {', '.join(sorted(fields))}")
-        return values
-
-
-def _read_number(fields: dict[str, Any], source: FieldSource) -> float:
-    """Return the converted value at the path `source.name`, such as `probes.0.value`, or NaN."""
-    value: Any = fields
-    with suppress(LookupError, TypeError, ValueError, OverflowError):
-        for key in [source.name] if source.name in fields else source.name.split("."):
-            value = value[int(key) if isinstance(value, list) else key]
-        number = float(value) * source.conversion.scale + source.conversion.offset  # Some codecs write text.
-        if abs(number) <= MAX_QUANTITY:
-            return number
-    return math.nan

@@ -1,0 +1,52 @@
+"""`gateway run` names why it cannot reach the cluster."""
+
+import asyncio
+
+import pytest
+import structlog.testing
+from msgspec.structs import replace
+
+from joulefed.cli.commands.gateway_run import _run_gateway
+from joulefed.deployment.certificates import Authority
+from joulefed.protocol.identity import Role
+from joulefed.tls import create_server_context
+from tests.support.waiting import wait_until
+
+
+async def test_log_names_the_certificate_that_fails(farm, tmp_path):
+    cluster, other = (Authority.create(tmp_path / name) for name in ("cluster", "other"))
+    replica_tls = cluster.issue_certificate(tmp_path / "replica", Role.REPLICA, "replica", host="127.0.0.1")
+    server = await asyncio.start_server(
+        lambda _, writer: writer.close(), "127.0.0.1", 0, ssl=create_server_context(replica_tls)
+    )
+
+    def start_gateway(name, authority, validity_days):
+        config = farm.create_gateway(name)._config
+        address = config.replicas[0]
+        port = server.sockets[0].getsockname()[1] - (address.get_worker_port(0) - address.port)
+        tls = authority.issue_certificate(
+            tmp_path / name, Role.GATEWAY, name, farm_id="farm", validity_days=validity_days
+        )
+        return asyncio.create_task(
+            _run_gateway(replace(config, tls=tls, replicas=(replace(address, port=port),)))
+        )
+
+    def list_warnings():
+        return sorted(
+            f"{item['error']} {item.get('fix')}"
+            for item in events
+            if item["event"] == "coordinator_unreachable"
+        )
+
+    with structlog.testing.capture_logs() as events:
+        tasks = [start_gateway("expired", cluster, 0), start_gateway("foreign", other, 1)]
+        await wait_until(lambda: len(list_warnings()) == 2)
+    server.close()
+    for task in tasks:
+        task.cancel()
+        with pytest.raises(asyncio.CancelledError):
+            await task
+    expired, foreign = list_warnings()
+    assert "the gateway's own certificate has expired" in expired
+    assert "joulefed certificate renew" in expired
+    assert "the replica's certificate failed verification" in foreign
