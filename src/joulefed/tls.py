@@ -2,11 +2,14 @@
 
 import ssl
 from collections.abc import Mapping, Sequence
+from datetime import UTC, datetime
 from typing import Any
 
 from joulefed.config import TlsFiles
 from joulefed.errors import InputError
 from joulefed.protocol.identity import Identity, Role
+
+VERIFY_NO_CHECK_TIME = 0x200000  # OpenSSL's X509_V_FLAG_NO_CHECK_TIME.
 
 
 def parse_identity(peer_certificate: Mapping[str, Any]) -> Identity:
@@ -17,7 +20,12 @@ def parse_identity(peer_certificate: Mapping[str, Any]) -> Identity:
         name=subject["commonName"],
         farm_id=subject.get("organizationName", ""),
         serial=f"{int(peer_certificate['serialNumber'], 16):x}",
+        expiry_unix_s=ssl.cert_time_to_seconds(peer_certificate["notAfter"]),
     )
+
+
+def has_expired(peer_certificate: Mapping[str, Any]) -> bool:
+    return ssl.cert_time_to_seconds(peer_certificate["notAfter"]) < datetime.now(UTC).timestamp()
 
 
 def create_server_context(files: TlsFiles, alpn_protocols: Sequence[str] = ()) -> ssl.SSLContext:

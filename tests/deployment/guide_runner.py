@@ -2,7 +2,7 @@
 
 `scp` copies between the directories, `systemctl` runs a unit's ExecStart, and `sudo` and `chown` have no
 effect. `pip install` removes the machine from `source_directories`.
-Every other command runs as written.
+`gateway install` gets the machine's directory as `--root`. Every other command runs as written.
 """
 
 import os
@@ -84,6 +84,10 @@ class GuideRunner:
             case ["scp", "-rp", source, destination]:
                 host, path = destination.split(":")
                 shutil.copytree(self.get_home(machine) / source, self.get_home(self._machines[host]) / path)
+                return ""
+            case [_, "gateway", "install", *options] if "--root" not in options:
+                self.run_line(machine, f"{line} --root /")
+                self._control_unit(machine, "restart", "joulefed-gateway")
                 return ""
             case ["systemctl", action, *_, unit]:
                 self._control_unit(machine, action, unit)

@@ -7,6 +7,7 @@ from typing import TypeVar
 
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig, load_config
+from joulefed.errors import UnavailableError
 
 ResultT = TypeVar("ResultT")
 
@@ -21,7 +22,17 @@ def load_client_config(path: Path) -> ClientConfig:
 
 def call_cluster(config_path: Path, operation: Callable[[OperatorClient], Awaitable[ResultT]]) -> ResultT:
     async def run_operation() -> ResultT:
-        async with OperatorClient(load_client_config(config_path)) as client:
+        async with OperatorClient(config) as client:
             return await operation(client)
 
-    return asyncio.run(run_operation())
+    config = load_client_config(config_path)
+    try:
+        return asyncio.run(run_operation())
+    except UnavailableError as error:
+        from joulefed.gateway.certificate import (
+            find_certificate_fault,  # Its imports would slow each command.
+        )
+
+        if fault := find_certificate_fault(config.tls):
+            raise UnavailableError(f"this client's {fault.error}: {fault.fix}") from error
+        raise

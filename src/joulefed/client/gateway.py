@@ -12,7 +12,7 @@ from joulefed.client.link_estimate import LinkEstimate
 from joulefed.client.routing import Exchange, Probe, Router, SetTimer
 from joulefed.client.stream import StreamObserver
 from joulefed.client.transport import POST_TIMEOUT_S, GatewayTransport, fits_stream
-from joulefed.config import ClientConfig
+from joulefed.config import ClientConfig, TlsFiles
 from joulefed.errors import JoulefedError, UnavailableError
 from joulefed.protocol import messages
 from joulefed.protocol.codec import compute_partition, encode_message, rank_replicas
@@ -25,6 +25,7 @@ from joulefed.runtime.retries import Backoff
 MIN_BACKOFF_S = 0.2
 MAX_BACKOFF_S = 15.0
 BACKOFF_FRACTION = 0.1  # Of the time since the first failure.
+MAX_QUEUED_RENEWALS = 8
 HEADER_BYTES = 100  # Of the frame, the TLS record and the packet.
 TLS_RECORD_BYTES = 2**14  # Nothing of a large reply is readable before this much has arrived.
 
@@ -48,6 +49,7 @@ class GatewayClient(AsyncClosable, StreamObserver):
 
     def __init__(self, config: ClientConfig, farm_id: str, transport: GatewayTransport | None = None) -> None:
         self.last_error: str | None = None  # Why the last attempt failed; None after a final reply.
+        self.renewals: asyncio.Queue[bytes] = asyncio.Queue(MAX_QUEUED_RENEWALS)  # Unchecked certificates.
         self._urls = rank_worker_urls(config, farm_id)
         self._replicas = {url: name for name, url in self._urls.items()}
         self._router = Router(list(self._urls), random.Random())
@@ -94,6 +96,13 @@ class GatewayClient(AsyncClosable, StreamObserver):
     def record_notice(self, url: str, notice: OwnerNotice) -> None:
         self._router.record_notice(self._replicas[url], notice, time.monotonic())
         self._run_actions()
+
+    def record_renewal(self, certificate: bytes) -> None:
+        if not self.renewals.full():
+            self.renewals.put_nowait(certificate)
+
+    def reload_certificate(self, tls: TlsFiles) -> bool:
+        return self._transport.reload_certificate(tls)
 
     def record_close(self, url: str, cause: str) -> None:
         if self._replicas[url] == self._router.primary:

@@ -11,7 +11,7 @@ import aiohappyeyeballs
 
 from joulefed.errors import UnavailableError
 from joulefed.protocol.endpoints import MAX_STREAM_REPLY_BYTES, STREAM_PROTOCOL_NAME
-from joulefed.protocol.streams import HANDSHAKE_TIMEOUT_S, NOTICE_ID, OwnerNotice, decode_notice
+from joulefed.protocol.streams import HANDSHAKE_TIMEOUT_S, NOTICE_ID, RENEWAL_ID, OwnerNotice, decode_notice
 from joulefed.runtime.frames import FRAME_HEADER, FrameProtocol
 from joulefed.runtime.timeouts import limit_wait
 
@@ -86,6 +86,9 @@ class StreamObserver:
     def record_notice(self, url: str, notice: OwnerNotice) -> None:
         pass
 
+    def record_renewal(self, certificate: bytes) -> None:
+        pass
+
     def record_close(self, url: str, cause: str) -> None:
         pass
 
@@ -108,7 +111,7 @@ class Stream(OutgoingStream):
                     return await self.exchange(request)
             except TimeoutError:
                 raise UnavailableError(f"{self.url}: no response within {timeout_s:g} s") from None
-        request_id = next(self._request_numbers) % NOTICE_ID
+        request_id = next(self._request_numbers) % 2**31
         reply = self._replies[request_id] = asyncio.get_running_loop().create_future()
         try:
             self.send_frame(request_id, request)
@@ -137,5 +140,7 @@ class Stream(OutgoingStream):
     def handle_message(self, request_id: int, message: memoryview) -> None:
         if request_id == NOTICE_ID:
             self._observer.record_notice(self.url, decode_notice(message))
+        elif request_id == RENEWAL_ID:
+            self._observer.record_renewal(bytes(message))
         elif (reply := self._replies.get(request_id)) is not None and not reply.done():
             reply.set_result(message)

@@ -29,7 +29,9 @@ class GatewayTransport:
     def __init__(self, tls: TlsFiles) -> None:
         self.observer = StreamObserver()
         self._stream_context = create_client_context(tls, [STREAM_PROTOCOL_NAME])
-        self._session = create_session(create_client_context(tls))
+        self._http_context = create_client_context(tls)
+        self._certificate = tls.certificate.read_bytes()
+        self._session = create_session(self._http_context)
         self._streams: dict[str, Stream] = {}
 
     async def exchange(self, worker_url: str, request: Request, timeout_s: float | None) -> Reply:
@@ -48,6 +50,17 @@ class GatewayTransport:
 
     def close_stream(self, worker_url: str, cause: str) -> None:
         self._streams[worker_url].close(cause)
+
+    def reload_certificate(self, tls: TlsFiles) -> bool:
+        """If the file has changed, close the streams so that their successors present it, and return True."""
+        if (certificate := tls.certificate.read_bytes()) == self._certificate:
+            return False
+        for context in (self._stream_context, self._http_context):
+            context.load_cert_chain(tls.certificate, tls.key)
+        self._certificate = certificate
+        for stream in list(self._streams.values()):
+            stream.close("the certificate was renewed")
+        return True
 
     async def close(self) -> None:
         for stream in self._streams.values():

@@ -1,7 +1,7 @@
 """CSV files of scouting results: `plot_id`, a time, `value`, and optionally `farm_id`."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -23,19 +23,27 @@ class Observation(NamedTuple):
 
 def select_farm_rows(sheet: Spreadsheet, farm_id: str | None) -> list[int]:
     """Return the rows of `farm_id`, which are all rows if it is None or the file has no such column."""
-    if farm_id is None or "farm_id" not in sheet:
-        return list(range(sheet.row_count))
-    farm_ids = sheet.parse_ids("farm_id", known_ids=[farm_id])
-    rows = [row for row, cell in enumerate(farm_ids) if cell == farm_id]
-    if not rows:
-        raise InputError(
-            f"{sheet.path}: no row has the gateway's farm_id={farm_id!r}; the first has {farm_ids[0]!r}"
-        )
-    if other_ids := set(farm_ids) - {farm_id}:
+    return list(range(sheet.row_count)) if farm_id is None else group_farm_rows(sheet, [farm_id])[farm_id]
+
+
+def group_farm_rows(sheet: Spreadsheet, farm_ids: Collection[str]) -> dict[str, list[int]]:
+    """Return the rows of each of `farm_ids` that has any. A file without the column is of one farm."""
+    if "farm_id" not in sheet:
+        if len(farm_ids) > 1:
+            raise InputError(f"{sheet.path}: the header {sheet.header.quote_cells()} has no column farm_id")
+        return {min(farm_ids): list(range(sheet.row_count))}
+    groups: dict[str, list[int]] = {}
+    for row, farm_id in enumerate(sheet.parse_ids("farm_id", known_ids=farm_ids)):
+        groups.setdefault(farm_id, []).append(row)
+    others = {farm_id: groups.pop(farm_id) for farm_id in list(groups) if farm_id not in farm_ids}
+    if not groups:
+        expected = f"gateway's farm_id={min(farm_ids)!r}" if len(farm_ids) == 1 else "farm_id of a gateway"
+        raise InputError(f"{sheet.path}: no row has the {expected}; the first has {next(iter(others))!r}")
+    if others:
         sheet.add_note(
-            f"skipped {len(farm_ids) - len(rows)} row(s) of other farms, such as {min(other_ids)!r}"
+            f"skipped {sum(map(len, others.values()))} row(s) of other farms, such as {min(others)!r}"
         )
-    return rows
+    return groups
 
 
 def load_observations(

@@ -20,13 +20,14 @@ from joulefed.config import (
     load_config,
     save_config,
 )
-from joulefed.deployment.certificates import Authority, check_subject_name, get_identity, get_tls_files
+from joulefed.deployment.certificates import PEM, Authority, check_subject_name, get_identity, get_tls_files
 from joulefed.deployment.service_files import write_prometheus_files, write_systemd_unit
 from joulefed.deployment.specification import ClusterSpecification, choose_commit_interval
 from joulefed.errors import InputError, translate_errors
 from joulefed.gateway.config import GatewayConfig
 from joulefed.protocol.identity import Role
 from joulefed.runtime.filenames import encode_file_name
+from joulefed.runtime.output_files import write_output_file
 from joulefed.supervisor.certificate_files import load_certificates
 
 SPECIFICATION_FILE_NAME = "cluster.toml"
@@ -99,8 +100,15 @@ class Deployment:
             bundles.append(GatewayBundle(config.farm_id, config.gateway_id, path, needs_certificate))
         return bundles
 
+    def list_gateways(self) -> list[GatewayConfig]:
+        """Return the configuration of each gateway that is not revoked."""
+        paths = sorted(self.directory.glob("gateways/*/*/gateway.toml"))
+        return [
+            load_config(path, GatewayConfig) for path in paths if self._has_unrevoked_certificate(path.parent)
+        ]
+
     def renew_certificates(self, within_days: int, validity_days: int) -> list[Path]:
-        """Replace the key and certificate of each unrevoked bundle that expires within `within_days`."""
+        """Renew each unrevoked bundle that expires within `within_days`. Only a gateway keeps its key."""
         hosts = {replica.name: replica.host for replica in self.specification.replicas}
         threshold = datetime.now(UTC) + timedelta(days=within_days)
         patterns = ("replicas/*", "clients/*", "gateways/*/*")
@@ -108,17 +116,17 @@ class Deployment:
         renewed = []
         for directory in filter(self._has_unrevoked_certificate, bundle_directories):
             certificate = load_certificates(get_tls_files(directory).certificate)[0]
-            if certificate.not_valid_after_utc <= threshold:
-                identity = get_identity(certificate)
+            if certificate.not_valid_after_utc > threshold:
+                continue
+            if (identity := get_identity(certificate)).role is Role.GATEWAY:
+                extended = self.authority.extend_certificate(certificate, validity_days)
+                write_output_file(get_tls_files(directory).certificate, extended.public_bytes(PEM))
+            else:
+                host = hosts.get(identity.name, "")
                 self.authority.issue_certificate(
-                    directory,
-                    identity.role,
-                    identity.name,
-                    farm_id=identity.farm_id,
-                    host=hosts.get(identity.name, ""),
-                    validity_days=validity_days,
+                    directory, identity.role, identity.name, host=host, validity_days=validity_days
                 )
-                renewed.append(directory)
+            renewed.append(directory)
         return renewed
 
     def _write_replica_bundle(self, address: ReplicaAddress) -> None:

@@ -13,6 +13,7 @@ from typing import Self
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from joulefed.config import TlsFiles
@@ -26,7 +27,8 @@ ROOT_VALIDITY_DAYS = 7300
 DEFAULT_VALIDITY_DAYS = 730
 RENEWAL_DAYS = 90
 MAX_NAME_BYTES = 64  # RFC 5280's limit for a common name and an organization name.
-CLOCK_SKEW_ALLOWANCE = timedelta(days=1)
+# A gateway whose clock is far behind must still reach the cluster, from which it learns the time.
+VALID_FROM = datetime.fromtimestamp(0, UTC)
 ROOT_NAMES = ("replica-root", "client-root")
 PEM = serialization.Encoding.PEM
 
@@ -70,7 +72,7 @@ class Authority:
         *,
         farm_id: str = "",
         host: str = "",
-        validity_days: int = DEFAULT_VALIDITY_DAYS,
+        validity_days: float = DEFAULT_VALIDITY_DAYS,
     ) -> TlsFiles:
         """Write a new key and certificate. A gateway needs `farm_id`, and a replica needs `host`."""
         check_subject_name("name", name)
@@ -79,8 +81,29 @@ class Authority:
             check_subject_name("farm_id", farm_id)
             attributes[NameOID.ORGANIZATION_NAME] = farm_id
         subject = x509.Name([x509.NameAttribute(oid, value) for oid, value in attributes.items()])
-        root = self._replica_root if role is Role.REPLICA else self._client_root
         key = ec.generate_private_key(ec.SECP256R1())
+        certificate = self._sign_certificate(subject, key.public_key(), role, validity_days, host)
+        output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        files = get_tls_files(output_directory)
+        write_output_file(files.authority, self._bundle)
+        Credential(certificate, key).write_files(files.certificate, files.key)
+        return files
+
+    def extend_certificate(self, certificate: x509.Certificate, validity_days: float) -> x509.Certificate:
+        """Return a new certificate for the subject and the key of a gateway's `certificate`."""
+        return self._sign_certificate(
+            certificate.subject, certificate.public_key(), Role.GATEWAY, validity_days
+        )
+
+    def _sign_certificate(
+        self,
+        subject: x509.Name,
+        key: CertificatePublicKeyTypes,
+        role: Role,
+        validity_days: float,
+        host: str = "",
+    ) -> x509.Certificate:
+        root = self._replica_root if role is Role.REPLICA else self._client_root
         builder = _create_builder(subject, root.certificate.subject, key, validity_days)
         builder = builder.add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         key_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(root.key.public_key())
@@ -93,16 +116,27 @@ class Authority:
         certificate = builder.sign(root.key, hashes.SHA256())
 
         # The copy comes first, so that no certificate exists whose serial number is unknown.
-        copy_path = self.directory / "issued" / f"{certificate.serial_number:x}.pem"
+        copy_path = self.directory / "issued" / f"{get_serial(certificate)}.pem"
         write_output_file(copy_path, certificate.public_bytes(PEM))
-        output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        files = get_tls_files(output_directory)
-        write_output_file(files.authority, self._bundle)
-        Credential(certificate, key).write_files(files.certificate, files.key)
-        return files
+        return certificate
 
     def list_certificates(self) -> list[x509.Certificate]:
         return [load_certificates(path)[0] for path in sorted((self.directory / "issued").glob("*.pem"))]
+
+    def group_unrevoked_by_key(self, role: Role) -> list[list[x509.Certificate]]:
+        """Return the certificates of each key of `role`, by expiry, unless one of them is revoked."""
+        return [
+            group
+            for group in self.group_by_key()
+            if get_identity(group[0]).role is role and not any(map(self.is_revoked, map(get_serial, group)))
+        ]
+
+    def group_by_key(self) -> list[list[x509.Certificate]]:
+        groups: dict[bytes, list[x509.Certificate]] = {}
+        for certificate in sorted(self.list_certificates(), key=lambda item: item.not_valid_after_utc):
+            key_id = x509.SubjectKeyIdentifier.from_public_key(certificate.public_key()).digest
+            groups.setdefault(key_id, []).append(certificate)
+        return list(groups.values())
 
     def record_revocation(self, serial: str) -> None:
         (self.directory / "revoked" / serial).touch()
@@ -135,23 +169,28 @@ def get_identity(certificate: x509.Certificate) -> Identity:
         role=Role(subject[NameOID.ORGANIZATIONAL_UNIT_NAME]),
         name=subject[NameOID.COMMON_NAME],
         farm_id=subject.get(NameOID.ORGANIZATION_NAME, ""),
-        serial=f"{certificate.serial_number:x}",
+        serial=get_serial(certificate),
+        expiry_unix_s=int(certificate.not_valid_after_utc.timestamp()),
     )
 
 
+def get_serial(certificate: x509.Certificate) -> str:
+    return f"{certificate.serial_number:x}"
+
+
 def _create_builder(
-    subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey, validity_days: int
+    subject: x509.Name, issuer: x509.Name, key: CertificatePublicKeyTypes, validity_days: float
 ) -> x509.CertificateBuilder:
     now = datetime.now(UTC)
     return (
         x509.CertificateBuilder()
         .subject_name(subject)
         .issuer_name(issuer)
-        .public_key(key.public_key())
+        .public_key(key)
         .serial_number(x509.random_serial_number())
-        .not_valid_before(now - CLOCK_SKEW_ALLOWANCE)
+        .not_valid_before(VALID_FROM)
         .not_valid_after(now + timedelta(days=validity_days))
-        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
     )
 
 
@@ -169,7 +208,9 @@ def _create_root(name: str) -> Credential:
         encipher_only=False,
         decipher_only=False,
     )
-    builder = _create_builder(subject, subject, key, ROOT_VALIDITY_DAYS).add_extension(usage, critical=True)
+    builder = _create_builder(subject, subject, key.public_key(), ROOT_VALIDITY_DAYS).add_extension(
+        usage, critical=True
+    )
     builder = builder.add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
     return Credential(builder.sign(key, hashes.SHA256()), key)
 

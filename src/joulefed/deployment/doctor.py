@@ -61,7 +61,7 @@ def diagnose_config(path: Path) -> list[Finding]:
     if isinstance(config, GatewayConfig):
         findings += [*check_labels(config), *check_broker(config)]
     elif any(item.check.startswith("replica ") and item.status is Severity.OK for item in findings):
-        findings += asyncio.run(check_fleet(config))
+        findings += asyncio.run(check_fleet(config, path))
     return findings
 
 

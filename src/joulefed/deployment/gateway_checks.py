@@ -1,17 +1,73 @@
 """`doctor`'s checks of gateways."""
 
+import math
 import queue
+import time
+from collections.abc import Callable
 
+from joulefed.deployment.certificates import RENEWAL_DAYS
 from joulefed.deployment.findings import Finding, Severity
 from joulefed.errors import InputError
+from joulefed.gateway.certificate import RENEWAL_FIX
 from joulefed.gateway.config import GatewayConfig, MqttSettings
 from joulefed.gateway.connection_faults import ConnectionFault, classify_error
+from joulefed.gateway.health import LOW_DISK_BYTES
 from joulefed.gateway.mqtt.client import BrokerClient
 from joulefed.gateway.mqtt.mapping import ChannelMapper
 from joulefed.gateway.mqtt.subscriber import create_client_id, read_session_state
+from joulefed.gateway.wall_clock import describe_offset
 from joulefed.isolation.loading import load_trainer
+from joulefed.protocol.operator import GatewayLoad
 
 BROKER_TIMEOUT_S = 10.0
+MAX_NAME_COUNT = 20
+
+
+def check_gateway_health(gateways: list[tuple[str, GatewayLoad]]) -> list[Finding]:
+    """Name the gateways of the fleet whose certificate in use, clock, disk or broker needs attention."""
+    findings = []
+
+    def add_finding(
+        severity: Severity, problem: str, fix: str, matches: Callable[[GatewayLoad], object]
+    ) -> None:
+        names = [
+            repr(f"{farm}/{item.gateway_id}")
+            for farm, item in gateways
+            if not item.is_revoked and matches(item)
+        ]
+        if names:
+            listed = ", ".join(names[:MAX_NAME_COUNT]) + ", ..." * (len(names) > MAX_NAME_COUNT)
+            findings.append(Finding("gateways", severity, f"{len(names)} with {problem}: {listed}", fix))
+
+    add_finding(
+        Severity.FAILED, "an expired certificate", RENEWAL_FIX, lambda item: _count_valid_days(item) < 0
+    )
+    add_finding(
+        Severity.WARNING,
+        f"a certificate that expires within {RENEWAL_DAYS} days",
+        RENEWAL_FIX,
+        lambda item: 0 <= _count_valid_days(item) < RENEWAL_DAYS,
+    )
+    add_finding(
+        Severity.WARNING,
+        "a wrong clock",
+        "enable NTP there",
+        lambda item: describe_offset(item.clock_offset_s),
+    )
+    add_finding(
+        Severity.WARNING,
+        f"under {LOW_DISK_BYTES // 2**20} MiB of free disk",
+        "free space there, or lower readings_quota_bytes",
+        lambda item: item.free_disk_bytes is not None and item.free_disk_bytes < LOW_DISK_BYTES,
+    )
+    add_finding(
+        Severity.WARNING, "an MQTT fault", "run `joulefed doctor` there", lambda item: item.broker_fault
+    )
+    return findings
+
+
+def _count_valid_days(gateway: GatewayLoad) -> float:
+    return ((gateway.certificate_expiry_unix_s or math.inf) - time.time()) / 86400
 
 
 def check_broker(config: GatewayConfig) -> list[Finding]:

@@ -1,9 +1,13 @@
 """`doctor`'s checks of what leaves the farms."""
 
+from pathlib import Path
+
 from joulefed.audit.auditor import RemoteLog
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig
 from joulefed.deployment.findings import Finding, Severity
+from joulefed.deployment.gateway_checks import check_gateway_health
+from joulefed.deployment.gateway_list import list_gateways
 from joulefed.errors import JoulefedError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore
@@ -39,15 +43,15 @@ def _is_key_refused(config: GatewayConfig) -> bool:
         return (state := store.read_label_key()) is not None and state.is_refused
 
 
-async def check_fleet(config: ClientConfig) -> list[Finding]:
-    """Name the gateways that are outdated or withhold labels, and report old versions with plot blocks."""
+async def check_fleet(config: ClientConfig, config_path: Path) -> list[Finding]:
+    """Name the gateways that need attention, and report old versions with plot blocks."""
     try:
         async with OperatorClient(config) as client:
             fleet, view = await client.get_fleet(), await RemoteLog(client).read_view()
     except JoulefedError as error:
         return [Finding("gateways", Severity.WARNING, f"not checked: {error}", "repeat the command")]
     gateways = [(f"{farm.farm_id}/{item.gateway_id}", item) for farm in fleet.farms for item in farm.gateways]
-    findings = []
+    findings = check_gateway_health(list_gateways(fleet, config_path))
     if names := [name for name, gateway in gateways if gateway.is_outdated]:
         detail = f"are refused, because they train on true labels: {', '.join(map(repr, names))}"
         findings.append(Finding("gateways", Severity.WARNING, detail, "upgrade them from release 0.1.0"))
@@ -58,4 +62,6 @@ async def check_fleet(config: ClientConfig) -> list[Finding]:
     if view.control.pruned_round_id < view.round.cleanup_round_id <= view.round.model.round_id:
         fix = f"run `joulefed model prune --before {view.round.version}`, and replace older backups"
         findings.append(Finding("versions", Severity.WARNING, "old versions have plot blocks", fix))
-    return findings or [Finding("gateways", Severity.OK, "none is outdated or withholds its labels")]
+    return findings or [
+        Finding("gateways", Severity.OK, "none is outdated, expires soon, or reports a fault")
+    ]

@@ -5,8 +5,9 @@ from pathlib import Path
 
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig
-from joulefed.deployment.certificates import Authority, get_identity
+from joulefed.deployment.certificates import Authority, get_identity, get_serial
 from joulefed.deployment.quarantines import QuarantineRecord
+from joulefed.deployment.renewal import send_renewals
 from joulefed.errors import InputError
 from joulefed.protocol.identity import Role
 from joulefed.supervisor.certificate_files import load_certificates
@@ -35,7 +36,7 @@ def find_gateway_serials(authority: Authority, farm_id: str, gateway_id: str) ->
 async def revoke_serials(authority: Authority, config: ClientConfig, serials: Sequence[str]) -> list[str]:
     """Revoke `serials`, and send every earlier revocation again, since a restore can lose one. Return all.
 
-    That ends the wait of a restored cluster, which therefore first gets the quarantines again.
+    That ends the wait of a restored cluster, which therefore first gets the quarantines and renewals again.
     """
     roles = {identity.serial: identity.role for identity in map(get_identity, authority.list_certificates())}
     own_serial = get_identity(load_certificates(config.tls.certificate)[0]).serial
@@ -52,12 +53,15 @@ async def revoke_serials(authority: Authority, config: ClientConfig, serials: Se
                 f"serial={serial} is a replica's, which etcd would still accept: "
                 "restore a backup into a new cluster instead"
             )
-    for serial in serials:
-        authority.record_revocation(serial)
+    for group in authority.group_by_key():  # A renewal is no secret, so whoever has the key could use it.
+        if not (group_serials := set(map(get_serial, group))).isdisjoint(serials):
+            for serial in group_serials:
+                authority.record_revocation(serial)
     revoked = list(filter(authority.is_revoked, roles))
     async with OperatorClient(config) as client:
         if (await client.get_status(include_replicas=False)).awaits_revocations:
             await QuarantineRecord(authority).resend_farms(client)
+            await send_renewals(authority, client)
         for start in range(0, max(len(revoked), 1), SERIALS_PER_REQUEST):
             end = start + SERIALS_PER_REQUEST
             await client.revoke_certificates(revoked[start:end], is_complete=end >= len(revoked))

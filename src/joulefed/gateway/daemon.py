@@ -75,20 +75,23 @@ class Gateway:
             self._labels,
         )
         self._scorer = Scorer(self.trainer, self._labels, self.readings, rounds, models, declarer)
-        self._health = HealthMonitor(config, self.readings.wall_clock, declarer)
+        self._health = HealthMonitor(config, self.readings.wall_clock, rounds, declarer)
         self.metrics = GatewayMetrics(self._service, self._scorer)
         self._session = SessionFile(config)
         self._subscriber = (
             UplinkSubscriber(config.mqtt, self._session, self.readings) if config.mqtt else None
         )
         if self._subscriber:
-            self.metrics.fault_sources["broker"] = self._subscriber.find_fault
+            self.metrics.fault_sources["broker"] = self._health.find_broker_fault = (
+                self._subscriber.find_fault
+            )
         resources = SensorResources(self._service)
         self._protected_site = ProtectedSite(resources)
         self._unprotected_site = UnprotectedSite(resources)
         self.uris: dict[Transport, str] = {}  # Complete once `is_listening` is set.
         self.unprotected_uris: dict[Transport, str] = {}
         self.is_listening = asyncio.Event()  # Does not depend on the backhaul.
+        self.repeat_declaration = declarer.repeat_declaration
         self.is_declared = declarer.is_declared  # Implies `is_listening`.
 
     @property

@@ -1,32 +1,53 @@
-"""Watches the gateway's machine, and keeps its time equal to the cluster's."""
+"""Watches the gateway's machine, keeps its time equal to the cluster's, and declares its health.
+
+A declaration costs the cluster a commit. So one is sent at once only for a change that needs an operator.
+Otherwise the figures are refreshed a few times a day, during a round, when the cluster commits anyway.
+"""
 
 import asyncio
+import os
+import random
+import shutil
 import time
+from collections.abc import Callable
 from contextlib import suppress
 
 import structlog
 
+from joulefed import __version__
 from joulefed.errors import InputError
 from joulefed.gateway.backhaul.declarations import Declarer
+from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.config import GatewayConfig
+from joulefed.gateway.connection_faults import ConnectionFault
 from joulefed.gateway.wall_clock import MAX_CLOCK_OFFSET_S, WallClock, describe_offset
-from joulefed.protocol.messages import Declared
+from joulefed.protocol.messages import Declared, GatewayHealth
 from joulefed.runtime.timeouts import wait_for_event
 
-CHECK_INTERVAL_S = 2.0  # Real seconds.
+# Real seconds.
+CHECK_INTERVAL_S = 2.0
+MIN_REPORT_INTERVAL_S = 900.0  # For a condition that comes and goes.
+REFRESH_INTERVAL_S = 6 * 3600.0
+LOW_DISK_BYTES = 2**28
 
 logger = structlog.get_logger()
 
 
 class HealthMonitor:
-    def __init__(self, config: GatewayConfig, wall_clock: WallClock, declarer: Declarer) -> None:
+    def __init__(
+        self, config: GatewayConfig, wall_clock: WallClock, rounds: RoundTracker, declarer: Declarer
+    ) -> None:
+        self.find_broker_fault: Callable[[], ConnectionFault | None] = lambda: None
         self._config = config
         self._wall_clock = wall_clock
+        self._rounds = rounds
         self._declarer = declarer
         self._has_reply = asyncio.Event()
         self._origin_unix_s = 0.0  # The newest reply's time when the monotonic clock read 0.
         self._logged_offset_s = 0.0
-        declarer.on_declared = self._record_reply
+        self._declared: GatewayHealth | None = None
+        self._refresh_at_s = self._next_report_at_s = 0.0
+        declarer.on_declared, declarer.take_health = self._record_reply, self._take_health
 
     async def watch_machine(self) -> None:
         while True:
@@ -35,21 +56,57 @@ class HealthMonitor:
                 self._has_reply.clear()
                 with suppress(InputError):  # The TLS files are being replaced.
                     await self._wall_clock.adopt_time(self._origin_unix_s + time.monotonic(), self._config)
-            self._check_clock()
+            # After a step, the reply also shows which clock is wrong: a paused machine's boot clock is.
+            if self._log_clock_step() or self._is_declaration_due():
+                self._declarer.repeat_declaration()
 
     def _record_reply(self, reply: Declared) -> None:
         if reply.unix_time_s is not None:
             self._origin_unix_s = reply.unix_time_s - time.monotonic()
             self._has_reply.set()
 
-    def _check_clock(self) -> None:
+    def _take_health(self) -> GatewayHealth:
+        self._declared = self._measure_health()
+        self._refresh_at_s = time.monotonic() + REFRESH_INTERVAL_S * random.uniform(0.5, 1.5)
+        return self._declared
+
+    def _measure_health(self) -> GatewayHealth:
+        free_disk_bytes, fault = 0, self.find_broker_fault()
+        with suppress(OSError):
+            free_disk_bytes = shutil.disk_usage(self._config.data_directory).free
+        cpu_load = os.getloadavg()[2] / (os.cpu_count() or 1)
+        return GatewayHealth(
+            __version__,
+            self._wall_clock.get_offset(),
+            free_disk_bytes,
+            cpu_load,
+            fault.cause if fault else None,
+        )
+
+    def _is_declaration_due(self) -> bool:
+        declared, health, now_s = self._declared, self._measure_health(), time.monotonic()
+        if declared is None:
+            return False
+        if _list_conditions(health) != _list_conditions(declared) and now_s >= self._next_report_at_s:
+            self._next_report_at_s = now_s + MIN_REPORT_INTERVAL_S
+            return True
+        has_learned_time = declared.clock_offset_s is None and health.clock_offset_s is not None
+        return has_learned_time or (
+            now_s >= self._refresh_at_s and self._rounds.is_open(self._rounds.status.round_id)
+        )
+
+    def _log_clock_step(self) -> bool:
         offset_s = self._wall_clock.get_offset() or 0.0
         if abs(offset_s - self._logged_offset_s) <= MAX_CLOCK_OFFSET_S:
-            return
+            return False
         self._logged_offset_s = offset_s
-        self._declarer.repeat_declaration()  # If the machine was paused, the boot clock is the wrong one.
         if text := describe_offset(offset_s):
             error = f"the gateway's clock is {text}, so the cluster's time is used"
             logger.warning("clock_wrong", error=error, fix="enable NTP on the gateway")
         else:
             logger.info("clock_corrected")
+        return True
+
+
+def _list_conditions(health: GatewayHealth) -> tuple[bool, str | None]:
+    return health.free_disk_bytes < LOW_DISK_BYTES, health.broker_fault

@@ -42,6 +42,7 @@ SETTINGS = Endpoint("POST", "/v1/settings", operator.SettingsChange, operator.Cl
 ROLLBACK = Endpoint("POST", "/v1/model/rollback", operator.Rollback, operator.ClusterStatus)
 PRUNE = Endpoint("POST", "/v1/model/prune", operator.VersionChoice, operator.ClusterStatus)
 REVOKE = Endpoint("POST", "/v1/revocations", operator.Revocation, operator.ClusterStatus)
+RENEW = Endpoint("POST", "/v1/renewals", operator.Renewals, operator.ClusterStatus)
 QUARANTINE = Endpoint("POST", "/v1/farms/quarantine", operator.FarmChoice, operator.ClusterStatus)
 RELEASE = Endpoint("POST", "/v1/farms/release", operator.FarmChoice, operator.ClusterStatus)
 

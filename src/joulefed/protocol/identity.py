@@ -19,3 +19,4 @@ class Identity(msgspec.Struct, frozen=True):
     name: str
     farm_id: str
     serial: str  # Lowercase hexadecimal without leading zeros.
+    expiry_unix_s: int = 0

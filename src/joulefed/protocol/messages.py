@@ -55,6 +55,16 @@ class GatewayProfile(Row, frozen=True):
     job_cpu_s: NonNegative
 
 
+class GatewayHealth(Row, frozen=True):
+    """For the operator. No decision depends on it."""
+
+    release: Name
+    clock_offset_s: Annotated[float, Meta(ge=-MAX_QUANTITY, le=MAX_QUANTITY)] | None  # Ahead of the cluster.
+    free_disk_bytes: Counter
+    cpu_load: NonNegative  # The load average of 15 minutes, per core.
+    broker_fault: Name | None = None  # Why its MQTT broker delivers nothing.
+
+
 class LossSums(Row, frozen=True):
     """Sums over observations, each scored with the shared model before any job trained on it.
 
@@ -235,6 +245,7 @@ class Declare(Message, frozen=True):
     scores: Scores | None = None
     label_key_id: Counter | None = None  # A digest of the key that randomizes its labels.
     replaced_key_id: Counter | None = None  # That of the farm's previous key, if the farm has lost it.
+    health: GatewayHealth | None = None
 
 
 class Declared(Message, frozen=True):

@@ -13,6 +13,8 @@ from joulefed.protocol.settings import ModelSettings, RoundSettings
 
 MAX_ROUNDS_PER_PAGE = 1000
 MAX_LISTED_BATTERY_COUNT = 50_000
+MAX_RENEWALS_PER_PAGE = 400
+MAX_REPLACED_SERIALS = 32
 ENERGY_BIN_EDGES_J = (0.0, 1.0, 2.0, 3.0, 4.0, 6.0, 8.0, 10.0, 12.0, 15.0, 18.0, 25.0, 100.0, 1000.0)
 
 
@@ -73,6 +75,20 @@ class Rollback(VersionChoice, frozen=True):
 class Revocation(Parameters, frozen=True):
     serials: Annotated[list[Annotated[str, Meta(pattern="^[0-9a-fA-F]{1,40}$")]], Meta(max_length=1000)]
     is_complete: bool = False  # With this request, the cluster has every revocation of the authority.
+
+
+Serial = Annotated[str, Meta(pattern="^[1-9a-f][0-9a-f]{0,39}$")]
+
+
+class Renewal(Parameters, frozen=True):
+    serial: Serial
+    certificate: Annotated[bytes, Meta(min_length=1, max_length=2048)]  # DER.
+    replaced_serials: Annotated[list[Serial], Meta(max_length=MAX_REPLACED_SERIALS)]  # Of the same key.
+
+
+class Renewals(Parameters, frozen=True):
+    renewals: Annotated[list[Renewal], Meta(max_length=MAX_RENEWALS_PER_PAGE)]
+    is_first_page: bool = False  # Discards the earlier pages.
 
 
 class FarmChoice(Parameters, frozen=True):
@@ -174,6 +190,17 @@ class GatewayLoad(Result, frozen=True):
     job_count: int  # Offloaded jobs of the current or last round.
     label_policy: LabelPolicy | None = None
     is_outdated: bool = False  # It last connected with release 0.1.0, which is refused.
+    last_contact_s: float | None = None  # Time since its last check-in or declaration.
+    # The certificate with which it last declared itself.
+    certificate_serial: str | None = None
+    certificate_expiry_unix_s: int | None = None
+    is_revoked: bool = False
+    # `GatewayHealth`, which is None before release 0.3.0.
+    release: str | None = None
+    clock_offset_s: float | None = None
+    free_disk_bytes: int | None = None
+    cpu_load: float | None = None
+    broker_fault: str | None = None
 
 
 class FarmStatus(Result, frozen=True):

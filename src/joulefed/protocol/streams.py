@@ -8,6 +8,7 @@ from joulefed.protocol.messages import Request
 PEER_PROTOCOL_NAME = "joulefed-peer/1"  # The ALPN protocol of a stream from one replica to another.
 # An empty frame with this id is a probe. A stream that has sent one receives notices with this id.
 NOTICE_ID = 2**32 - 1
+RENEWAL_ID = 2**32 - 2  # A worker sends the gateway's renewed certificate, as DER, with this id.
 HANDSHAKE_TIMEOUT_S = 120.0  # Two concurrent TLS handshakes take about 60 s at 1 kbit/s.
 
 

@@ -13,6 +13,7 @@ class BlobKind(StrEnum):
     RECEIPTS = "receipts"
     MODEL = "model"
     RECORD = "record"
+    RENEWALS = "renewals"
 
 
 LOG_KINDS = frozenset({BlobKind.SEGMENT, BlobKind.BATCH, BlobKind.CHECKPOINT, BlobKind.RECEIPTS})

@@ -1,7 +1,5 @@
 """`joulefed certificate list`."""
 
-from msgspec.structs import astuple
-
 from joulefed.cli.deployment_options import ClusterOption
 from joulefed.cli.output import JsonOption, print_json, print_table
 from joulefed.deployment.bundles import Deployment
@@ -16,7 +14,16 @@ def run_command(cluster_directory: ClusterOption, as_json: JsonOption = False) -
     rows = []
     for certificate in authority.list_certificates():
         identity, expiry_date = get_identity(certificate), certificate.not_valid_after_utc.date()
-        rows.append((*astuple(identity), expiry_date, authority.is_revoked(identity.serial)))
+        rows.append(
+            (
+                identity.role,
+                identity.name,
+                identity.farm_id,
+                identity.serial,
+                expiry_date,
+                authority.is_revoked(identity.serial),
+            )
+        )
     rows.sort()
     if as_json:
         print_json({"certificates": [dict(zip(COLUMNS, row, strict=True)) for row in rows]})

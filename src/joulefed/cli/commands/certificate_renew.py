@@ -1,13 +1,18 @@
 """`joulefed certificate renew`."""
 
+from datetime import UTC, datetime, timedelta
 from typing import Annotated
 
 import typer
 
-from joulefed.cli.deployment_options import ClusterOption
-from joulefed.cli.output import JsonOption, print_json
+from joulefed.cli.connection import call_cluster
+from joulefed.cli.deployment_options import ClusterOption, OperatorConfigOption
+from joulefed.cli.output import JsonOption, print_json, print_notes
+from joulefed.client.operator import OperatorClient
 from joulefed.deployment.bundles import Deployment
 from joulefed.deployment.certificates import DEFAULT_VALIDITY_DAYS, RENEWAL_DAYS, ROOT_VALIDITY_DAYS
+from joulefed.deployment.renewal import renew_keys_in_use, send_renewals
+from joulefed.errors import UnavailableError
 
 
 def run_command(
@@ -18,15 +23,38 @@ def run_command(
     validity_days: Annotated[
         int, typer.Option(min=1, max=ROOT_VALIDITY_DAYS, help="Lifetime of the new certificates.")
     ] = DEFAULT_VALIDITY_DAYS,
+    config_path: OperatorConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Write a new key and certificate into each bundle that expires soon. The old ones stay valid."""
-    directories = Deployment(cluster_directory).renew_certificates(within_days, validity_days)
+    """Renew each certificate that expires soon. The cluster passes the gateways' on to them."""
+    deployment = Deployment(cluster_directory)
+    # A certificate that this run has already extended expires later than this.
+    threshold = datetime.now(UTC) + timedelta(days=min(within_days, validity_days), seconds=-1)
+    directories = deployment.renew_certificates(within_days, validity_days)
+    gateway_directory, is_sent = cluster_directory / "gateways", False
+
+    async def update_cluster(client: OperatorClient) -> None:
+        await renew_keys_in_use(deployment.authority, client, threshold, validity_days)
+        await send_renewals(deployment.authority, client)
+
+    if gateway_directory.exists():
+        try:
+            call_cluster(config_path or deployment.get_client_config_path(), update_cluster)
+            is_sent = True
+        except UnavailableError as error:  # The replicas may need their new certificates first.
+            print_notes(
+                [f"no gateway is renewed until you repeat this command on a running cluster: {error}"]
+            )
     if as_json:
-        print_json({"renewed": directories})
-    elif directories:
+        print_json({"renewed": directories, "is_sent": is_sent})
+        return
+    manual = [path for path in directories if not path.is_relative_to(gateway_directory)]
+    if manual:
+        print(*manual, "Copy each bundle's .pem files to its machine, and restart its service.", sep="\n")
+    if not directories:
+        print(f"No bundle's certificate expires within {within_days} days.")
+    if is_sent:
         print(
-            *directories, "Copy each bundle's .pem files to its machine, and restart its service.", sep="\n"
+            f"Renewed {len(directories) - len(manual)} gateway(s). Each gets its newest certificate as soon "
+            "as it is connected; `joulefed fleet gateways` shows the one in use."
         )
-    else:
-        print(f"No certificate expires within {within_days} days.")

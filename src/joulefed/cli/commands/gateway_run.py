@@ -12,6 +12,7 @@ from joulefed.cli.daemon import run_until_signal
 from joulefed.cli.output import ConfigOption
 from joulefed.client.gateway import GatewayClient
 from joulefed.config import load_config
+from joulefed.gateway.certificate import install_renewals
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.connection_faults import find_backhaul_fault, log_backhaul_faults
 from joulefed.gateway.daemon import Gateway
@@ -43,6 +44,9 @@ async def _run_gateway(config: GatewayConfig) -> None:
     async with GatewayClient(config, config.farm_id) as client, AsyncExitStack() as stack:
         stack.callback(asyncio.create_task(log_backhaul_faults(client, config.tls)).cancel)
         gateway = Gateway(config, client)
+        stack.callback(
+            asyncio.create_task(install_renewals(client, config.tls, gateway.repeat_declaration)).cancel
+        )
         gateway.metrics.fault_sources["coordinator"] = partial(find_backhaul_fault, client, config.tls)
         if config.forecast_port is not None:
             await stack.enter_async_context(ForecastServer(config, gateway).serve_forecast())

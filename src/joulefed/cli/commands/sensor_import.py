@@ -9,13 +9,13 @@ from joulefed.cli.output import JsonOption, print_json, print_notes
 from joulefed.cli.sensor_options import (
     DEFAULT_SENSOR_DIRECTORY,
     ColumnOption,
-    GatewayConfigOption,
     SensorDirectoryOption,
 )
 from joulefed.config import load_config
+from joulefed.deployment.bundles import Deployment
 from joulefed.deployment.sensors.enrollment import Enrollment
-from joulefed.deployment.sensors.sensor_rows import load_sensor_rows
-from joulefed.errors import translate_errors
+from joulefed.deployment.sensors.sensor_rows import Inventory
+from joulefed.errors import InputError, translate_errors
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.sensor.config import GatewayAddress
@@ -25,7 +25,11 @@ def run_command(
     file: Annotated[
         Path, typer.Argument(help="A CSV file with the columns sensor_id (or dev_eui) and plot_id.")
     ],
-    config: GatewayConfigOption,
+    config: Annotated[Path | None, typer.Option(metavar="FILE", help="One gateway's TOML file.")] = None,
+    cluster: Annotated[
+        Path | None,
+        typer.Option(metavar="DIR", help="Instead of --config: the gateways of all listed farms."),
+    ] = None,
     sensor_directory: SensorDirectoryOption = DEFAULT_SENSOR_DIRECTORY,
     gateway_uri: Annotated[
         str | None,
@@ -46,22 +50,45 @@ def run_command(
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Issue keys and model slices to the sensors of a gateway's farm. Repeating it keeps both."""
-    gateway = load_config(config, GatewayConfig)
+    """Issue keys and model slices to the sensors of one farm or of all. Repeating it keeps both."""
+    gateways = _load_gateways(config, cluster)
+    if cluster and (gateway_uri is not None or key_generation is not None):
+        raise InputError("--gateway-uri and --key-generation describe one gateway: pass --config")
     with translate_errors(ValueError, "--gateway-uri"):
-        uri = None if gateway_uri is None else GatewayAddress(gateway.gateway_id, gateway_uri).uri
+        uri = None if gateway_uri is None else GatewayAddress(gateways[0].gateway_id, gateway_uri).uri
     notes: list[str] = []
-    with FarmStore(gateway.data_directory) as store:
-        enrollment = Enrollment(gateway, store, sensor_directory)
-        rows = load_sensor_rows(file, gateway.farm_id, enrollment.known_ids, enrollment.plot_ids, notes)
-        if mappings:
-            rows = [row._replace(settings=row.settings | {"columns": tuple(mappings)}) for row in rows]
-        new_count = enrollment.import_sensors(rows, uri, key_generation, readings, is_mqtt)
-    directory = enrollment.files.directory
-    print_notes(notes)
+    inventory = Inventory(file, notes)
+    farm_rows = inventory.group_rows({gateway.farm_id for gateway in gateways})
+    for row_indexes in farm_rows.values():  # A bad cell is refused before any farm changes.
+        inventory.parse_rows(row_indexes, (), ())
+    gateways = [gateway for gateway in gateways if gateway.farm_id in farm_rows]
+    new_counts = dict.fromkeys(farm_rows, 0)
+    for gateway in gateways:
+        name = f"gateway {gateway.gateway_id!r} of farm {gateway.farm_id!r}"
+        with FarmStore(gateway.data_directory) as store, translate_errors(InputError, name):
+            enrollment = Enrollment(gateway, store, sensor_directory)
+            rows = inventory.parse_rows(farm_rows[gateway.farm_id], enrollment.known_ids, enrollment.plot_ids)
+            if mappings:
+                rows = [row._replace(settings=row.settings | {"columns": tuple(mappings)}) for row in rows]
+            new_count = enrollment.import_sensors(rows, uri, key_generation, readings, is_mqtt)
+        new_counts[gateway.farm_id] = max(new_counts[gateway.farm_id], new_count)
+    directory = sensor_directory if cluster else enrollment.files.directory
+    sensor_count, new_count = sum(map(len, farm_rows.values())), sum(new_counts.values())
+    print_notes(dict.fromkeys(notes))
     if as_json:
-        print_json({"sensor_count": len(rows), "new_count": new_count, "directory": directory})
+        print_json({"sensor_count": sensor_count, "new_count": new_count, "directory": directory})
         return
-    print(f"Enrolled {len(rows)} sensors ({new_count} new). Their files are in {directory}.")
+    scope = f" in {len(gateways)} gateway bundle(s)" if cluster else ""
+    print(f"Enrolled {sensor_count} sensors ({new_count} new){scope}. Their files are in {directory}.")
     if "plot_id" not in rows[0].attributes:
         print("The file has no column plot_id, so each new sensor is a plot of its own.")
+
+
+def _load_gateways(config: Path | None, cluster: Path | None) -> list[GatewayConfig]:
+    if config and not cluster:
+        return [load_config(config, GatewayConfig)]
+    if config or not cluster:
+        raise InputError("pass either --config or --cluster")
+    if not (gateways := Deployment(cluster).list_gateways()):
+        raise InputError(f"{cluster} has no gateway: run `joulefed gateway enroll` first")
+    return gateways

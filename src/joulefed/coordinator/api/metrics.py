@@ -1,5 +1,6 @@
 """Prometheus metrics of one worker. The number of series does not grow with the fleet."""
 
+import math
 import shutil
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
@@ -84,7 +85,13 @@ def sample_worker(
         for gateway in farm.gateways
         if gateway.is_outdated
     ]
+    expiries_s = [item.certificate_expiry_unix_s for item in gateways if not item.is_revoked]
     return [
+        (
+            "gateway_certificate_expiry_timestamp_seconds",
+            "Earliest expiry of a certificate that an owned gateway uses.",
+            min(filter(None, expiries_s), default=math.inf),
+        ),
         ("outdated_gateway", "An owned gateway that sends plot blocks and trains on true labels.", outdated),
         ("partition_owned", "1 if this worker owns its partition.", farms is not None),
         ("metadata_age_seconds", "Time since this worker last reached the metadata store.", view_age_s),

@@ -19,6 +19,7 @@ from joulefed.coordinator.api.gateway.service import GatewayService
 from joulefed.coordinator.api.gateway.stream import ForwardingStream, GatewayStream
 from joulefed.coordinator.api.operator.http import OPERATIONS, OperatorApi
 from joulefed.coordinator.api.operator.openapi import build_openapi_description
+from joulefed.coordinator.api.renewals import RenewalSender
 from joulefed.coordinator.log.records import CONTROL_KEY
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.errors import InputError, JoulefedError, UnavailableError, translate_errors
@@ -28,9 +29,10 @@ from joulefed.protocol.messages import Rejected
 from joulefed.protocol.operator import ErrorBody
 from joulefed.protocol.outcomes import ErrorCode
 from joulefed.protocol.streams import HANDSHAKE_TIMEOUT_S, PEER_PROTOCOL_NAME
-from joulefed.tls import create_server_context
+from joulefed.tls import VERIFY_NO_CHECK_TIME, create_server_context, has_expired
 
 LISTEN_BACKLOG = 4096
+EXPIRED_STREAM_TIMEOUT_S = 60.0
 MAX_JSON_BYTES = 2**20
 STREAM_ROLES = {STREAM_PROTOCOL_NAME: Role.GATEWAY, PEER_PROTOCOL_NAME: Role.REPLICA}  # By ALPN protocol.
 
@@ -50,6 +52,7 @@ class _ProtocolSelector(asyncio.Protocol):
 class Server:
     def __init__(self) -> None:
         self._access = AccessControl()
+        self._renewals = RenewalSender()
         self._pacer = LinkPacer()
         self._apis: tuple[GatewayApi, OperatorApi] | None = None
 
@@ -67,13 +70,17 @@ class Server:
         await runner.setup()
 
         def create_protocol(transport: asyncio.Transport) -> asyncio.BaseProtocol:
-            if role := STREAM_ROLES.get(transport.get_extra_info("ssl_object").selected_alpn_protocol()):
+            role = STREAM_ROLES.get(transport.get_extra_info("ssl_object").selected_alpn_protocol())
+            if has_expired(transport.get_extra_info("peercert")):
+                return self._create_expired_stream(transport, role)
+            if role:
                 return self._create_stream(transport, role)
             assert runner.server is not None
             return runner.server()
 
         host, port = config.bind_host, config.address.get_worker_port(partition)
         context = create_server_context(config.tls, [*STREAM_ROLES, "http/1.1"])
+        context.verify_flags |= VERIFY_NO_CHECK_TIME
         with translate_errors(OSError, f"cannot listen on {host}:{port}", JoulefedError):
             await asyncio.get_running_loop().create_server(
                 partial(_ProtocolSelector, create_protocol),
@@ -88,10 +95,16 @@ class Server:
         """Answer gateways and operators, and follow revocations and ownership, until cancelled."""
         service = GatewayService(worker)
         self._apis = (GatewayApi(service, self._pacer), OperatorApi(worker))
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._renewals.send_renewals(worker.tracker, worker.blobs.read_blob))
+            await self._follow_view(worker, service)
+
+    async def _follow_view(self, worker: Worker, service: GatewayService) -> None:
         control_revision = None
         while True:
             if control_revision != (control_revision := worker.tracker.view.revisions[CONTROL_KEY]):
                 self._access.set_revoked_serials(worker.tracker.view.control.revoked_serials)
+                self._renewals.has_changes.set()
             service.forwarder.follow_owner()
             await worker.tracker.view_changed.wait()
 
@@ -110,11 +123,23 @@ class Server:
             rejection = Rejected(ErrorCode.FORBIDDEN, str(error))
             return GatewayStream(lambda _, send_reply: send_reply(rejection), lambda _: None)
         stream_type = GatewayStream if role is Role.GATEWAY else ForwardingStream
-        return stream_type(
+        stream = stream_type(
             partial(self._submit_message, sender),
             partial(self._pacer.add_transfer, sender.serial),
             self._handle_probe,
         )
+        self._renewals.add_stream(stream, sender.serial)
+        return stream
+
+    def _create_expired_stream(self, transport: asyncio.Transport, role: Role | None) -> GatewayStream:
+        """Return a stream that ignores every message, and stays open only to carry a renewal."""
+        stream, timeout_s = GatewayStream(lambda *_: None, lambda _: None), 0.0
+        if role is Role.GATEWAY and self._renewals.add_stream(
+            stream, self._access.get_identity(transport).serial
+        ):
+            timeout_s = EXPIRED_STREAM_TIMEOUT_S
+        asyncio.get_running_loop().call_later(timeout_s, stream.abort_connection)
+        return stream
 
     def _handle_probe(self, stream: GatewayStream) -> None:
         if self._apis is not None:

@@ -15,6 +15,7 @@ from joulefed.planner.types import DECISION_DTYPE, REPORT_DTYPE, Plan, Records, 
 from joulefed.protocol.messages import (
     MIN_PROTOCOL_VERSION,
     Batch,
+    GatewayHealth,
     GatewayProfile,
     Receipt,
     Row,
@@ -62,6 +63,9 @@ class GatewayEntry(Row, frozen=True):
     # The farm's key at this declaration. The entry with the highest generation has the current one.
     label_key_id: int | None = None
     label_key_generation: int = 0
+    certificate_expiry_unix_s: int = 0
+    health: GatewayHealth | None = None
+    declared_at_s: float | None = None
 
     @property
     def is_outdated(self) -> bool:

@@ -124,6 +124,7 @@ class Control(Stored, frozen=True, kw_only=True):
     awaits_revocations: bool = False  # After a restore, whose backup may predate a revocation.
     quarantined_farm_ids: frozenset[str] = frozenset()
     exclusions: tuple[Exclusion, ...] = ()
+    renewals: tuple[BlobRef, ...] = ()  # The gateways' renewed certificates.
 
 
 class Counts(msgspec.Struct, frozen=True, array_like=True):

@@ -69,5 +69,6 @@ async def store_restored_round(
         restored_at_s=entry.written_at_s,
         restore_record=entry.record,
         awaits_revocations=True,
+        renewals=(),  # The workstation resends them with the revocations.
     )
     return {ROUND_KEY: encode_stored(entry), CONTROL_KEY: encode_stored(control)}

@@ -125,6 +125,9 @@ class Declarations:
                 scores=request.scores,
                 label_key_id=key_id,
                 label_key_generation=generation,
+                certificate_expiry_unix_s=sender.expiry_unix_s,
+                health=request.health,
+                declared_at_s=self._now_s,
             )
             if request.label_key_id not in (None, key_id):
                 entry = replace(entry, label_policy=LabelPolicy.MISSING_KEY, scores=None)

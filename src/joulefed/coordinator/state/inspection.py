@@ -5,12 +5,13 @@ from collections.abc import Iterator
 from itertools import islice
 
 import numpy as np
+from msgspec.structs import asdict
 
 from joulefed.coordinator.log.records import View
 from joulefed.coordinator.state.batteries import build_battery_statuses, describe_battery
 from joulefed.coordinator.state.explanations import describe_sensor
 from joulefed.coordinator.state.partition import Partition
-from joulefed.coordinator.state.registry import RegisteredFarm
+from joulefed.coordinator.state.registry import RegisteredFarm, RegisteredGateway, Registry
 from joulefed.protocol.operator import (
     ENERGY_BIN_EDGES_J,
     FarmStatus,
@@ -36,20 +37,37 @@ def summarize_farms(partition: Partition, view: View, now_s: float) -> list[Farm
         times_s = [time_s for index in indexes if (time_s := registry.last_check_in_at_s[index]) is not None]
         silent_s = max(now_s - max(times_s), 0.0) if times_s else None
         loads = [
-            GatewayLoad(
-                name,
-                item.entry.profile.capacity if item.entry.profile else 0,
-                job_counts[item.index],
-                item.entry.label_policy,
-                item.entry.is_outdated and registry.is_active(item, view.control.revoked_serials, now_s),
-            )
-            for name, item in farm.gateways.items()
+            _describe_gateway(registry, item, job_counts[item.index], view.control.revoked_serials, now_s)
+            for item in farm.gateways.values()
         ]
         update_count = sum(registry.update_counts.get(index, 0) for index in indexes)
         is_silent = silent_s is None or silent_s > SILENT_PERIOD_COUNT * view.round.settings.period_s
         key_id = farm.get_label_key_id()
         farms.append(FarmStatus(farm_id, len(farm.sensors), update_count, silent_s, is_silent, loads, key_id))
     return farms
+
+
+def _describe_gateway(
+    registry: Registry,
+    gateway: RegisteredGateway,
+    job_count: int,
+    revoked_serials: frozenset[str],
+    now_s: float,
+) -> GatewayLoad:
+    entry = gateway.entry
+    contacts_s = (registry.last_check_in_at_s[gateway.index], entry.declared_at_s)
+    return GatewayLoad(
+        entry.gateway_id,
+        entry.profile.capacity if entry.profile else 0,
+        job_count,
+        entry.label_policy,
+        entry.is_outdated and registry.is_active(gateway, revoked_serials, now_s),
+        last_contact_s=min((max(now_s - at_s, 0.0) for at_s in contacts_s if at_s is not None), default=None),
+        certificate_serial=entry.serial or None,
+        certificate_expiry_unix_s=entry.certificate_expiry_unix_s or None,
+        is_revoked=entry.serial in revoked_serials,
+        **(asdict(entry.health) if entry.health else {}),
+    )
 
 
 def summarize_fleet(partition: Partition, view: View, now_s: float) -> Fleet:

@@ -1,7 +1,8 @@
-"""One farm's rows of a sensor inventory, as `sensor import` reads them."""
+"""A sensor inventory, as `sensor import` reads it."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
+from copy import copy
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -11,7 +12,7 @@ from joulefed.csv_files.energy import (
     parse_charges,
     parse_energy_storages,
 )
-from joulefed.csv_files.observations import select_farm_rows
+from joulefed.csv_files.observations import group_farm_rows
 from joulefed.csv_files.spreadsheet import Spreadsheet, read_spreadsheet
 from joulefed.protocol.sensor_energy import EnergyStorage
 
@@ -36,13 +37,29 @@ class SensorRow(NamedTuple):
     storage: EnergyStorage
 
 
-def load_sensor_rows(
-    path: Path, farm_id: str, known_ids: Iterable[str], known_plot_ids: Iterable[str], notes: list[str]
+class Inventory:
+    """A file of sensors, which may list many farms."""
+
+    def __init__(self, path: Path, notes: list[str]) -> None:
+        optional = ("farm_id", "plot_id", "goodput_bps", *_SETTING_COLUMNS, *STORAGE_COLUMNS)
+        self._sheet = read_spreadsheet(path, ("sensor_id",), optional, keep_unknown=True, notes=notes)
+        self._farm_counts = _count_farms_by_variety(self._sheet)
+
+    def group_rows(self, farm_ids: Collection[str]) -> dict[str, list[int]]:
+        """Return the row indexes of each of `farm_ids` that the file lists."""
+        return group_farm_rows(self._sheet, farm_ids)
+
+    def parse_rows(
+        self, rows: list[int], known_ids: Iterable[str], known_plot_ids: Iterable[str]
+    ) -> list[SensorRow]:
+        sheet = copy(self._sheet)
+        sheet.keep_rows(rows)
+        return _parse_sheet(sheet, self._farm_counts, known_ids, known_plot_ids)
+
+
+def _parse_sheet(
+    sheet: Spreadsheet, farm_counts: Counter[str], known_ids: Iterable[str], known_plot_ids: Iterable[str]
 ) -> list[SensorRow]:
-    optional = ("farm_id", "plot_id", "goodput_bps", *_SETTING_COLUMNS, *STORAGE_COLUMNS)
-    sheet = read_spreadsheet(path, ("sensor_id",), optional, keep_unknown=True, notes=notes)
-    farm_counts = _count_farms_by_variety(sheet)
-    sheet.keep_rows(select_farm_rows(sheet, farm_id))
     columns = {name: sheet.get_texts(name) for name in sheet.column_names}
     if "variety" in sheet:
         columns["variety_farm_count"] = [str(farm_counts[name.casefold()]) for name in columns["variety"]]

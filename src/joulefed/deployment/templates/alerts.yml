@@ -58,6 +58,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of replica {{ $labels.replica }} expires within 60 days."
+      - alert: JoulefedGatewayCertificateExpiring
+        expr: min(joulefed_gateway_certificate_expiry_timestamp_seconds) - time() < 60 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A gateway uses a certificate that expires within 60 days."
       - alert: JoulefedGatewayOutdated
         expr: max by (farm, gateway) (joulefed_outdated_gateway) == 1
         labels: {severity: warning}

@@ -17,6 +17,7 @@ from joulefed.protocol.messages import (
     Connected,
     Declare,
     Declared,
+    GatewayHealth,
     GatewayProfile,
     Scores,
 )
@@ -33,6 +34,7 @@ class Declarer:
         self.is_declared = asyncio.Event()
         self.on_key_answer: Callable[[LabelKeyState], None] = lambda _: None
         self.on_declared: Callable[[Declared], None] = lambda _: None
+        self.take_health: Callable[[], GatewayHealth | None] = lambda: None
         self._backhaul = backhaul
         self._rounds = rounds
         self._connect_request = Connect(model.layout, PROTOCOL_VERSION, model.trainer)
@@ -90,9 +92,17 @@ class Declarer:
         for sequence in itertools.count(1):
             self._is_due.clear()
             key = self._label_key
-            key_ids = (key.key_id, key.replaced_key_id) if key else (None, None)
+            key_ids: tuple[int | None, int | None] = (
+                (key.key_id, key.replaced_key_id) if key else (None, None)
+            )
             request = Declare(
-                connection_number, sequence, self._profile, self._label_policy, self._scores, *key_ids
+                connection_number,
+                sequence,
+                self._profile,
+                self._label_policy,
+                self._scores,
+                *key_ids,
+                health=self.take_health(),
             )
             reply = cast(Declared, await self._backhaul.send_request(request))
             self.on_declared(reply)

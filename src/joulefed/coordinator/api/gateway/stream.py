@@ -60,7 +60,7 @@ class GatewayStream(FrameProtocol):
             self._submit_message(message, partial(self._send_reply, request_id))
 
     def send_notice(self, message: bytes) -> None:
-        self._send_frame(NOTICE_ID, message)
+        self.send_frame(NOTICE_ID, message)
 
     def handle_oversized_message(self, request_id: int, size_bytes: int) -> None:
         self._send_reply(request_id, build_size_rejection(size_bytes, self.max_request_bytes))
@@ -71,9 +71,9 @@ class GatewayStream(FrameProtocol):
             start_sending = partial(self._send_model, request_id, reply)
             self._add_transfer(ModelTransfer(start_sending, partial(has_queued_packets, self._socket)))
         else:
-            self._send_frame(request_id, encode_message(reply))
+            self.send_frame(request_id, encode_message(reply))
 
-    def _send_frame(self, request_id: int, message: bytes) -> None:
+    def send_frame(self, request_id: int, message: bytes) -> None:
         frame = FRAME_HEADER.pack(request_id, len(message)) + message
         if self._is_writable and len(frame) <= CHUNK_BYTES and not self._unsent_replies:
             self.write_data(frame)

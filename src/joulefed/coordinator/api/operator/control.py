@@ -8,9 +8,10 @@ from msgspec.structs import replace
 
 from joulefed.coordinator.api.access import AccessDeniedError, require_unrevoked
 from joulefed.coordinator.api.operator.queries import OWNER_TIMEOUT_S
+from joulefed.coordinator.api.renewals import RenewalPage
 from joulefed.coordinator.log.history import find_model, find_record
 from joulefed.coordinator.log.publishing import Publisher
-from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, Control, Stored, View
+from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, Control, Stored, View, encode_stored
 from joulefed.coordinator.log.versions import find_full_copy
 from joulefed.coordinator.state.exclusions import end_quarantine, start_exclusions
 from joulefed.coordinator.state.rounds import build_cluster_status, compute_wake_delay
@@ -21,6 +22,7 @@ from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.operator import ClusterStatus
 from joulefed.protocol.settings import RoundSettings, check_cluster_policy
+from joulefed.storage.refs import BlobKind
 
 
 class Controls:
@@ -108,6 +110,19 @@ class Controls:
                 awaits_revocations=control.awaits_revocations and not revocation.is_complete,
             )
         )
+
+    async def add_renewals(self, page: operator.Renewals) -> ClusterStatus:
+        """Send each certificate to every gateway that connects with one of those it replaces."""
+        data = encode_stored(RenewalPage(renewals=page.renewals))
+        ref = await self._worker.blobs.write_to_majority(
+            BlobKind.RENEWALS, self._tracker.view.round.round_id, data
+        )
+
+        def add_page(control: Control) -> Control:
+            refs = () if page.is_first_page else control.renewals
+            return replace(control, renewals=tuple({item.digest: item for item in (*refs, ref)}.values()))
+
+        return await self._update_control(add_page)
 
     async def quarantine_farm(self, choice: operator.FarmChoice) -> ClusterStatus:
         """Assign no further job to the farm's sensors. Jobs that the open round has assigned still count."""

@@ -37,6 +37,7 @@ PUBLIC_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
     endpoints.ROLLBACK: Controls.roll_back_model,
     endpoints.PRUNE: Controls.prune_models,
     endpoints.REVOKE: Controls.revoke_certificates,
+    endpoints.RENEW: Controls.add_renewals,
     endpoints.QUARANTINE: Controls.quarantine_farm,
     endpoints.RELEASE: Controls.release_farm,
 }

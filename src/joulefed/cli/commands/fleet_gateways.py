@@ -1,0 +1,73 @@
+"""`joulefed fleet gateways`."""
+
+import sys
+import time
+from datetime import UTC, datetime
+from typing import Annotated
+
+import typer
+from msgspec.structs import asdict
+
+from joulefed.cli.connection import call_cluster
+from joulefed.cli.output import ConfigOption, JsonOption, print_json, print_table
+from joulefed.client.operator import OperatorClient
+from joulefed.csv_files.writer import SpreadsheetWriter
+from joulefed.deployment.gateway_list import list_gateways
+from joulefed.errors import InputError
+from joulefed.gateway.wall_clock import describe_offset, format_duration
+from joulefed.protocol.operator import GatewayLoad
+
+HEADER = (
+    "farm",
+    "gateway",
+    "last contact",
+    "release",
+    "certificate until",
+    "clock",
+    "free disk",
+    "jobs",
+    "cpu",
+    "broker",
+)
+
+
+def run_command(
+    config_path: ConfigOption,
+    as_csv: Annotated[bool, typer.Option("--csv", help="Print CSV, with the keys of --json.")] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """List each gateway's last contact, release, certificate in use, clock offset, free disk and load."""
+    if as_csv and as_json:
+        raise InputError("pass either --csv or --json")
+    gateways = list_gateways(call_cluster(config_path, OperatorClient.get_fleet), config_path)
+    rows = [{"farm_id": farm_id, **asdict(gateway)} for farm_id, gateway in gateways]
+    if as_json:
+        print_json({"gateways": rows})
+    elif as_csv:
+        keys = ("farm_id", *GatewayLoad.__struct_fields__)
+        SpreadsheetWriter(sys.stdout, keys).write_columns(*([row[key] for row in rows] for key in keys))
+    else:
+        print_table(HEADER, ((farm_id, *_format_cells(gateway)) for farm_id, gateway in gateways))
+
+
+def _format_cells(gateway: GatewayLoad) -> tuple[str | None, ...]:
+    offset_s, free_bytes = gateway.clock_offset_s, gateway.free_disk_bytes
+    return (
+        gateway.gateway_id,
+        "never" if gateway.last_contact_s is None else f"{format_duration(gateway.last_contact_s)} ago",
+        gateway.release or ("before 0.3.0" if gateway.label_policy else None),
+        _format_certificate(gateway),
+        None if offset_s is None else describe_offset(offset_s) or f"{round(offset_s):+} s",
+        None if free_bytes is None else f"{free_bytes / 2**30:.1f} GiB",
+        f"{gateway.job_count} of {gateway.capacity}",
+        None if gateway.cpu_load is None else f"{gateway.cpu_load:.0%}",
+        gateway.broker_fault,
+    )
+
+
+def _format_certificate(gateway: GatewayLoad) -> str | None:
+    if gateway.is_revoked:
+        return "revoked"
+    if (expiry_s := gateway.certificate_expiry_unix_s) is None:
+        return None
+    return f"{datetime.fromtimestamp(expiry_s, UTC):%F}" + " (expired)" * (expiry_s < time.time())

@@ -1,0 +1,106 @@
+"""Installing a gateway's bundle as a systemd service."""
+
+import os
+import pwd
+import shutil
+import subprocess
+from pathlib import Path
+
+from joulefed.config import load_config
+from joulefed.deployment.service_files import write_systemd_unit
+from joulefed.errors import InputError, JoulefedError
+from joulefed.gateway.certificate import find_certificate_fault, is_renewal
+from joulefed.gateway.config import GatewayConfig
+from joulefed.gateway.store.farm_store import FarmStore
+from joulefed.protocol.identity import Role
+from joulefed.runtime.fsync import sync_path
+from joulefed.runtime.output_files import write_output_file
+from joulefed.supervisor.certificate_files import load_certificates
+from joulefed.tls import create_client_context
+
+# As in templates/daemon.service.
+USER_NAME = "joulefed"
+EXECUTABLE = Path("/opt/joulefed/bin/joulefed")
+UNIT_NAME = "joulefed-gateway.service"
+CONFIG_FILE_NAME = "gateway.toml"
+
+
+def check_machine() -> None:
+    """Raise InputError unless this process can install a service that would start."""
+    if os.geteuid() != 0:
+        raise InputError("installing a service needs root: repeat the command with sudo")
+    if shutil.which("systemctl") is None:
+        raise InputError("this machine has no systemd: start `joulefed gateway run` in another way")
+    if not EXECUTABLE.exists() or all(user.pw_name != USER_NAME for user in pwd.getpwall()):
+        raise InputError(
+            f"the service needs {EXECUTABLE} and the user {USER_NAME}: see docs/how-to/deploy.md"
+        )
+
+
+def install_bundle(bundle_directory: Path, root: Path, replace_sensors: bool, notes: list[str]) -> Path:
+    """Copy the bundle and its unit below `root`, and return the installed directory."""
+    bundle_directory, directory = bundle_directory.resolve(), root.absolute() / "var/lib/joulefed/gateway"
+    bundle = load_config(bundle_directory / CONFIG_FILE_NAME, GatewayConfig)
+    create_client_context(bundle.tls)  # Refuses a missing file, and a key of another certificate.
+    if fault := find_certificate_fault(bundle.tls):
+        notes.append(f"the bundle's {fault.error}: {fault.fix}")
+    if directory.exists():
+        _update_installation(bundle, directory / CONFIG_FILE_NAME, replace_sensors, notes)
+        if (bundle_directory / CONFIG_FILE_NAME).read_bytes() != (directory / CONFIG_FILE_NAME).read_bytes():
+            notes.append(f"kept {directory / CONFIG_FILE_NAME}, which differs from the bundle's")
+    elif directory.resolve().is_relative_to(bundle_directory):
+        raise InputError(f"{directory} would be inside the bundle {bundle_directory}")
+    else:
+        _copy_directory(bundle_directory, directory)
+    with FarmStore(load_config(directory / CONFIG_FILE_NAME, GatewayConfig).data_directory):
+        pass  # Otherwise an import under sudo could create it first, and own it.
+    (unit_directory := root / "etc/systemd/system").mkdir(parents=True, exist_ok=True)
+    write_systemd_unit(unit_directory, Role.GATEWAY)
+    return directory
+
+
+def start_service(directory: Path) -> None:
+    for command in (
+        ("chown", "-R", f"{USER_NAME}:", str(directory)),
+        ("systemctl", "enable", UNIT_NAME),  # Also reloads the unit.
+        ("systemctl", "restart", UNIT_NAME),
+    ):
+        if (result := subprocess.run(command, capture_output=True, text=True)).returncode:
+            raise JoulefedError(f"`{' '.join(command)}` failed: {result.stderr.strip()}")
+
+
+def _copy_directory(source: Path, target: Path) -> None:
+    """Copy privately and durably. After an interruption, `target` is absent or complete."""
+    temporary = target.with_suffix(".partial")
+    shutil.rmtree(temporary, ignore_errors=True)
+    shutil.copytree(source, temporary)
+    for path in (temporary, *temporary.rglob("*")):
+        path.chmod(0o700 if path.is_dir() else 0o600)  # A USB drive may have no modes.
+        sync_path(path)
+    temporary.rename(target)
+    sync_path(target.parent)
+
+
+def _update_installation(
+    bundle: GatewayConfig, config_path: Path, replace_sensors: bool, notes: list[str]
+) -> None:
+    """Take the bundle's credentials. The farm's own data and settings exist only here, so they stay."""
+    installed = load_config(config_path, GatewayConfig)
+    if (installed.farm_id, installed.gateway_id) != (bundle.farm_id, bundle.gateway_id):
+        raise InputError(
+            f"{config_path.parent} holds gateway {installed.gateway_id!r} of farm {installed.farm_id!r}: "
+            "stop its service and move that directory away first"
+        )
+    if not is_renewal(*(load_certificates(config.tls.certificate)[0] for config in (installed, bundle))):
+        for name in ("authority", "key", "certificate"):
+            write_output_file(getattr(installed.tls, name), getattr(bundle.tls, name).read_bytes(), True)
+    with FarmStore(bundle.data_directory) as source, FarmStore(installed.data_directory) as target:
+        sensors, installed_sensors = source.list_sensors(), target.list_sensors()
+        if replace_sensors:
+            if not sensors:
+                raise InputError("the bundle has no sensors: run `joulefed sensor import` for it first")
+            target.add_sensors(sensors)
+            kept_ids = {sensor.sensor_id for sensor in sensors}
+            target.remove_sensors({sensor.sensor_id for sensor in installed_sensors} - kept_ids)
+        elif sensors and sensors != installed_sensors:
+            notes.append("kept the enrolled sensors: --replace-sensors takes the bundle's, which differ")

@@ -1,0 +1,93 @@
+"""`sensor import --cluster` and `gateway install`."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from joulefed.config import load_config
+from joulefed.deployment import installation
+from joulefed.deployment.bundles import Deployment
+from joulefed.errors import InputError, JoulefedError
+from joulefed.gateway.store.farm_store import FarmStore
+from joulefed.protocol.identity import Role
+from joulefed.sensor.config import FileSensorConfig
+from tests.support.in_process_cli import run_for_json
+
+INSTALLED = Path("root/var/lib/joulefed/gateway")
+
+
+@pytest.fixture(autouse=True)
+def enroll_gateways(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("gateways.csv").write_text("farm_id,gateway_id\nnorth,barn\nnorth,shed\nsouth,barn\nwest,barn")
+    run_for_json("cluster", "init", "cluster", "--sensors=8", "--replica=127.0.0.1")
+    run_for_json("gateway", "enroll", "gateways.csv", "--cluster=cluster")
+
+
+def import_sensors(text):
+    Path("sensors.csv").write_text(text)
+    return run_for_json("sensor", "import", "sensors.csv", "--cluster=cluster")
+
+
+def list_sensor_ids(bundle_directory):
+    with FarmStore(Path(bundle_directory, "data")) as store:
+        return [sensor.sensor_id for sensor in store.list_sensors()]
+
+
+def install_bundle(name, *options):
+    run_for_json("gateway", "install", f"cluster/gateways/{name}", "--root=root", *options)
+
+
+def test_one_import_fills_every_gateway_of_each_listed_farm(capsys):
+    text = "Inventory\n\nFarm ID;Sensor ID\nNorth;s1\nsouth;s1\n;\nNORTH;s2\neast;s3"
+    assert import_sensors(text) == {"sensor_count": 3, "new_count": 3, "directory": "sensors"}
+    assert "skipped 1 row(s) of other farms, such as 'east'" in capsys.readouterr().err
+    bundles = sorted(Path("cluster/gateways").glob("*/*"))
+    assert list(map(list_sensor_ids, bundles)) == [["s1", "s2"], ["s1", "s2"], ["s1"], []]
+    assert len(load_config(Path("sensors/north/s1.toml"), FileSensorConfig).gateways) == 2
+    assert import_sensors(text)["new_count"] == 0
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [("sensor_id\ns1", "no column farm_id"), ("farm_id,sensor_id,train_j\nnorth,a,1\nsouth,b,x", "row 3")],
+)
+def test_refused_file_changes_no_farm(text, message):
+    with pytest.raises(InputError, match=message):
+        import_sensors(text)
+    assert not Path("sensors").exists()
+
+
+def test_repeated_installation_takes_new_credentials_and_keeps_the_farms_data():
+    import_sensors("farm_id,sensor_id\nnorth,old")
+    install_bundle("north/barn")
+    assert Path("root/etc/systemd/system/joulefed-gateway.service").exists()
+    with FarmStore(INSTALLED / "data") as store:
+        store.add_observations([("plot", 1_750_000_000, 1.0)])
+    settings = f"{(INSTALLED / 'gateway.toml').read_text()}\n[mqtt]\n"
+    (INSTALLED / "gateway.toml").write_text(settings)
+
+    import_sensors("farm_id,sensor_id\nnorth,new")
+    tls = Deployment(Path("cluster")).authority.issue_certificate(
+        Path("cluster/gateways/north/barn"), Role.GATEWAY, "barn", farm_id="north"
+    )
+    install_bundle("north/barn")
+    assert (INSTALLED / "key.pem").read_bytes() == tls.key.read_bytes()
+    assert list_sensor_ids(INSTALLED) == ["old"]
+    install_bundle("north/barn", "--replace-sensors")
+    assert list_sensor_ids(INSTALLED) == ["new", "old"]
+    with pytest.raises(InputError, match="holds gateway 'barn' of farm 'north'"):
+        install_bundle("south/barn")
+    assert (INSTALLED / "gateway.toml").read_text() == settings
+    with FarmStore(INSTALLED / "data") as store:
+        assert store.read_observations("plot").values == [1]
+
+
+def test_service_that_does_not_start_is_reported(monkeypatch):
+    def run_process(command, **_):
+        return subprocess.CompletedProcess(command, int("restart" in command), "", "the job failed\n")
+
+    monkeypatch.setattr(subprocess, "run", run_process)
+    with pytest.raises(JoulefedError, match=r"`systemctl restart .*` failed: the job failed"):
+        installation.start_service(INSTALLED)
