@@ -19,6 +19,7 @@ from msgspec.structs import replace
 sys.path.insert(0, str(Path(__file__).absolute().parents[1]))
 
 from tests.faults.injection.planted_bugs import PLANTED_BUGS
+from tests.faults.kinds import CLUSTER_KINDS
 from tests.faults.runner import Result, run_schedule
 from tests.faults.schedules import create_schedule
 
@@ -27,7 +28,7 @@ def run_seed(seed: int, options: argparse.Namespace) -> Result:
     """Run one schedule. Only a failed one keeps its directory, with the logs and the history."""
     structlog.configure(wrapper_class=structlog.make_filtering_bound_logger(logging.WARNING))
     directory = options.output_directory / f"seed-{seed}"
-    schedule = create_schedule(seed)
+    schedule = create_schedule(seed, options.kinds)
     setup = replace(schedule.setup, uses_disk_images=options.disk_images, planted_bug=options.planted_bug)
     try:
         result = uvloop.run(run_schedule(replace(schedule, setup=setup), directory))
@@ -56,6 +57,7 @@ def summarize_results(results: list[Result]) -> dict:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", nargs="+", default=["0-3"], metavar="FIRST[-LAST]")
+    parser.add_argument("--kinds", nargs="+", choices=CLUSTER_KINDS, metavar="KIND", help="default: all")
     parser.add_argument("--parallel", type=int, default=1, help="schedules at once; each uses about one core")
     parser.add_argument("--disk-images", action="store_true", help="one ext4 image per disk; needs root")
     parser.add_argument("--planted-bug", choices=PLANTED_BUGS, default="")

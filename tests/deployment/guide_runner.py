@@ -40,7 +40,7 @@ class GuideRunner:
         self._machines = {f"{network}.{number}": name for number, name in enumerate(GUIDE_HOSTS, start=1)}
         self._substitutions = dict(zip(GUIDE_HOSTS.values(), self._machines, strict=True)) | substitutions
         self._daemons = {}
-        self.source_directories = {}  # By machine: the source of an earlier release that it runs.
+        self.source_directories = {}  # By machine or daemon: the source of an earlier release that it runs.
         for machine in (WORKSTATION, *GUIDE_HOSTS):
             self.reinstall_machine(machine)
 
@@ -100,7 +100,7 @@ class GuideRunner:
         with (self._directory / f"{name}.log").open("ab") as log:
             words = self._split_line(machine, line)
             self._daemons[name] = subprocess.Popen(
-                words, **self._get_process_options(machine), stdout=log, stderr=log
+                words, **self._get_process_options(machine, name), stdout=log, stderr=log
             )
 
     def _control_unit(self, machine, action, unit):
@@ -114,8 +114,10 @@ class GuideRunner:
             process.terminate()
             process.wait()
 
-    def _get_process_options(self, machine):
-        environment = os.environ | {"PYTHONPATH": str(self.source_directories.get(machine, ""))}
+    def _get_process_options(self, machine, daemon_name=None):
+        environment = os.environ | {
+            "PYTHONPATH": str(self.source_directories.get(daemon_name or machine, ""))
+        }
         return {"cwd": self.get_home(machine), "env": environment}
 
     def _get_root(self, machine):

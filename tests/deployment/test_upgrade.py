@@ -1,6 +1,7 @@
-"""The upgrade guide, followed on real processes of release 0.1.0."""
+"""The upgrade guide, followed on real processes of each release."""
 
 import asyncio
+import contextlib
 import json
 import os
 import subprocess
@@ -16,21 +17,43 @@ from tests.deployment.guide_runner import GATEWAY, GUIDE_HOSTS, WORKSTATION, rea
 from tests.deployment.guide_steps import OPERATOR_CONFIG, SUBSTITUTIONS, deploy_cluster, open_guide_runner
 from tests.support.guide_shell import REPOSITORY
 
-RELEASE_COMMIT = "7053786"
+RELEASE_COMMITS = {"0.1.0": "7053786", "0.2.0": "e5677ab"}
+SENSOR_IDS = ("s1", "s2")
 READINGS, GATEWAY_CONFIG = "../../workstation/home/readings.csv", "/var/lib/joulefed/gateway/gateway.toml"
 # With one offloaded job per round, the quorum needs s1 to train locally and s2 to offload.
 GATEWAY_OPTIONS = {"gateways.csv --cluster": "gateways.csv --capacity 1 --job-cpu-s 2 --cluster"}
 
 
-@pytest.fixture
-def release_directory(tmp_path):
-    command = ["git", "archive", "--prefix=release/", RELEASE_COMMIT, "src", "docs/how-to"]
+def extract_release(release, output_directory):
+    commit = RELEASE_COMMITS[release]
+    command = ["git", "archive", f"--prefix={release}/", commit, "src", "docs/how-to"]
     archive = subprocess.run(command, cwd=REPOSITORY, capture_output=True)
     if archive.returncode and not os.environ.get("CI"):
-        pytest.skip(f"this checkout lacks commit {RELEASE_COMMIT}")
+        pytest.skip(f"this checkout lacks commit {commit}")
     assert archive.returncode == 0, archive.stderr
-    subprocess.run(["tar", "--extract"], cwd=tmp_path, input=archive.stdout, check=True)
-    return tmp_path / "release"
+    subprocess.run(["tar", "--extract"], cwd=output_directory, input=archive.stdout, check=True)
+    return output_directory / release
+
+
+@contextlib.asynccontextmanager
+async def deploy_release(release, directory):
+    """Yield a training cluster of `release` whose sensors run 0.1.0, and audit its whole log at the end."""
+    source_directory = extract_release(release, directory)
+    page = source_directory / "docs/how-to/deploy.md"
+    with open_guide_runner(directory, SUBSTITUTIONS | GATEWAY_OPTIONS) as guide:
+        guide.source_directories = dict.fromkeys([WORKSTATION, *GUIDE_HOSTS], source_directory / "src")
+        guide.source_directories |= dict.fromkeys(SENSOR_IDS, extract_release("0.1.0", directory) / "src")
+        guide.run_blocks(
+            *read_blocks(page, "Create the kits" if release == "0.1.0" else "Create the bundles")
+        )
+        config = load_config(guide.get_home(WORKSTATION) / OPERATOR_CONFIG, ClientConfig)
+        async with OperatorClient(config) as operator:
+            await deploy_cluster(guide, operator, page, SENSOR_IDS)
+            yield guide, operator
+            await operator.pause()
+            update_count = sum(summary.update_count for summary in await operator.list_rounds(100))
+            report = await audit_cluster(config)
+            assert (report.update_count, report.violations) == (update_count, [])
 
 
 async def wait_for_training_round(operator):
@@ -44,9 +67,11 @@ async def wait_for_training_round(operator):
             await asyncio.sleep(0.2)
 
 
-async def check_mixed_releases_wait(guide, operator, replica_block):
+async def check_mixed_releases_wait(guide, operator, replica_block, release):
     guide.run_blocks(replica_block.replace("each replica", "replica-3"))
-    expected = f"replica-3 runs release {__version__}, but replica-1 runs 0.1.0 and replica-2 runs 0.1.0"
+    expected = (
+        f"replica-3 runs release {__version__}, but replica-1 runs {release} and replica-2 runs {release}"
+    )
     async with asyncio.timeout(60):
         while expected not in (replica := (await operator.get_replicas())[2]).detail:
             await asyncio.sleep(0.2)
@@ -55,12 +80,12 @@ async def check_mixed_releases_wait(guide, operator, replica_block):
     guide.run_line("replica-3", vouch_line, expected_exit_code=1)
 
 
-async def upgrade_replicas(guide, operator):
+async def upgrade_replicas(guide, operator, release):
     pause_block, replica_block, resume_block = read_blocks("upgrade.md", "Upgrade the replicas")
     guide.run_blocks(pause_block)
     rounds = await operator.list_rounds(100)
     models = [await operator.fetch_model(version) for version in range(rounds[0].version + 1)]
-    await check_mixed_releases_wait(guide, operator, replica_block)
+    await check_mixed_releases_wait(guide, operator, replica_block, release)
     guide.run_blocks(replica_block)
     assert (await operator.wait_until_ready()).sensor_count == 2
     assert (await operator.list_rounds(100))[-len(rounds) :] == rounds
@@ -85,27 +110,25 @@ async def wait_for_sit_out(guide, operator, log_path):
 
 
 @pytest.mark.timeout(600)
-async def test_release_is_upgraded_whole_while_its_gateway_and_sensors_train(tmp_path, release_directory):
-    page = release_directory / "docs/how-to/deploy.md"
-    with open_guide_runner(tmp_path, SUBSTITUTIONS | GATEWAY_OPTIONS) as guide:
-        guide.source_directories = dict.fromkeys([WORKSTATION, *GUIDE_HOSTS], release_directory / "src")
-        guide.run_blocks(*read_blocks(page, "Create the kits"))
-        config = load_config(guide.get_home(WORKSTATION) / OPERATOR_CONFIG, ClientConfig)
-        async with OperatorClient(config) as operator:
-            await deploy_cluster(guide, operator, page, sensor_ids=("s1", "s2"))
-            await upgrade_replicas(guide, operator)
-            assert list(guide.source_directories) == [GATEWAY]
-            await wait_for_training_round(operator)
+async def test_0_2_0_is_upgraded_whole_while_its_gateway_and_sensors_of_0_1_0_train(tmp_path):
+    async with deploy_release("0.2.0", tmp_path) as (guide, operator):
+        await upgrade_replicas(guide, operator, "0.2.0")
+        assert list(guide.source_directories) == [GATEWAY, *SENSOR_IDS]
+        await wait_for_training_round(operator)
 
-            await operator.quarantine_farm("hillside")
-            await wait_for_sit_out(guide, operator, tmp_path / "s1.log")
-            guide.run_blocks(*read_blocks("upgrade.md", "Upgrade a gateway"))
-            guide.run_line((await operator.get_status()).leader, "systemctl restart joulefed-coordinator")
-            await operator.wait_until_ready()
-            await wait_for_sit_out(guide, operator, tmp_path / "s1.log")
-            await operator.release_farm("hillside")
-            await wait_for_training_round(operator)  # The sensors' processes are still the release's.
-            await operator.pause()
-            update_count = sum(summary.update_count for summary in await operator.list_rounds(100))
-            report = await audit_cluster(config)
-            assert (report.update_count, report.violations) == (update_count, [])
+        await operator.quarantine_farm("hillside")
+        await wait_for_sit_out(guide, operator, tmp_path / "s1.log")
+
+
+@pytest.mark.timeout(600)
+async def test_0_1_0_is_upgraded_whole_and_its_sensors_train_through_the_upgraded_gateway(tmp_path):
+    async with deploy_release("0.1.0", tmp_path) as (guide, operator):
+        await upgrade_replicas(guide, operator, "0.1.0")
+        await operator.quarantine_farm("hillside")
+        guide.run_blocks(*read_blocks("upgrade.md", "Upgrade a gateway"))
+        assert list(guide.source_directories) == list(SENSOR_IDS)
+        guide.run_line((await operator.get_status()).leader, "systemctl restart joulefed-coordinator")
+        await operator.wait_until_ready()
+        await wait_for_sit_out(guide, operator, tmp_path / "s1.log")
+        await operator.release_farm("hillside")
+        await wait_for_training_round(operator)

@@ -82,6 +82,7 @@ class Harness:
         self.operator = OperatorClient(cluster.client_config)
         self.disk_loss_lock = asyncio.Lock()
         self.restore_lock = asyncio.Lock()  # A restore reverts a quarantine, or its release.
+        self.backup_directories: list[Path] = []
         self.corrupt_replica: Replica | None = None
         self._owners_by_pid: dict[int, str] = {}
         self.opens_rounds_early = True
@@ -93,8 +94,11 @@ class Harness:
             print(f"{wall_time} {time.monotonic():.3f} {text}", file=file)
 
     def find_leader(self) -> Replica:
-        """Return the replica that last committed a segment of partition 0, without asking the cluster."""
-        return max(self.replicas.values(), key=lambda replica: replica.control.led_at_s)
+        return self.find_owner(0)
+
+    def find_owner(self, partition: int) -> Replica:
+        """Return the replica that last committed a segment of `partition`, without asking the cluster."""
+        return max(self.replicas.values(), key=lambda replica: replica.control.committed_at_s[partition])
 
     async def wait_for_status(self, *phases: RoundPhase) -> RoundStatus:
         """Return the next status in one of `phases` that is new to the gateway that receives it."""
@@ -182,7 +186,8 @@ async def record_outcomes(operator: OperatorClient, history: History) -> None:
     summaries = await operator.list_rounds(limit=sys.maxsize)
     outcomes = msgspec.convert(summaries, list[RoundOutcome], from_attributes=True)
     for version in {0} | {outcome.version for outcome in outcomes}:
-        history.models[version] = (await operator.fetch_model(version))[1].tobytes()
+        if version >= history.oldest_version:
+            history.models[version] = (await operator.fetch_model(version))[1].tobytes()
     history.rounds = outcomes + [outcome for outcome in history.rounds if outcome not in outcomes]
 
 

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from joulefed.protocol.messages import Decision, Reply, Request
+from joulefed.protocol.messages import Decision, Reply, Request, SensorProfile
 from joulefed.protocol.operator import RoundKind
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.sensor_messages import JobStatus
@@ -67,6 +67,30 @@ class Quarantine(msgspec.Struct):
     end_s: float = float("inf")
 
 
+class Pause(msgspec.Struct):
+    """No round after `round_id`, which the operator's call returned, opens before `end_s`."""
+
+    round_id: int
+    end_s: float = float("inf")
+
+
+class RaisedReserve(msgspec.Struct):
+    """The reserve of each round after `round_id`, which the operator's call returned, until `end_s`."""
+
+    reserve_j: float
+    round_id: int
+    end_s: float = float("inf")
+
+
+class Measurement(NamedTuple):
+    """A report as its scripted sensor knows it. An erased sensor reuses counters, with another energy."""
+
+    boot_count: int
+    sequence: int
+    energy_j: float
+    profile: SensorProfile
+
+
 class DeviceJob(NamedTuple):
     """A job as its sensor received it."""
 
@@ -120,6 +144,7 @@ class History(msgspec.Struct):
     may_expire: bool = False  # Whether retention can delete a round during the run.
     requested_rollbacks: list[int] = []  # The source version of each.
     confirmed_rollbacks: list[int] = []
+    measurements: dict[str, list[Measurement]] = {}  # By scripted sensor, oldest first.
     device_sensors: dict[str, DeviceSensor] = {}
     true_labels: dict[str, list[int]] = {}  # By plot and observation index.
     uplinks: list[tuple[float, Uplink]] = []  # With the time at which publishing started.
@@ -127,6 +152,9 @@ class History(msgspec.Struct):
     nonce_digests: list[bytes] = []  # Of the key and the nonce of each OSCORE encryption.
     revoked_exchanges: list[Exchange] = []  # Sent with a certificate after its revocation was confirmed.
     quarantines: list[Quarantine] = []
+    pauses: list[Pause] = []
+    raised_reserves: list[RaisedReserve] = []
+    oldest_version: int = 0  # Earlier ones may have been pruned.
     exclusions: list[Exclusion] = []
     restored_at_s: list[float] = []  # When all disks were replaced by a backup.
 
@@ -141,6 +169,9 @@ class History(msgspec.Struct):
             item.farm_id in (None, farm_id) and item.start_s < end_s and start_s < item.end_s
             for item in self.exclusions
         )
+
+    def find_gateway(self, farm_id: str) -> str:
+        return next(item.gateway_id for item in self.exchanges if item.farm_id == farm_id)
 
     def select_exchanges(self, request_type: type, reply_type: type = object) -> Iterator[Exchange]:
         """Yield the exchanges with these message types."""

@@ -49,14 +49,15 @@ _STAGING_KINDS = (
 )
 
 
-def create_schedule(seed: int) -> Schedule:
+def create_schedule(seed: int, chosen_kinds: list[str] | None = None) -> Schedule:
     """Every third seed repeats one kind of fault alone, taking the kinds in turn. The others mix kinds.
 
     Every fourth seed adds real gateway daemons and sensors, and their faults.
     Half of the seeds stage batches, and start with a fault between a staged write and its commit.
+    With `chosen_kinds`, every seed repeats one of those alone.
     """
     generator = random.Random(seed)
-    is_mix = seed % 3 != 0
+    is_mix = seed % 3 != 0 and not chosen_kinds
     setup = Setup(
         seed=seed,
         replica_count=1 if is_mix and generator.random() < 0.08 else 3,
@@ -72,7 +73,8 @@ def create_schedule(seed: int) -> Schedule:
         device_transports=("tcp", "udp") if seed % 4 == 1 else (),
     )
     kinds = [kind for kind in CLUSTER_KINDS if setup.replica_count > 1 or kind not in REPLICATED_KINDS]
-    step_kinds = generator.sample(kinds, 5) if is_mix else [kinds[seed // 3 % len(kinds)]] * 3
+    single_kind = chosen_kinds[seed % len(chosen_kinds)] if chosen_kinds else kinds[seed // 3 % len(kinds)]
+    step_kinds = generator.sample(kinds, 5) if is_mix else [single_kind] * 3
     steps = [
         Step(
             kind=kind,

@@ -12,7 +12,17 @@ from joulefed.protocol.outcomes import DecisionReason, Mode, RefusalReason, Roun
 from joulefed.protocol.sensor_messages import JobState, JobStatus
 from joulefed.protocol.settings import ModelLayout, RoundSettings
 from tests.faults.checker import check_history
-from tests.faults.history import DeviceSensor, Exchange, Exclusion, History, Quarantine, RoundOutcome
+from tests.faults.history import (
+    DeviceSensor,
+    Exchange,
+    Exclusion,
+    History,
+    Measurement,
+    Pause,
+    Quarantine,
+    RaisedReserve,
+    RoundOutcome,
+)
 from tests.faults.markers import READING_MARKER, create_marker
 
 PROFILE = messages.SensorProfile(2.0, 10.0, 1.0, 0.1, 0.0, 0.0, 20.0, 125_000, 4096)  # An offload costs 1 J.
@@ -118,6 +128,24 @@ def assign_from_measurement_before_restore(history):
     add_check_in(history, 1001, JOB, sequence=2, age_s=45.0)
 
 
+def assign_with_profile_from_before_erasure(history):
+    costlier_profile = replace(PROFILE, tx_power_w=1.4)
+    history.measurements["sensor"] = [
+        Measurement(1, 1, 3.5, PROFILE),
+        Measurement(0, 1, 9.0, costlier_profile),
+    ]
+    add_check_in(history, 2, JOB, boot_count=0, energy_j=9.0, profile=costlier_profile)
+
+
+def store_revoked_batch_without_reply(history):
+    batch = replace(BATCH, sums=bytes(8))
+    history.revoked_exchanges.append(Exchange("farm", "gateway", "a", batch, 15.0))
+    refusal = messages.Refusal(
+        "sensor", RefusalReason.DUPLICATE, messages.Receipt(1, 1, compute_batch_digest(batch))
+    )
+    add_exchange(history, BATCH, messages.Refused([refusal]))
+
+
 @pytest.fixture
 def history():
     """One round with one offloaded job, which keeps every promise."""
@@ -150,6 +178,10 @@ BREACHES = [
     ("budget.exceeded", lambda history: add_check_in(history, 2, JOB, sequence=2, age_s=35.0)),
     ("budget.exceeded", assign_from_replaced_report),
     ("budget.exceeded", assign_from_measurement_before_restore),
+    ("budget.exceeded", lambda history: history.raised_reserves.append(RaisedReserve(3.0, 0))),
+    ("budget.outdated_profile", assign_with_profile_from_before_erasure),
+    ("access.opened_during_pause", lambda history: history.pauses.append(Pause(0))),
+    ("access.quarantined_job", lambda history: history.quarantines.append(Quarantine("farm", 1, 5.0))),
     ("budget.capacity_exceeded", lambda history: add_check_in(history, 1, JOB, sensor_id="other")),
     ("saved.no_majority", lambda history: history.sync_times_s.update(b={MARKER: 21.5})),
     ("saved.stored_twice", lambda history: add_acceptance(history, sequence=2)),
@@ -182,6 +214,7 @@ BREACHES = [
     ("liveness.abandoned", abandon_round_with_idle_sensors),
     ("share.wrong_farm_count", lambda history: change_outcome(history, farm_count=0)),
     ("share.jobs_exceeded", exceed_share_beside_idle_sensors),
+    ("access.revoked_stored", store_revoked_batch_without_reply),
     ("access.revoked_served", lambda history: history.revoked_exchanges.append(history.exchanges[-1])),
     ("access.quarantined_job", lambda history: history.quarantines.append(Quarantine("farm", 0, 0.0))),
     (

@@ -39,6 +39,14 @@ SCHEDULES = {
             Step("revoke_behind_stale_replica", Trigger.UPLOAD_PEAK, 2.0),
         ],
     ),
+    "erased_sensors_and_commands_during_stalls": (
+        replace(QUICK_SETUP, partition_count=1),
+        [
+            Step("erase_sensors", Trigger.PUBLISHED, next_after_s=0.0),
+            Step("revoke_during_stall", Trigger.PUBLISHED),
+            Step("quarantine_during_stall", Trigger.UPLOAD_PEAK),
+        ],
+    ),
     "one_replica_and_real_devices": (
         replace(QUICK_SETUP, replica_count=1, partition_count=1, device_transports=("tcp",)),
         [

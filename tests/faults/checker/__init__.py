@@ -1,7 +1,7 @@
 """Checks a history against the promises. Of joulefed it imports only the message and settings types."""
 
-from tests.faults.checker.access import check_quarantines, check_revocations
-from tests.faults.checker.budget import check_budgets, check_capacities, check_single_jobs
+from tests.faults.checker.access import check_pauses, check_quarantines, check_revocations
+from tests.faults.checker.budget import check_budgets, check_capacities, check_profiles, check_single_jobs
 from tests.faults.checker.devices import (
     check_device_batches,
     check_job_states,
@@ -35,6 +35,7 @@ from tests.faults.history import History
 _CHECKS = (
     check_single_jobs,
     check_budgets,
+    check_profiles,
     check_capacities,
     check_majority_sync,
     check_receipts,
@@ -62,6 +63,7 @@ _CHECKS = (
     check_job_shares,
     check_revocations,
     check_quarantines,
+    check_pauses,
 )
 
 

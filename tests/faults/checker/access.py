@@ -1,15 +1,28 @@
-"""Revocations and quarantines hold from the moment at which the operator's call returns."""
+"""Revocations, quarantines and pauses hold from the moment at which the operator's call returns."""
 
 from collections.abc import Iterator
 
-from joulefed.protocol.messages import Rejected, Retry
-from joulefed.protocol.outcomes import DecisionReason
+from joulefed.protocol.messages import Batch, Refused, Rejected, Retry
+from joulefed.protocol.outcomes import DecisionReason, RoundPhase
 from tests.faults.checker.budget import precedes_assignment
-from tests.faults.checker.evidence import Evidence, Violation
+from tests.faults.checker.evidence import Evidence, Report, Violation, compute_digest
+from tests.faults.history import Quarantine
 
 
 def check_revocations(evidence: Evidence) -> Iterator[Violation]:
+    """A revoked request gets no answer and has no effect, which a later refusal's receipt would show."""
+    refusals = (
+        item
+        for exchange in evidence.history.select_exchanges(Batch, Refused)
+        for item in exchange.reply.refusals
+    )
+    foreign_digests = {
+        item.receipt.batch_digest for item in refusals if item.receipt
+    } - evidence.uploads.keys()
     for exchange in evidence.history.revoked_exchanges:
+        if isinstance(exchange.request, Batch) and compute_digest(exchange.request) in foreign_digests:
+            detail = f"a batch that a revoked certificate sent at {exchange.sent_at_s:.3f} has a receipt"
+            yield Violation("access.revoked_stored", detail)
         if not isinstance(exchange.reply, Rejected | Retry | None):
             detail = (
                 f"{exchange.replica} sent {type(exchange.reply).__name__} at {exchange.received_at_s:.3f}"
@@ -26,10 +39,30 @@ def check_quarantines(evidence: Evidence) -> Iterator[Violation]:
         if DecisionReason.QUARANTINED in reasons and not quarantines:
             yield Violation("access.false_quarantine", f"{sensor_id} of {farm_id}")
         for quarantine in quarantines:
-            later_reports = [item for item in reports if item.exchange.sent_at_s > quarantine.start_s]
             for round_id, job in evidence.jobs[sensor_id].items():
-                is_new = round_id > quarantine.round_id or any(
-                    precedes_assignment(report, round_id) for report in later_reports
-                )
-                if is_new and job.exchange.received_at_s < quarantine.end_s:
+                if job.exchange.received_at_s < quarantine.end_s and _is_new_job(
+                    reports, round_id, quarantine
+                ):
                     yield Violation("access.quarantined_job", f"{sensor_id} in round {round_id}")
+
+
+def check_pauses(evidence: Evidence) -> Iterator[Violation]:
+    for pause in evidence.history.pauses:
+        for exchange in evidence.history.exchanges:
+            status = getattr(exchange.reply, "status", None)
+            is_open = status is not None and status.phase == RoundPhase.OPEN
+            if is_open and status.round_id > pause.round_id and exchange.received_at_s < pause.end_s:
+                yield Violation(
+                    "access.opened_during_pause", f"round {status.round_id} opened during {pause}"
+                )
+
+
+def _is_new_job(reports: list[Report], round_id: int, quarantine: Quarantine) -> bool:
+    """Whether the sensor's `reports` prove that its job of `round_id` followed the quarantine's start."""
+    earlier = [item for item in reports if item.exchange.sent_at_s <= quarantine.start_s]
+    later = [item for item in reports if item.exchange.sent_at_s > quarantine.start_s]
+    return (
+        round_id > quarantine.round_id
+        or any(precedes_assignment(report, round_id) for report in later)
+        or all(item.decision and item.exchange.reply.status.round_id < round_id for item in earlier)
+    )

@@ -40,7 +40,7 @@ def check_upload_sizes(evidence: Evidence) -> Iterator[Violation]:
         for round_id, byte_count in sensor.uploads:
             job, limit_bytes = evidence.jobs[sensor_id].get(round_id), 0
             if job and job.decision.mode == Mode.OFFLOAD:
-                limit_bytes = job.decision.upload_limit_bytes or evidence.find_profile(sensor_id).raw_bytes
+                limit_bytes = job.decision.upload_limit_bytes or evidence.find_profile(job.check_in).raw_bytes
             if byte_count > limit_bytes:
                 detail = f"{sensor_id} sent {byte_count} bytes in round {round_id}, with {limit_bytes=}"
                 yield Violation("budget.upload_exceeded", detail)

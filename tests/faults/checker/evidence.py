@@ -24,7 +24,7 @@ from joulefed.protocol.messages import (
 )
 from joulefed.protocol.operator import RoundKind
 from joulefed.protocol.outcomes import Mode, RetryCause, RoundPhase
-from tests.faults.history import ANY_REPLICA, Exchange, History
+from tests.faults.history import ANY_REPLICA, Exchange, History, Measurement
 
 
 class Violation(NamedTuple):
@@ -71,6 +71,11 @@ class Evidence:
         self.history = history
         self.rounds = {outcome.round_id: outcome for outcome in history.rounds}
         self.reports: dict[str, list[Report]] = defaultdict(list)
+        self._measurement_indexes = {
+            (sensor_id, *get_counters(item), item.energy_j): index
+            for sensor_id, measurements in history.measurements.items()
+            for index, item in enumerate(measurements)
+        }
         self._restore_ids = [item.round_id for item in history.rounds if item.kind == RoundKind.RESTORE]
         # By round and sensor: the reports that were answered while the round was open.
         self.open_round_reports: dict[int, dict[str, list[Report]]] = defaultdict(lambda: defaultdict(list))
@@ -85,7 +90,7 @@ class Evidence:
 
         attempts = defaultdict(list)
         for exchange in history.select_exchanges(Batch):
-            attempts[blake3(msgspec.msgpack.encode(exchange.request)).digest()].append(exchange)
+            attempts[compute_digest(exchange.request)].append(exchange)
         self.uploads = {digest: Upload(digest, exchanges) for digest, exchanges in attempts.items()}
         self.acknowledged = [upload for upload in self.uploads.values() if upload.acknowledgements]
         # The batches of the real gateways, unless a restore has lost their base version.
@@ -111,11 +116,17 @@ class Evidence:
             for member in upload.batch.members:
                 self.acknowledged_at_s[member.sensor_id, upload.batch.round_id] = upload.acknowledged_at_s
 
-    def find_profile(self, sensor_id: str) -> SensorProfile | None:
-        """Return the profile that the sensor has declared, which is constant in every workload."""
-        return next(
-            (item.check_in.profile for item in self.reports[sensor_id] if item.check_in.profile), None
-        )
+    def find_profile(self, check_in: CheckIn) -> SensorProfile | None:
+        """Return the profile that the sensor had when it sent `check_in`. A real device's is constant."""
+        if measurements := self.history.measurements.get(check_in.sensor_id):
+            return measurements[self.get_true_order(check_in)].profile
+        profiles = (item.check_in.profile for item in self.reports[check_in.sensor_id])
+        return next(filter(None, profiles), None)
+
+    def get_true_order(self, check_in: CheckIn) -> int:
+        """Return a number that orders one sensor's reports in time, also across an erasure."""
+        key = (check_in.sensor_id, *get_counters(check_in), check_in.energy_j)
+        return self._measurement_indexes.get(key, check_in.boot_count << 32 | check_in.sequence)
 
     def list_jobs(self, gateway_id: str, round_id: int) -> list[Report]:
         jobs = (jobs.get(round_id) for jobs in self.jobs.values())
@@ -140,11 +151,14 @@ class Evidence:
         """Return the id of the last restore up to `round_id`, or 0. The planner's history starts there."""
         return max((restore_id for restore_id in self._restore_ids if restore_id <= round_id), default=0)
 
-    def predates_restore(self, report: Report) -> bool:
-        """Whether a restore lies between the measurement and its answer, so that its budget is unknown."""
+    def may_be_stale(self, report: Report) -> bool:
+        """Whether a restore followed the measurement, or the sensor had higher counters before an erasure."""
         check_in, _, exchange = report
         measured_at_s = exchange.sent_at_s - check_in.age_s / self.history.time_scale
-        return any(measured_at_s < time_s < exchange.received_at_s for time_s in self.history.restored_at_s)
+        earlier = self.history.measurements.get(check_in.sensor_id, [])[: self.get_true_order(check_in)]
+        return any(get_counters(item) > get_counters(check_in) for item in earlier) or any(
+            measured_at_s < time_s < exchange.received_at_s for time_s in self.history.restored_at_s
+        )
 
     def is_lost_by_restore(self, round_id: int) -> bool:
         """Whether the next listed round is a restore: the disks were lost before this one could be listed."""
@@ -165,6 +179,14 @@ class Evidence:
                 self.open_round_reports[exchange.reply.status.round_id][check_in.sensor_id].append(report)
             if decision and decision.mode != Mode.SIT_OUT:
                 self.jobs[check_in.sensor_id].setdefault(exchange.reply.status.round_id, report)
+
+
+def compute_digest(batch: Batch) -> bytes:
+    return blake3(msgspec.msgpack.encode(batch)).digest()
+
+
+def get_counters(report: CheckIn | Measurement) -> tuple[int, int]:
+    return report.boot_count, report.sequence
 
 
 def _may_have_taken_effect(attempt: Exchange) -> bool:

@@ -57,13 +57,13 @@ def list_eligible_reports(evidence: Evidence, round_id: int) -> Iterator[Report]
     """Yield the round's last report of each sensor that had the budget and the time for a local job."""
     history = evidence.history
     margin_s = PUBLISHING_FRACTION * history.settings.deadline_s + 3 * _MAX_LATENCY_S * history.time_scale
-    for sensor_id, reports in evidence.open_round_reports[round_id].items():
+    for reports in evidence.open_round_reports[round_id].values():
         check_in, decision, exchange = reports[-1]
-        profile = evidence.find_profile(sensor_id)
+        profile = evidence.find_profile(check_in)
         if (
             decision.reason in _INELIGIBLE_REASONS
             or not check_in.has_labels
-            or evidence.predates_restore(reports[-1])
+            or evidence.may_be_stale(reports[-1])
         ):
             continue
         airtime_s = 8 * profile.slice_bytes / check_in.goodput_bps[exchange.gateway_id]

@@ -38,7 +38,7 @@ def find_usable_sensors(evidence: Evidence, round_id: int) -> set[str]:
     ]
     for poll in polls:
         sensor_id, is_standby = poll.check_in.sensor_id, poll.decision.reason == DecisionReason.STANDBY
-        if is_standby and evidence.find_profile(sensor_id).train_s < _get_time_left(evidence, poll):
+        if is_standby and evidence.find_profile(poll.check_in).train_s < _get_time_left(evidence, poll):
             sensor_ids.add(sensor_id)
     for poll in polls:
         if poll.check_in.sensor_id not in sensor_ids and _may_offload(evidence, poll):
@@ -54,12 +54,12 @@ def _may_offload(evidence: Evidence, poll: Report) -> bool:
     is_dismissed = decision.reason in _DISMISSAL_REASONS and history.settings.policy != PolicyName.BATCH
     if decision.reason != DecisionReason.STANDBY and not is_dismissed:
         return False
-    cost_j = evidence.find_profile(check_in.sensor_id).tx_power_w * _compute_airtime(evidence, poll)
+    cost_j = evidence.find_profile(check_in).tx_power_w * _compute_airtime(evidence, poll)
     is_excluded = history.is_excluded(exchange.farm_id, exchange.sent_at_s, exchange.received_at_s)
     return (
         cost_j <= decision.budget_j - history.settings.reserve_j
         and not is_excluded
-        and not evidence.predates_restore(poll)
+        and not evidence.may_be_stale(poll)
     )
 
 
@@ -100,7 +100,7 @@ def _measure_delay(evidence: Evidence, gateway_id: str, round_id: int, job_cpu_s
         for job in evidence.list_jobs(gateway_id, job_round_id):
             sensor_id = job.check_in.sensor_id
             elapsed_s = evidence.acknowledged_at_s[sensor_id, job_round_id] - job.exchange.sent_at_s
-            duration_s = evidence.find_profile(sensor_id).train_s
+            duration_s = evidence.find_profile(job.check_in).train_s
             if job.decision.mode == Mode.OFFLOAD:
                 duration_s = _compute_airtime(evidence, job) + job_cpu_s
             if elapsed_s < float("inf"):
@@ -113,7 +113,7 @@ def _measure_delay(evidence: Evidence, gateway_id: str, round_id: int, job_cpu_s
 def _compute_airtime(evidence: Evidence, report: Report) -> float:
     """Return the duration of a whole upload to the job's gateway, or without a job to the relaying one."""
     goodput_bps = report.check_in.goodput_bps.get(report.decision.gateway_id or report.exchange.gateway_id)
-    raw_bytes = evidence.find_profile(report.check_in.sensor_id).raw_bytes
+    raw_bytes = evidence.find_profile(report.check_in).raw_bytes
     return raw_bytes and 8 * raw_bytes / goodput_bps
 
 

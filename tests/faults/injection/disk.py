@@ -24,23 +24,28 @@ class Disk:
         self.directory = data_directory
         self._control = control
         self._sync_log = control_directory / SYNC_LOG_NAME
-        self._copy = control_directory / "old_disk"
+        self._copies_directory = control_directory / "old_disks"
+        self.copies: list[Path] = []  # Oldest first.
+        self._copies_directory.mkdir()
         self._sync_log.touch()
 
     def close(self) -> None:
-        shutil.rmtree(self._copy, ignore_errors=True)
+        shutil.rmtree(self._copies_directory)
 
     def erase(self) -> None:
         for path in self.directory.iterdir():
             shutil.rmtree(path) if path.is_dir() else path.unlink()
 
-    def save_copy(self) -> None:
-        shutil.rmtree(self._copy, ignore_errors=True)
-        _copy_directory(self.directory, self._copy)
+    def save_copy(self) -> Path:
+        path = self._copies_directory / str(len(self.copies))
+        _copy_directory(self.directory, path)
+        self.copies.append(path)
+        return path
 
-    def restore_copy(self) -> None:
+    def restore_copy(self, path: Path | None = None) -> None:
+        """Go back to `path`, which is one of `copies`: by default the newest."""
         self.erase()
-        _copy_directory(self._copy, self.directory)
+        _copy_directory(path or self.copies[-1], self.directory)
         self._mark_all_synced()
 
     def corrupt_files(self, pattern: str, fraction: float, generator: random.Random) -> None:

@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import stat
 import sys
 import threading
@@ -10,6 +11,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from tests.faults.injection.control import (
+    BLOCKING_SIGNAL,
     COUNTER_LOG_NAME,
     DIRECTORY_VARIABLE,
     SYNC_LOG_NAME,
@@ -36,7 +38,10 @@ def install_hooks() -> None:
         if control.max_inline_sums_bytes:
             lower_thresholds(control.max_inline_sums_bytes)
         _install_breakpoint(control)
-        _record_leadership(control)
+        _record_ownership(control)
+        signal.signal(BLOCKING_SIGNAL, lambda *_: _block_loop(control))
+    elif control.snapshots_early:
+        _snapshot_etcd_early()
     if control.planted_bug:
         from tests.faults.injection.planted_bugs import PLANTED_BUGS
 
@@ -81,14 +86,28 @@ def _skew_clocks(control: Control) -> None:
     time.time = lambda: get_real_wall_time() + control.wall_clock_offset_s
 
 
-def _record_leadership(control: Control) -> None:
+def _snapshot_etcd_early() -> None:
+    """A leader with a snapshot overwrites a follower's log. By default, the first takes longer than a run."""
+    from joulefed.supervisor.etcd import member
+
+    @wrap_method(member)
+    def build_member_command(original, *arguments, **options):
+        return [*original(*arguments, **options), "--snapshot-count=50"]
+
+
+def _record_ownership(control: Control) -> None:
     from joulefed.coordinator.log.writer import LogWriter
 
     @wrap_method(LogWriter)
     async def commit_segment(original, writer, *arguments):
         await original(writer, *arguments)
-        if writer.partition.index == 0:
-            control.led_at_s = _get_real_time()
+        control.committed_at_s[writer.partition.index] = _get_real_time()
+
+
+def _block_loop(control: Control) -> None:
+    """Other threads go on, as they do during a long computation."""
+    while control.is_loop_blocked:
+        time.sleep(0.005)
 
 
 def _install_breakpoint(control: Control) -> None:

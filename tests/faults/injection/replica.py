@@ -15,7 +15,7 @@ import psutil
 
 from joulefed.deployment.local import LocalCluster
 from joulefed.errors import InputError
-from tests.faults.injection.control import COUNTER_LOG_NAME, create_environment, map_control
+from tests.faults.injection.control import BLOCKING_SIGNAL, COUNTER_LOG_NAME, create_environment, map_control
 from tests.faults.injection.disk import Disk
 
 _FULL_DISK_FILE_BYTES = 100
@@ -48,15 +48,11 @@ class Replica:
         while self._cluster.is_running(self.name):
             await asyncio.sleep(0.05)
 
-    def restore_backup(self, backup_directory: Path) -> None:
+    def initialize_disk(self, backup_directory: Path | None) -> None:
+        """Erase the disk, then run `cluster restore`, or without `backup_directory` `cluster bootstrap`."""
         self.disk.erase()
-        arguments = [
-            "cluster",
-            "restore",
-            backup_directory,
-            "--config",
-            self._cluster.get_config_path(self.name),
-        ]
+        command = ["restore", backup_directory] if backup_directory else ["bootstrap"]
+        arguments = ["cluster", *command, "--config", self._cluster.get_config_path(self.name)]
         environment = os.environ | self._cluster.environments[self.name]
         subprocess.check_output([sys.executable, "-m", "joulefed", *arguments], env=environment)
 
@@ -87,6 +83,26 @@ class Replica:
             yield
         finally:
             self.send_signal(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def keep_workers_paused(self) -> Iterator[None]:
+        """Unlike `keep_paused`, this causes no election in etcd."""
+        with contextlib.ExitStack() as stack:
+            for process in self.list_processes()[1:]:
+                with contextlib.suppress(psutil.Error):
+                    if process.name() != "etcd":
+                        process.suspend()
+                        stack.callback(self.send_signal, signal.SIGCONT)
+            yield
+
+    @contextlib.contextmanager
+    def keep_loops_blocked(self) -> Iterator[None]:
+        self.control.is_loop_blocked = True
+        self.send_signal(BLOCKING_SIGNAL)
+        try:
+            yield
+        finally:
+            self.control.is_loop_blocked = False
 
     async def wait_until_paused(self) -> None:
         """Wait until SIGSTOP has reached every thread, which it does only between system calls."""

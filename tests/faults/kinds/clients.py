@@ -1,9 +1,13 @@
-"""Faults of scripted farms and gateways."""
+"""Faults of scripted farms, gateways and sensors."""
 
 import asyncio
 
+from joulefed.protocol.messages import Accepted
 from tests.faults.kinds.fault import Fault
 from tests.faults.workload.lying_farm import InventedSensor, LyingGateway
+from tests.faults.workload.sensor import FIRST_BOOT_COUNT
+
+_EXPIRY_ROUND_COUNT = 24
 
 
 async def withhold_updates(fault: Fault) -> None:
@@ -29,7 +33,7 @@ async def add_lying_farm(fault: Fault) -> None:
     fleet, history = fault.harness.fleet, fault.harness.history
     farm_id = gateway_id = f"liar-{len(fleet.context.gateways)}"
     sensors = [
-        InventedSensor(f"sensor-{number}@{gateway_id}", [gateway_id], fault.generator)
+        InventedSensor(f"sensor-{number}@{gateway_id}", [gateway_id], fault.generator, history)
         for number in range(2 * history.settings.quorum)
     ]
     gateway = LyingGateway(fleet.context, fleet.add_client(farm_id, gateway_id), sensors)
@@ -43,4 +47,37 @@ async def add_lying_farm(fault: Fault) -> None:
         watcher.cancel()
 
 
-FAULT_KINDS = (withhold_updates, silence_one_of_two_gateways, add_lying_farm)
+async def erase_sensors(fault: Fault) -> None:
+    """Sensors return with another profile, and counters that pass the recorded ones a few rounds later."""
+    _erase_tenth_of_sensors(fault, boot_count=FIRST_BOOT_COUNT)
+    await fault.require_progress(version_count=3)
+
+
+async def erase_sensors_until_they_train(fault: Fault) -> None:
+    """Their counters stay below the recorded ones, so they train again only after those have expired."""
+    sensor_ids = _erase_tenth_of_sensors(fault, boot_count=0)
+    if fault.is_alone:
+        await fault.require_progress(version_count=_EXPIRY_ROUND_COUNT)
+        await fault.harness.fleet.wait_for_exchange(
+            lambda item: (
+                isinstance(item.reply, Accepted)
+                and any(member.sensor_id in sensor_ids for member in item.request.members)
+            )
+        )
+
+
+def _erase_tenth_of_sensors(fault: Fault, boot_count: int) -> set[str]:
+    sensors = fault.harness.fleet.sensors
+    erased = fault.generator.sample(sensors, len(sensors) // 10)
+    for sensor in erased:
+        sensor.next_boot_count = boot_count
+    return {sensor.sensor_id for sensor in erased}
+
+
+FAULT_KINDS = (
+    withhold_updates,
+    silence_one_of_two_gateways,
+    add_lying_farm,
+    erase_sensors,
+    erase_sensors_until_they_train,
+)

@@ -83,10 +83,11 @@ async def erase_disk_and_kill_repeatedly(fault: Fault) -> None:
 
 
 async def restore_old_disk(fault: Fault) -> None:
-    """The old disk is a copy from the start of the schedule."""
+    """The old disk is any copy so far: from the start of the schedule, or from before a restore."""
     async with allow_disk_loss(fault), fault.target.lock:
         with fault.target.keep_stopped():
-            await asyncio.to_thread(fault.target.disk.restore_copy)
+            disk = fault.target.disk
+            await asyncio.to_thread(disk.restore_copy, fault.generator.choice(disk.copies))
             await fault.sleep_for_duration()
 
 

@@ -17,7 +17,8 @@ async def roll_back_with_lost_replies(fault: Fault) -> None:
     async with harness.operator_lock:
         await retry_until_available(harness.operator.pause)
         summaries = await retry_until_available(lambda: harness.operator.list_rounds(limit=1000))
-        version = fault.generator.choice([0, *(summary.version for summary in summaries)])
+        versions = [0, *(summary.version for summary in summaries)]
+        version = max(fault.generator.choice(versions), harness.history.oldest_version)
         harness.history.requested_rollbacks.append(version)
         with harness.network.apply_rule(rule), contextlib.suppress(JoulefedError):
             await harness.operator.roll_back_model(version)

@@ -40,13 +40,17 @@ class ScriptedFleet:
         self._clients: dict[str, ProbingClient | ProductClient] = {}
         self._waiters: dict[asyncio.Future, Callable[[Exchange], bool]] = {}
         shares = [generator.lognormvariate(0, _FARM_SIZE_SIGMA) for _ in range(shape.farm_count)]
+        self.sensors: list[ScriptedSensor] = []
         self.farm_ids = [f"farm-{index}" for index in range(shape.farm_count)]
         for index, share in enumerate(shares):
             gateway_ids = [f"gateway-{index}{suffix}" for suffix in ("a" if index % 4 else "ab")]
             sensor_count = round(shape.sensor_count * share / sum(shares) / len(gateway_ids))
             for gateway_id in gateway_ids:
                 sensor_ids = [f"sensor-{number}@{gateway_id}" for number in range(sensor_count)]
-                sensors = [ScriptedSensor(sensor_id, gateway_ids, generator) for sensor_id in sensor_ids]
+                sensors = [
+                    ScriptedSensor(sensor_id, gateway_ids, generator, history) for sensor_id in sensor_ids
+                ]
+                self.sensors += sensors
                 self._add_gateway(self.farm_ids[index], gateway_id, sensors)
 
     async def start(self) -> None:

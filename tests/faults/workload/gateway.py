@@ -62,16 +62,24 @@ class FleetContext:
 
 
 class SuspendableClient:
-    """Holds new requests while `is_running` is cleared."""
-
     def __init__(self, client: ProbingClient | ProductClient) -> None:
-        self._client = client
-        self.is_running = asyncio.Event()
-        self.is_running.set()
+        self.inner = client
+        self._suspensions: list[asyncio.Event] = []
+
+    @contextlib.contextmanager
+    def keep_suspended(self) -> Iterator[None]:
+        """Hold new requests."""
+        self._suspensions.append(has_ended := asyncio.Event())
+        try:
+            yield
+        finally:
+            self._suspensions.remove(has_ended)
+            has_ended.set()
 
     async def send_request(self, request: Request) -> Reply:
-        await self.is_running.wait()
-        return await self._client.send_request(request)
+        while self._suspensions:
+            await self._suspensions[0].wait()
+        return await self.inner.send_request(request)
 
 
 class WorkloadGateway(ScriptedGateway):
@@ -109,10 +117,9 @@ class WorkloadGateway(ScriptedGateway):
         """Send nothing, and let the sensors use `substitute`."""
         own_sensors = substitute._sensors
         self._relay, substitute._sensors = substitute, own_sensors + self._sensors
-        self.client.is_running.clear()
-        yield
+        with self.client.keep_suspended():
+            yield
         self._relay, substitute._sensors = self, own_sensors
-        self.client.is_running.set()
 
     def record_status(self, status: RoundStatus) -> None:
         if self.status is None:

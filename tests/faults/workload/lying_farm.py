@@ -1,17 +1,22 @@
 """A farm that invents fast, cheap sensors, and claims the highest weight for their updates."""
 
-import random
-
 from msgspec.structs import replace
 
+from joulefed.protocol.messages import CheckIn, SensorProfile
 from tests.faults.workload.gateway import WorkloadGateway
 from tests.faults.workload.sensor import ScriptedSensor
 
 
 class InventedSensor(ScriptedSensor):
-    def __init__(self, sensor_id: str, gateway_ids: list[str], generator: random.Random) -> None:
-        super().__init__(sensor_id, gateway_ids, generator)
-        self._profile = replace(self._profile, train_j=0.001, train_s=0.1)
+    reboot_probability = 0.0
+
+    def create_profile(self) -> SensorProfile:
+        return replace(super().create_profile(), train_j=0.001, train_s=0.1)
+
+    def report_energy(self, energy_j: float, now_s: float) -> CheckIn:
+        self._energy_j, self._harvest_j, self._measurement = energy_j, 0.0, None
+        self.wake_up(now_s)
+        return self.create_check_in(now_s)
 
 
 class LyingGateway(WorkloadGateway):

@@ -4,50 +4,64 @@ import random
 
 from joulefed.protocol.messages import CheckIn, Decision, SensorProfile
 from joulefed.protocol.outcomes import Mode
+from tests.faults.history import History, Measurement
 
 JOB_CPU_S = 2.0
-_STORAGE_J = 12.0
+FIRST_BOOT_COUNT = 7
 _OLD_MEASUREMENT_PROBABILITY = 0.3
-_REBOOT_PROBABILITY = 0.03
+_NEW_FIRMWARE_PROBABILITY = 0.5  # Per reboot.
 
 
 class ScriptedSensor:
     """Its charge stays near the reserve and it often repeats an old measurement, so the budget binds."""
 
-    def __init__(self, sensor_id: str, gateway_ids: list[str], generator: random.Random) -> None:
+    reboot_probability = 0.03
+
+    def __init__(
+        self, sensor_id: str, gateway_ids: list[str], generator: random.Random, history: History
+    ) -> None:
         self.sensor_id = sensor_id
         self.is_registered = False
         self.is_awake = False
         self.last_job_round_id = 0
+        self.next_boot_count: int | None = None  # Set to erase the sensor before it next wakes.
         self._generator = generator
+        self._measurements = history.measurements.setdefault(sensor_id, [])
         self._goodput_bps = {gateway_id: generator.uniform(4e5, 2e6) for gateway_id in gateway_ids}
-        self._profile = SensorProfile(
-            train_j=generator.uniform(1.0, 2.5),
-            train_s=generator.uniform(10.0, 30.0),
-            tx_power_w=0.66,
-            rx_power_w=0.115,
-            idle_power_w=1e-4,
-            message_j=0.005,
-            storage_j=_STORAGE_J,
-            raw_bytes=96000,
-            slice_bytes=4096,
-        )
+        self._profile = self.create_profile()
         self._energy_j = generator.uniform(2.0, 9.0)
         self._harvest_j = generator.uniform(0.2, 1.6)
-        self._boot_count = 1
+        self._boot_count = FIRST_BOOT_COUNT
         self._sequence = 0
         self._measurement: tuple[float, float, int] | None = None
 
+    def create_profile(self) -> SensorProfile:
+        return SensorProfile(
+            train_j=self._generator.uniform(1.0, 2.5),
+            train_s=self._generator.uniform(10.0, 30.0),
+            tx_power_w=self._generator.uniform(0.5, 0.82),
+            rx_power_w=0.115,
+            idle_power_w=1e-4,
+            message_j=0.005,
+            storage_j=self._generator.uniform(11.9, 12.1),
+            raw_bytes=96000,
+            slice_bytes=4096,
+        )
+
     def wake_up(self, now_s: float) -> None:
-        self._energy_j = min(self._energy_j + self._harvest_j, _STORAGE_J)
-        if self._generator.random() < _REBOOT_PROBABILITY:
-            self._boot_count += 1
-            self._sequence = 0
-            self._measurement = None
-            self.is_registered = False
+        if self.next_boot_count is not None:
+            self._reboot(self.next_boot_count, self.create_profile())
+            self.next_boot_count, self.last_job_round_id = None, 0
+        elif self._generator.random() < self.reboot_probability:
+            has_new_firmware = self._generator.random() < _NEW_FIRMWARE_PROBABILITY
+            self._reboot(self._boot_count + 1, self.create_profile() if has_new_firmware else self._profile)
+        self._energy_j = min(self._energy_j + self._harvest_j, self._profile.storage_j)
         self._sequence += 1
         if self._measurement is None or self._generator.random() > _OLD_MEASUREMENT_PROBABILITY:
             self._measurement = (self._energy_j, now_s, self.last_job_round_id)
+        self._measurements.append(
+            Measurement(self._boot_count, self._sequence, self._measurement[0], self._profile)
+        )
 
     def create_check_in(self, now_s: float) -> CheckIn:
         energy_j, measured_at_s, last_job_round_id = self._measurement
@@ -70,3 +84,8 @@ class ScriptedSensor:
         return (decision.wait_s or 0.0) + (
             self._profile.train_s if decision.mode == Mode.LOCAL else offload_s
         )
+
+    def _reboot(self, boot_count: int, profile: SensorProfile) -> None:
+        self._boot_count, self._sequence, self._profile = boot_count, 0, profile
+        self._measurement = None
+        self.is_registered = False
