@@ -22,13 +22,14 @@ from tests.faults.injection.planted_bugs import PLANTED_BUGS
 from tests.faults.kinds import CLUSTER_KINDS
 from tests.faults.runner import Result, run_schedule
 from tests.faults.schedules import create_schedule
+from tests.faults.workload.core_bugs import CORE_BUGS
 
 
 def run_seed(seed: int, options: argparse.Namespace) -> Result:
     """Run one schedule. Only a failed one keeps its directory, with the logs and the history."""
     structlog.configure(wrapper_class=structlog.make_filtering_bound_logger(logging.WARNING))
     directory = options.output_directory / f"seed-{seed}"
-    schedule = create_schedule(seed, options.kinds)
+    schedule = create_schedule(seed, options.kinds, options.replicas)
     setup = replace(schedule.setup, uses_disk_images=options.disk_images, planted_bug=options.planted_bug)
     try:
         result = uvloop.run(run_schedule(replace(schedule, setup=setup), directory))
@@ -58,9 +59,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", nargs="+", default=["0-3"], metavar="FIRST[-LAST]")
     parser.add_argument("--kinds", nargs="+", choices=CLUSTER_KINDS, metavar="KIND", help="default: all")
+    parser.add_argument("--replicas", type=int, choices=(3, 5), default=3)
     parser.add_argument("--parallel", type=int, default=1, help="schedules at once; each uses about one core")
     parser.add_argument("--disk-images", action="store_true", help="one ext4 image per disk; needs root")
-    parser.add_argument("--planted-bug", choices=PLANTED_BUGS, default="")
+    parser.add_argument("--planted-bug", choices=[*PLANTED_BUGS, *CORE_BUGS], default="")
     parser.add_argument("--output-directory", type=Path, help="default: a new temporary directory")
     parser.add_argument("--keep", action="store_true", help="keep the files of passed schedules too")
     options = parser.parse_args()

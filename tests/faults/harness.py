@@ -6,6 +6,7 @@ import random
 import sys
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -32,9 +33,11 @@ from tests.faults.injection.network import (
 )
 from tests.faults.injection.replica import Replica
 from tests.faults.injection.sockets import has_socket
+from tests.faults.workload.core_bugs import CORE_BUGS
 from tests.faults.workload.fleet import FleetShape, ScriptedFleet
 
 ResultT = TypeVar("ResultT")
+ANNOUNCEMENT_S = 20.0
 _POLL_INTERVAL_S = 0.2
 _RESTART_DELAY_S = 1.0
 
@@ -78,6 +81,7 @@ class Harness:
         self.replicas: dict[str, Replica] = {}
         self.network = Network(self._find_socket_owner)
         self.fleet = ScriptedFleet(cluster, history, setup.fleet, setup.seed)
+        self.fleet.context.core_type = CORE_BUGS.get(setup.planted_bug, self.fleet.context.core_type)
         self.device_farm = DeviceFarm(cluster, history, self.fleet, setup.disk_type)
         self.operator = OperatorClient(cluster.client_config)
         self.disk_loss_lock = asyncio.Lock()
@@ -86,6 +90,8 @@ class Harness:
         self.corrupt_replica: Replica | None = None
         self._owners_by_pid: dict[int, str] = {}
         self.opens_rounds_early = True
+        self.needs_announcement = False  # Otherwise a third of the rounds open without one.
+        self._generator = random.Random(f"{setup.seed}/openings")
         self.operator_lock = asyncio.Lock()  # Keeps a `resume` from taking effect after a `pause`.
 
     def log_event(self, text: str) -> None:
@@ -148,8 +154,13 @@ class Harness:
 
     async def _open_rounds(self) -> None:
         while self.opens_rounds_early:
+            delay_s = (
+                ANNOUNCEMENT_S
+                if self.needs_announcement
+                else self._generator.choice((0.0, ANNOUNCEMENT_S / 2, ANNOUNCEMENT_S / 2))
+            )
             async with self.operator_lock:
-                await retry_until_available(lambda: self.operator.resume(open_after_s=0.0))
+                await retry_until_available(partial(self.operator.resume, delay_s))
             await self.wait_for_status(RoundPhase.PUBLISHED, RoundPhase.ABANDONED)
 
     async def _restart_exited_replicas(self) -> None:
@@ -223,7 +234,9 @@ async def open_harness(directory: Path, setup: Setup) -> AsyncIterator[Harness]:
         for name in cluster.replica_configs:
             replica = harness.replicas[name] = Replica(cluster, name, setup.disk_type)
             stack.callback(replica.disk.close)
-            replica.control.planted_bug = setup.planted_bug.encode()
+            replica.control.planted_bug = (
+                b"" if setup.planted_bug in CORE_BUGS else setup.planted_bug.encode()
+            )
             replica.control.max_inline_sums_bytes = setup.max_inline_sums_bytes
             # Separate machines have unrelated monotonic clocks.
             replica.control.monotonic_offset_s = random.Random(f"{setup.seed}/{name}").uniform(0, 1e5)

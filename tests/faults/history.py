@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from joulefed.protocol.messages import Decision, Reply, Request, SensorProfile
+from joulefed.protocol.messages import CheckIn, Decision, Reply, Request, SensorProfile
 from joulefed.protocol.operator import RoundKind
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.sensor_messages import JobStatus
@@ -91,6 +91,16 @@ class Measurement(NamedTuple):
     profile: SensorProfile
 
 
+class ToldJob(NamedTuple):
+    """A job that a gateway sent to a sensor, in answer to `check_in`. The sensor may have run it."""
+
+    sent_at_s: float
+    gateway_id: str
+    round_id: int
+    check_in: CheckIn
+    decision: Decision
+
+
 class DeviceJob(NamedTuple):
     """A job as its sensor received it."""
 
@@ -145,6 +155,7 @@ class History(msgspec.Struct):
     requested_rollbacks: list[int] = []  # The source version of each.
     confirmed_rollbacks: list[int] = []
     measurements: dict[str, list[Measurement]] = {}  # By scripted sensor, oldest first.
+    told_jobs: list[ToldJob] = []
     device_sensors: dict[str, DeviceSensor] = {}
     true_labels: dict[str, list[int]] = {}  # By plot and observation index.
     uplinks: list[tuple[float, Uplink]] = []  # With the time at which publishing started.

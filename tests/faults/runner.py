@@ -123,6 +123,9 @@ def count_outcomes(history: History) -> Counter:
             case Refused(refusals):
                 counts.update(f"updates.{refusal.reason}" for refusal in refusals)
             case Decisions(decisions):
+                counts["offers.received"] += len(exchange.reply.offers)
+                counts["offers.handed_over"] += len(exchange.request.hand_overs)
+                counts["offers.released"] += len(exchange.request.releases)
                 counts.update(f"decisions.{decision.reason.name.lower()}" for decision in decisions)
     for sensor in history.device_sensors.values():
         jobs = {job.round_id: job.state for _, job in sensor.job_statuses if job.round_id}

@@ -37,6 +37,7 @@ QUICK_SETUP = Setup(deadline_s=3000.0, fleet=FleetShape(sensor_count=160, farm_c
 SINGLE_UPDATE_SUMS_BYTES = 4096  # As `max_inline_sums_bytes`, it mixes staged and inline batches.
 
 _COMMON_TRIGGERS = [trigger for trigger in Trigger if trigger is not Trigger.BATCH_WRITTEN]
+_ROUND_TRIGGERS = (Trigger.ANNOUNCED, Trigger.WAKE_STORM, Trigger.UPLOAD_PEAK)
 _STAGING_KINDS = (
     "kill_replica",
     "pause_replica_for_a_round",
@@ -49,7 +50,7 @@ _STAGING_KINDS = (
 )
 
 
-def create_schedule(seed: int, chosen_kinds: list[str] | None = None) -> Schedule:
+def create_schedule(seed: int, chosen_kinds: list[str] | None = None, replica_count: int = 3) -> Schedule:
     """Every third seed repeats one kind of fault alone, taking the kinds in turn. The others mix kinds.
 
     Every fourth seed adds real gateway daemons and sensors, and their faults.
@@ -60,7 +61,7 @@ def create_schedule(seed: int, chosen_kinds: list[str] | None = None) -> Schedul
     is_mix = seed % 3 != 0 and not chosen_kinds
     setup = Setup(
         seed=seed,
-        replica_count=1 if is_mix and generator.random() < 0.08 else 3,
+        replica_count=1 if is_mix and generator.random() < 0.08 else replica_count,
         partition_count=generator.choice((1, 2, 2, 3, 5)),
         policy=generator.choice((PolicyName.INCREMENTAL, PolicyName.INCREMENTAL, PolicyName.BATCH)),
         precision_bits=random.Random(f"{seed}/precision").choice((32, 8, 4, 4)),
@@ -69,6 +70,7 @@ def create_schedule(seed: int, chosen_kinds: list[str] | None = None) -> Schedul
             "commit_interval_s": generator.choice((0.15, 1.5)),
             "worker_process_count": generator.choice((1, 1, 2, 3)),
         },
+        fleet=FleetShape(has_old_gateways=generator.random() < 0.7),
         retention_s=600.0 if generator.random() < 0.2 else None,
         device_transports=("tcp", "udp") if seed % 4 == 1 else (),
     )
@@ -79,7 +81,7 @@ def create_schedule(seed: int, chosen_kinds: list[str] | None = None) -> Schedul
         Step(
             kind=kind,
             trigger=generator.choice(
-                (*_COMMON_TRIGGERS, Trigger.WAKE_STORM, Trigger.UPLOAD_PEAK, Trigger.UPLOAD_PEAK)
+                (*_COMMON_TRIGGERS, *_ROUND_TRIGGERS, Trigger.ANNOUNCED, Trigger.UPLOAD_PEAK)
             ),
             duration_s=generator.uniform(0.1, 5.0),
             targets_peer=generator.random() < 0.3,
@@ -88,7 +90,7 @@ def create_schedule(seed: int, chosen_kinds: list[str] | None = None) -> Schedul
         for kind in step_kinds
     ]
     for kind in generator.sample(GATEWAY_KINDS, 5) if setup.device_transports else ():
-        trigger = generator.choice((Trigger.WAKE_STORM, Trigger.UPLOAD_PEAK))
+        trigger = generator.choice(_ROUND_TRIGGERS)
         step = Step(kind, trigger, generator.uniform(0.1, 5.0), next_after_s=generator.uniform(0.0, 2.0))
         steps.insert(generator.randrange(len(steps)), step)
     schedule = Schedule(setup, steps)

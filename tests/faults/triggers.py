@@ -5,8 +5,8 @@ import contextlib
 import random
 from enum import StrEnum
 
-from joulefed.protocol.messages import Accepted
-from joulefed.protocol.outcomes import RoundPhase
+from joulefed.protocol.messages import Accepted, Decisions
+from joulefed.protocol.outcomes import PolicyName, RoundPhase
 from tests.faults.harness import Harness
 from tests.faults.injection.replica import Replica
 from tests.faults.workload.gateway import WAKE_WINDOW_S
@@ -17,6 +17,7 @@ _MAX_BREAKPOINT_HOLD_S = 0.3
 
 
 class Trigger(StrEnum):
+    ANNOUNCED = "announced"  # Some gateways hold offers of a round that has not opened.
     WAKE_STORM = "wake_storm"
     UPLOAD_PEAK = "upload_peak"
     PUBLISHED = "published"  # The first gateway has just been notified of a new version.
@@ -33,6 +34,9 @@ async def wait_for_trigger(harness: Harness, trigger: Trigger, generator: random
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(_TRIGGER_TIMEOUT_S):
             match trigger:
+                case Trigger.ANNOUNCED:
+                    await _wait_for_offers(harness)
+                    await asyncio.sleep(generator.uniform(0, 0.05))
                 case Trigger.WAKE_STORM:
                     await harness.wait_for_status(RoundPhase.OPEN)
                     await harness.fleet.context.clock.sleep(generator.uniform(0, WAKE_WINDOW_S))
@@ -45,6 +49,20 @@ async def wait_for_trigger(harness: Harness, trigger: Trigger, generator: random
                     return await _wait_for_breakpoint(harness, trigger.removesuffix("_written"), generator)
             return harness.find_leader()
     return None
+
+
+async def _wait_for_offers(harness: Harness) -> None:
+    harness.needs_announcement = True
+    try:
+        await harness.fleet.wait_for_exchange(
+            lambda item: (
+                isinstance(item.reply, Decisions)
+                and item.reply.status.opening_after_s > 0
+                and (bool(item.reply.offers) or harness.history.settings.policy == PolicyName.BATCH)
+            )
+        )
+    finally:
+        harness.needs_announcement = False
 
 
 async def _wait_for_breakpoint(harness: Harness, blob_kind: str, generator: random.Random) -> Replica:

@@ -1,7 +1,18 @@
 """Checks a history against the promises. Of joulefed it imports only the message and settings types."""
 
-from tests.faults.checker.access import check_pauses, check_quarantines, check_revocations
-from tests.faults.checker.budget import check_budgets, check_capacities, check_profiles, check_single_jobs
+from tests.faults.checker.access import (
+    check_pauses,
+    check_quarantined_offers,
+    check_quarantines,
+    check_revocations,
+)
+from tests.faults.checker.budget import (
+    check_budgets,
+    check_capacities,
+    check_offer_budgets,
+    check_profiles,
+    check_single_jobs,
+)
 from tests.faults.checker.devices import (
     check_device_batches,
     check_job_states,
@@ -18,6 +29,7 @@ from tests.faults.checker.forward import (
     check_round_statuses,
     check_version_order,
 )
+from tests.faults.checker.hand_overs import check_hand_overs, check_openings
 from tests.faults.checker.labels import check_labels
 from tests.faults.checker.liveness import check_liveness
 from tests.faults.checker.saved import check_majority_sync, check_receipts, check_versions
@@ -35,6 +47,9 @@ from tests.faults.history import History
 _CHECKS = (
     check_single_jobs,
     check_budgets,
+    check_offer_budgets,
+    check_hand_overs,
+    check_openings,
     check_profiles,
     check_capacities,
     check_majority_sync,
@@ -63,6 +78,7 @@ _CHECKS = (
     check_job_shares,
     check_revocations,
     check_quarantines,
+    check_quarantined_offers,
     check_pauses,
 )
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from joulefed.protocol.messages import Batch, Refused, Rejected, Retry
+from joulefed.protocol.messages import Batch, CheckIns, Decisions, Refused, Rejected, Retry
 from joulefed.protocol.outcomes import DecisionReason, RoundPhase
 from tests.faults.checker.budget import precedes_assignment
 from tests.faults.checker.evidence import Evidence, Report, Violation, compute_digest
@@ -39,11 +39,44 @@ def check_quarantines(evidence: Evidence) -> Iterator[Violation]:
         if DecisionReason.QUARANTINED in reasons and not quarantines:
             yield Violation("access.false_quarantine", f"{sensor_id} of {farm_id}")
         for quarantine in quarantines:
-            for round_id, job in evidence.jobs[sensor_id].items():
+            for round_id, job in evidence.firm_jobs[sensor_id].items():
                 if job.exchange.received_at_s < quarantine.end_s and _is_new_job(
                     reports, round_id, quarantine
                 ):
                     yield Violation("access.quarantined_job", f"{sensor_id} in round {round_id}")
+
+
+def check_quarantined_offers(evidence: Evidence) -> Iterator[Violation]:
+    """An offer from before the quarantine is an assigned job, so its holder may get it again."""
+    for quarantine in evidence.history.quarantines:
+        earlier = [
+            item
+            for item in evidence.history.select_exchanges(CheckIns)
+            if item.farm_id == quarantine.farm_id and item.sent_at_s < quarantine.start_s
+        ]
+        previous_round_s = max(
+            (
+                item.sent_at_s
+                for item in earlier
+                if isinstance(item.reply, Decisions) and item.reply.status.round_id < quarantine.round_id
+            ),
+            default=0.0,
+        )
+        has_lost_reply = any(
+            item.sent_at_s >= previous_round_s and not isinstance(item.reply, Decisions) for item in earlier
+        )
+        for sensor_id, offers_by_round in evidence.offers.items():
+            for round_id, offers in offers_by_round.items():
+                exchange = min((held.exchange for held in offers), key=lambda item: item.sent_at_s)
+                is_new = round_id > quarantine.round_id or (
+                    exchange.sent_at_s > quarantine.start_s and not has_lost_reply
+                )
+                if (
+                    is_new
+                    and exchange.farm_id == quarantine.farm_id
+                    and exchange.received_at_s < quarantine.end_s
+                ):
+                    yield Violation("access.quarantined_job", f"{sensor_id} got an offer in round {round_id}")
 
 
 def check_pauses(evidence: Evidence) -> Iterator[Violation]:

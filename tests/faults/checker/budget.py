@@ -1,49 +1,133 @@
-"""Promise 1: no job exceeds its sensor's budget minus the reserve, or its gateway's capacity."""
+"""Promise 1: no job exceeds its sensor's budget minus the reserve, or its gateway's capacity.
 
+An offer is a job that costs its limit, from the reply that carries it until its own connection resolves it.
+"""
+
+from bisect import bisect
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
+from itertools import chain
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from joulefed.protocol.messages import CheckIn, Decision
+from joulefed.protocol.messages import CheckIn, CheckIns, Decision, Decisions, Offer
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
-from tests.faults.checker.evidence import Evidence, Report, Violation, get_counters
+from tests.faults.checker.evidence import (
+    TOLERANCE_J,
+    Evidence,
+    HeldOffer,
+    Report,
+    Violation,
+    get_counters,
+    get_job_terms,
+)
+from tests.faults.history import Exchange
 
-TOLERANCE_J = 1e-6
+
+class Claim(NamedTuple):
+    """An interval in which a job or an offer certainly held its sensor's energy and its gateway's slot."""
+
+    round_id: int
+    job: Decision | Offer
+    cost_j: float
+    start_s: float
+    end_s: float
 
 
 def check_single_jobs(evidence: Evidence) -> Iterator[Violation]:
     """While its round is open, every check-in after an assignment gets the same job."""
     for sensor_id, reports in evidence.reports.items():
-        for _, decision, exchange in reports:
-            job = decision and evidence.jobs[sensor_id].get(exchange.reply.status.round_id)
-            if not job or get_job_terms(decision) == get_job_terms(job.decision):
+        for report in reports:
+            check_in, decision, exchange = report
+            job = decision and evidence.firm_jobs[sensor_id].get(exchange.reply.status.round_id)
+            if (
+                not job
+                or get_job_terms(decision) == get_job_terms(job.decision)
+                or evidence.repeats_offer(report)
+            ):
                 continue
             status = exchange.reply.status
             detail = f"{sensor_id} in round {status.round_id} got {job.decision}, then {decision}"
             if decision.mode != Mode.SIT_OUT:
                 yield Violation("budget.second_job", detail)
-            elif status.phase == RoundPhase.OPEN and exchange.sent_at_s > job.exchange.received_at_s:
+            elif (
+                status.phase == RoundPhase.OPEN
+                and exchange.sent_at_s > job.exchange.received_at_s
+                and not _has_sent_two_profiles(evidence, check_in.sensor_id, status.round_id)
+            ):
                 yield Violation("budget.lost_assignment", detail)
 
 
 def check_budgets(evidence: Evidence) -> Iterator[Violation]:
-    """Recompute each job's cost and budget from what the sensor sent and received."""
-    for sensor_id, jobs in evidence.jobs.items():
-        for round_id, job in jobs.items():
-            estimated_j = job.decision.estimated_j
-            subject = f"{sensor_id} in round {round_id}: estimated_j={estimated_j:.4f}"
-            reports = _list_possible_reports(evidence, sensor_id, round_id)
-            cost_j = min((compute_cost(evidence, item.check_in, job.decision) for item in reports), default=0)
-            if estimated_j < cost_j - TOLERANCE_J:
-                yield Violation("budget.low_estimate", f"{subject} is below the declared cost {cost_j:.4f}")
-            budgets_j = (
-                _compute_budget(evidence, item, round_id) for item in _select_first_attempts(reports)
+    """Recompute each firm job's cost and budget from what the sensor sent and received."""
+    for sensor_id, jobs in evidence.firm_jobs.items():
+        for round_id, (_, job, exchange) in jobs.items():
+            reports = _list_possible_reports(
+                evidence, sensor_id, exchange, partial(precedes_assignment, round_id=round_id)
             )
-            budget_j = min(job.decision.budget_j, max(budgets_j, default=0.0))
-            reserve_j = find_reserve(evidence, round_id, job.exchange.received_at_s)
-            if estimated_j > budget_j - reserve_j + TOLERANCE_J:
-                yield Violation("budget.exceeded", f"{subject}, budget_j={budget_j:.4f}, {reserve_j=}")
+            yield from _check_price(evidence, reports, job, job.estimated_j, exchange, job.budget_j)
+
+
+def check_offer_budgets(evidence: Evidence) -> Iterator[Violation]:
+    """The same for each offer's limit."""
+    first_attempts, first_sequences = {}, {}
+    for exchange in sorted(evidence.history.select_exchanges(CheckIns), key=lambda item: item.sent_at_s):
+        connection = (
+            exchange.gateway_id,
+            exchange.request.connection_number,
+            bisect(evidence.history.restored_at_s, exchange.sent_at_s),
+        )
+        first_attempts[id(exchange)] = first_attempts.setdefault(
+            (connection, exchange.request.sequence), exchange
+        )
+        if isinstance(exchange.reply, Decisions):
+            sequence = exchange.request.sequence
+            if first_sequences.setdefault(connection, sequence) == sequence:
+                first_attempts[id(exchange)] = (
+                    None  # Its reply can repeat the offers of an earlier connection.
+                )
+
+    def precedes_offer(report: Report, held: HeldOffer) -> bool:
+        first, round_id = first_attempts[id(held.exchange)], held.exchange.reply.status.round_id
+        if report.decision is None or report.decision.reason == DecisionReason.UNREGISTERED:
+            return False
+        return report.exchange.reply.status.round_id < round_id or bool(
+            first
+            and (report.exchange is first is held.exchange or report.exchange.received_at_s < first.sent_at_s)
+        )
+
+    for sensor_id, offers_by_round in evidence.offers.items():
+        for held in chain.from_iterable(offers_by_round.values()):
+            reports = _list_possible_reports(
+                evidence, sensor_id, held.exchange, partial(precedes_offer, held=held)
+            )
+            yield from _check_price(evidence, reports, held.offer, held.offer.limit_j, held.exchange)
+
+
+def _check_price(
+    evidence: Evidence,
+    reports: list[Report],
+    job: Decision | Offer,
+    price_j: float,
+    exchange: Exchange,
+    stated_budget_j: float = float("inf"),
+) -> Iterator[Violation]:
+    round_id = exchange.reply.status.round_id
+    subject = f"{reports[0].check_in.sensor_id} got {job} in round {round_id}"
+    if (
+        price_j
+        < (cost_j := min(compute_cost(evidence, item.check_in, job) for item in reports)) - TOLERANCE_J
+    ):
+        yield Violation("budget.low_estimate", f"{subject}, below the declared cost {cost_j:.4f}")
+    budget_j = max(
+        compute_budget(evidence, item.check_in, item.exchange.sent_at_s, round_id, exchange.received_at_s)
+        for item in _select_first_attempts(reports)
+    )
+    reserve_j = find_reserve(evidence, round_id, exchange.received_at_s)
+    if price_j > min(budget_j, stated_budget_j) - reserve_j + TOLERANCE_J:
+        yield Violation("budget.exceeded", f"{subject}, with budget_j={budget_j:.4f} and {reserve_j=}")
 
 
 def check_profiles(evidence: Evidence) -> Iterator[Violation]:
@@ -67,23 +151,43 @@ def check_profiles(evidence: Evidence) -> Iterator[Violation]:
 
 
 def check_capacities(evidence: Evidence) -> Iterator[Violation]:
-    """Compare a gateway's offloads with the highest capacity that can have been in force in the round."""
-    offload_times_s = defaultdict(list)
-    for jobs in evidence.jobs.values():
-        for round_id, job in jobs.items():
-            if job.decision.mode == Mode.OFFLOAD:
-                offload_times_s[job.decision.gateway_id, round_id].append(job.exchange.received_at_s)
-    for (gateway_id, round_id), times_s in offload_times_s.items():
-        capacities = [
+    """Compare the slots that are taken at one time with the highest capacity that can have been in force."""
+    slots = defaultdict(list)  # By gateway and round: (start_s, end_s, sensor_id)
+    for sensor_id in evidence.reports:
+        for claim in _list_claims(evidence, sensor_id):
+            if claim.job.mode == Mode.OFFLOAD:
+                slots[claim.job.gateway_id, claim.round_id].append((claim.start_s, claim.end_s, sensor_id))
+    for (gateway_id, round_id), claims in slots.items():
+        times_s = {start_s for start_s, _, _ in claims}
+        count = max(
+            len({name for start_s, end_s, name in claims if start_s <= time_s < end_s}) for time_s in times_s
+        )
+        capacities = {
             item.capacity for item in evidence.list_gateway_profiles(gateway_id, round_id, max(times_s))
-        ]
-        if len(times_s) > max(capacities, default=0):
-            detail = f"{gateway_id} got {len(times_s)} offloads in round {round_id}, with {capacities=}"
+        }
+        if count > max(capacities, default=0):
+            detail = f"{gateway_id} had {count} offloads in round {round_id}, with {capacities=}"
             yield Violation("budget.capacity_exceeded", detail)
 
 
-def get_job_terms(decision: Decision) -> tuple[Mode, str | None, float, int]:
-    return decision.mode, decision.gateway_id, decision.estimated_j, decision.upload_limit_bytes
+def _list_claims(evidence: Evidence, sensor_id: str) -> Iterator[Claim]:
+    for round_id, (_, job, exchange) in evidence.firm_jobs[sensor_id].items():
+        yield Claim(round_id, job, job.estimated_j, exchange.received_at_s, float("inf"))
+    for told in chain.from_iterable(evidence.hand_overs[sensor_id].values()):
+        yield Claim(told.round_id, told.decision, told.decision.estimated_j, told.sent_at_s, float("inf"))
+    for round_id, offers in evidence.offers[sensor_id].items():
+        for offer, exchange, _, resolved_at_s in offers:
+            yield Claim(round_id, offer, offer.limit_j, exchange.received_at_s, resolved_at_s)
+
+
+def _has_sent_two_profiles(evidence: Evidence, sensor_id: str, round_id: int) -> bool:
+    """Whether the coordinator can have seen a change of profile in the round, which withdraws the job."""
+    reports = (
+        item
+        for item in evidence.reports[sensor_id]
+        if not item.decision or item.exchange.reply.status.round_id == round_id
+    )
+    return len({evidence.find_profile(item.check_in) for item in reports}) > 1
 
 
 def find_reserve(evidence: Evidence, round_id: int, time_s: float) -> float:
@@ -93,7 +197,7 @@ def find_reserve(evidence: Evidence, round_id: int, time_s: float) -> float:
     return max((item.reserve_j for item in raised), default=history.settings.reserve_j)
 
 
-def compute_cost(evidence: Evidence, check_in: CheckIn, decision: Decision) -> float:
+def compute_cost(evidence: Evidence, check_in: CheckIn, decision: Decision | Offer) -> float:
     """Return the job's energy with the profile and the link that the sensor had at `check_in`."""
     profile = evidence.find_profile(check_in)
     goodput_bps = check_in.goodput_bps.get(decision.gateway_id, 0.0)
@@ -113,18 +217,17 @@ def precedes_assignment(report: Report, round_id: int) -> bool:
     return status.round_id < round_id or (status.round_id == round_id and is_unassigned)
 
 
-def _list_possible_reports(evidence: Evidence, sensor_id: str, round_id: int) -> list[Report]:
-    """Return the attempts of every report that can have been the recorded one at the assignment."""
-    assigned_by_s, restore_id = (
-        evidence.jobs[sensor_id][round_id].exchange.received_at_s,
-        evidence.find_restore(round_id),
-    )
+def _list_possible_reports(
+    evidence: Evidence, sensor_id: str, exchange: Exchange, is_recorded: Callable[[Report], bool]
+) -> list[Report]:
+    """Return the attempts of every report on which the job in the reply of `exchange` can be based."""
+    assigned_by_s, restore_id = exchange.received_at_s, evidence.find_restore(exchange.reply.status.round_id)
     attempts_by_order, recorded = defaultdict(list), {}
     for report in evidence.reports[sensor_id]:
         if report.exchange.sent_at_s < assigned_by_s:
             order = evidence.get_true_order(report.check_in)
             attempts_by_order[order].append(report)
-            if precedes_assignment(report, round_id) and report.exchange.reply.status.round_id >= restore_id:
+            if is_recorded(report) and report.exchange.reply.status.round_id >= restore_id:
                 recorded[order] = report
     counter_uses = Counter(get_counters(attempts[0].check_in) for attempts in attempts_by_order.values())
     possible = []
@@ -148,13 +251,24 @@ def _select_first_attempts(reports: list[Report]) -> Iterable[Report]:
     return {(get_counters(item.check_in), item.check_in.energy_j): item for item in newest_first}.values()
 
 
-def _compute_budget(evidence: Evidence, report: Report, round_id: int) -> float:
-    """Return the energy of `report`, minus idle use and the jobs between it and round `round_id`."""
-    check_in, _, exchange = report
-    measured_at_s = exchange.sent_at_s - check_in.age_s / evidence.history.time_scale
-    later_jobs_j = sum(
-        job.decision.estimated_j
-        for job_round_id, job in evidence.jobs[check_in.sensor_id].items()
-        if check_in.last_job_round_id < job_round_id < round_id and job.exchange.received_at_s > measured_at_s
+def compute_budget(
+    evidence: Evidence, check_in: CheckIn, sent_at_s: float, round_id: int, offers_held_at_s: float | None
+) -> float:
+    """Return the reported energy, minus idle use and the jobs between the measurement and round `round_id`.
+
+    A sensor runs one job per round. Offers count if they were unresolved at `offers_held_at_s`.
+    """
+    measured_at_s, charges_j = sent_at_s - check_in.age_s / evidence.history.time_scale, defaultdict(float)
+    for claim in _list_claims(evidence, check_in.sensor_id):
+        is_held = isinstance(claim.job, Decision) or (offers_held_at_s and offers_held_at_s < claim.end_s)
+        if (
+            is_held
+            and check_in.last_job_round_id < claim.round_id < round_id
+            and claim.start_s > measured_at_s
+        ):
+            charges_j[claim.round_id] = max(charges_j[claim.round_id], claim.cost_j)
+    return (
+        check_in.energy_j
+        - evidence.find_profile(check_in).idle_power_w * check_in.age_s
+        - sum(charges_j.values())
     )
-    return check_in.energy_j - evidence.find_profile(check_in).idle_power_w * check_in.age_s - later_jobs_j

@@ -1,6 +1,6 @@
 """The promises as the reference sensors see them through real gateways, and promise 5."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 import msgspec
@@ -9,10 +9,9 @@ import numpy as np
 from joulefed.protocol.outcomes import Mode
 from joulefed.protocol.sensor_messages import JobState
 from tests.faults.checker.batches import measure_batch_error
-from tests.faults.checker.budget import TOLERANCE_J, get_job_terms
-from tests.faults.checker.evidence import Evidence, Violation
+from tests.faults.checker.evidence import TOLERANCE_J, Evidence, Violation, get_job_terms
 from tests.faults.checker.labels import LABEL_OFFSET, extract_label_signs
-from tests.faults.history import SLICE_DECAY
+from tests.faults.history import SLICE_DECAY, ToldJob
 from tests.faults.markers import READING_MARKER
 
 _REFUSED_STATES = (JobState.LATE, JobState.NOT_ASSIGNED, JobState.STALE_MODEL, JobState.INVALID_UPDATE)
@@ -20,14 +19,15 @@ _REFUSED_STATES = (JobState.LATE, JobState.NOT_ASSIGNED, JobState.STALE_MODEL, J
 
 def check_relayed_jobs(evidence: Evidence) -> Iterator[Violation]:
     """A gateway hands over only a job that is assigned for that round, and that the sensor's poll affords."""
+    told_jobs = _index_told_jobs(evidence)  # `check_hand_overs` checks these.
     for sensor_id, sensor in evidence.history.device_sensors.items():
         for received_at_s, round_id, decision, energy_j in sensor.jobs:
             job = evidence.jobs[sensor_id].get(round_id)
             detail = f"{sensor_id} got {decision} for round {round_id}"
-            if (
-                job is None
-                or job.exchange.received_at_s > received_at_s
-                or get_job_terms(job.decision) != get_job_terms(decision)
+            jobs = [(item.sent_at_s, item.decision) for item in told_jobs[sensor_id, round_id]]
+            jobs += [(job.exchange.received_at_s, job.decision)] if job else []
+            if get_job_terms(decision) not in (
+                get_job_terms(item) for time_s, item in jobs if time_s < received_at_s
             ):
                 yield Violation("budget.unassigned_job", detail)
             if decision.estimated_j > energy_j - evidence.history.settings.reserve_j + TOLERANCE_J:
@@ -36,11 +36,15 @@ def check_relayed_jobs(evidence: Evidence) -> Iterator[Violation]:
 
 def check_upload_sizes(evidence: Evidence) -> Iterator[Violation]:
     """No upload of readings is larger than what its job's estimate covers."""
+    told_jobs = _index_told_jobs(evidence)
     for sensor_id, sensor in evidence.history.device_sensors.items():
         for round_id, byte_count in sensor.uploads:
-            job, limit_bytes = evidence.jobs[sensor_id].get(round_id), 0
-            if job and job.decision.mode == Mode.OFFLOAD:
-                limit_bytes = job.decision.upload_limit_bytes or evidence.find_profile(job.check_in).raw_bytes
+            limits_bytes = [
+                job.decision.upload_limit_bytes or evidence.find_profile(job.check_in).raw_bytes
+                for job in (evidence.firm_jobs[sensor_id].get(round_id), *told_jobs[sensor_id, round_id])
+                if job and job.decision.mode == Mode.OFFLOAD
+            ]
+            limit_bytes = max(limits_bytes, default=0)
             if byte_count > limit_bytes:
                 detail = f"{sensor_id} sent {byte_count} bytes in round {round_id}, with {limit_bytes=}"
                 yield Violation("budget.upload_exceeded", detail)
@@ -106,3 +110,10 @@ def check_readings(evidence: Evidence) -> Iterator[Violation]:
     for replica, times_s in evidence.history.sync_times_s.items():
         if READING_MARKER in times_s:
             yield Violation("farm.leaked_readings", f"{replica} stored readings")
+
+
+def _index_told_jobs(evidence: Evidence) -> dict[tuple[str, int], list[ToldJob]]:
+    jobs = defaultdict(list)
+    for job in evidence.history.told_jobs:
+        jobs[job.check_in.sensor_id, job.round_id].append(job)
+    return jobs

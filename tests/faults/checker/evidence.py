@@ -16,15 +16,19 @@ from joulefed.protocol.messages import (
     Declare,
     Declared,
     GatewayProfile,
+    Offer,
     Receipt,
     Refused,
     Rejected,
+    Release,
     Retry,
     SensorProfile,
 )
 from joulefed.protocol.operator import RoundKind
 from joulefed.protocol.outcomes import Mode, RetryCause, RoundPhase
-from tests.faults.history import ANY_REPLICA, Exchange, History, Measurement
+from tests.faults.history import ANY_REPLICA, Exchange, History, Measurement, ToldJob
+
+TOLERANCE_J = 1e-6
 
 
 class Violation(NamedTuple):
@@ -38,6 +42,15 @@ class Report(NamedTuple):
     check_in: CheckIn
     decision: Decision | None
     exchange: Exchange
+
+
+class HeldOffer(NamedTuple):
+    """An offer in one reply."""
+
+    offer: Offer
+    exchange: Exchange
+    released_at_s: float  # When its connection first sent a release that covers it; infinite if never.
+    resolved_at_s: float  # The same for a release or a hand-over.
 
 
 class Upload:
@@ -83,6 +96,22 @@ class Evidence:
         self.jobs: dict[str, dict[int, Report]] = defaultdict(dict)
         for exchange in sorted(history.select_exchanges(CheckIns), key=lambda item: item.received_at_s):
             self._add_reports(exchange)
+        # These three are by sensor and round too, and each list is in the order of time.
+        self.offers = _index_offers(history)
+        self.hand_overs: dict[str, dict[int, list[ToldJob]]] = defaultdict(dict)
+        for job in sorted(history.told_jobs, key=lambda item: item.sent_at_s):
+            if not self._repeats_decision(job):
+                self.hand_overs[job.check_in.sensor_id].setdefault(job.round_id, []).append(job)
+        # The first reply with a job that the coordinator assigned by itself. `jobs` also repeats hand-overs.
+        self.firm_jobs: dict[str, dict[int, Report]] = defaultdict(dict)
+        for sensor_id, reports in self.reports.items():
+            for report in reports:
+                if (
+                    report.decision
+                    and report.decision.mode != Mode.SIT_OUT
+                    and not self.repeats_offer(report)
+                ):
+                    self.firm_jobs[sensor_id].setdefault(report.exchange.reply.status.round_id, report)
         self._declarations = defaultdict(list)  # By gateway: (connection number and sequence, exchange).
         for exchange in history.select_exchanges(Declare):
             order = (exchange.request.connection_number, exchange.request.sequence)
@@ -128,6 +157,19 @@ class Evidence:
         key = (check_in.sensor_id, *get_counters(check_in), check_in.energy_j)
         return self._measurement_indexes.get(key, check_in.boot_count << 32 | check_in.sequence)
 
+    def repeats_offer(self, report: Report) -> bool:
+        """Whether the job in `report` is an offer of a sensor that has had a hand-over."""
+        (check_in, decision, exchange), round_id = report, report.exchange.reply.status.round_id
+        hand_overs = self.hand_overs[check_in.sensor_id].get(round_id)
+        return bool(hand_overs and hand_overs[0].sent_at_s < exchange.received_at_s) and any(
+            covers_job(held.offer, decision) for held in self.offers[check_in.sensor_id].get(round_id, ())
+        )
+
+    def list_assigned_gateways(self, sensor_id: str, round_id: int) -> set[str]:
+        """Return the gateway of the sensor's job, and of each of its offers."""
+        job, offers = self.jobs[sensor_id].get(round_id), self.offers[sensor_id].get(round_id, ())
+        return {held.offer.gateway_id for held in offers} | ({job.decision.gateway_id} if job else set())
+
     def list_jobs(self, gateway_id: str, round_id: int) -> list[Report]:
         jobs = (jobs.get(round_id) for jobs in self.jobs.values())
         return [job for job in jobs if job and job.decision.gateway_id == gateway_id]
@@ -170,6 +212,15 @@ class Evidence:
         later_times_s = self.history.restored_at_s[earlier_count:]
         return self.history.may_expire or any(restored_at_s < time_s for restored_at_s in later_times_s)
 
+    def _repeats_decision(self, job: ToldJob) -> bool:
+        return any(
+            decision
+            and (exchange.gateway_id, exchange.reply.status.round_id) == (job.gateway_id, job.round_id)
+            and exchange.received_at_s <= job.sent_at_s
+            and get_job_terms(decision) == get_job_terms(job.decision)
+            for _, decision, exchange in self.reports[job.check_in.sensor_id]
+        )
+
     def _add_reports(self, exchange: Exchange) -> None:
         for index, check_in in enumerate(exchange.request.check_ins):
             decision = exchange.reply.decisions[index] if isinstance(exchange.reply, Decisions) else None
@@ -179,6 +230,38 @@ class Evidence:
                 self.open_round_reports[exchange.reply.status.round_id][check_in.sensor_id].append(report)
             if decision and decision.mode != Mode.SIT_OUT:
                 self.jobs[check_in.sensor_id].setdefault(exchange.reply.status.round_id, report)
+
+
+def _index_offers(history: History) -> dict[str, dict[int, list[HeldOffer]]]:
+    resolutions = defaultdict(list)
+    for exchange in history.select_exchanges(CheckIns):
+        request = exchange.request
+        for row in (*request.releases, *request.hand_overs):
+            key = (exchange.gateway_id, request.connection_number, row.round_id, row.sensor_id)
+            resolutions[key].append((request.sequence, exchange.sent_at_s, isinstance(row, Release)))
+    offers = defaultdict(dict)
+    for exchange in sorted(
+        history.select_exchanges(CheckIns, Decisions), key=lambda item: item.received_at_s
+    ):
+        request, round_id = exchange.request, exchange.reply.status.round_id
+        for offer in exchange.reply.offers:
+            rows = resolutions[exchange.gateway_id, request.connection_number, round_id, offer.sensor_id]
+            later = [
+                (time_s, is_release) for sequence, time_s, is_release in rows if sequence > request.sequence
+            ]
+            released_at_s = min((time_s for time_s, is_release in later if is_release), default=float("inf"))
+            held = HeldOffer(offer, exchange, released_at_s, min(later, default=(float("inf"),))[0])
+            offers[offer.sensor_id].setdefault(round_id, []).append(held)
+    return offers
+
+
+def covers_job(offer: Offer, job: Decision) -> bool:
+    is_same_work = (offer.mode, offer.gateway_id) == (job.mode, job.gateway_id)
+    return is_same_work and job.estimated_j <= offer.limit_j + TOLERANCE_J
+
+
+def get_job_terms(decision: Decision) -> tuple[Mode, str | None, float, int]:
+    return decision.mode, decision.gateway_id, decision.estimated_j, decision.upload_limit_bytes
 
 
 def compute_digest(batch: Batch) -> bytes:

@@ -46,8 +46,8 @@ def check_acceptances(evidence: Evidence) -> Iterator[Violation]:
         if not _is_valid(upload.batch, evidence.history):
             yield Violation("whole.invalid_accepted", str(upload))
         for member in upload.batch.members:
-            job = evidence.jobs[member.sensor_id].get(upload.batch.round_id)
-            if job is None or job.decision.gateway_id != upload.attempts[0].gateway_id:
+            gateway_ids = evidence.list_assigned_gateways(member.sensor_id, upload.batch.round_id)
+            if upload.attempts[0].gateway_id not in gateway_ids:
                 yield Violation("whole.unassigned_accepted", f"{member.sensor_id} in {upload}")
         acknowledged_attempts = [attempt for attempt, _ in upload.acknowledgements]
         for attempt in upload.attempts:
@@ -125,12 +125,16 @@ def _is_justified(evidence: Evidence, attempt: Exchange, refusal: Refusal, open_
         case RefusalReason.LATE:
             return attempt.received_at_s > open_until_s
         case RefusalReason.NOT_ASSIGNED:
-            return (
+            return not any(
+                item.sent_at_s < attempt.sent_at_s and item.decision.gateway_id == attempt.gateway_id
+                for item in evidence.hand_overs[refusal.sensor_id].get(batch.round_id, ())
+            ) and (
                 job is None
                 or job.exchange.received_at_s > attempt.sent_at_s
                 or job.decision.gateway_id != attempt.gateway_id
             )
         case RefusalReason.STALE_MODEL:
+            job = job or next(iter(evidence.offers[refusal.sensor_id].get(batch.round_id, ())), None)
             return job is None or job.exchange.reply.status.version != batch.base_version
         case RefusalReason.INVALID_UPDATE:
             return not _is_valid(batch, evidence.history)

@@ -20,6 +20,7 @@ from joulefed.protocol.messages import Decisions
 from joulefed.protocol.outcomes import DecisionReason
 from tests.faults.devices import recording_gateway
 from tests.faults.devices.recording_gateway import (
+    JobTold,
     NonceUsed,
     ReadingsReceived,
     ReplyReceived,
@@ -125,6 +126,8 @@ class GatewayProcess:
                         self._record_mqtt_decisions(exchanges[number])
                 case ReadingsReceived(sensor_id, round_id, byte_count):
                     self._history.device_sensors[sensor_id].uploads.append((round_id, byte_count))
+                case JobTold(job):
+                    self._history.told_jobs.append(job._replace(gateway_id=config.gateway_id))
                 case NonceUsed(digest):
                     self._history.nonce_digests.append(digest)
 

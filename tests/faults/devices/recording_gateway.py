@@ -1,4 +1,4 @@
-"""Runs the joulefed command line, and prints its backhaul messages, upload sizes and OSCORE nonces."""
+"""Runs the joulefed command line, and prints its backhaul messages, jobs, upload sizes and OSCORE nonces."""
 
 import contextlib
 import hashlib
@@ -13,8 +13,11 @@ from aiocoap import oscore
 from joulefed.cli.main import main
 from joulefed.client.transport import GatewayTransport
 from joulefed.gateway.jobs.service import SensorService
+from joulefed.gateway.round.core import RoundCore
 from joulefed.protocol.messages import Reply, Request
+from joulefed.protocol.outcomes import Mode
 from joulefed.protocol.sensor_messages import ReadingsUpload
+from tests.faults.history import ToldJob
 from tests.faults.injection.patching import wrap_method
 
 
@@ -41,7 +44,11 @@ class ReadingsReceived(msgspec.Struct, tag=True):
     byte_count: int
 
 
-Event = RequestSent | ReplyReceived | NonceUsed | ReadingsReceived
+class JobTold(msgspec.Struct, tag=True):
+    job: ToldJob
+
+
+Event = JobTold | RequestSent | ReplyReceived | NonceUsed | ReadingsReceived
 
 
 def parse_event(line: bytes) -> Event:
@@ -89,7 +96,19 @@ def _record_uploads() -> None:
         return original(service, sensor, request)
 
 
+def _record_jobs() -> None:
+    @wrap_method(RoundCore)
+    def answer_check_in(original, core, check_in, now_s):
+        decision = original(core, check_in, now_s)
+        if decision.mode != Mode.SIT_OUT:
+            _write_event(
+                JobTold(ToldJob(time.monotonic(), "", core.view.status.round_id, check_in, decision))
+            )
+        return decision
+
+
 if __name__ == "__main__":
+    _record_jobs()
     _record_exchanges()
     _record_uploads()
     with observe_nonces(lambda digest: _write_event(NonceUsed(digest))):

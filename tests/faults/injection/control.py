@@ -24,7 +24,11 @@ class Control(ctypes.Structure):
         ("breakpoint", ctypes.c_char * 16),  # A worker waits after writing a blob of this kind to a majority.
         ("is_at_breakpoint", ctypes.c_bool),
         ("is_loop_blocked", ctypes.c_bool),  # Read by a worker's main thread on `BLOCKING_SIGNAL`.
-        ("committed_at_s", ctypes.c_double * 16),  # By partition: the real time of the last commit.
+        ("is_partition_blocked", ctypes.c_bool * 16),  # Its commits wait.
+        (
+            "committed_at_s",
+            ctypes.c_double * 16,
+        ),  # By partition: the real time of the last commit or takeover.
         ("snapshots_early", ctypes.c_bool),  # Read when the supervisor starts.
         ("planted_bug", ctypes.c_char * 32),
         ("max_inline_sums_bytes", ctypes.c_int),  # 0: the product's thresholds apply.

@@ -1,5 +1,6 @@
 """Hooks that run inside a replica's Python processes: fsync, clocks, breakpoints and planted bugs."""
 
+import contextlib
 import json
 import os
 import signal
@@ -96,18 +97,34 @@ def _snapshot_etcd_early() -> None:
 
 
 def _record_ownership(control: Control) -> None:
+    import asyncio
+
     from joulefed.coordinator.log.writer import LogWriter
 
     @wrap_method(LogWriter)
+    def __init__(original, writer, *arguments):  # noqa: N807
+        original(writer, *arguments)
+        control.committed_at_s[writer.partition.index] = _get_real_time()
+
+    @wrap_method(LogWriter)
     async def commit_segment(original, writer, *arguments):
+        while control.is_partition_blocked[writer.partition.index]:
+            await asyncio.sleep(0.005)
         await original(writer, *arguments)
         control.committed_at_s[writer.partition.index] = _get_real_time()
 
 
 def _block_loop(control: Control) -> None:
-    """Other threads go on, as they do during a long computation."""
-    while control.is_loop_blocked:
-        time.sleep(0.005)
+    """Block in a timer, so that sockets are read before later timers fire. A pause reverses that."""
+    import asyncio
+
+    def sleep_while_blocked() -> None:
+        while control.is_loop_blocked:
+            time.sleep(0.005)
+
+    with contextlib.suppress(RuntimeError):  # The process is still starting.
+        loop = asyncio.get_running_loop()
+        loop.call_soon_threadsafe(loop.call_later, 0.002, sleep_while_blocked)
 
 
 def _install_breakpoint(control: Control) -> None:

@@ -7,8 +7,9 @@ can take effect long after its sender timed out. TLS passes through unchanged.
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import StrEnum
 
 from msgspec.structs import replace
@@ -41,6 +42,7 @@ class Flow:
     service: Service
     is_reply: bool
     group: int  # Of the side that opened the connection.
+    opened_at_s: float = field(default_factory=time.monotonic)
 
 
 @dataclass(eq=False)

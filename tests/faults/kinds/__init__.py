@@ -7,35 +7,35 @@ from tests.faults.kinds import (
     commands,
     disks,
     gateways,
+    liveness,
     networks,
+    offers,
     operators,
     processes,
     restarts,
     restores,
 )
 
-_CLUSTER_FAULTS = [
-    function
-    for module in (
-        processes,
-        networks,
-        disks,
-        clocks,
-        clients,
-        operators,
-        restarts,
-        access,
-        restores,
-        commands,
-    )
-    for function in module.FAULT_KINDS
-]
-FAULT_KINDS = {function.__name__: function for function in (*_CLUSTER_FAULTS, *gateways.FAULT_KINDS)}
-CLUSTER_KINDS = [function.__name__ for function in _CLUSTER_FAULTS]
+_MODULES = (
+    processes,
+    networks,
+    disks,
+    clocks,
+    clients,
+    offers,
+    operators,
+    restarts,
+    access,
+    restores,
+    commands,
+    liveness,
+)
+FAULT_KINDS = {
+    function.__name__: function for module in (*_MODULES, gateways) for function in module.FAULT_KINDS
+}
+CLUSTER_KINDS = [function.__name__ for module in _MODULES for function in module.FAULT_KINDS]
 GATEWAY_KINDS = [function.__name__ for function in gateways.FAULT_KINDS]
 # These need peers, or lose data that a single replica has nowhere else.
 REPLICATED_KINDS = {
-    function.__name__
-    for module in (processes, networks, disks, operators, restarts, access, restores, commands)
-    for function in module.REPLICATED_KINDS
+    function.__name__ for module in _MODULES for function in getattr(module, "REPLICATED_KINDS", ())
 }

@@ -15,7 +15,7 @@ from joulefed.protocol import endpoints
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.messages import CheckIns, Decisions
 from joulefed.protocol.operator import Parameters
-from joulefed.protocol.outcomes import Mode, RoundPhase
+from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 from tests.faults.harness import record_outcomes, retry_until_available
 from tests.faults.history import Pause, RaisedReserve
 from tests.faults.injection.network import OPERATOR_GROUP, Flow, Rule, Service
@@ -78,7 +78,7 @@ async def revoke_during_stall(fault: Fault) -> None:
 
 
 async def quarantine_during_stall(fault: Fault) -> None:
-    """The probes check in after the command. They were empty before, so they have no job."""
+    """The probes check in after the quarantine and the release. Before, they were too empty for a job."""
     harness, probes = fault.harness, ProbeSensors(fault)
     async with harness.restore_lock, contextlib.AsyncExitStack() as stack:
         await probes.send_check_ins(0.0)
@@ -88,6 +88,14 @@ async def quarantine_during_stall(fault: Fault) -> None:
             await stack.enter_async_context(keep_quarantined(harness, probes.farm_id, force=True))
             answer = probes.send_check_ins(9.0)
         await answer
+        async with _stall_owner(fault, probes.farm_id):
+            await stack.aclose()
+            answer = probes.send_check_ins(9.0)
+        if (
+            isinstance(reply := await answer, Decisions)
+            and reply.decisions[0].reason == DecisionReason.QUARANTINED
+        ):
+            raise JoulefedError(f"{probes.farm_id} is quarantined after its release")
 
 
 async def pause_during_stall(fault: Fault) -> None:

@@ -91,6 +91,34 @@ async def restore_old_disk(fault: Fault) -> None:
             await fault.sleep_for_duration()
 
 
+async def erase_largest_minority(fault: Fault) -> None:
+    """Rounds publish while two of five replicas, or one of three, are gone with their disks."""
+    async with allow_disk_loss(fault):
+        await fault.harness.wait_until_ready(*fault.harness.replicas)
+        replicas = [fault.target, *fault.split_peers()[0][1:]]
+        async with fault.lock_all_replicas():
+            kill_at_once(replicas)
+            for replica in replicas:
+                replica.disk.erase()
+            await fault.require_progress()
+            await start_in_random_order(fault, replicas)
+        await fault.harness.wait_until_ready(*fault.harness.replicas)
+
+
+async def restore_old_disk_while_one_is_gone(fault: Fault) -> None:
+    """With five replicas, the target becomes ready with no operator. With three, it waits for the other."""
+    async with allow_disk_loss(fault):
+        await fault.harness.wait_until_ready(*fault.harness.replicas)
+        async with fault.lock_all_replicas() as replicas:
+            with fault.shuffle_peers()[0].keep_stopped():
+                with fault.target.keep_stopped():
+                    await asyncio.to_thread(fault.target.disk.restore_copy)
+                await fault.sleep_for_duration()
+                if len(replicas) >= 5:
+                    await fault.harness.wait_until_ready(fault.target.name)
+                    await fault.require_progress()
+
+
 async def corrupt_blobs(fault: Fault) -> None:
     """Damage files under the running replica, then make its successors and itself read them."""
     async with allow_disk_loss(fault), fault.lock_all_replicas() as replicas:
@@ -125,21 +153,22 @@ async def leave_majority_with_old_disk(fault: Fault, unblocked_services: Contain
 async def _leave_stale_majority(
     fault: Fault, lose_disk: Callable[[], None], unblocked_services: Container[Service] = ()
 ) -> None:
-    """Publish without one replica, then leave only that one and the target, which has lost its disk."""
+    """Publish without a minority, then leave only that minority and the target, which has lost its disk."""
     harness = fault.harness
-    lagging, witness = fault.shuffle_peers()
+    lagging, witnesses = fault.split_peers()
 
     def is_blocked_flow(flow: Flow) -> bool:
-        return is_peer_flow(flow, lagging.name) and flow.service not in unblocked_services
+        return is_peer_flow(flow, *(item.name for item in lagging)) and flow.service not in unblocked_services
 
     async with fault.lock_all_replicas():
         with harness.network.apply_rule(Rule(is_blocked_flow, resets=True)):
             await fault.wait_for_progress()
-            kill_at_once([fault.target, witness])
+            kill_at_once([fault.target, *witnesses])
         await asyncio.to_thread(lose_disk)
         fault.target.start()
         await asyncio.sleep(STALE_MAJORITY_S + fault.duration_s)
-        witness.start()
+        for witness in witnesses:
+            witness.start()
 
 
 @contextlib.asynccontextmanager
@@ -158,6 +187,8 @@ REPLICATED_KINDS = (
     erase_disk,
     erase_disk_and_kill_repeatedly,
     restore_old_disk,
+    erase_largest_minority,
+    restore_old_disk_while_one_is_gone,
     corrupt_blobs,
     corrupt_etcd_files,
     leave_majority_with_empty_disk,

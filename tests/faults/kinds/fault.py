@@ -26,6 +26,11 @@ class Fault:
         peers = [replica for replica in self.harness.replicas.values() if replica is not self.target]
         return self.generator.sample(peers, len(peers))
 
+    def split_peers(self) -> tuple[list[Replica], list[Replica]]:
+        """Return two halves of the peers, each of which forms a majority with the target."""
+        peers = self.shuffle_peers()
+        return peers[: len(peers) // 2], peers[len(peers) // 2 :]
+
     async def sleep_for_duration(self) -> None:
         await asyncio.sleep(self.duration_s)
 

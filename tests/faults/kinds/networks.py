@@ -8,10 +8,10 @@ from tests.faults.kinds.fault import Fault
 _LOSS_PROBABILITY = 0.2
 
 
-def is_peer_flow(flow: Flow, replica: str) -> bool:
-    """Whether `flow` runs between `replica` and another replica, in either direction."""
+def is_peer_flow(flow: Flow, *replicas: str) -> bool:
+    """Whether `flow` runs between one of `replicas` and another replica, in either direction."""
     ends = {flow.sender, flow.receiver}
-    return replica in ends and len(ends) == 2 and CLIENT not in ends
+    return not ends.isdisjoint(replicas) and len(ends) == 2 and CLIENT not in ends
 
 
 async def isolate_replica(fault: Fault) -> None:

@@ -27,19 +27,20 @@ async def roll_back_with_lost_replies(fault: Fault) -> None:
 
 
 async def vouch_for_second_replica(fault: Fault) -> None:
-    """Lose one replica, restart another with an intact disk, and override its start gate."""
+    """Lose the largest minority, restart another replica with an intact disk, and override its start gate."""
     harness = fault.harness
     async with harness.disk_loss_lock, fault.lock_all_replicas():
         # The damaged replica must be the lost one, or the other two could lack a blob.
         fault.target = harness.corrupt_replica or fault.target
-        restarted = fault.shuffle_peers()[0]
-        kill_at_once([fault.target, restarted])
+        *lost, restarted = [fault.target, *fault.split_peers()[0]]
+        kill_at_once([*lost, restarted])
         restarted.start()
         config = route_as_client(harness.cluster.replica_configs[restarted.name])
         async with GateClient(config.tls) as client:
             await retry_until_available(lambda: client.vouch_for_disk(config.address))
         await fault.wait_for_progress()
-        fault.target.start()
+        for replica in lost:
+            replica.start()
 
 
 REPLICATED_KINDS = (vouch_for_second_replica,)

@@ -33,13 +33,15 @@ async def restart_second_replica_from_old_disk(fault: Fault) -> None:
     harness, network = fault.harness, fault.harness.network
     async with allow_disk_loss(fault):
         await harness.wait_until_ready(*harness.replicas)
-        target, (lagging, witness) = fault.target, fault.shuffle_peers()
+        target, (lagging, witnesses) = fault.target, fault.split_peers()
 
         def is_lagging_flow(flow: Flow) -> bool:
-            return is_peer_flow(flow, lagging.name) and flow.service != Service.WORKER
+            return is_peer_flow(flow, *(item.name for item in lagging)) and flow.service != Service.WORKER
 
         def is_witness_flow(flow: Flow) -> bool:
-            return is_peer_flow(flow, witness.name) and flow.service != Service.SUPERVISOR
+            return (
+                is_peer_flow(flow, *(item.name for item in witnesses)) and flow.service != Service.SUPERVISOR
+            )
 
         async with fault.lock_all_replicas():
             with network.apply_rule(Rule(is_lagging_flow, resets=True)):

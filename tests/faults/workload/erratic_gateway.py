@@ -2,7 +2,7 @@
 
 import asyncio
 
-from joulefed.protocol.messages import CheckIns, Decisions, Request
+from joulefed.protocol.messages import CheckIns, Decisions, Rejected, Request
 from tests.faults.workload.batches import DEFECTS
 from tests.faults.workload.gateway import WorkloadGateway
 
@@ -21,7 +21,7 @@ class ErraticGateway(WorkloadGateway):
         if self.context.generator.random() < _RECONNECT_PROBABILITY:
             self.context.start_task(self._register_again())
 
-    async def send_check_ins(self, request: CheckIns) -> Decisions:
+    async def send_check_ins(self, request: CheckIns) -> Decisions | Rejected:
         if self.context.generator.random() < _REPLAY_PROBABILITY:
             self.context.start_task(self._send_later(request))
         return await super().send_check_ins(request)

@@ -3,36 +3,48 @@
 import asyncio
 import contextlib
 import random
+import time
 from collections import defaultdict
-from collections.abc import Coroutine, Iterator
+from collections.abc import AsyncIterator, Coroutine, Iterator
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from joulefed.clock import Clock
+from joulefed.errors import UnavailableError
+from joulefed.gateway.round.core import RoundCore
 from joulefed.protocol.messages import (
     Batch,
     CheckIns,
+    Decision,
     Decisions,
     Declare,
     FetchModel,
     GatewayProfile,
-    LostJob,
     ModelBlocks,
     Refused,
     Rejected,
     Reply,
     Request,
     RoundStatus,
+    WatchRound,
 )
 from joulefed.protocol.outcomes import DecisionReason, ErrorCode, Mode, RoundPhase
 from joulefed.protocol.settings import ModelLayout
+from tests.faults.history import History, ToldJob
 from tests.faults.workload.batches import BatchFactory
 from tests.faults.workload.client import ProbingClient, ProductClient
+from tests.faults.workload.relays import CoreRelay, DirectRelay
 from tests.faults.workload.sensor import JOB_CPU_S, ScriptedSensor
 from tests.support.scripted_gateway import ScriptedGateway
 
 WAKE_WINDOW_S = 30.0
 _MIN_BATCH_INTERVAL_S = 0.03  # Real seconds.
 _DROPOUT_PROBABILITY = 0.05
+_EARLY_WAKE_S = 1.5  # Before the opening.
+_ROAMING_PROBABILITY = 0.1  # The sensor tries any gateway of its farm first.
+_LOST_JOB_REPLY_PROBABILITY = 0.03  # The sensor then asks again, at any gateway of its farm.
+_RETRY_DELAY_S = 5.0
 
 
 @dataclass
@@ -44,6 +56,8 @@ class FleetContext:
     generator: random.Random
     batches: BatchFactory
     capacity: int
+    history: History
+    core_type: type[RoundCore] = RoundCore
     gateways: dict[str, "WorkloadGateway"] = field(default_factory=dict)
     tasks: set[asyncio.Task] = field(default_factory=set)
     errors: list[BaseException] = field(default_factory=list)
@@ -89,45 +103,78 @@ class WorkloadGateway(ScriptedGateway):
     max_request_count = 8  # In flight, like the gateway daemon. Further work waits and forms larger batches.
 
     def __init__(
-        self, context: FleetContext, client: ProbingClient | ProductClient, sensors: list[ScriptedSensor]
+        self,
+        context: FleetContext,
+        gateway_id: str,
+        client: ProbingClient | ProductClient,
+        sensors: list[ScriptedSensor],
+        takes_offers: bool,
     ) -> None:
         super().__init__(SuspendableClient(client), context.layout)
         self.context = context
         self._sensors = sensors
-        self._relay = self  # The gateway through which the sensors check in.
+        self.gateway_id = gateway_id
+        self.relay = CoreRelay(self) if takes_offers else DirectRelay(self)
+        self._reporter: asyncio.Task | None = None
+        self._access_gateway = self  # The gateway through which the sensors check in.
         self._block_gaps = (
             0,
             *(context.generator.randrange(context.layout.block_count // 4) for _ in range(3)),
         )
         self._version_ids = [0]  # Of the versions whose `_block_gaps` were fetched.
-        self._version = self._round_id = 0
-        self._waiting_sensors: dict[ScriptedSensor, asyncio.Future] = {}
-        self._lost_jobs: list[LostJob] = []
+        self.version = self._round_id = 0
         self._finished_sensors: dict[tuple[int, int], list[str]] = defaultdict(list)
         self._has_work = asyncio.Event()
-        self._registration_lock = asyncio.Lock()
+        self._registration_lock, self._crash_lock = asyncio.Lock(), asyncio.Lock()
 
     async def register(self, capacity: int) -> Declare:
         """Like the daemon, use one connection at a time: concurrent ones keep outdating each other."""
         async with self._registration_lock:
-            return await self.declare_profile(GatewayProfile(capacity, 4, JOB_CPU_S))
+            relay = self.relay  # A crash must not pass this connection to the next process.
+            declaration = await self.declare_profile(GatewayProfile(capacity, 4, JOB_CPU_S))
+            relay.record_declaration(declaration)
+            self._declaration = declaration
+            return declaration
+
+    async def declare_capacity(self, capacity: int) -> None:
+        """Unlike `register`, keep the connection, which can therefore still release its offers."""
+        previous = self._declaration
+        self.relay.core.profile = profile = replace(previous.profile, capacity=capacity)
+        self._declaration = replace(previous, sequence=previous.sequence + 1, profile=profile)
+        await self.client.send_request(self._declaration)
+
+    @contextlib.asynccontextmanager
+    async def keep_crashed(self) -> AsyncIterator[None]:
+        """Lose the offers, the unreported hand-overs and the unsent updates, as an old disk would."""
+        async with self._crash_lock:
+            self.relay.has_crashed = True
+            self._reporter.cancel()
+            with self.client.keep_suspended():
+                yield
+                self._finished_sensors.clear()
+            self.relay = CoreRelay(self)
+            self._reporter = self.context.start_task(self.relay.send_reports())
+            await self.register(self.context.capacity)
+            self.relay.record_status((await self.client.send_request(WatchRound(0))).status)
 
     @contextlib.contextmanager
     def keep_silent(self, substitute: "WorkloadGateway") -> Iterator[None]:
         """Send nothing, and let the sensors use `substitute`."""
         own_sensors = substitute._sensors
-        self._relay, substitute._sensors = substitute, own_sensors + self._sensors
+        self._access_gateway, substitute._sensors = substitute, own_sensors + self._sensors
         with self.client.keep_suspended():
             yield
-        self._relay, substitute._sensors = self, own_sensors
+        self._access_gateway, substitute._sensors = self, own_sensors
 
     def record_status(self, status: RoundStatus) -> None:
         if self.status is None:
-            self.context.start_task(self._flush_queues(status.batch_interval_s))
+            self.context.start_task(self._flush_updates())
+            self._reporter = self.context.start_task(self.relay.send_reports())
         super().record_status(status)
-        if status.version > self._version:
-            self._version = status.version
-            self.context.start_task(self.fetch_model(self._version))
+        self.relay.record_status(status)
+        if status.version > self.version:
+            self.version = status.version
+            self.context.start_task(self.fetch_model(self.version))
         if status.phase == RoundPhase.OPEN and status.round_id != self._round_id:
             self._round_id = status.round_id
             self.start_round()
@@ -136,7 +183,7 @@ class WorkloadGateway(ScriptedGateway):
         for sensor in self._sensors:
             if not sensor.is_awake:
                 sensor.is_awake = True
-                self.context.start_task(self._run_sensor(sensor))
+                self.context.start_task(self._run_sensor(sensor, self.status.opening_after_s))
 
     def create_fetch(self, min_version: int) -> FetchModel:
         block = self.context.generator.randrange(1, self.context.layout.block_count)
@@ -153,15 +200,16 @@ class WorkloadGateway(ScriptedGateway):
         if isinstance(reply, ModelBlocks) and reply.block_count == len(self._block_gaps):
             self._version_ids.append(reply.version_id)
 
-    async def send_check_ins(self, request: CheckIns) -> Decisions:
+    async def send_check_ins(self, request: CheckIns) -> Decisions | Rejected:
+        """A restored cluster rejects the request. The gateway has then registered again."""
         reply = await self.client.send_request(request)
-        while isinstance(reply, Rejected) and reply.code == ErrorCode.STALE_CONNECTION:  # After a restore.
+        if isinstance(reply, Rejected):
+            assert reply.code == ErrorCode.STALE_CONNECTION, reply
             if self._registration_lock.locked():
                 async with self._registration_lock:
                     pass
             else:
                 await self.register(self.context.capacity)
-            reply = await self.client.send_request(request)
         return reply
 
     async def upload_updates(self, round_id: int, version: int, sensor_ids: list[str]) -> None:
@@ -180,49 +228,67 @@ class WorkloadGateway(ScriptedGateway):
         self._finished_sensors[round_id, version].append(sensor_id)
         self._has_work.set()
 
-    async def _run_sensor(self, sensor: ScriptedSensor) -> None:
-        context = self.context
-        await context.clock.sleep(context.generator.uniform(0, self.wake_window_s))
-        sensor.wake_up(context.clock.get_time())
-        while True:
-            answer = self._relay._waiting_sensors[sensor] = asyncio.get_running_loop().create_future()
-            self._relay._has_work.set()
-            decision, status = await answer
-            sensor.is_registered = decision.reason != DecisionReason.UNREGISTERED
-            if decision.mode != Mode.SIT_OUT or decision.wait_s is None or status.phase != RoundPhase.OPEN:
-                break
-            await context.clock.sleep(min(decision.wait_s, WAKE_WINDOW_S))
-        if decision.mode != Mode.SIT_OUT and status.round_id > sensor.last_job_round_id:
-            await context.clock.sleep(sensor.run_job(status.round_id, decision))
-            gateway = context.gateways[decision.gateway_id]
-            if not context.drops_updates and context.generator.random() > _DROPOUT_PROBABILITY:
-                gateway.queue_update(status.round_id, status.version, sensor.sensor_id)
-            elif decision.mode == Mode.OFFLOAD:
-                gateway._lost_jobs.append(LostJob(status.round_id, sensor.sensor_id))
-        sensor.is_awake = False
-
-    async def _flush_queues(self, batch_interval_s: float) -> None:
+    async def pace_requests(self, has_work: asyncio.Event) -> AsyncIterator[set[asyncio.Task]]:
+        """Yield the requests in flight whenever the caller may add to them."""
         requests: set[asyncio.Task] = set()
         while True:
             requests = {task for task in requests if not task.done()}
             if len(requests) >= self.max_request_count:
                 await asyncio.wait(requests, return_when=asyncio.FIRST_COMPLETED)
-            await self._has_work.wait()
-            await asyncio.sleep(max(batch_interval_s / self.context.clock.time_scale, _MIN_BATCH_INTERVAL_S))
-            self._has_work.clear()
-            if self._waiting_sensors:
-                relay = self._relay_check_ins(self._waiting_sensors, tuple(self._lost_jobs))
-                requests.add(self.context.start_task(relay))
-                self._waiting_sensors, self._lost_jobs = {}, []
+            await has_work.wait()
+            await asyncio.sleep(
+                max(self.status.batch_interval_s / self.context.clock.time_scale, _MIN_BATCH_INTERVAL_S)
+            )
+            has_work.clear()
+            yield requests
+
+    async def _flush_updates(self) -> None:
+        async for requests in self.pace_requests(self._has_work):
             while self._finished_sensors:
                 (round_id, version), sensor_ids = self._finished_sensors.popitem()
                 requests.add(self.context.start_task(self.upload_updates(round_id, version, sensor_ids)))
 
-    async def _relay_check_ins(
-        self, answers: dict[ScriptedSensor, asyncio.Future], lost_jobs: tuple[LostJob, ...]
-    ) -> None:
-        check_ins = [sensor.create_check_in(self.context.clock.get_time()) for sensor in answers]
-        reply = await self.send_check_ins(CheckIns(self._version, check_ins, lost_jobs))
-        for answer, decision in zip(answers.values(), reply.decisions, strict=True):
-            if not answer.cancelled():
-                answer.set_result((decision, reply.status))
+    async def _run_sensor(self, sensor: ScriptedSensor, opening_after_s: float) -> None:
+        context = self.context
+        await context.clock.sleep(
+            max(opening_after_s + context.generator.uniform(-_EARLY_WAKE_S, self.wake_window_s), 0.0)
+        )
+        sensor.wake_up(context.clock.get_time())
+        decision, status = await self._poll_for_decision(sensor)
+        if decision.mode != Mode.SIT_OUT and status.round_id > sensor.last_job_round_id:
+            await context.clock.sleep(sensor.run_job(status.round_id, decision))
+            gateway = context.gateways[decision.gateway_id]
+            is_lost = context.drops_updates or context.generator.random() < _DROPOUT_PROBABILITY
+            if decision.mode == Mode.OFFLOAD:
+                gateway.relay.record_upload(status.round_id, sensor.sensor_id, is_lost)
+            if not is_lost:
+                gateway.queue_update(status.round_id, status.version, sensor.sensor_id)
+        sensor.is_awake = False
+
+    async def _poll_for_decision(self, sensor: ScriptedSensor) -> tuple[Decision, RoundStatus]:
+        """Return a job or a final sit-out, and record every job that a gateway sends to `sensor`."""
+        context, generator = self.context, self.context.generator
+
+        def choose_gateway() -> WorkloadGateway:
+            return context.gateways[generator.choice(sensor.gateway_ids)]
+
+        gateway = choose_gateway() if generator.random() < _ROAMING_PROBABILITY else self
+        while True:
+            gateway = gateway._access_gateway
+            check_in = sensor.create_check_in(context.clock.get_time())
+            try:
+                decision, status = await gateway.relay.answer_sensor(sensor)
+            except UnavailableError:
+                gateway, sensor.is_registered = choose_gateway(), False
+                await context.clock.sleep(_RETRY_DELAY_S)
+                continue
+            sensor.is_registered = decision.reason != DecisionReason.UNREGISTERED
+            if decision.mode != Mode.SIT_OUT:
+                job = ToldJob(time.monotonic(), gateway.gateway_id, status.round_id, check_in, decision)
+                context.history.told_jobs.append(job)
+                if generator.random() > _LOST_JOB_REPLY_PROBABILITY:
+                    return decision, status
+                gateway, sensor.is_registered = choose_gateway(), False
+            elif decision.wait_s is None or status.phase != RoundPhase.OPEN:
+                return decision, status
+            await context.clock.sleep(min(decision.wait_s or 0.0, WAKE_WINDOW_S))

@@ -8,7 +8,7 @@ from tests.faults.workload.sensor import ScriptedSensor
 
 
 class InventedSensor(ScriptedSensor):
-    reboot_probability = 0.0
+    reboot_probability = drain_probability = 0.0
 
     def create_profile(self) -> SensorProfile:
         return replace(super().create_profile(), train_j=0.001, train_s=0.1)

@@ -9,6 +9,7 @@ from tests.faults.history import History, Measurement
 JOB_CPU_S = 2.0
 FIRST_BOOT_COUNT = 7
 _OLD_MEASUREMENT_PROBABILITY = 0.3
+_FADING_SIGMA = 0.35  # Per wake, so that some offers cost more than their limit.
 _NEW_FIRMWARE_PROBABILITY = 0.5  # Per reboot.
 
 
@@ -16,6 +17,7 @@ class ScriptedSensor:
     """Its charge stays near the reserve and it often repeats an old measurement, so the budget binds."""
 
     reboot_probability = 0.03
+    drain_probability = 0.05  # So that some offers are no longer affordable.
 
     def __init__(
         self, sensor_id: str, gateway_ids: list[str], generator: random.Random, history: History
@@ -27,7 +29,10 @@ class ScriptedSensor:
         self.next_boot_count: int | None = None  # Set to erase the sensor before it next wakes.
         self._generator = generator
         self._measurements = history.measurements.setdefault(sensor_id, [])
-        self._goodput_bps = {gateway_id: generator.uniform(4e5, 2e6) for gateway_id in gateway_ids}
+        self.gateway_ids = gateway_ids
+        self._goodput_bps = self._median_bps = {
+            gateway_id: generator.uniform(4e5, 2e6) for gateway_id in gateway_ids
+        }
         self._profile = self.create_profile()
         self._energy_j = generator.uniform(2.0, 9.0)
         self._harvest_j = generator.uniform(0.2, 1.6)
@@ -56,7 +61,13 @@ class ScriptedSensor:
             has_new_firmware = self._generator.random() < _NEW_FIRMWARE_PROBABILITY
             self._reboot(self._boot_count + 1, self.create_profile() if has_new_firmware else self._profile)
         self._energy_j = min(self._energy_j + self._harvest_j, self._profile.storage_j)
+        if self._generator.random() < self.drain_probability:
+            self._energy_j *= self._generator.random()
         self._sequence += 1
+        self._goodput_bps = {
+            gateway_id: median_bps * self._generator.lognormvariate(0, _FADING_SIGMA)
+            for gateway_id, median_bps in self._median_bps.items()
+        }
         if self._measurement is None or self._generator.random() > _OLD_MEASUREMENT_PROBABILITY:
             self._measurement = (self._energy_j, now_s, self.last_job_round_id)
         self._measurements.append(

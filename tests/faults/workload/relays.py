@@ -1,0 +1,116 @@
+"""The two ways in which a scripted gateway answers its sensors: as release 0.2.0 does, or with offers."""
+
+import asyncio
+import contextlib
+import math
+from typing import TYPE_CHECKING
+
+from joulefed.errors import UnavailableError
+from joulefed.protocol.messages import (
+    CheckIns,
+    Decision,
+    Decisions,
+    Declare,
+    GatewayProfile,
+    LostJob,
+    RoundStatus,
+)
+from tests.faults.workload.sensor import JOB_CPU_S, ScriptedSensor
+
+if TYPE_CHECKING:
+    from tests.faults.workload.gateway import WorkloadGateway
+
+_BACKHAUL_TIMEOUT_S = 1.0  # Real seconds, so that a failover sends some sensors to a sibling.
+
+
+class DirectRelay:
+    """Takes no offers, and has many requests in flight."""
+
+    def __init__(self, gateway: "WorkloadGateway") -> None:
+        self._gateway = gateway
+        self._answers: dict[ScriptedSensor, asyncio.Future] = {}
+        self._lost_jobs: list[LostJob] = []
+        self._has_work = asyncio.Event()
+
+    def record_declaration(self, declaration: Declare) -> None:
+        pass
+
+    def record_status(self, status: RoundStatus) -> None:
+        pass
+
+    def record_upload(self, round_id: int, sensor_id: str, is_lost: bool) -> None:
+        if is_lost:
+            self._lost_jobs.append(LostJob(round_id, sensor_id))
+
+    async def answer_sensor(self, sensor: ScriptedSensor) -> tuple[Decision, RoundStatus]:
+        answer = self._answers[sensor] = asyncio.get_running_loop().create_future()
+        self._has_work.set()
+        return await answer
+
+    async def send_reports(self) -> None:
+        async for requests in self._gateway.pace_requests(self._has_work):
+            relay = self._relay_check_ins(self._answers, tuple(self._lost_jobs))
+            requests.add(self._gateway.context.start_task(relay))
+            self._answers, self._lost_jobs = {}, []
+
+    async def _relay_check_ins(
+        self, answers: dict[ScriptedSensor, asyncio.Future], lost_jobs: tuple[LostJob, ...]
+    ) -> None:
+        gateway = self._gateway
+        check_ins = [sensor.create_check_in(gateway.context.clock.get_time()) for sensor in answers]
+        request = CheckIns(gateway.version, check_ins, lost_jobs)
+        while not isinstance(reply := await gateway.send_check_ins(request), Decisions):
+            pass
+        for answer, decision in zip(answers.values(), reply.decisions, strict=True):
+            if not answer.cancelled():
+                answer.set_result((decision, reply.status))
+
+
+class CoreRelay:
+    """Drives the product's round core. A crash replaces the whole object."""
+
+    def __init__(self, gateway: "WorkloadGateway") -> None:
+        self._gateway = gateway
+        self._clock = clock = gateway.context.clock
+        profile = GatewayProfile(gateway.context.capacity, 4, JOB_CPU_S)
+        self.core = gateway.context.core_type(
+            gateway.gateway_id, profile, _BACKHAUL_TIMEOUT_S * clock.time_scale
+        )
+        self.has_crashed = False
+        self._has_changed = asyncio.Event()
+
+    def record_declaration(self, declaration: Declare) -> None:
+        self.core.profile = declaration.profile
+        self.core.record_connection(declaration.connection_number)
+        self._has_changed.set()
+
+    def record_status(self, status: RoundStatus) -> None:
+        self.core.record_status(status, self._clock.get_time())
+        self._has_changed.set()
+
+    def record_upload(self, round_id: int, sensor_id: str, is_lost: bool) -> None:
+        if is_lost:
+            self.core.record_lost_job(round_id, sensor_id, self._clock.get_time())
+        else:
+            self.core.record_upload(sensor_id)
+        self._has_changed.set()
+
+    async def answer_sensor(self, sensor: ScriptedSensor) -> tuple[Decision, RoundStatus]:
+        if self.has_crashed:
+            raise UnavailableError(f"{self._gateway.gateway_id} is down")
+        self._has_changed.set()
+        now_s = self._clock.get_time()
+        return self.core.answer_check_in(sensor.create_check_in(now_s), now_s), self.core.view.status
+
+    async def send_reports(self) -> None:
+        while True:
+            self._has_changed.clear()
+            if (report := self.core.take_report(self._clock.get_time())) is None:
+                delay_s = (self.core.get_report_time() - self._clock.get_time()) / self._clock.time_scale
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(max(delay_s, 0.002) if delay_s < math.inf else None):
+                        await self._has_changed.wait()
+            elif isinstance(reply := await self._gateway.send_check_ins(report), Decisions):
+                self.core.record_reply(reply, self._clock.get_time())
+            else:
+                self.core.record_failure(reply.detail, is_rejected=True)
