@@ -26,7 +26,7 @@ from joulefed.errors import InputError, translate_errors
 from joulefed.protocol.outcomes import PolicyName
 from load.command_line import parse_count, parse_duration, run_benchmark
 from load.farm_round import StormGateway
-from load.farms import CONDITIONS, connect_fleet, scale_reference_fleet
+from load.farms import connect_fleet, scale_reference_fleet
 from load.leader_faults import FAULT_KINDS, parse_fault
 from load.storm import PhaseDurations, measure_round
 from load.testbed import (
@@ -77,7 +77,9 @@ def check_options(options: argparse.Namespace) -> None:
 
 async def measure_wake_storm(options: argparse.Namespace) -> dict:
     check_options(options)
-    scenario = scale_reference_fleet(options.sensors, options.seed, wake_window_s=options.wake_window)
+    scenario = scale_reference_fleet(
+        options.sensors, options.seed, options.scenario, wake_window_s=options.wake_window
+    )
     batch_interval_s = options.batch_interval or choose_batch_interval(options.sensors)
     settings = replace(scenario.build_round_settings(options.policy), batch_interval_s=batch_interval_s)
     partition_count = options.partitions or choose_partition_count(options.sensors)
@@ -96,7 +98,7 @@ async def measure_wake_storm(options: argparse.Namespace) -> dict:
         if options.cluster
         else start_testbed(options, settings, scenario.model, partition_count)
     ) as testbed:
-        await connect_fleet(testbed, scenario, StormGateway, CONDITIONS[options.scenario])
+        await connect_fleet(testbed, scenario, StormGateway)
         rounds = await measure_rounds(testbed, options)
         return {
             "sensor_count": scenario.sensor_count,
@@ -115,7 +117,7 @@ if __name__ == "__main__":
     parser.add_argument("--sensors", type=parse_count, default=40_000)
     parser.add_argument("--rounds", type=parse_count, default=2)
     parser.add_argument("--seed", type=parse_count, default=1)
-    parser.add_argument("--scenario", choices=CONDITIONS, default="hulda_field")
+    parser.add_argument("--scenario", choices=("hulda", "hulda_field"), default="hulda_field")
     parser.add_argument("--policy", type=PolicyName, choices=[PolicyName.INCREMENTAL, PolicyName.BATCH])
     parser.add_argument("--wake-window", type=parse_duration, default=30.0, help="seconds; less is more load")
     parser.add_argument("--batch-interval", type=parse_duration, help="seconds; default: as in cluster init")

@@ -41,14 +41,17 @@ class DenseGateway(GeneratedGateway):
             slice_bytes=4 * layout.block_count * layout.block_size,
         )
 
-    async def run_round(self, round_id: int) -> float:
-        """Return the monotonic time at which the gateway held the new version."""
+    async def run_round(self, round_id: int) -> dict[str, float]:
+        """Return the monotonic time at which each step ended."""
         await self.wait_for_status(lambda status: status.round_id == round_id)
+        await asyncio.sleep(self.status.opening_after_s)
         await self._obtain_job(round_id)
+        times_s = {"assigned_s": time.monotonic()}
         await self.deliver_batch(self.status, [0])
-        await self.wait_for_round_end(round_id)
+        times_s["acknowledged_s"] = time.monotonic()
+        times_s["published_s"] = await self.wait_for_round_end(round_id)
         await self.fetch_version()
-        return time.monotonic()
+        return times_s | {"round_s": time.monotonic()}
 
     async def _obtain_job(self, round_id: int) -> None:
         while True:
@@ -93,7 +96,7 @@ async def measure_joulefed_rounds(
             await testbed.verify_round(round_id, options.gateways)
             rounds.append(
                 {
-                    "round_s": max(end_times_s) - opening_s,
+                    **{key: max(item[key] for item in end_times_s) - opening_s for key in end_times_s[0]},
                     "third_copy_s": replicated_at_s - opening_s,
                     "cpu_s": max(usage["cpu_s"] for usage in usages.values()),
                     "total_cpu_s": sum(usage["cpu_s"] for usage in usages.values()),

@@ -1,6 +1,13 @@
-"""One farm's part in a round, in real time: check-ins, polls, jobs, batches and the new version."""
+"""One farm's part in a round, in real time: the gateway's own round core, with modelled sensors and jobs.
+
+Thousands of gateways share an event loop, so a sensor's request gets no timer of its own. Each gateway keeps
+its events in a heap, and passes the due ones to the core with their scheduled times. A real gateway has its
+own processor, so a busy generator must not delay a job. It can delay a request, which `lag_s` shows.
+"""
 
 import asyncio
+import heapq
+import itertools
 import math
 import time
 from array import array
@@ -9,116 +16,180 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from joulefed.gateway.round.waiting_updates import WaitingUpdates
-from joulefed.protocol.messages import CheckIns, LostJob, RoundStatus
-from joulefed.protocol.outcomes import Mode, RoundPhase
-from joulefed.protocol.sensor_timing import INITIAL_LATENCY_S, choose_poll_time, update_latency
-from load.batching import Arrival, Batcher
-from load.farms import FarmGateway
-from load.jobs import JobTimeline
+from joulefed.config import ClientConfig
+from joulefed.errors import UnavailableError
+from joulefed.gateway.backhaul.round_tracker import BACKHAUL_TIMEOUT_S
+from joulefed.gateway.round.core import RoundCore
+from joulefed.protocol.messages import Batch, CheckIns, RoundStatus
+from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
+from joulefed.protocol.sensor_timing import MAX_RETRY_DELAY_S
+from load.farms import FarmGateway, GeneratedFarm
+from load.jobs import EventHandler, JobTimeline
+
+EVENT_INTERVAL_S = 0.1  # Events alone wake a gateway no more often.
+TIMER_RESOLUTION_S = 0.001
 
 
 @dataclass
 class RoundRecord:
     """What one gateway observed. Times are on the monotonic clock, which all processes share."""
 
-    check_in_times_s: array = field(default_factory=partial(array, "d"))  # Pairs: arrival, answer.
-    update_times_s: array = field(default_factory=partial(array, "d"))  # Pairs: due time, acknowledgement.
+    check_in_times_s: array = field(default_factory=partial(array, "d"))  # Pairs: its report, the reply.
+    update_times_s: array = field(default_factory=partial(array, "d"))  # Pairs: its batch, the receipt.
     late_update_count: int = 0
-    request_count: int = 0
+    report_count: int = 0
+    batch_count: int = 0
     is_announced: bool = False  # Whether the gateway knew of the round before its opening.
+    lag_s: float = 0.0  # The longest delay of a timer.
     version_fetched_at_s: float = math.nan
 
 
 class StormGateway(FarmGateway):
-    _decision_latency_s = INITIAL_LATENCY_S
+    def __init__(self, config: ClientConfig, farm: GeneratedFarm) -> None:
+        super().__init__(config, farm)
+        self._core = RoundCore(farm.gateway_id, farm.gateway_profile, BACKHAUL_TIMEOUT_S)
+        self._record = RoundRecord()
+        self._events: list[tuple[float, int, EventHandler, int]] = []
+        self._event_numbers = itertools.count()
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_at_s = math.inf
+        self._in_flight_bytes: list[int] = []
+        self._requests: set[asyncio.Task] = set()
+        self._failure: asyncio.Future = asyncio.Future()
+
+    async def connect(self) -> None:
+        await super().connect()
+        self._core.record_connection(self.connection_number)
 
     async def prepare_round(self) -> None:
-        """Do the generator's own work before the round opens."""
+        """Do the generator's own work before the round is announced."""
         self.farm.start_period()
-        self._jobs = JobTimeline(self.farm, self._add_update)
+        sensors = [sensor for _, sensor in self.farm.wakes]
+        self._check_ins = dict(zip(sensors, self.farm.build_check_ins(sensors), strict=True))
+        self._requested_at_s: dict[int, float] = {}
+        self._jobs = JobTimeline(self.farm, self)
         self._record = RoundRecord()
-        self._waiting = WaitingUpdates()
-        self._hold_ends_s: dict[int, float] = {}
-        self._open_status: RoundStatus
+        self._events.clear()
 
     async def run_round(self, round_id: int, opening_s: float) -> RoundRecord:
-        farm, record = self.farm, self._record
-        window_end_s = opening_s + farm.scenario.fleet.wake_window_s
-        async with asyncio.TaskGroup() as tasks:
-            self._check_ins = Batcher(self.status.batch_interval_s, self._send_check_ins, tasks)
-            self._batches = Batcher(self.status.batch_interval_s, self._send_batch, tasks)
-            self._check_ins.add_arrivals((opening_s + wake_s, sensor) for wake_s, sensor in farm.wakes)
-            ended_at_s = await self.wait_for_round_end(round_id)
-            self._jobs.cancel_jobs()
-            tasks.create_task(self._check_ins.drain_arrivals(max(window_end_s, ended_at_s)))
-            tasks.create_task(self._batches.drain_arrivals(ended_at_s))
-            await self.fetch_version()
-            record.version_fetched_at_s = time.monotonic()
-        record.request_count = self._check_ins.request_count + self._batches.request_count
+        """Return once the gateway holds the version. Its last report follows in the background."""
+        self._round_id = round_id
+        for wake_s, sensor in self.farm.wakes:
+            self.schedule_event(opening_s + wake_s, self._answer_request, sensor)
+        self._send_due_requests(time.monotonic())
+        await next(asyncio.as_completed([self._fetch_next_version(), self._failure]))
+        record, self._record = self._record, RoundRecord()
         return record
 
-    def _add_update(self, finish_s: float, sensor: int) -> None:
-        asyncio.get_running_loop().call_later(
-            finish_s - time.monotonic(), self._store_update, self._jobs, finish_s, sensor
-        )
+    def record_status(self, status: RoundStatus) -> None:
+        super().record_status(status)
+        now_s = self._handle_due_events()
+        self._record.is_announced |= status.opening_after_s > 0
+        self._core.record_status(status, now_s)
+        self._send_due_requests(now_s)
 
-    def _store_update(self, jobs: JobTimeline, finish_s: float, sensor: int) -> None:
-        if not jobs.is_cancelled:
-            blocks = self.updates.slices[sensor].tobytes()
-            self._waiting.add_update(0, 0, str(sensor), blocks, self._hold_ends_s[sensor])
-            self._release_updates(jobs, finish_s)
+    def schedule_event(self, time_s: float, handle_event: EventHandler, sensor: int) -> None:
+        heapq.heappush(self._events, (time_s, next(self._event_numbers), handle_event, sensor))
 
-    def _release_updates(self, jobs: JobTimeline, now_s: float) -> None:
-        if jobs.is_cancelled or (due_s := self._waiting.get_due_time()) == math.inf:
+    def record_upload(self, sensor: int, now_s: float) -> None:
+        self._core.record_upload(self.farm.sensor_ids[sensor])
+
+    def record_lost_upload(self, sensor: int, now_s: float) -> None:
+        self._core.record_lost_job(self._round_id, self.farm.sensor_ids[sensor], now_s)
+
+    def record_update(self, sensor: int, now_s: float) -> None:
+        status, blocks = self._core.view.status, self.updates.slices[sensor].tobytes()
+        self._core.record_update(status.round_id, status.version, self.farm.sensor_ids[sensor], blocks)
+
+    async def _fetch_next_version(self) -> None:
+        await self.wait_for_round_end(self._round_id)
+        await self.fetch_version()
+        self._record.version_fetched_at_s = time.monotonic()
+        while self._in_flight_bytes:
+            await asyncio.wait(self._requests)
+
+    def _answer_request(self, sensor: int, now_s: float) -> None:
+        check_in = self._check_ins[sensor]
+        if waited_s := now_s - self._requested_at_s.setdefault(sensor, now_s):
+            check_in = replace(check_in, age_s=check_in.age_s + waited_s, profile=None)
+        try:
+            decision = self._core.answer_check_in(check_in, now_s)
+            if decision.reason is DecisionReason.UNREGISTERED:
+                check_in = replace(check_in, profile=self.farm.profiles[sensor])
+                decision = self._core.answer_check_in(check_in, now_s)
+        except UnavailableError:
+            self.schedule_event(now_s + MAX_RETRY_DELAY_S, self._answer_request, sensor)
             return
-        if due_s > now_s:
-            asyncio.get_running_loop().call_later(
-                due_s - time.monotonic(), self._release_updates, jobs, due_s
+        if decision.mode is not Mode.SIT_OUT:
+            self.farm.charge_job(sensor, self._round_id, decision.estimated_j)
+            self._jobs.start_job(sensor, decision.mode, now_s + (decision.wait_s or 0.0))
+        elif decision.wait_s is not None:
+            self.schedule_event(
+                now_s + max(decision.wait_s, TIMER_RESOLUTION_S), self._answer_request, sensor
             )
-            return
-        for *_, sensors in self._waiting.take_groups():
-            self._batches.add_arrivals((now_s, int(sensor)) for sensor in sensors)
 
-    async def _send_check_ins(self, arrivals: list[Arrival]) -> None:
-        farm, lost_offloads = self.farm, self._jobs.lost_offloads
-        lost_jobs = tuple(
-            LostJob(self._open_status.round_id, farm.sensor_ids[sensor]) for sensor in lost_offloads
-        )
-        lost_offloads.clear()
-        check_ins = farm.build_check_ins([sensor for _, sensor in arrivals])
-        sent_s = time.monotonic()
-        reply = await self.client.send_request(CheckIns(self.status.version, check_ins, lost_jobs))
-        now_s = time.monotonic()
-        collection_delay_s = self._find_collection_time(sent_s, now_s) - now_s
-        polls = []
-        for (arrival_s, sensor), decision in zip(arrivals, reply.decisions, strict=True):
-            self._record.check_in_times_s.extend((arrival_s, now_s))
-            if decision.mode is Mode.SIT_OUT:
-                if decision.wait_s is not None:
-                    polls.append((now_s + max(decision.wait_s, collection_delay_s), sensor))
-            elif reply.status.phase is RoundPhase.OPEN:
-                self._open_status = reply.status
-                self._hold_ends_s[sensor] = sent_s + (reply.hold_s or 0.0)
-                farm.charge_job(sensor, reply.status.round_id, decision.estimated_j)
-                wait_s = max(decision.wait_s or 0.0, collection_delay_s)
-                self._jobs.start_job(sensor, replace(decision, wait_s=wait_s))
-        if polls and not self._jobs.is_cancelled:
-            self._check_ins.add_arrivals(polls)
+    def _handle_due_events(self) -> float:
+        """Return the current time. A round's close ends its jobs, and no later poll reaches the backhaul."""
+        events, now_s, status = self._events, time.monotonic(), self._core.view.status
+        if events and status.round_id == self._round_id and status.phase is not RoundPhase.OPEN:
+            events.clear()
+        while events and events[0][0] <= now_s:
+            time_s, _, handle_event, sensor = heapq.heappop(events)
+            handle_event(sensor, time_s)
+        return now_s
 
-    def _find_collection_time(self, sent_s: float, decided_s: float) -> float:
-        """Return the time of the sensors' first poll that finds the decisions."""
-        poll_s = sent_s
-        while poll_s < decided_s:
-            poll_s = float(choose_poll_time(sent_s, self._decision_latency_s, poll_s))
-        self._decision_latency_s = float(update_latency(self._decision_latency_s, decided_s - sent_s))
-        return poll_s
+    def _send_due_requests(self, now_s: float) -> None:
+        core = self._core
+        if core.get_report_time() <= now_s and (report := core.take_report(now_s)):
+            self._start_request(self._send_report(report, now_s))
+        if core.get_seal_time(self._in_flight_bytes) <= now_s:
+            for round_id, version, sensor_ids in core.take_update_groups(now_s):
+                status = replace(core.view.status, round_id=round_id, version=version)
+                sensors = [self.farm.sensor_indexes[sensor_id] for sensor_id in sensor_ids]
+                batch = self.updates.build_batch(status, sensors, self.precision_bits)
+                self._in_flight_bytes.append(len(batch.sums))
+                self._start_request(self._send_batch(batch, now_s))
+        due_s = min(core.get_report_time(), core.get_seal_time(self._in_flight_bytes))
+        if self._events:
+            due_s = min(due_s, max(self._events[0][0], now_s + EVENT_INTERVAL_S))
+        if due_s < self._timer_at_s:
+            if self._timer is not None:
+                self._timer.cancel()
+            self._timer_at_s = max(due_s, now_s)
+            delay_s = self._timer_at_s - time.monotonic() + TIMER_RESOLUTION_S
+            self._timer = asyncio.get_running_loop().call_later(delay_s, self._handle_timer)
 
-    async def _send_batch(self, arrivals: list[Arrival]) -> None:
-        sensors = [sensor for _, sensor in arrivals]
-        if not await self.deliver_batch(self._open_status, sensors):
-            self._record.late_update_count += len(sensors)
-            return
-        now_s = time.monotonic()
-        for arrival_s, _ in arrivals:
-            self._record.update_times_s.extend((arrival_s, now_s))
+    def _handle_timer(self) -> None:
+        self._record.lag_s = max(self._record.lag_s, time.monotonic() - self._timer_at_s)
+        self._timer_at_s = math.inf
+        try:
+            self._send_due_requests(self._handle_due_events())
+        except Exception as error:
+            self._failure.set_exception(error)
+
+    def _start_request(self, request) -> None:
+        task = asyncio.create_task(request)
+        self._requests.add(task)
+        task.add_done_callback(self._finish_request)
+
+    def _finish_request(self, task: asyncio.Task) -> None:
+        self._requests.remove(task)
+        if (error := task.exception()) and not self._failure.done():
+            self._failure.set_exception(error)
+
+    async def _send_report(self, report: CheckIns, sent_at_s: float) -> None:
+        self._record.report_count += 1
+        reply = await self.client.send_request(report)
+        now_s = self._handle_due_events()
+        self._core.record_reply(reply, now_s)
+        self._record.check_in_times_s.extend((sent_at_s, now_s) * len(report.check_ins))
+        self._send_due_requests(now_s)
+
+    async def _send_batch(self, batch: Batch, sent_at_s: float) -> None:
+        self._record.batch_count += 1
+        if await self.upload_batch(batch):
+            self._record.update_times_s.extend((sent_at_s, time.monotonic()) * len(batch.members))
+        else:
+            self._record.late_update_count += len(batch.members)
+        self._in_flight_bytes.remove(len(batch.sums))
+        self._send_due_requests(self._handle_due_events())

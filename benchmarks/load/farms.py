@@ -2,10 +2,10 @@
 
 from collections.abc import Iterable
 from functools import partial
-from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import asdict, replace
 
 from joulefed.config import ClientConfig
 from joulefed.errors import InputError
@@ -13,30 +13,22 @@ from joulefed.protocol.messages import CheckIn, GatewayProfile, SensorProfile
 from joulefed.simulation.world.devices import draw_devices, draw_farm_sizes
 from joulefed.simulation.world.model import World
 from joulefed.simulation.world.scenario import FleetTable, Scenario
+from joulefed.simulation.world.scenario_files import load_scenario
 from load.command_line import report_progress
 from load.gateway import GeneratedGateway
 from load.testbed import Testbed
 from load.updates import TrainedUpdates
 
 
-class Conditions(NamedTuple):
-    """What changes from round to round, with the meanings of docs/reference/scenarios.md."""
-
-    absence_probability: float = 0.0
-    wake_exponent: float = 1.0
-    gauge_noise_j: float = 0.0
-    fading_sigma: float = 0.0
-
-
-CONDITIONS = {"hulda": Conditions(), "hulda_field": Conditions(0.1, 2.0, 0.5, 0.4)}
-
-
-def scale_reference_fleet(sensor_count: int, seed: int, **fleet_overrides: float) -> Scenario:
-    """Return the reference scenario with `sensor_count` sensors and the same mean farm size."""
-    reference = FleetTable()
-    farm_count = max(1, round(sensor_count * reference.farm_count / reference.sensor_count))
+def scale_reference_fleet(
+    sensor_count: int, seed: int, name: str = "hulda", **fleet_overrides: float
+) -> Scenario:
+    """Return the built-in scenario `name` with `sensor_count` sensors and the same mean farm size."""
+    scenario = load_scenario(name, seed=seed)
+    farm_count = max(1, round(sensor_count * scenario.farm_count / scenario.sensor_count))
+    fields = asdict(scenario.fleet) | {"farm_count": farm_count, "sensor_count": sensor_count}
     try:
-        return Scenario(seed=seed, fleet=FleetTable(farm_count, sensor_count, **fleet_overrides))
+        return replace(scenario, fleet=FleetTable(**fields | fleet_overrides))
     except ValueError as error:
         raise InputError(str(error)) from error
 
@@ -44,9 +36,7 @@ def scale_reference_fleet(sensor_count: int, seed: int, **fleet_overrides: float
 class GeneratedFarm:
     """One farm with one gateway. A sensor is an index into its columns."""
 
-    def __init__(
-        self, world: World, index: int, rows: np.ndarray, profiles: np.ndarray, conditions: Conditions
-    ) -> None:
+    def __init__(self, world: World, index: int, rows: np.ndarray, profiles: np.ndarray) -> None:
         gateways, sensors = world.gateways, world.sensors
         self.scenario = scenario = world.scenario
         self.farm_id = world.farms.ids[index]
@@ -54,6 +44,7 @@ class GeneratedFarm:
             gateways.capacity.item(index), gateways.core_count.item(index), gateways.job_cpu_s.item(index)
         )
         self.sensor_ids = [sensors.ids[row] for row in rows]
+        self.sensor_indexes = {sensor_id: sensor for sensor, sensor_id in enumerate(self.sensor_ids)}
         profile_rows = profiles[list(SensorProfile.__struct_fields__)].tolist()
         self.profiles = msgspec.convert(profile_rows, list[SensorProfile], strict=False)
         self.gateway_id = gateways.ids[index]
@@ -61,7 +52,6 @@ class GeneratedFarm:
         self.wakes: list[tuple[float, int]] = []  # (time since the opening, sensor), in order.
         self.random = np.random.default_rng([scenario.seed, index])
         self.updates = TrainedUpdates(self.sensor_ids, world.draw_blocks(rows), scenario.model.layout, index)
-        self._conditions = conditions
         self._median_goodput_bps = sensors.goodput_bps[rows, 0]
         self._storage_j = sensors.storage_j[rows]
         self._net_harvest_j = sensors.harvest_j[rows] - sensors.idle_j[rows]
@@ -73,15 +63,15 @@ class GeneratedFarm:
 
     def start_period(self) -> None:
         """Add one period's harvest, and draw every sensor's measurement, link and wake time."""
-        random, conditions, count = self.random, self._conditions, len(self.sensor_ids)
+        random, scenario, count = self.random, self.scenario, len(self.sensor_ids)
         self._energy_j = np.clip(self._energy_j + self._net_harvest_j, 0, self._storage_j)
-        measured_j = random.normal(self._energy_j, conditions.gauge_noise_j).clip(0, self._storage_j)
-        ages_s = random.uniform(*self.scenario.sensor.report_age_s, count)
+        measured_j = random.normal(self._energy_j, scenario.sensor.gauge_noise_j).clip(0, self._storage_j)
+        ages_s = random.uniform(*scenario.sensor.report_age_s, count)
         self._reports = list(zip(measured_j.tolist(), ages_s.tolist(), self._last_job_round_ids, strict=True))
-        fading = random.lognormal(0, conditions.fading_sigma, count)
+        fading = random.lognormal(0, scenario.link.fading_sigma, count)
         self.goodput_bps = (self._median_goodput_bps * fading).tolist()
-        sensors = np.flatnonzero(random.random(count) >= conditions.absence_probability)
-        wakes_s = self.scenario.fleet.wake_window_s * random.random(len(sensors)) ** conditions.wake_exponent
+        sensors = np.flatnonzero(random.random(count) >= scenario.fleet.absence_probability)
+        wakes_s = scenario.fleet.wake_window_s * random.random(len(sensors)) ** scenario.fleet.wake_exponent
         self.wakes = sorted(zip(wakes_s.tolist(), sensors.tolist(), strict=True))
 
     def build_check_ins(self, sensors: Iterable[int]) -> list[CheckIn]:
@@ -111,12 +101,7 @@ class FarmGateway(GeneratedGateway):
         self.farm = farm
 
 
-async def connect_fleet(
-    testbed: Testbed,
-    scenario: Scenario,
-    gateway_type: type[FarmGateway],
-    conditions: Conditions = CONDITIONS["hulda"],
-) -> None:
+async def connect_fleet(testbed: Testbed, scenario: Scenario, gateway_type: type[FarmGateway]) -> None:
     """Create and connect one `gateway_type` per farm of `scenario`."""
     report_progress(f"connecting {scenario.farm_count} gateways")
     devices = draw_devices(scenario, np.arange(1))
@@ -125,17 +110,12 @@ async def connect_fleet(
         (farm, testbed.issue_gateway_config(devices.farms.ids[farm], devices.gateways.ids[farm]))
         for farm in np.argsort(-devices.farms.sensor_count).tolist()
     ]
-    await testbed.generators.create_actors(
-        partial(_create_gateways, scenario, conditions, gateway_type), configs
-    )
+    await testbed.generators.create_actors(partial(_create_gateways, scenario, gateway_type), configs)
     await testbed.generators.call_actors(gateway_type.connect)
 
 
 def _create_gateways(
-    scenario: Scenario,
-    conditions: Conditions,
-    gateway_type: type[FarmGateway],
-    configs: list[tuple[int, ClientConfig]],
+    scenario: Scenario, gateway_type: type[FarmGateway], configs: list[tuple[int, ClientConfig]]
 ) -> list[FarmGateway]:
     sensor_farms = np.repeat(np.arange(scenario.farm_count), draw_farm_sizes(scenario))
     fleet_indexes = np.flatnonzero(np.isin(sensor_farms, [farm for farm, _ in configs]))
@@ -144,5 +124,5 @@ def _create_gateways(
     gateways = []
     for farm, config in configs:
         rows = np.arange(*world.sensors.farm.searchsorted([farm, farm + 1]))
-        gateways.append(gateway_type(config, GeneratedFarm(world, farm, rows, profiles[rows], conditions)))
+        gateways.append(gateway_type(config, GeneratedFarm(world, farm, rows, profiles[rows])))
     return gateways

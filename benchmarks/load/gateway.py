@@ -47,7 +47,7 @@ class GeneratedGateway(ScriptedGateway):
 
     async def connect(self) -> None:
         async with _connection_slots:
-            await self.declare_profile(self.profile)
+            self.connection_number = (await self.declare_profile(self.profile)).connection_number
             self._watcher = asyncio.create_task(self.watch_rounds())
             await self.wait_for_status(bool)
             await self.fetch_version()
@@ -66,9 +66,11 @@ class GeneratedGateway(ScriptedGateway):
         return self.status.next_round_after_s if self.status.phase.has_ended else 0.0
 
     async def deliver_batch(self, open_status: RoundStatus, sensors: list[int]) -> bool:
-        """Send the updates of `sensors`. Return True if they are saved, and False if they are late."""
-        batch = self.updates.build_batch(open_status, sensors, self.precision_bits)
-        if is_saved := await self._upload_batch(batch):
+        return await self.upload_batch(self.updates.build_batch(open_status, sensors, self.precision_bits))
+
+    async def upload_batch(self, batch: messages.Batch) -> bool:
+        """Return True if the updates of `batch` are saved, and False if they are late."""
+        if is_saved := await self._request_receipt(batch):
             self._saved_batches.append(batch)
         return is_saved
 
@@ -76,7 +78,7 @@ class GeneratedGateway(ScriptedGateway):
         batches, self._saved_batches = self._saved_batches, []
         return await sum_per_process(id(self), batches, self.layout)
 
-    async def _upload_batch(self, batch: messages.Batch) -> bool:
+    async def _request_receipt(self, batch: messages.Batch) -> bool:
         reply = await self.client.send_request(batch)
         if isinstance(reply, messages.Accepted):
             return True

@@ -39,8 +39,10 @@ def compute_round_figures(summary: RoundSummary, records: Sequence[RoundRecord],
         "quorum": summary.quorum,
         "assigned_count": summary.assigned_count,
         "late_update_count": sum(record.late_update_count for record in records),
-        "request_count": sum(record.request_count for record in records),
-        "answered_check_ins_by_second": np.bincount(check_in_times_s[:, 1].astype(int)).tolist(),
+        "request_count": sum(record.report_count + record.batch_count for record in records),
+        "batch_count": sum(record.batch_count for record in records),
+        "generator_lag_s": max(record.lag_s for record in records),
+        "answered_check_ins_by_second": np.bincount(check_in_times_s[:, 1].clip(0).astype(int)).tolist(),
     }
 
 
