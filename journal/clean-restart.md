@@ -40,3 +40,14 @@ The extension first took the model's tests to 112 CPU-seconds. Planted bugs now 
 
 - If the holder restarts too, the token is gone, and the operator vouches.
 - Vouching is outside the model. It cannot void a token at an unreachable peer, so the guide requires that peer to be switched off.
+
+## A second stop before the replica is ready
+
+A token is used up at the start, and only a ready replica asked for a new one. So two SIGTERMs in a row needed an operator. A replica that has
+permission to run now leaves a proof at any moment: with its token, a stop is the same as a pause. Three gaps had to close:
+
+- The stop could fall between taking the token and using it. A lock now makes those one step.
+- The supervisor asked its workers whether the disk had every blob, and starting workers cannot say. It now remembers that, and the proof records it.
+- A holder forgot its tokens at every transition, also when a worker restarted. It now keeps them until its etcd member stops.
+
+With five replicas one holder is too few: rule 1 needs no answer from it, so its token could later prove an old copy. The holders and the replica must be a majority.

@@ -63,3 +63,28 @@ The model checked three forms of rule 5:
 | Only the damaged disk becomes unreadable, and tokens are taken first | None of 141,705 states loses a write, and all can recover. |
 
 A repeatable panic on intact data thus counts as the one damaged disk. The operator's remedy, moving the data away, has the same effect.
+
+## The list is gone: an experiment decides
+
+The list failed a third time. On etcd 3.7, one flipped bit in a write-ahead log gives `cannot parse invalid wire-format data`, which is
+neither listed nor a panic. That replica never reported a position, so after a power cut all three stayed down. Our wrong guess was that the
+list would converge. Each series has new messages, and we cannot run every series.
+
+| option | result |
+| --- | --- |
+| Add the new messages | Rejected: the same failure with the next series. |
+| Count every failure as bad data | Rejected before: it erased intact data 55 times in 4 minutes. |
+| A control experiment: check the certificate and the ports, and boot the same etcd on new data in the same directory | Chosen. If that works, and the member's data fails twice, the data is at fault. Otherwise the machine is, and the data stays. |
+
+This deleted `exits.py` and rule 5. A replica whose etcd cannot run answers rule 2 with "no position". That uses up a tolerated
+fault although its disk may be intact, and the model shows the lost write if a second of three disks is old at the same time. So it answers
+only after 10 s of failures, which a briefly full disk does not reach.
+
+Rule 5 had also told the other replicas' workers not to wait for the unreadable one's blobs. Now its supervisor lists and serves them, so
+the blobs no longer depend on etcd at all.
+
+## 3.6 after an early 3.5
+
+3.6 reads its members from the database file, where releases of 3.5 before 3.5.26 can leave a promoted learner as a learner. The
+guide named that step, but nothing checked it. The gate and `doctor` now refuse 3.6 while a peer runs less than 3.5.26. If only the upgraded
+replica's own file is outdated, the experiment above rebuilds it.

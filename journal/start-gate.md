@@ -63,3 +63,22 @@ It does not model terms, double votes, blobs, or the I/O in `etcd_driver.py`. Re
 - The keys are compared only at start. A value that is corrupted while etcd runs is not detected.
 
 Later decisions: [which errors erase data](etcd-errors.md), and [a clean restart with one replica gone](clean-restart.md).
+
+## A disk from an earlier restore
+
+The etcd cluster id came from the backup's digest. After two restores of one backup, a disk from the first had the same cluster id and member id as
+its successor, and a higher term. Rule 1 let it start, it became the leader, and the version fell from 1071 to 1022. The model missed this
+because it ordered all logs on one scale: an old disk was always a prefix of the current log.
+
+| option | result |
+| --- | --- |
+| The operator passes a new token to each `cluster restore` | Rejected: a manual step, and a repeated token brings the fault back. |
+| The time of the restore in the token | Rejected: each replica is restored at another time. |
+| A random number per disk, and the token is their digest | Rejected on paper: a disk that missed the formation can match two clusters. |
+| Bootstrap and restore write only an origin. The collector of rule 2 draws the token | Chosen. It is repeated until all disks of that origin have the same log, and only then does one start. |
+
+A member with another cluster id is now rebuilt at once, and its blobs are set aside, because repair would spread them. Reading this code showed a
+second fault of the kind: a replica that had not been restored could win the race to create the first round, from its own older backup or from
+none. A replica that joined never creates it now.
+
+`cluster_model.py` has real logs, and its damaged disks are copies from any earlier moment. With the old token it finds the lost write.

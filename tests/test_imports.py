@@ -33,7 +33,7 @@ SUBPACKAGE_LAYERS = {
     ),
     "gateway": "forecast mqtt coap jobs backhaul store backhaul.round_tracker round",
     "simulation": "processes virtual reporting world",
-    "supervisor": "start_gate etcd start_gate.gate",
+    "supervisor": "members start_gate etcd start_gate.gate members.steps",
 }
 PURE_PATTERNS = [
     "planner/**/*.py",
@@ -41,6 +41,7 @@ PURE_PATTERNS = [
     "coordinator/state/*.py",
     "gateway/round/*.py",
     "supervisor/start_gate/gate.py",
+    "supervisor/members/steps.py",
 ]
 # All that a pure module may reach outside joulefed.
 PURE_LIBRARIES = {

@@ -10,7 +10,7 @@ from msgspec import Meta
 
 from joulefed.errors import InputError
 from joulefed.protocol.fields import Name, Positive
-from joulefed.protocol.membership import Member, Membership, PartitionCount
+from joulefed.protocol.membership import MAX_REPLICA_COUNT, Member, Membership, PartitionCount
 from joulefed.protocol.membership import ReplicaAddress as ReplicaAddress
 from joulefed.protocol.settings import ModelSettings, RoundSettings, Settings, check_cluster_policy
 from joulefed.runtime.addresses import choose_bind_host
@@ -63,8 +63,8 @@ class ReplicaConfig(ClientConfig, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         check_cluster_policy(self.round)
         names = [replica.name for replica in self.replicas]
-        if len(names) not in (1, 3) or len(set(names)) != len(names):
-            raise ValueError(f"replicas must list 1 or 3 distinct names, not {names}")
+        if len(names) > MAX_REPLICA_COUNT or len(set(names)) != len(names):
+            raise ValueError(f"replicas must list 1 to {MAX_REPLICA_COUNT} distinct names, not {names}")
         if self.name not in names:
             raise ValueError(f"name={self.name!r} is not one of replicas={names}")
 

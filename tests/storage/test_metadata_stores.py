@@ -28,9 +28,10 @@ from joulefed.supervisor.etcd.data import EtcdData
 @contextmanager
 def run_etcd_member(config: ReplicaConfig) -> Iterator[subprocess.Popen]:
     data = EtcdData(config)
+    data.create_first_entries("token", config.replicas)
     trusted_root = config.data_directory / "root.pem"
     trusted_root.write_bytes(read_replica_root(config.tls))
-    command = build_member_command(config, data.executable, trusted_root)
+    command = build_member_command(config, data.get_executable(), trusted_root)
     with subprocess.Popen(
         command, cwd=data.directory, env=build_environment(config), stderr=subprocess.DEVNULL
     ) as process:

@@ -237,7 +237,7 @@ async def test_catch_up_of_an_empty_disk_restores_two_copies_and_the_live_rounds
     refs = [store_blob([wiped, peers[round_id % 2]], round_id, b"%d" % round_id) for round_id in range(40)]
     refs.append(store_blob(peers, 39, b"live"))
     shutil.rmtree(wiped.config.data_directory)
-    await wiped.store.catch_up(require_all_peers=True)
+    await wiped.store.catch_up(is_disk_complete=False)
     assert all(map(wiped.has_blob, refs))
 
 
@@ -246,7 +246,7 @@ async def test_catch_up_replaces_a_corrupt_second_copy(replicas):
     for round_id in (2, 3):
         store_blob(replicas, round_id, b"live")
     Path(replicas[0].disk.get_path(ref)).write_bytes(b"")
-    await replicas[0].store.catch_up(require_all_peers=True)
+    await replicas[0].store.catch_up(is_disk_complete=False)
     assert replicas[0].has_blob(ref)
 
 
@@ -259,7 +259,7 @@ async def test_catch_up_of_a_vouched_disk_does_not_read_its_history(replicas, mo
         LocalBlobStore, "read_blob", lambda store, ref: read_refs.add(ref) or read_blob(store, ref)
     )
     replicas[2].is_failing = True
-    await replicas[0].store.catch_up(require_all_peers=False)
+    await replicas[0].store.catch_up(is_disk_complete=True)
     assert replicas[0].has_blob(missing_ref)
     assert {ref.round_id for ref in read_refs - {missing_ref}} == {4, 5}
 
@@ -268,10 +268,10 @@ async def test_catch_up_waits_for_every_peer_unless_the_disk_is_vouched_for(repl
     reachable_ref = store_blob([replicas[1]], 1, b"reachable")
     unreachable_ref = store_blob([replicas[2]], 1, b"unreachable")
     replicas[2].is_failing = True
-    await replicas[0].store.catch_up(require_all_peers=False)
+    await replicas[0].store.catch_up(is_disk_complete=True)
     assert replicas[0].has_blob(reachable_ref)
 
-    catch_up = asyncio.create_task(replicas[0].store.catch_up(require_all_peers=True))
+    catch_up = asyncio.create_task(replicas[0].store.catch_up(is_disk_complete=False))
     await wait_until(lambda: replicas[2].request_count > 5)
     assert not catch_up.done()
     replicas[2].is_failing = False
@@ -282,7 +282,7 @@ async def test_catch_up_waits_for_every_peer_unless_the_disk_is_vouched_for(repl
 async def test_catch_up_ends_although_a_listed_blob_has_no_intact_copy(replicas):
     ref = store_blob([replicas[1]], 1, b"never committed")
     Path(replicas[1].disk.get_path(ref)).write_bytes(b"corrupt")
-    await asyncio.wait_for(replicas[0].store.catch_up(require_all_peers=True), 30)
+    await asyncio.wait_for(replicas[0].store.catch_up(is_disk_complete=False), 30)
     assert not Path(replicas[0].disk.get_path(ref)).exists()
 
 

@@ -10,6 +10,8 @@ import pytest
 from msgspec.structs import replace
 
 from joulefed.audit.auditor import audit_cluster
+from joulefed.client.operator import OperatorClient
+from joulefed.deployment.backup import restore_replica, write_backup
 from joulefed.deployment.doctor import Severity, diagnose_config
 from joulefed.errors import UnavailableError
 from joulefed.runtime.http import create_session
@@ -20,9 +22,13 @@ from joulefed.supervisor.etcd.executable import find_etcd
 from joulefed.supervisor.start_gate.client import GateClient
 from joulefed.supervisor.start_gate.gate import Phase
 from joulefed.tls import create_client_context
-from tests.support.live_cluster import create_cluster, publish_round
+from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
 
 FIRST, SECOND, THIRD = NAMES = ("replica-1", "replica-2", "replica-3")
+# What etcd 3.7 does after one bit of its write-ahead log has flipped.
+FAIL_WITH_UNKNOWN_ERROR = (
+    """echo '{"level":"fatal","error":"cannot parse invalid wire-format data"}' >&2; exit 1"""
+)
 
 
 async def call_member(cluster, name, path, body):
@@ -48,6 +54,24 @@ async def vouch_for_disk(cluster, name):
     config = cluster.replica_configs[name]
     async with GateClient(config.tls, timeout_s=30.0) as client:
         await client.vouch_for_disk(config.address)
+
+
+async def restart_cleanly(cluster, name):
+    cluster.processes[name].terminate()
+    assert await asyncio.to_thread(cluster.processes[name].wait) == 0
+    cluster.start_replica(name)
+
+
+def start_with_etcd_script(cluster, name, directory, script):
+    """Start the replica once with an etcd that first runs the shell `script`, except for --version."""
+    config, executable = cluster.replica_configs[name], directory / "etcd"
+    executable.write_text(
+        f'#!/bin/sh\nif [ "$1" != --version ]; then {script}; fi\nexec "{find_etcd().path}" "$@"\n'
+    )
+    executable.chmod(0o700)
+    cluster.replica_configs[name] = replace(config, etcd_executable=executable)
+    cluster.start_replica(name)
+    cluster.replica_configs[name] = config
 
 
 async def check_recovery(cluster, operator, gateway, batch, accepted):
@@ -167,23 +191,90 @@ async def test_incompatible_etcd_is_reported_and_keeps_its_member(cluster, opera
     assert await list_member_ids() == member_ids
 
 
-async def test_restarted_peers_serve_while_an_unknown_panic_keeps_its_data(
+async def test_second_stop_before_the_replica_is_ready_needs_no_operator(cluster, operator, gateway):
+    cluster.kill_replica(THIRD)
+    log_path = cluster.get_log_path(FIRST)
+    for event in ("STOP_PROVEN", "CAUGHT_UP"):
+        await restart_cleanly(cluster, FIRST)
+        event_count = log_path.read_text().count(event)
+        async with asyncio.timeout(60):
+            while log_path.read_text().count(event) == event_count:
+                await asyncio.sleep(0.01)
+    await restart_cleanly(cluster, FIRST)
+    await wait_for_gate(cluster, FIRST, Phase.SERVING)
+    await check_recovery(cluster, operator, gateway, *await publish_round(operator, gateway))
+
+
+async def test_restarted_peers_serve_while_an_etcd_that_never_starts_keeps_its_data(
     cluster, operator, gateway, tmp_path
 ):
-    config, executable = cluster.replica_configs[FIRST], tmp_path / "etcd"
-    executable.write_text("#!/bin/sh\necho 'etcd Version: 3.4.23'; echo 'panic: unlisted' >&2; exit 2\n")
-    executable.chmod(0o700)
     for name in NAMES:
         cluster.kill_replica(name)
-    (marker := config.data_directory / "etcd" / "marker").touch()
-    cluster.replica_configs[FIRST] = replace(config, etcd_executable=executable)
+    (marker := cluster.replica_configs[FIRST].data_directory / "etcd" / "marker").touch()
+    start_with_etcd_script(cluster, FIRST, tmp_path, FAIL_WITH_UNKNOWN_ERROR)
     cluster.start()
-    cluster.replica_configs[FIRST] = config
-    await wait_for_gate(cluster, FIRST, Phase.UNREADABLE, "panic: unlisted")
+    await wait_for_gate(cluster, FIRST, Phase.UNREADABLE, "invalid wire-format data")
     saved = await publish_round(operator, gateway)
     cluster.kill_replica(FIRST)
     await check_recovery(cluster, operator, gateway, *saved)
     assert marker.exists()
+
+
+async def test_data_on_which_etcd_fails_with_an_unknown_error_is_rebuilt(
+    cluster, operator, gateway, tmp_path
+):
+    saved = await publish_round(operator, gateway)
+    for name in NAMES:
+        cluster.kill_replica(name)
+    (marker := cluster.replica_configs[FIRST].data_directory / "etcd" / "damaged").touch()
+    condition = f'[ -e {marker} ] && [ "$2" = --data-dir={marker.parent} ]'
+    start_with_etcd_script(cluster, FIRST, tmp_path, f"if {condition}; then {FAIL_WITH_UNKNOWN_ERROR}; fi")
+    await check_recovery(cluster, operator, gateway, *saved)
+    assert not marker.exists()
+
+
+async def test_disk_from_an_earlier_restore_of_the_same_backup_rolls_nothing_back(tmp_path):
+    async def restore_and_publish():
+        for name, config in cluster.replica_configs.items():
+            cluster.kill_replica(name)
+            shutil.rmtree(tmp_path / name, ignore_errors=True)
+            shutil.move(config.data_directory, tmp_path / name)
+            await asyncio.to_thread(restore_replica, config, tmp_path / "backup")
+        cluster.start()
+        await operator.wait_until_ready(90.0)
+        await operator.revoke_certificates([], is_complete=True)
+        async with await connect_gateway(cluster) as gateway:
+            saved = await publish_round(operator, gateway)
+        return saved, (await call_member(cluster, FIRST, "/v3/cluster/member/list", {}))["header"][
+            "cluster_id"
+        ]
+
+    with create_cluster(tmp_path / "cluster") as cluster:
+        async with OperatorClient(cluster.client_config, timeout_s=60.0) as operator:
+            cluster.start()
+            await write_backup(operator, tmp_path / "backup")
+            _, earlier_cluster_id = await restore_and_publish()
+            saved, cluster_id = await restore_and_publish()
+            assert cluster_id != earlier_cluster_id  # etcd accepts any log with its own cluster's id.
+
+            cluster.kill_replica(FIRST)
+            shutil.rmtree(data_directory := cluster.replica_configs[FIRST].data_directory)
+            shutil.move(tmp_path / FIRST, data_directory)
+            earlier_round = max(data_directory.glob("blobs/0/1???"))
+            async with await connect_gateway(cluster) as gateway:
+                await check_recovery(cluster, operator, gateway, *saved)
+            assert list(data_directory.glob("blobs-before-*")) and not earlier_round.exists()
+
+
+async def test_new_cluster_forms_without_a_lost_replica_once_the_others_are_vouched_for(tmp_path):
+    with create_cluster(tmp_path) as cluster:
+        for name in (SECOND, THIRD):
+            cluster.start_replica(name)
+        for name in (SECOND, THIRD):
+            await wait_for_gate(cluster, name, Phase.WAITING, "joulefed cluster vouch")
+            await vouch_for_disk(cluster, name)
+        async with OperatorClient(cluster.client_config, timeout_s=60.0) as operator:
+            assert (await operator.get_status()).model_version == 0
 
 
 async def test_two_replicas_form_a_quorum_while_the_third_cannot_bind(tmp_path):

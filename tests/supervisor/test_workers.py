@@ -19,7 +19,7 @@ def test_processes_share_the_owned_partitions_also_after_a_failure(process_count
         round=RoundSettings(quorum=1),
         worker_process_count=process_count,
     )
-    groups = assign_partitions(config)
+    groups = assign_partitions(config, config.seed_membership)
     assert len(groups) == min(process_count, 16)
     assert sorted(partition for group in groups for partition in group) == list(range(16))
     owners = [

@@ -7,6 +7,7 @@ import os
 import sys
 import threading
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import structlog
@@ -31,14 +32,15 @@ from joulefed.tls import create_client_context
 GC_ALLOCATION_THRESHOLD = 20_000
 
 
-async def run_workers(config: ReplicaConfig, partitions: Sequence[int], is_vouched: bool) -> None:
+async def run_workers(config: ReplicaConfig, partitions: Sequence[int], is_disk_complete: bool) -> None:
     """Run one worker for each of the ascending `partitions`. They share a view of the metadata store."""
     async with create_session(create_client_context(config.tls)) as session:
         blobs = {partition: ReplicatedBlobStore(config, partition, session) for partition in partitions}
         servers = {partition: Server() for partition in partitions}
         for partition, server in servers.items():
             await server.start_listening(config, partition, blobs[partition].get_routes())
-        await asyncio.gather(*(store.catch_up(require_all_peers=not is_vouched) for store in blobs.values()))
+        await asyncio.gather(*(store.catch_up(is_disk_complete) for store in blobs.values()))
+        _report_copied_generation(0)
         metadata = open_metadata_store(config)
         snapshot = await load_first_snapshot(config, partitions[0], metadata, blobs[partitions[0]])
         tracker = ViewTracker(metadata, snapshot, config.time_scale)
@@ -58,6 +60,11 @@ async def _run_worker(worker: Worker, server: Server) -> None:
     )
 
 
+def _report_copied_generation(generation: int) -> None:
+    """Standard input is a socket to the supervisor."""
+    os.write(sys.stdin.fileno(), b"%d\n" % generation)
+
+
 def load_replica_config(path: Path) -> ReplicaConfig:
     """Read `path`. Like every other path in it, `model.initial_weights` is relative to its directory."""
     config = load_config(path, ReplicaConfig)
@@ -69,8 +76,8 @@ def load_replica_config(path: Path) -> ReplicaConfig:
 
 def exit_with_supervisor() -> None:
     """Exit when standard input closes. A worker holds nothing that needs an orderly shutdown."""
-    while os.read(sys.stdin.fileno(), 1):
-        pass
+    with suppress(ConnectionError):
+        os.read(sys.stdin.fileno(), 1)
     os._exit(0)
 
 
@@ -78,7 +85,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("config", type=Path)
     parser.add_argument("partitions", type=int, nargs="+")
-    parser.add_argument("--vouched", action="store_true", help="catch up without the unreachable replicas")
+    parser.add_argument(
+        "--complete-disk", action="store_true", help="catch up without the unreachable replicas"
+    )
     arguments = parser.parse_args()
     threading.Thread(target=exit_with_supervisor, daemon=True).start()
     raise_open_file_limit()
@@ -87,7 +96,7 @@ def main() -> None:
     try:
         config = load_replica_config(arguments.config)
         configure_logging(replica=config.name)
-        uvloop.run(run_workers(config, sorted(arguments.partitions), arguments.vouched))
+        uvloop.run(run_workers(config, sorted(arguments.partitions), arguments.complete_disk))
     except JoulefedError as error:
         sys.exit(f"error: {error}")
     except KeyboardInterrupt:

@@ -218,13 +218,16 @@ async def _check_etcd(config: ReplicaConfig) -> Finding:
     with contextlib.suppress(InputError):  # The check "certificate" reports unusable TLS files.
         async with create_session(create_client_context(config.tls)) as session:
             versions = await fetch_member_versions(session, config.peers)
-    fix = "install the same etcd series on every replica"
     if mismatch := find_version_mismatch(etcd, versions):
-        return Finding("etcd", Severity.FAILED, mismatch, fix)
+        detail, _, fix = mismatch.partition(": ")
+        return Finding("etcd", Severity.FAILED, detail, fix)
+    fix = "upgrade the next replica only once `joulefed status` shows every replica as ready"
     detail = f"version {format_version(etcd.version)} at {etcd.path}"
     for name, version in sorted(versions.items()):
         if parse_version(version.server)[:2] != etcd.version[:2]:
             return Finding("etcd", Severity.WARNING, f"{detail}; {name} runs {version.server}", fix)
     if etcd.version < MIN_MAINTAINED_ETCD_VERSION:
-        return Finding("etcd", Severity.WARNING, f"{detail} gets no more fixes", "upgrade to etcd 3.5")
+        return Finding(
+            "etcd", Severity.WARNING, f"{detail} gets no more fixes", "upgrade to the newest etcd 3.5"
+        )
     return Finding("etcd", Severity.OK, detail)

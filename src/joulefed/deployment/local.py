@@ -16,6 +16,7 @@ from joulefed.deployment.certificates import Authority
 from joulefed.deployment.ports import reserve_ports
 from joulefed.errors import InputError, JoulefedError
 from joulefed.protocol.identity import Role
+from joulefed.protocol.membership import MAX_REPLICA_COUNT
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 from joulefed.supervisor.bootstrap import bootstrap_replica
 from joulefed.supervisor.directory_lock import lock_data_directory
@@ -48,8 +49,8 @@ class LocalCluster:
         replica_overrides: Mapping[str, Mapping[str, Any]] | None = None,
         **common_overrides: Any,
     ) -> None:
-        if replica_count not in (1, 3):
-            raise InputError(f"replica_count={replica_count} must be 1 or 3")
+        if not 1 <= replica_count <= MAX_REPLICA_COUNT:
+            raise InputError(f"replica_count={replica_count} must be 1 to {MAX_REPLICA_COUNT}")
         self.directory = directory = directory.absolute()
         if (directory / "authority").exists():
             raise InputError(f"directory={directory} already contains a cluster")

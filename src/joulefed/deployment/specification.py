@@ -3,12 +3,11 @@
 import ipaddress
 import math
 import re
-from itertools import combinations
 from urllib.parse import urlsplit
 
 from joulefed.config import ReplicaAddress
 from joulefed.errors import translate_errors
-from joulefed.protocol.membership import MAX_PARTITION_COUNT, MAX_PORT, PartitionCount
+from joulefed.protocol.membership import MAX_PARTITION_COUNT, PartitionCount, check_addresses
 from joulefed.protocol.settings import ModelSettings, RoundSettings, Settings, check_cluster_policy
 
 DEFAULT_PORT = 7400
@@ -25,20 +24,7 @@ class ClusterSpecification(Settings, frozen=True, kw_only=True):
 
     def __post_init__(self) -> None:
         check_cluster_policy(self.round)
-        if len(self.replicas) not in (1, 3):
-            raise ValueError(f"a cluster has 1 or 3 replicas, not {len(self.replicas)}")
-        last_ports = {replica: replica.get_worker_port(self.partition_count - 1) for replica in self.replicas}
-        for replica, last_port in last_ports.items():
-            if last_port > MAX_PORT:
-                raise ValueError(f"replica {replica.name} needs ports up to {last_port}, beyond {MAX_PORT}")
-        for lower, upper in combinations(sorted(self.replicas, key=lambda replica: replica.port), 2):
-            if lower.name == upper.name:
-                raise ValueError(f"two replicas have the name {lower.name!r}")
-            if lower.host == upper.host and upper.port <= last_ports[lower]:
-                raise ValueError(
-                    f"replica {lower.name} uses ports {lower.port} to {last_ports[lower]} on {lower.host}, "
-                    f"which include port={upper.port} of replica {upper.name}"
-                )
+        check_addresses(self.replicas, self.partition_count)
 
 
 def choose_partition_count(sensor_count: int) -> int:

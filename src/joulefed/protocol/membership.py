@@ -9,8 +9,9 @@ Every step is a new generation. Generation 0 is never stored: it is the list in 
 cluster that has not changed.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from enum import StrEnum
+from itertools import combinations
 from typing import Annotated, Self
 
 import msgspec
@@ -116,6 +117,24 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
 
     def build_successor(self, **changes: object) -> Self:
         return replace(self, generation=self.generation + 1, **changes)
+
+
+def check_addresses(replicas: Sequence[ReplicaAddress], partition_count: int) -> None:
+    """Raise ValueError unless `replicas` can form a cluster."""
+    if not 1 <= len(replicas) <= MAX_REPLICA_COUNT:
+        raise ValueError(f"a cluster has 1 to {MAX_REPLICA_COUNT} replicas, not {len(replicas)}")
+    last_ports = {replica: replica.get_worker_port(partition_count - 1) for replica in replicas}
+    for replica, last_port in last_ports.items():
+        if last_port > MAX_PORT:
+            raise ValueError(f"replica {replica.name} needs ports up to {last_port}, beyond {MAX_PORT}")
+    for lower, upper in combinations(sorted(replicas, key=lambda replica: replica.port), 2):
+        if lower.name == upper.name:
+            raise ValueError(f"two replicas have the name {lower.name!r}")
+        if lower.host == upper.host and upper.port <= last_ports[lower]:
+            raise ValueError(
+                f"replica {lower.name} uses ports {lower.port} to {last_ports[lower]} on {lower.host}, "
+                f"which include port={upper.port} of replica {upper.name}"
+            )
 
 
 def is_majority(names: Collection[str], all_names: Collection[str]) -> bool:

@@ -1,20 +1,35 @@
-"""Selection of the metadata store from a replica's configuration."""
+"""Selection of a replica's metadata store."""
 
 from joulefed.config import ReplicaConfig
+from joulefed.membership_cache import MembershipCache
+from joulefed.protocol.membership import Membership
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.storage.metadata import MetadataStore
 from joulefed.storage.sqlite_store import SqliteStore
 from joulefed.tls import create_client_context
 
 SQLITE_FILE_NAME = "metadata.sqlite"
+ETCD_DIRECTORY_NAME = "etcd"
+
+
+def uses_etcd(config: ReplicaConfig) -> bool:
+    """Return False for a pilot: a single replica that has never had a peer."""
+    if MembershipCache(config).membership.addresses != (config.address,):
+        return True
+    directory = config.data_directory
+    return (directory / ETCD_DIRECTORY_NAME).exists() and not (directory / SQLITE_FILE_NAME).exists()
 
 
 def open_metadata_store(config: ReplicaConfig) -> MetadataStore:
-    """Return SQLite for one replica and etcd for three. Call this inside the event loop.
-
-    The store uses the replica's own etcd member, until that one keeps failing, as it does on a slow disk.
-    """
-    if not config.peers:
+    """Call this inside the event loop."""
+    if not uses_etcd(config):
         return SqliteStore(config.data_directory / SQLITE_FILE_NAME)
-    urls = [replica.etcd_client_url for replica in (config.address, *config.peers)]
-    return EtcdStore(urls, create_client_context(config.tls))
+    return EtcdStore(
+        list_etcd_urls(config, MembershipCache(config).membership), create_client_context(config.tls)
+    )
+
+
+def list_etcd_urls(config: ReplicaConfig, membership: Membership) -> list[str]:
+    """The store uses the replica's own member, until that one keeps failing, as it does on a slow disk."""
+    peers = (address for address in membership.addresses if address.name != config.name)
+    return [address.etcd_client_url for address in (config.address, *peers)]

@@ -1,7 +1,7 @@
 """Hedged requests: ask one more replica whenever a request fails or is slow."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import TypeVar
 
 from joulefed.errors import UnavailableError
@@ -19,28 +19,32 @@ ResultT = TypeVar("ResultT")
 async def collect_results(
     replicas: Sequence[Replica],
     start_request: Callable[[Replica], asyncio.Task[ResultT]],
-    required_count: int,
+    are_enough: Callable[[Collection[str]], bool],
     hedge_delay_s: float,
     failure_message: str,
 ) -> dict[Replica, ResultT]:
-    """Return the results once `required_count` of `replicas` have succeeded. Other requests continue."""
+    """Return the results once the successful replicas' names `are_enough`. Other requests continue."""
     remaining = list(replicas)
     requests: dict[asyncio.Task[ResultT], Replica] = {}
     results: dict[Replica, ResultT] = {}
     errors: list[BaseException] = []
-    spare_count = len(replicas) - required_count if hedge_delay_s else 0
-    while len(results) < required_count:
-        if len(replicas) - len(errors) < required_count:
+
+    def can_succeed(*others: Replica) -> bool:
+        return are_enough([replica.name for replica in (*results, *others)])
+
+    is_slow = False
+    while not can_succeed():
+        if not can_succeed(*requests.values(), *remaining):
             is_absent = all(isinstance(error, BlobNotFoundError) for error in errors)
             error_type = BlobNotFoundError if is_absent else UnavailableError
             raise error_type(f"{failure_message}: {'; '.join(map(str, errors))}")
-        while len(remaining) > max(spare_count - len(errors), 0):
-            replica = remaining.pop(0)
+        while remaining and (is_slow or not hedge_delay_s or not can_succeed(*requests.values())):
+            replica, is_slow = remaining.pop(0), False
             requests[start_request(replica)] = replica
         finished, _ = await asyncio.wait(
             requests, timeout=hedge_delay_s if remaining else None, return_when=asyncio.FIRST_COMPLETED
         )
-        spare_count -= not finished
+        is_slow = not finished
         for request in finished:
             replica = requests.pop(request)
             if error := request.exception():
@@ -60,7 +64,7 @@ async def read_with_hedging(replicas: Sequence[Replica], ref: BlobRef) -> tuple[
 
     try:
         message = f"cannot read {ref.kind} of round {ref.round_id}"
-        return (await collect_results(replicas, start_read, 1, READ_HEDGE_DELAY_S, message)).popitem()
+        return (await collect_results(replicas, start_read, bool, READ_HEDGE_DELAY_S, message)).popitem()
     finally:
         for read in reads:
             read.cancel()

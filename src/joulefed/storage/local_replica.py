@@ -28,7 +28,8 @@ class LocalReplica:
     """Every disk error is raised as `UnavailableError`."""
 
     def __init__(self, name: str, store: LocalBlobStore) -> None:
-        store.delete_temporary_files()
+        self.name = name
+        self.is_complete = False  # It is known to have every blob that it ever acknowledged.
         self.partition = store.partition
         self.round_sizes: dict[int, int] = {}  # A rewritten blob counts twice until `measure_round`.
         self._store = store

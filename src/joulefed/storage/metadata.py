@@ -1,9 +1,12 @@
 """The metadata store's interface: a linearizable read and a compare-and-swap over key revisions."""
 
 from collections.abc import Mapping
+from functools import lru_cache
 from typing import Protocol
 
 import msgspec
+
+from joulefed.protocol.membership import Membership
 
 EPOCH_KEY = "epoch"
 MEMBERS_KEY = "members"
@@ -38,6 +41,17 @@ class MetadataStore(Protocol):
 def get_revision(snapshot: Snapshot, key: str) -> int:
     """Return the revision of `key`, or 0 if it is absent."""
     return snapshot[key].revision if key in snapshot else 0
+
+
+def parse_membership(snapshot: Snapshot) -> Membership | None:
+    """Return None for a cluster whose replicas and partitions have never changed."""
+    entry = snapshot.get(MEMBERS_KEY)
+    return None if entry is None else _decode_membership(entry.value)
+
+
+@lru_cache(maxsize=2)
+def _decode_membership(data: bytes) -> Membership:
+    return msgspec.msgpack.decode(data, type=Membership)
 
 
 async def increment_epoch(store: MetadataStore) -> None:

@@ -9,6 +9,7 @@ from blake3 import blake3
 
 from joulefed.errors import UnavailableError
 from joulefed.protocol.fields import Counter
+from joulefed.protocol.membership import MAX_PARTITION_COUNT
 from joulefed.runtime.http import ChunkedBody
 from joulefed.storage.blobs import BlobNotFoundError, compute_digest, parse_file_name
 from joulefed.storage.local_replica import LocalReplica
@@ -20,6 +21,8 @@ LISTING_PATH = "/v1/peer/blob-listing"
 MAX_BLOB_BYTES = 2**30
 MAX_ROUNDS_PER_LISTING = 32
 
+_BLOB_ROUTE = BLOBS_PATH + "/{partition:[0-9]{1,4}}/{round_id:[0-9]{1,16}}/{file_name}"
+_Partition = Annotated[int, msgspec.Meta(ge=0, lt=MAX_PARTITION_COUNT)]
 _ListingRequest = Annotated[dict[Counter, str], msgspec.Meta(max_length=MAX_ROUNDS_PER_LISTING)]
 
 
@@ -27,18 +30,56 @@ def compute_listing_digest(file_names: Sequence[str]) -> str:
     return compute_digest("/".join(file_names).encode())
 
 
-class PeerApi:
-    def __init__(self, local: LocalReplica) -> None:
-        self._local = local
+class RoundListing(msgspec.Struct, frozen=True):
+    round_ids: list[int]
+    is_complete: bool  # The replica has every blob that it ever acknowledged.
+
+
+class ReadApi:
+    """Lists and reads the blobs of any partition. The supervisor serves it while workers are down."""
+
+    def __init__(self, get_local: Callable[[int], LocalReplica]) -> None:
+        self._get_local = get_local
 
     def get_routes(self) -> list[web.RouteDef]:
-        blob_path = BLOBS_PATH + "/{partition:[0-9]{1,4}}/{round_id:[0-9]{1,16}}/{file_name}"
         return [
-            _create_route("PUT", blob_path, self._write_blob),
-            _create_route("GET", blob_path, self._read_blob),
+            _create_route("GET", _BLOB_ROUTE, self._read_blob),
             _create_route("GET", ROUNDS_PATH, self._list_round_ids),
             _create_route("POST", LISTING_PATH, self._list_differing_rounds),
         ]
+
+    def _select_local(self, request: web.Request) -> LocalReplica:
+        return self._get_local(msgspec.convert(request.query.get("partition", 0), _Partition, strict=False))
+
+    async def _read_blob(self, request: web.Request) -> bytes:
+        return await self._select_local(request).read_blob(_parse_ref(request))
+
+    async def _list_round_ids(self, request: web.Request) -> bytes:
+        local = self._select_local(request)
+        return msgspec.msgpack.encode(RoundListing(await local.list_round_ids(), local.is_complete))
+
+    async def _list_differing_rounds(self, request: web.Request) -> bytes:
+        """Given a listing digest per round, return the file names of each round whose digest differs."""
+        digests = msgspec.msgpack.decode(await request.read(), type=_ListingRequest)
+        listings = await self._select_local(request).list_file_names(digests)
+        return msgspec.msgpack.encode(
+            {
+                round_id: file_names
+                for round_id, file_names in listings.items()
+                if compute_listing_digest(file_names) != digests[round_id]
+            }
+        )
+
+
+class PeerApi(ReadApi):
+    """A worker's endpoints, which also store the blobs of its partition."""
+
+    def __init__(self, local: LocalReplica) -> None:
+        super().__init__(lambda _: local)
+        self._local = local
+
+    def get_routes(self) -> list[web.RouteDef]:
+        return [_create_route("PUT", _BLOB_ROUTE, self._write_blob), *super().get_routes()]
 
     async def _write_blob(self, request: web.Request) -> bytes:
         ref = _parse_ref(request)
@@ -57,24 +98,6 @@ class PeerApi:
             raise web.HTTPBadRequest(text=f"the body does not match digest={ref.digest}")
         await self._local.write_blob(ref, data)
         return b""
-
-    async def _read_blob(self, request: web.Request) -> bytes:
-        return await self._local.read_blob(_parse_ref(request))
-
-    async def _list_round_ids(self, _: web.Request) -> bytes:
-        return msgspec.msgpack.encode(await self._local.list_round_ids())
-
-    async def _list_differing_rounds(self, request: web.Request) -> bytes:
-        """Given a listing digest per round, return the file names of each round whose digest differs."""
-        digests = msgspec.msgpack.decode(await request.read(), type=_ListingRequest)
-        listings = await self._local.list_file_names(digests)
-        return msgspec.msgpack.encode(
-            {
-                round_id: file_names
-                for round_id, file_names in listings.items()
-                if compute_listing_digest(file_names) != digests[round_id]
-            }
-        )
 
 
 def _create_route(method: str, path: str, handler: Callable[[web.Request], Awaitable[bytes]]) -> web.RouteDef:

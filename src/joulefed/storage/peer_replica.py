@@ -1,6 +1,6 @@
 """Another replica's copy of a partition: the client of `peer_api`."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from http import HTTPStatus
 
 import aiohttp
@@ -8,11 +8,19 @@ import msgspec
 
 from joulefed.config import ReplicaAddress
 from joulefed.errors import UnavailableError
+from joulefed.protocol.codec import rank_replicas
+from joulefed.protocol.membership import Membership
 from joulefed.runtime.http import send_http_request
 from joulefed.storage.backlog import Backlog
 from joulefed.storage.blobs import BlobNotFoundError
 from joulefed.storage.local_replica import compute_digest_async
-from joulefed.storage.peer_api import BLOBS_PATH, LISTING_PATH, ROUNDS_PATH, compute_listing_digest
+from joulefed.storage.peer_api import (
+    BLOBS_PATH,
+    LISTING_PATH,
+    ROUNDS_PATH,
+    RoundListing,
+    compute_listing_digest,
+)
 from joulefed.storage.refs import BlobRef
 
 RESPONSE_TIMEOUT_S = 3.0
@@ -26,7 +34,7 @@ class PeerReplica:
         self.name = address.name
         self.is_failing = False  # Whether the last write that ended has failed.
         self._address = address
-        self._worker_url = address.get_worker_url(partition)
+        self._partition = partition
         self._session = session
         self._backlog = Backlog(address.name)
 
@@ -45,20 +53,30 @@ class PeerReplica:
             raise UnavailableError(f"{self.name} sent data that does not match digest={ref.digest}")
         return data
 
-    async def list_round_ids(self) -> list[int]:
-        content = await self._send_request(self._worker_url + ROUNDS_PATH)
-        return msgspec.msgpack.decode(content, type=list[int])
+    async def list_rounds(self) -> RoundListing:
+        content = await self._send_request(self._get_listing_url(ROUNDS_PATH))
+        return msgspec.msgpack.decode(content, type=RoundListing)
 
     async def list_file_names(self, local_listings: Mapping[int, list[str]]) -> dict[int, list[str]]:
         """Return the peer's listing of each round of `local_listings`. Equal listings are not sent."""
         digests = {round_id: compute_listing_digest(names) for round_id, names in local_listings.items()}
         body = msgspec.msgpack.encode(digests)
-        content = await self._send_request(self._worker_url + LISTING_PATH, body)
+        content = await self._send_request(self._get_listing_url(LISTING_PATH), body)
         return {**local_listings, **msgspec.msgpack.decode(content, type=dict[int, list[str]])}
 
+    def get_supervisor(self) -> "PeerReplica":
+        return _PeerSupervisor(self._address, self._partition, self._session)
+
+    def _get_base_url(self, partition: int) -> str:
+        return self._address.get_worker_url(partition)
+
+    def _get_listing_url(self, path: str) -> str:
+        return f"{self._get_base_url(self._partition)}{path}?partition={self._partition}"
+
     def _get_blob_url(self, ref: BlobRef) -> str:
-        worker_url = self._address.get_worker_url(ref.partition)
-        return f"{worker_url}{BLOBS_PATH}/{ref.partition}/{ref.round_id}/{ref.file_name}"
+        return (
+            f"{self._get_base_url(ref.partition)}{BLOBS_PATH}/{ref.partition}/{ref.round_id}/{ref.file_name}"
+        )
 
     async def _send_request(
         self, url: str, body: bytes | None = None, method: str = "POST", timeout_s: float | None = None
@@ -70,3 +88,43 @@ class PeerReplica:
             return content
         error_type = BlobNotFoundError if status == HTTPStatus.GONE else UnavailableError
         raise error_type(f"{self.name} answered {status}: {content.decode(errors='replace')}")
+
+
+class _PeerSupervisor(PeerReplica):
+    """Reads the same files while the replica's workers do not run."""
+
+    def _get_base_url(self, partition: int) -> str:
+        return self._address.supervisor_url
+
+
+class PeerSet:
+    """The other replicas that store a partition's blobs under the current member list."""
+
+    def __init__(
+        self,
+        own_name: str,
+        partition: int,
+        session: aiohttp.ClientSession,
+        get_membership: Callable[[], Membership],
+    ) -> None:
+        self.get_membership = get_membership
+        self._own_name = own_name
+        self._partition = partition
+        self._session = session
+        self._generation = -1
+        self._peers: list[PeerReplica] = []
+
+    def get_peers(self) -> list[PeerReplica]:
+        """Return a list that the caller may reorder. At first, the likely owner and its successor lead."""
+        membership = self.get_membership()
+        if membership.generation != self._generation:
+            known = {peer.name: peer for peer in self._peers}
+            addresses = {address.name: address for address in membership.addresses}
+            names = rank_replicas(sorted(frozenset.union(*membership.storage_lists)), self._partition)
+            self._generation = membership.generation
+            self._peers = [
+                known.get(name) or PeerReplica(addresses[name], self._partition, self._session)
+                for name in names
+                if name != self._own_name
+            ]
+        return self._peers

@@ -2,19 +2,20 @@
 
 import asyncio
 import time
-from collections import Counter
+from collections import defaultdict
 from collections.abc import AsyncIterator, Collection, Iterable, Sequence
 from contextlib import suppress
 
 import structlog
 
 from joulefed.errors import UnavailableError
+from joulefed.protocol.membership import is_majority
 from joulefed.runtime.retries import retry_until_available
 from joulefed.storage.blobs import BlobNotFoundError, parse_file_name
 from joulefed.storage.hedging import read_with_hedging
 from joulefed.storage.local_replica import LocalReplica
-from joulefed.storage.peer_api import MAX_ROUNDS_PER_LISTING
-from joulefed.storage.peer_replica import PeerReplica
+from joulefed.storage.peer_api import MAX_ROUNDS_PER_LISTING, RoundListing
+from joulefed.storage.peer_replica import PeerReplica, PeerSet
 from joulefed.storage.refs import BlobRef
 
 LIVE_ROUND_COUNT = 2
@@ -32,27 +33,29 @@ logger = structlog.get_logger()
 class Repairer:
     """Copies to `local` the blobs that it lacks."""
 
-    def __init__(self, local: LocalReplica, peers: Sequence[PeerReplica]) -> None:
+    def __init__(self, local: LocalReplica, peer_set: PeerSet) -> None:
         self._local = local
-        self._peers = tuple(peers)
+        self._peer_set = peer_set
 
-    async def catch_up(self, require_all_peers: bool) -> None:
-        """Retry until the live rounds' blobs, and all that only one peer lists, are durable here.
+    async def catch_up(self, is_disk_complete: bool) -> None:
+        """Retry until the live rounds' blobs, and all that lack a majority of the peers, are durable here.
 
-        A committed blob is on two replicas. If this one has lost its copy, the other may be on either
-        peer, so only the listings of both are complete. Without `require_all_peers` the disk is known to be
-        intact, and only the live rounds' local copies are verified.
+        A complete disk waits for no peer, and only its live rounds are verified.
         """
-        completed_round_ids: set[int] = set()
-        await retry_until_available(lambda: self._catch_up_once(require_all_peers, completed_round_ids))
+        self._local.is_complete = is_disk_complete
+        await self._copy_needed_blobs(needs_every_name=not is_disk_complete)
+        self._local.is_complete = True
+
+    async def copy_for_new_list(self) -> None:
+        await self._copy_needed_blobs(needs_every_name=True)
 
     async def run_anti_entropy(self) -> None:
         """Compare the rounds since the last complete comparison with each peer, and at times all rounds."""
         while True:
-            first_round_ids = dict.fromkeys(self._peers, 0)
+            first_round_ids: dict[PeerReplica, int] = defaultdict(int)
             restart_at_s = time.monotonic() + FULL_COMPARISON_INTERVAL_S
             while time.monotonic() < restart_at_s:
-                for peer in self._peers:
+                for peer in self._get_peers():
                     with suppress(UnavailableError):
                         first_round_ids[peer] = await self._copy_missing_blobs(peer, first_round_ids[peer])
                 await asyncio.sleep(REPAIR_INTERVAL_S)
@@ -68,35 +71,68 @@ class Repairer:
                 for round_id in reversed(await self._local.list_round_ids()):
                     await self._scrub_round(round_id)
 
-    async def _catch_up_once(self, require_all_peers: bool, completed_round_ids: set[int]) -> None:
-        peers = []
-        round_ids: set[int] = set()
-        for peer in self._peers:
-            try:
-                round_ids.update(await peer.list_round_ids())
-                peers.append(peer)
-            except UnavailableError:
-                if require_all_peers:
-                    raise
-        live_round_ids = sorted(round_ids)[-LIVE_ROUND_COUNT:]
-        round_ids -= completed_round_ids
-        async for round_id, local_names, copy_counts in self._compare_rounds(peers, round_ids):
+    def _get_peers(self) -> list[PeerReplica]:
+        return self._peer_set.get_peers()[::-1]  # The likely owner is the busiest.
+
+    async def _copy_needed_blobs(self, needs_every_name: bool) -> None:
+        completed_round_ids: set[int] = set()
+        await retry_until_available(
+            lambda: self._copy_remaining_rounds(needs_every_name, completed_round_ids)
+        )
+
+    async def _copy_remaining_rounds(self, needs_every_name: bool, completed_round_ids: set[int]) -> None:
+        membership, listings = self._peer_set.get_membership(), await self._list_peer_rounds(needs_every_name)
+        round_ids = {round_id for listing in listings.values() for round_id in listing.round_ids}
+        live_round_ids, peers = sorted(round_ids)[-LIVE_ROUND_COUNT:], list(listings)
+        async for round_id, local_names, holders in self._compare_rounds(
+            peers, round_ids - completed_round_ids
+        ):
             is_live = round_id in live_round_ids
-            names = {name for name, count in copy_counts.items() if count == 1 or is_live}
-            if not (is_live or require_all_peers):
+            names = {
+                name for name in holders if is_live or not membership.has_storage_majority(holders[name])
+            }
+            if self._local.is_complete and not is_live:
                 names -= set(local_names)  # With a peer gone, `names` is every retained blob.
             await self._ensure_local_copies(peers, self._select_retained(round_id, names))
             completed_round_ids.add(round_id)
 
+    async def _list_peer_rounds(self, needs_every_name: bool) -> dict[PeerReplica, RoundListing]:
+        """Return the reachable peers' rounds. With `needs_every_name`, they list every committed blob.
+
+        Such a blob was stored on a majority. So it is listed if every peer answers, or if no majority
+        consists only of replicas that are silent or may have lost data.
+        """
+        listings: dict[PeerReplica, RoundListing] = {}
+        errors: dict[str, UnavailableError] = {}
+
+        async def add_listing(peer: PeerReplica) -> None:
+            for source in (peer, peer.get_supervisor()) if needs_every_name else (peer,):
+                try:
+                    listings[source] = await source.list_rounds()
+                except UnavailableError as error:
+                    errors.setdefault(peer.name, error)
+                else:
+                    errors.pop(peer.name, None)
+                    return
+
+        old_list, peers = self._peer_set.get_membership().storage_lists[0], self._get_peers()
+        await asyncio.gather(*map(add_listing, peers))
+        uncertain_names = old_list - {peer.name for peer, listing in listings.items() if listing.is_complete}
+        if self._local.is_complete:
+            uncertain_names -= {self._local.name}
+        if needs_every_name and not old_list.isdisjoint(errors) and is_majority(uncertain_names, old_list):
+            raise UnavailableError("; ".join(map(str, errors.values())))
+        return {source: listings[source] for peer in peers for source in listings if source.name == peer.name}
+
     async def _copy_missing_blobs(self, peer: PeerReplica, first_round_id: int) -> int:
         """Copy what only `peer` lists from `first_round_id` on. Return the next call's `first_round_id`."""
         recent_round_ids = [
-            round_id for round_id in await peer.list_round_ids() if round_id >= first_round_id
+            round_id for round_id in (await peer.list_rounds()).round_ids if round_id >= first_round_id
         ]
         live_round_ids = recent_round_ids[-LIVE_ROUND_COUNT:]
         round_ids = self._local.get_corrupt_round_ids().union(recent_round_ids)
-        async for round_id, local_names, copy_counts in self._compare_rounds([peer], round_ids):
-            refs = self._select_retained(round_id, copy_counts.keys() - local_names)
+        async for round_id, local_names, holders in self._compare_rounds([peer], round_ids):
+            refs = self._select_retained(round_id, holders.keys() - local_names)
             if refs and round_id in live_round_ids:
                 await asyncio.sleep(IN_FLIGHT_DELAY_S)  # Most of them are being written right now.
             await self._ensure_local_copies([peer], refs)
@@ -111,20 +147,23 @@ class Repairer:
             except UnavailableError:
                 size_bytes = 0
                 with suppress(UnavailableError):
-                    await self._copy_blob(self._peers, ref)
+                    await self._copy_blob(self._get_peers(), ref)
             await asyncio.sleep(1 / SCRUB_BLOBS_PER_S + size_bytes / SCRUB_BYTES_PER_S)
 
     async def _compare_rounds(
         self, peers: Sequence[PeerReplica], round_ids: Iterable[int]
-    ) -> AsyncIterator[tuple[int, list[str], Counter[str]]]:
-        """Yield each round id, newest first, its local file names, and how many `peers` list each name."""
+    ) -> AsyncIterator[tuple[int, list[str], dict[str, list[str]]]]:
+        """Yield each round id, newest first, its local file names, and which `peers` list each name."""
         ordered_ids = sorted(round_ids, reverse=True)
         for start in range(0, len(ordered_ids), MAX_ROUNDS_PER_LISTING):
             listings = await self._local.list_file_names(ordered_ids[start : start + MAX_ROUNDS_PER_LISTING])
             peer_listings = [await peer.list_file_names(listings) for peer in peers]
             for round_id, local_names in listings.items():
-                copy_counts = Counter(name for listing in peer_listings for name in listing[round_id])
-                yield round_id, local_names, copy_counts
+                holders = defaultdict(list)
+                for peer, listing in zip(peers, peer_listings, strict=True):
+                    for name in listing[round_id]:
+                        holders[name].append(peer.name)
+                yield round_id, local_names, holders
 
     def _select_retained(self, round_id: int, file_names: Iterable[str]) -> set[BlobRef]:
         refs = (parse_file_name(self._local.partition, round_id, name) for name in file_names)

@@ -2,21 +2,21 @@
 
 import asyncio
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 import aiohttp
 from aiohttp import web
 
 from joulefed.config import ReplicaConfig
 from joulefed.errors import UnavailableError
-from joulefed.protocol.codec import rank_replicas
+from joulefed.protocol.membership import Membership
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.runtime.timeouts import limit_wait
 from joulefed.storage.blobs import LocalBlobStore
 from joulefed.storage.hedging import Replica, collect_results, read_with_hedging
 from joulefed.storage.local_replica import LocalReplica, compute_digest_async
 from joulefed.storage.peer_api import PeerApi
-from joulefed.storage.peer_replica import MIN_TRANSFER_BYTES_PER_S, PeerReplica
+from joulefed.storage.peer_replica import MIN_TRANSFER_BYTES_PER_S, PeerReplica, PeerSet
 from joulefed.storage.refs import BlobKind, BlobRef
 from joulefed.storage.repair import Repairer
 
@@ -27,13 +27,22 @@ MAX_WRITE_TIMEOUT_S = 8.0
 class ReplicatedBlobStore:
     """The blob store of the worker for `partition`. `session` carries the replica's TLS context."""
 
-    def __init__(self, config: ReplicaConfig, partition: int, session: aiohttp.ClientSession) -> None:
-        self._local = LocalReplica(config.name, LocalBlobStore(config.data_directory, partition))
-        self._peers = [PeerReplica(address, partition, session) for address in config.peers]
-        ranking = rank_replicas([replica.name for replica in config.replicas], partition)
-        self._peers.sort(key=lambda peer: ranking.index(peer.name))  # The first is the likely successor.
+    def __init__(
+        self,
+        config: ReplicaConfig,
+        partition: int,
+        session: aiohttp.ClientSession,
+        get_membership: Callable[[], Membership] | None = None,
+    ) -> None:
+        """`get_membership` must return a list at least as new as the `epoch` that a commit compares."""
+        disk = LocalBlobStore(config.data_directory, partition)
+        disk.delete_temporary_files()
+        self._local = LocalReplica(config.name, disk)
+        self._peer_set = PeerSet(
+            config.name, partition, session, get_membership or (lambda: config.seed_membership)
+        )
         self._peer_api = PeerApi(self._local)
-        self._repairer = Repairer(self._local, self._peers[::-1])  # The likely owner is the busiest.
+        self._repairer = Repairer(self._local, self._peer_set)
         self._writes = BackgroundTasks()
         self._last_write_duration_s = 0.0
 
@@ -42,14 +51,15 @@ class ReplicatedBlobStore:
     ) -> BlobRef:
         """Return once any majority of the replicas has synced `data`.
 
-        The third write starts after `hedge_delay_s` without progress, or when another fails. If it has
-        started, it continues; otherwise the third replica's repair fetches the blob.
+        With `hedge_delay_s`, a write beyond the majority starts only after that long without progress, or
+        when another fails. If it has started, it continues; otherwise repair fetches the blob.
         """
         ref = BlobRef(self._local.partition, kind, round_id, await compute_digest_async(data))
         # The timeout follows the last duration, so that a majority of slow disks still makes progress.
         timeout_s = min(max(MIN_WRITE_TIMEOUT_S, 2 * self._last_write_duration_s), MAX_WRITE_TIMEOUT_S)
-        if sum(peer.is_failing for peer in self._peers) == 1:
-            timeout_s = MAX_WRITE_TIMEOUT_S  # The survivors are busy, and a successor would need both too.
+        peers = self._peer_set.get_peers()
+        if 0 < sum(peer.is_failing for peer in peers) <= len(peers) // 2:
+            timeout_s = MAX_WRITE_TIMEOUT_S  # The survivors are busy, and a successor would need them too.
         timeout_s += len(data) / MIN_TRANSFER_BYTES_PER_S
         started_at_s = time.monotonic()
         try:
@@ -66,9 +76,10 @@ class ReplicatedBlobStore:
 
         Raises `BlobNotFoundError` only if every replica answered that it has no intact copy.
         """
-        source, data = await read_with_hedging([self._local, *self._peers], ref)
+        peers = self._peer_set.get_peers()
+        source, data = await read_with_hedging([self._local, *peers], ref)
         if source is not self._local:
-            self._peers.sort(key=lambda peer: peer is not source)  # A paused peer delays only one read.
+            peers.sort(key=lambda peer: peer is not source)  # A paused peer delays only one read.
             if ref.partition == self._local.partition and self._local.is_retained(ref):
                 self._writes.start_task(self._local.write_blob(ref, data))
         return data
@@ -77,9 +88,13 @@ class ReplicatedBlobStore:
         """Return the peer endpoints. The caller must restrict them to replica certificates."""
         return self._peer_api.get_routes()
 
-    async def catch_up(self, require_all_peers: bool) -> None:
-        """Retry until this replica holds the newest rounds' blobs and all that have one copy elsewhere."""
-        await self._repairer.catch_up(require_all_peers)
+    async def catch_up(self, is_disk_complete: bool) -> None:
+        """Retry until this disk holds the newest rounds, and each blob that lacks a majority without it."""
+        await self._repairer.catch_up(is_disk_complete)
+
+    async def copy_for_new_list(self) -> None:
+        """Retry until this replica holds each blob that lacks a majority of the new list without it."""
+        await self._repairer.copy_for_new_list()
 
     async def run_repair(self) -> None:
         """Fetch missing blobs and replace corrupt ones until cancelled."""
@@ -101,8 +116,9 @@ class ReplicatedBlobStore:
                 return self._writes.start_task(replica.write_blob(ref, data, timeout_s))
             return self._writes.start_task(replica.write_blob(ref, data))
 
-        replicas: list[Replica] = [self._local, *self._peers]
-        majority_count, message = len(replicas) // 2 + 1, "no majority stored the blob"
-        holders = await collect_results(replicas, start_write, majority_count, hedge_delay_s, message)
+        peers, are_enough = self._peer_set.get_peers(), self._peer_set.get_membership().has_storage_majority
+        holders = await collect_results(
+            [self._local, *peers], start_write, are_enough, hedge_delay_s, "no majority stored the blob"
+        )
         if hedge_delay_s:
-            self._peers.sort(key=lambda peer: peer not in holders)  # A paused peer delays only one write.
+            peers.sort(key=lambda peer: peer not in holders)  # A paused peer delays only one write.

@@ -1,18 +1,22 @@
-"""Creating the metadata store of a new cluster. The supervisor never does this."""
+"""Preparing a data directory for a new cluster, or for joining a running one."""
 
 import asyncio
 import contextlib
 import shutil
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 from joulefed.config import ReplicaConfig
+from joulefed.coordinator.log.restoration import JOINED_FILE_NAME
 from joulefed.errors import InputError
-from joulefed.storage.factory import open_metadata_store
+from joulefed.membership_cache import MembershipCache
+from joulefed.storage.factory import SQLITE_FILE_NAME
 from joulefed.storage.metadata import increment_epoch
-from joulefed.supervisor.certificate_files import load_certificates
+from joulefed.storage.sqlite_store import SqliteStore
 from joulefed.supervisor.directory_lock import LOCK_FILE_NAME, lock_data_directory
 from joulefed.supervisor.etcd.data import EtcdData
+from joulefed.supervisor.etcd.executable import find_etcd
 
 IGNORED_FILE_NAMES = (LOCK_FILE_NAME, "lost+found")
 
@@ -20,8 +24,8 @@ IGNORED_FILE_NAMES = (LOCK_FILE_NAME, "lost+found")
 def bootstrap_replica(config: ReplicaConfig) -> None:
     """Initialize the empty `config.data_directory`, without contacting a peer.
 
-    The result is an ordinary disk at the first log position, so the start gate treats a replica that is
-    bootstrapped again by mistake as one with an old disk.
+    A new cluster needs a majority of such disks, so the start gate treats a replica that is bootstrapped
+    again by mistake as one with an empty disk.
     """
     with initialize_data_directory(config, origin="new"):
         pass
@@ -31,23 +35,38 @@ def bootstrap_replica(config: ReplicaConfig) -> None:
 def initialize_data_directory(config: ReplicaConfig, origin: str) -> Iterator[None]:
     """Let the caller add files, then create the metadata store. A failure leaves the directory empty.
 
-    Only replicas with the same authority and `origin` form an etcd cluster.
+    Only replicas with the same `origin` form an etcd cluster.
     """
     directory = config.data_directory
-    etcd_data = EtcdData(config) if config.peers else None
-    root_serial = load_certificates(config.tls.authority)[0].serial_number
+    is_single = MembershipCache(config).membership.addresses == (config.address,)
+    if not is_single:
+        find_etcd(config.etcd_executable)
     with lock_data_directory(directory, timeout_s=0):
         if paths := list_data_files(directory):
             raise InputError(f"data_directory={directory} is not empty: it contains {paths[0].name!r}")
         try:
             yield
-            if etcd_data is None:
+            if is_single:
                 asyncio.run(_create_sqlite_store(config))
             else:
-                etcd_data.create_first_entries(token=f"{root_serial:x}-{origin}")
+                EtcdData(config).write_origin(origin)
         except BaseException:
             _delete_data_files(directory)
             raise
+
+
+def prepare_for_rebuild(config: ReplicaConfig) -> None:
+    """Discard the metadata, which a majority of the other replicas holds. The blobs stay."""
+    EtcdData(config).erase_data()
+    (config.data_directory / JOINED_FILE_NAME).touch()
+    for path in config.data_directory.glob(f"{SQLITE_FILE_NAME}*"):
+        path.unlink()
+
+
+def set_aside_blobs(config: ReplicaConfig) -> None:
+    """Keep the blobs of an earlier bootstrap or restore from being copied to the other replicas."""
+    with contextlib.suppress(FileNotFoundError):
+        (config.data_directory / "blobs").rename(config.data_directory / f"blobs-before-{time.time():.0f}")
 
 
 def list_data_files(data_directory: Path) -> list[Path]:
@@ -63,7 +82,7 @@ def _delete_data_files(data_directory: Path) -> None:
 
 
 async def _create_sqlite_store(config: ReplicaConfig) -> None:
-    store = open_metadata_store(config)
+    store = SqliteStore(config.data_directory / SQLITE_FILE_NAME)
     try:
         await increment_epoch(store)
     finally:

@@ -10,6 +10,7 @@ from aiohttp import web
 
 from joulefed.config import ReplicaConfig
 from joulefed.errors import JoulefedError
+from joulefed.storage.factory import uses_etcd
 from joulefed.supervisor.directory_lock import lock_data_directory
 from joulefed.supervisor.etcd.member import EtcdMember
 from joulefed.supervisor.start_gate.api import GateApi
@@ -27,7 +28,7 @@ async def run_supervisor(config: ReplicaConfig, config_path: Path, stop_on_stdin
         workers = WorkerGroup(config, config_path, lock_descriptor)
         driver = (
             EtcdGateDriver(config, config_path, workers, EtcdMember(config, lock_descriptor))
-            if config.peers
+            if uses_etcd(config)
             else SqliteGateDriver(config, workers)
         )
         runner = web.AppRunner(GateApi(driver).build_application(), access_log=None, shutdown_timeout=0.1)

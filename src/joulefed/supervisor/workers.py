@@ -2,13 +2,16 @@
 
 import asyncio
 import os
+import socket
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 import structlog
 
 from joulefed.config import ReplicaConfig
 from joulefed.protocol.codec import rank_replicas
+from joulefed.protocol.membership import Membership
 from joulefed.runtime.limits import count_cores
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.supervisor.processes import set_parent_death_signal, stop_process
@@ -24,46 +27,66 @@ ALLOCATOR_SETTINGS = {
 logger = structlog.get_logger()
 
 
-def assign_partitions(config: ReplicaConfig) -> list[list[int]]:
-    """Return each process's partitions, balanced with all replicas up and after either peer has failed."""
+def assign_partitions(config: ReplicaConfig, membership: Membership) -> list[list[int]]:
+    """Return each process's partitions, balanced with all replicas up and after any peer has failed."""
     core_count = count_cores()
-    process_count = min(config.worker_process_count or core_count, config.partition_count)
-    names = [replica.name for replica in config.replicas]
+    process_count = min(config.worker_process_count or core_count, membership.partition_count)
+    names = sorted({config.name, *membership.owner_names})
 
     def get_succession(partition: int) -> tuple[int, str]:
         ranking = rank_replicas(names, partition)
         return ranking.index(config.name), ranking[0]
 
-    partitions = sorted(range(config.partition_count), key=get_succession)
+    partitions = sorted(range(membership.partition_count), key=get_succession)
     return [sorted(partitions[start::process_count]) for start in range(process_count)]
 
 
 class WorkerGroup:
     def __init__(self, config: ReplicaConfig, config_path: Path, lock_descriptor: int) -> None:
         self._command = [sys.executable, "-m", "joulefed.coordinator", str(config_path)]
-        self._assignment = assign_partitions(config)
+        self._config = config
         self._lock_descriptor = lock_descriptor
-        self._processes: list[asyncio.subprocess.Process] = []
+        # A process exits when its socket closes. It writes a line with each generation that it has copied.
+        self._sockets: dict[asyncio.subprocess.Process, socket.socket] = {}
+        self._copied_generations: dict[asyncio.subprocess.Process, int] = {}
 
-    async def start(self, is_vouched: bool) -> None:
-        for partitions in self._assignment:
-            process = await asyncio.create_subprocess_exec(
-                *self._command,
-                *map(str, partitions),
-                *(["--vouched"] if is_vouched else []),
-                env={**ALLOCATOR_SETTINGS, **os.environ},
-                stdin=asyncio.subprocess.PIPE,  # A worker exits when this pipe closes.
-                pass_fds=[self._lock_descriptor],
-                preexec_fn=set_parent_death_signal,
-            )
-            self._processes.append(process)
+    @property
+    def copied_generation(self) -> int:
+        """The last member list for which every worker has fetched the blobs that it lacked; else -1."""
+        return min(self._copied_generations.values(), default=-1)
+
+    async def start(self, membership: Membership, is_disk_complete: bool) -> None:
+        for partitions in assign_partitions(self._config, membership):
+            own_socket, worker_socket = socket.socketpair()
+            own_socket.setblocking(False)
+            with worker_socket:
+                process = await asyncio.create_subprocess_exec(
+                    *self._command,
+                    *map(str, partitions),
+                    *(["--complete-disk"] if is_disk_complete else []),
+                    env={**ALLOCATOR_SETTINGS, **os.environ},
+                    stdin=worker_socket.fileno(),
+                    pass_fds=[self._lock_descriptor],
+                    preexec_fn=set_parent_death_signal,
+                )
+            self._sockets[process], self._copied_generations[process] = own_socket, -1
 
     async def stop(self) -> None:
-        await asyncio.gather(*map(stop_process, self._processes))
-        self._processes.clear()
+        self._copied_generations.clear()
+        await asyncio.gather(*map(stop_process, self._sockets))
+        while self._sockets:
+            self._sockets.popitem()[1].close()
 
-    async def wait_for_exit(self) -> Signal:
-        """Wait until any worker exits."""
-        await wait_for_first(*(process.wait() for process in self._processes))
-        logger.error("worker_exited", exit_codes=[process.returncode for process in self._processes])
+    async def wait_for_exit(self, on_caught_up: Callable[[], None]) -> Signal:
+        """Follow the workers' reports until any worker exits."""
+
+        async def read_reports(process: asyncio.subprocess.Process) -> None:
+            while lines := await asyncio.get_running_loop().sock_recv(self._sockets[process], 4096):
+                self._copied_generations[process] = int(lines.split()[-1])
+                if self.copied_generation >= 0:
+                    on_caught_up()
+            await process.wait()
+
+        await wait_for_first(*map(read_reports, self._sockets))
+        logger.error("worker_exited", exit_codes=[process.returncode for process in self._sockets])
         return Signal.WORKER_EXITED

@@ -59,13 +59,14 @@ def remove_duplicate_check() -> None:
 def remove_start_gate() -> None:
     @wrap_method(EtcdGateDriver)
     async def _wait_for_permission(original, driver, state):
-        return Signal.VOUCHED if state.position else await original(driver, state)
+        return Signal.VOUCHED if state.disk.position else await original(driver, state)
 
 
 def accept_any_stop_proof() -> None:
     @wrap_method(EtcdGateDriver)
     async def _take_stop_tokens(original, driver, *arguments):
-        return await original(driver, *arguments) or driver._member.data._stop_proof_path.exists()
+        signal = await original(driver, *arguments)
+        return Signal.STOP_PROVEN if driver._member.data._stop_proof_path.exists() else signal
 
 
 def leave_lost_jobs_unreplaced() -> None:

@@ -4,8 +4,26 @@ import asyncio
 import contextlib
 
 from joulefed.runtime.retries import retry_until_available
-from joulefed.supervisor.etcd.admin import MIN_DEFRAGMENT_BYTES, EtcdAdmin
+from joulefed.supervisor.etcd.admin import (
+    MIN_DEFRAGMENT_BYTES,
+    EtcdAdmin,
+    MemberVersion,
+    find_version_mismatch,
+)
+from joulefed.supervisor.etcd.executable import EtcdExecutable
 from joulefed.tls import create_client_context
+
+
+def test_etcd_3_6_joins_only_once_every_peer_has_passed_3_5_26():
+    def find_mismatch(own_version, *peer_versions):
+        versions = {f"peer-{index}": MemberVersion(text, "3.5.0") for index, text in enumerate(peer_versions)}
+        return find_version_mismatch(EtcdExecutable(None, own_version), versions)
+
+    assert "cannot join peer-1, whose etcd is older than 3.5.26" in str(
+        find_mismatch((3, 6, 5), "3.5.26", "3.5.16")
+    )
+    assert find_mismatch((3, 6, 5), "3.5.26", "3.6.0") is None
+    assert find_mismatch((3, 5, 30), "3.5.16", "3.5.16") is None
 
 
 async def test_compaction_and_defragmentation_return_the_space_of_old_revisions(cluster, operator):

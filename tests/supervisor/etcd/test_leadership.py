@@ -15,7 +15,7 @@ async def test_leadership_moves_only_from_the_one_slow_member(cluster, operator,
     monkeypatch.setattr(leadership, "_measure_latency", measure_latency)
     config = next(iter(cluster.replica_configs.values()))
     admin = EtcdAdmin(config, create_client_context(config.tls))
-    stores = [admin.own_store, *admin.peer_stores]
+    stores = list(map(admin.get_store, config.replicas))
     leader = stores.pop(await find_leader(stores))
     own, third = stores
     leader_indexes = []

@@ -16,14 +16,19 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from joulefed.protocol.membership import Member, Membership, ReplicaAddress
 from joulefed.supervisor.start_gate import gate
-from joulefed.supervisor.start_gate.gate import Event, GateState, Inspected, Phase, RaftPosition, Signal
+from joulefed.supervisor.start_gate.gate import Disk, Event, GateState, Phase, RaftPosition, Signal
 
 # Log levels, ordered like (term, index). A log from COMPLETE up contains every committed entry.
 OLD, LAGGING, COMPLETE, AHEAD = range(4)
 COLLECTOR = 0
 TOKEN = 1
 NAMES = ("a", "b", "c")
+MEMBERSHIP = Membership(
+    partition_count=1, members=tuple(Member(ReplicaAddress(name, name, 1)) for name in NAMES)
+)
+VOTER_IDS = frozenset(range(3))
 
 
 class LostWriteError(AssertionError):
@@ -38,7 +43,7 @@ class Replica(msgspec.Struct, frozen=True, cache_hash=True, gc=False):
     is_voter: bool = True
     has_fault: bool = False
     permissions: frozenset[GateState] = frozenset()  # The results of this generation's signals in flight.
-    report: tuple[RaftPosition | None, bool] | None = None  # At the collector; True if still current.
+    report: tuple[Disk, bool] | None = None  # At the collector; True if still current.
     token_holder: int | None = None  # The peer whose token is on this disk.
     disk_copies: frozenset[tuple[int, int]] = frozenset()  # (token_holder, log) at the earlier clean stops.
 
@@ -66,13 +71,13 @@ def commit_entry(world: World, leader: int, follower: int) -> World:
 def rescale_levels(replica: Replica, has_new_entry: bool) -> Replica:
     """Levels are relative to the newest commit, so a commit also lowers every position read before it."""
 
-    def lower_position(position: RaftPosition | None) -> RaftPosition | None:
-        return position and replace(position, term=min(position.term, LAGGING))
+    def lower_position(disk: Disk) -> Disk:
+        return Disk(disk.position and replace(disk.position, term=min(disk.position.term, LAGGING)))
 
     return replace(
         replica,
         log=COMPLETE if has_new_entry else min(replica.log, LAGGING),
-        gate=replace(replica.gate, position=lower_position(replica.gate.position)),
+        gate=replace(replica.gate, disk=lower_position(replica.gate.disk)),
         report=replica.report and (lower_position(replica.report[0]), replica.report[1]),
         disk_copies=frozenset((holder, min(log, LAGGING)) for holder, log in replica.disk_copies),
     )
@@ -80,7 +85,7 @@ def rescale_levels(replica: Replica, has_new_entry: bool) -> Replica:
 
 def normalize_state(state: GateState) -> GateState:
     """Reset the generation, and the flag that affects only the blobs."""
-    return replace(state, generation=0, is_vouched=False)
+    return replace(state, generation=0, is_disk_complete=False)
 
 
 def drop_void_tokens(world: World, holder: int) -> World:
@@ -102,14 +107,14 @@ class GateModel:
     """The defaults are the product's functions. A test replaces one to plant a bug."""
 
     apply_event: Callable[[GateState, Event, int], GateState] = gate.apply_event
-    list_starting_pairs: Callable[..., list[tuple[str, str]]] = gate.list_starting_pairs
-    is_last_running_voter: Callable[..., bool] = gate.is_last_running_voter
+    list_starting_groups: Callable[..., list[tuple[str, ...]]] = gate.list_starting_groups
+    must_stop_for_comparison: Callable[..., bool] = gate.must_stop_for_comparison
     take_stop_token: Callable[..., tuple[GateState, int | None]] = gate.take_stop_token
     signal_that_leaves_tokens: Signal | None = None
     stops_member_before_token: bool = True
     confirms_first_position: bool = True
     has_clean_stops: bool = True
-    panics_on_intact_data: bool = False
+    fails_on_intact_data: bool = False
 
     def __post_init__(self) -> None:
         self.apply_event = functools.cache(self.apply_event)
@@ -161,14 +166,14 @@ class GateModel:
         for index in range(3):
             yield from self._run_replica(world, index)
         yield from self._run_raft(world)
-        if world[COLLECTOR].gate.phase is Phase.WAITING:
+        if world[COLLECTOR].gate.phase in gate.STOPPED_PHASES:
             yield from self._run_collector(update_replica(world, COLLECTOR, permissions=frozenset()))
 
     def _run_replica(self, world: World, index: int) -> Iterator[World]:
         replica = world[index]
         if replica.gate.phase is Phase.INSPECTING:
-            position = RaftPosition("cluster", replica.log, 0) if replica.has_usable_data else None
-            yield self._send_event(update_replica(world, index, is_running=False), index, Inspected(position))
+            position = RaftPosition(1, index, VOTER_IDS, replica.log, 0) if replica.has_usable_data else None
+            yield self._send_event(update_replica(world, index, is_running=False), index, Disk(position))
         if replica.gate.phase is Phase.STARTING and not replica.is_running:
             yield update_replica(world, index, is_running=True)
         if replica.gate.phase is Phase.JOINING and not replica.is_running:
@@ -179,10 +184,8 @@ class GateModel:
         for state in replica.permissions:
             yield self._begin_generation(world, index, state)
         peer_phases = [peer.gate.phase for peer in world[:index] + world[index + 1 :]]
-        if replica.gate.phase is Phase.WAITING and gate.has_one_unreadable_peer(peer_phases):
-            yield self._permit_after_taking_tokens(world, index, Signal.PEER_UNREADABLE)
         can_time_out = replica.gate.phase in (Phase.STARTING, Phase.JOINING, Phase.UNREADABLE)
-        if can_time_out or (replica.is_running and self.is_last_running_voter(peer_phases)):
+        if can_time_out or (replica.is_running and self.must_stop_for_comparison(peer_phases)):
             yield self._send_event(world, index, Signal.RESTART_NEEDED)
 
     def _take_token(self, world: World, index: int, holder: int) -> World:
@@ -225,7 +228,8 @@ class GateModel:
             yield update_replica(world, index, log=COMPLETE)
             yield update_replica(world, index, is_voter=True)  # etcd promotes a learner that still lags.
         elif replica.gate.phase is Phase.WAITING:
-            yield self._permit_after_taking_tokens(world, index, Signal.EPOCH_COMMITTED)
+            signal = Signal.EPOCH_COMMITTED if replica.gate.disk.position else Signal.REBUILD_PERMITTED
+            yield self._permit_after_taking_tokens(world, index, signal)
         elif replica.gate.phase is Phase.JOINING and not replica.has_usable_data:
             yield update_replica(world, index, is_voter=False, is_running=True)
 
@@ -233,9 +237,9 @@ class GateModel:
         for index in (1, 2):
             if world[index].report is None:
                 state = world[index].gate
-                if self.apply_event(state, Signal.POSITION_REQUESTED, 0) != state or state.position:
+                if self.apply_event(state, Signal.POSITION_REQUESTED, 0) != state or state.disk.position:
                     answered = self._send_event(world, index, Signal.POSITION_REQUESTED)
-                    yield update_replica(answered, index, report=(state.position, True))
+                    yield update_replica(answered, index, report=(state.disk, True))
                 return
         if self.confirms_first_position:
             position, is_current = world[1].report
@@ -244,11 +248,11 @@ class GateModel:
                 return
             world = self._send_event(world, 1, Signal.POSITION_REQUESTED)
             world = update_replica(world, 1, report=(position, True))
-        positions = [world[COLLECTOR].gate.position, world[1].report[0], world[2].report[0]]
-        for names in self.list_starting_pairs(dict(zip(NAMES, positions, strict=True))):
+        disks = [world[COLLECTOR].gate.disk, world[1].report[0], world[2].report[0]]
+        for names in self.list_starting_groups(dict(zip(NAMES, disks, strict=True)), MEMBERSHIP):
             yield from self._send_grants(world, names)
 
-    def _send_grants(self, world: World, names: tuple[str, str]) -> Iterator[World]:
+    def _send_grants(self, world: World, names: tuple[str, ...]) -> Iterator[World]:
         for index in (1, 2):
             if NAMES[index] in names and world[index].report[1]:
                 world = self._send_permission(world, index, Signal.START_GRANTED)
@@ -264,10 +268,12 @@ class GateModel:
             if index != COLLECTOR:
                 yield self._send_event(world, index, Signal.POSITION_REQUESTED)
             stopped = update_replica(world, index, is_running=False)
-            if replica.gate.phase is Phase.INSPECTING and (replica.has_fault or self.panics_on_intact_data):
-                yield self._send_event(stopped, index, Signal.INSPECTION_PANICKED)
+            # To the other gates, an unreadable disk is an empty one. Leaving it out halves the largest model.
+            may_fail = self.fails_on_intact_data or (replica.has_fault and not self.has_clean_stops)
+            if replica.gate.phase is Phase.INSPECTING and may_fail:
+                yield self._send_event(stopped, index, Signal.ETCD_UNUSABLE)
             yield (crashed := self._begin_generation(stopped, index, GateState(0)))
-            if self.has_clean_stops and replica.gate.phase is Phase.SERVING:
+            if self.has_clean_stops and replica.gate.phase in gate.RUNNING_PHASES:
                 for holder in {0, 1, 2} - {index}:
                     yield from self._stop_cleanly(world, index, holder)
             yield (crashed := update_replica(crashed, index, token_holder=None))  # It was not saved.

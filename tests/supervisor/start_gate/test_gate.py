@@ -6,18 +6,17 @@ import pytest
 from msgspec.structs import replace
 
 from joulefed.supervisor.start_gate.gate import (
+    Disk,
     GateState,
-    Inspected,
     Phase,
     RaftPosition,
     Signal,
     apply_event,
-    has_one_unreadable_peer,
-    list_starting_pairs,
+    list_starting_groups,
 )
-from tests.supervisor.start_gate.gate_model import GateModel, LostWriteError
+from tests.supervisor.start_gate.gate_model import MEMBERSHIP, NAMES, VOTER_IDS, GateModel, LostWriteError
 
-POSITION = RaftPosition("cluster", term=2, index=10)
+POSITION = RaftPosition(1, 0, VOTER_IDS, term=2, index=10)
 
 
 def test_no_interleaving_loses_a_write_or_prevents_recovery():
@@ -28,7 +27,7 @@ def test_no_interleaving_loses_a_write_or_prevents_recovery():
 
 def start_without_permission(state, event, generation):
     state = apply_event(state, event, generation)
-    return apply_event(state, Signal.VOUCHED, state.generation) if isinstance(event, Inspected) else state
+    return apply_event(state, Signal.VOUCHED, state.generation) if isinstance(event, Disk) else state
 
 
 def keep_permissions_after_answering(state, event, generation):
@@ -49,16 +48,16 @@ def read_token_without_taking(state, peer_name):
     return state, dict(state.stop_tokens).get(peer_name)
 
 
-def choose_all_replicas(positions):
-    return [tuple(positions)]
+def choose_all_replicas(disks, _):
+    return [tuple(disks)]
 
 
-def choose_any_usable_pair(positions):
-    return list(combinations([name for name, position in positions.items() if position], 2))
+def choose_any_usable_pair(disks, _):
+    return list(combinations([name for name, disk in disks.items() if disk.position], 2))
 
 
-def choose_first_two_replicas(positions):
-    return [tuple(positions)[:2]]
+def choose_first_two_replicas(disks, _):
+    return [tuple(disks)[:2]]
 
 
 @pytest.mark.parametrize(
@@ -67,10 +66,10 @@ def choose_first_two_replicas(positions):
         ("apply_event", start_without_permission),
         ("apply_event", keep_permissions_after_answering),
         ("apply_event", reply_while_running),
-        ("list_starting_pairs", choose_all_replicas),
-        ("list_starting_pairs", choose_first_two_replicas),
-        ("list_starting_pairs", choose_any_usable_pair),
-        ("panics_on_intact_data", True),
+        ("list_starting_groups", choose_all_replicas),
+        ("list_starting_groups", choose_first_two_replicas),
+        ("list_starting_groups", choose_any_usable_pair),
+        ("fails_on_intact_data", True),
     ],
 )
 def test_exploration_finds_the_write_that_a_planted_bug_loses(function_name, planted_bug):
@@ -94,17 +93,17 @@ def test_exploration_finds_the_write_that_a_bug_in_rule_4_loses(name, planted_bu
 
 
 def test_exploration_finds_the_deadlock_if_the_last_voter_keeps_running():
-    model = GateModel(has_clean_stops=False, is_last_running_voter=lambda _: False)
+    model = GateModel(has_clean_stops=False, must_stop_for_comparison=lambda _: False)
     assert model.explore_states().unrecoverable_states
 
 
 def test_event_from_an_earlier_generation_is_ignored():
     for phase in Phase:
-        state = GateState(7, phase, POSITION)
-        assert all(apply_event(state, event, 6) is state for event in [*Signal, Inspected(POSITION)])
+        state = GateState(7, phase, Disk(POSITION))
+        assert all(apply_event(state, event, 6) is state for event in [*Signal, Disk(POSITION)])
 
 
-@pytest.mark.parametrize("signal", [Signal.VOUCHED, Signal.START_GRANTED, Signal.PEER_UNREADABLE])
+@pytest.mark.parametrize("signal", [Signal.VOUCHED, Signal.START_GRANTED, Signal.STOP_PROVEN])
 @pytest.mark.parametrize("phase", [Phase.INSPECTING, Phase.UNREADABLE, Phase.WAITING, Phase.JOINING])
 def test_member_without_data_never_starts_under_its_old_id(phase, signal):
     state = GateState(0, phase)
@@ -113,33 +112,35 @@ def test_member_without_data_never_starts_under_its_old_id(phase, signal):
 
 def test_unreadable_data_is_only_inspected_again():
     phases = {apply_event(GateState(0, Phase.UNREADABLE), signal, 0).phase for signal in Signal}
-    assert phases == {Phase.UNREADABLE, Phase.INSPECTING}
+    assert phases == {Phase.UNREADABLE, Phase.INSPECTING, Phase.REMOVED}
 
 
-def test_rule_5_needs_an_answer_from_the_other_peer():
-    refusing = {phase for phase in (None, *Phase) if not has_one_unreadable_peer([Phase.UNREADABLE, phase])}
-    assert refusing == {None, Phase.UNREADABLE}
-
-
-def test_data_that_etcd_rejects_twice_is_rebuilt():
-    state, phases = GateState(0), []
+def test_data_on_which_etcd_fails_twice_counts_as_lost():
+    state, disks = GateState(0), []
     for _ in range(3):
-        for event in (Inspected(POSITION), Signal.EPOCH_COMMITTED):
+        state = apply_event(state, Disk(POSITION), state.generation)
+        disks.append(state.disk)
+        for event in (Signal.EPOCH_COMMITTED, Signal.ETCD_FAILED):
             state = apply_event(state, event, state.generation)
-        phases.append(state.phase)
-        state = apply_event(state, Signal.DATA_REJECTED, state.generation)
-    assert phases == [Phase.STARTING, Phase.STARTING, Phase.JOINING]
+    assert disks == [Disk(POSITION), Disk(POSITION), Disk()]
+
+
+def list_groups(*changes):
+    """Return the starting groups of three replicas, given how each position differs from POSITION."""
+    disks = {
+        name: Disk(None if fields is None else replace(POSITION, member_id=index, **fields))
+        for index, (name, fields) in enumerate(zip(NAMES, changes, strict=True))
+    }
+    return list_starting_groups(disks, MEMBERSHIP)
 
 
 def test_term_takes_precedence_over_index():
-    positions = {"a": replace(POSITION, term=1, index=99), "b": POSITION, "c": replace(POSITION, index=11)}
-    assert list_starting_pairs(positions) == [("c", "b"), ("c", "a")]
+    assert list_groups({"term": 1, "index": 99}, {}, {"index": 11}) == [("c", "b"), ("c", "a")]
 
 
 def test_disk_of_another_cluster_is_not_chosen():
-    positions = {"a": RaftPosition("before-restore", term=9, index=999), "b": POSITION, "c": POSITION}
-    assert list_starting_pairs(positions) == [("b", "c")]
+    assert list_groups({"cluster_id": 2, "term": 9}, {}, {}) == [("b", "c")]
 
 
 def test_nothing_starts_after_two_disks_are_lost():
-    assert list_starting_pairs({"a": POSITION, "b": None, "c": None}) == []
+    assert list_groups({}, None, None) == []

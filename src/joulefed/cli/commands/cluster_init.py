@@ -15,6 +15,7 @@ from joulefed.deployment.specification import (
     choose_partition_count,
     parse_replica_address,
 )
+from joulefed.errors import InputError
 from joulefed.modelfile import count_named_parameters, create_initial_weights
 
 
@@ -22,7 +23,7 @@ def run_command(
     directory: Annotated[Path, typer.Argument(help="A new directory for the authority and the bundles.")],
     replicas: Annotated[
         list[str],
-        typer.Option("--replica", help="HOST, HOST:PORT or NAME=HOST:PORT, once or three times. Port: 7400."),
+        typer.Option("--replica", help="HOST, HOST:PORT or NAME=HOST:PORT, 1, 3, 5 or 7 times. Port: 7400."),
     ],
     sensor_count: Annotated[
         int, typer.Option("--sensors", min=1, max=10**8, help="The expected number of sensors.")
@@ -45,6 +46,8 @@ def run_command(
     as_json: JsonOption = False,
 ) -> None:
     """Write a new cluster's certificate authority, and a bundle for each replica and for the operator."""
+    if len(replicas) % 2 == 0:  # An even count tolerates no more failures than the one below it.
+        raise InputError(f"a new cluster has 1, 3, 5 or 7 replicas, not {len(replicas)}")
     if deadline_s is None and period_s is not None:
         deadline_s = period_s * 2 / 3
     if initial_weights is not None and parameter_count is None:

@@ -14,6 +14,8 @@ from joulefed.storage.replication import ReplicatedBlobStore
 
 # The `BackupView`, in a data directory that `cluster restore` has filled.
 BACKUP_VIEW_FILE_NAME = "backup.msgpack"
+# Marks a replica that joined the others. It may have another backup or none, so it creates no first round.
+JOINED_FILE_NAME = "joined"
 MIN_SKIPPED_COUNT = 1000
 SKIPPED_COUNT_PER_S = 2.0
 SKIPPED_COUNT_PER_PERIOD = 10.0

@@ -17,7 +17,7 @@ from joulefed.coordinator.log.records import (
     encode_stored,
     parse_view,
 )
-from joulefed.coordinator.log.restoration import BACKUP_VIEW_FILE_NAME, store_restored_round
+from joulefed.coordinator.log.restoration import BACKUP_VIEW_FILE_NAME, JOINED_FILE_NAME, store_restored_round
 from joulefed.coordinator.state.rounds import build_initial_round
 from joulefed.errors import InputError, UnavailableError
 from joulefed.modelfile import create_initial_weights, read_tensor_shapes
@@ -39,7 +39,7 @@ async def load_first_snapshot(
             snapshot = await store.read_snapshot()
             if ROUND_KEY in snapshot:
                 break
-            if partition == 0:
+            if partition == 0 and not (config.data_directory / JOINED_FILE_NAME).exists():
                 values = await _store_initial_round(config, blobs)
                 await store.compare_and_swap(
                     {ROUND_KEY: 0, EPOCH_KEY: get_revision(snapshot, EPOCH_KEY)}, values

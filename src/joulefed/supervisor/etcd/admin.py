@@ -2,9 +2,9 @@
 
 import asyncio
 import contextlib
+import random
 import ssl
 from collections.abc import Mapping, Sequence
-from typing import Any
 
 import aiohttp
 import msgspec
@@ -17,6 +17,8 @@ from joulefed.storage.etcd_store import ALL_KEYS, EtcdStore
 from joulefed.supervisor.etcd.executable import MIN_VERSION, EtcdExecutable, format_version, parse_version
 
 VERSION_TIMEOUT_S = 2.0
+# Earlier releases leave outdated members in the database file, from which 3.6 reads its list.
+MIN_VERSION_BEFORE_3_6 = (3, 5, 26)
 MIN_DEFRAGMENT_BYTES = 16 * 2**20
 logger = structlog.get_logger()
 
@@ -51,56 +53,122 @@ def find_version_mismatch(etcd: EtcdExecutable, versions: Mapping[str, MemberVer
     if cluster_version < MIN_VERSION:  # It is "not_decided" or 3.0 until every member has connected once.
         return None
     major, minor = cluster_version[:2]
-    if etcd.version[:2] in ((major, minor), (major, minor + 1)):
-        return None
-    return f"etcd {format_version(etcd.version)} cannot join the other replicas' etcd {major}.{minor}"
+    own_version = format_version(etcd.version)
+    if etcd.version[:2] not in ((major, minor), (major, minor + 1)):
+        return f"etcd {own_version} cannot join the others' etcd {major}.{minor}: install that series here"
+    outdated_names = [
+        name for name, item in sorted(versions.items()) if parse_version(item.server) < MIN_VERSION_BEFORE_3_6
+    ]
+    if etcd.version >= (3, 6) and outdated_names:
+        required = format_version(MIN_VERSION_BEFORE_3_6)
+        return (
+            f"etcd {own_version} cannot join {' and '.join(outdated_names)}, whose etcd is older than "
+            f"{required}: first run {required} or a later 3.5 on every replica, this one too"
+        )
+    return None
+
+
+class EtcdMemberEntry(msgspec.Struct, frozen=True):
+    member_id: int = msgspec.field(name="ID")
+    peer_urls: list[str] = msgspec.field(name="peerURLs")
+    is_learner: bool = msgspec.field(name="isLearner", default=False)
+
+
+class EtcdCluster(msgspec.Struct, frozen=True):
+    """etcd's own list of members."""
+
+    cluster_id: int
+    members: list[EtcdMemberEntry]
+
+    @property
+    def voter_ids(self) -> frozenset[int]:
+        return frozenset(member.member_id for member in self.members if not member.is_learner)
+
+    def find_member(self, replica: ReplicaAddress) -> EtcdMemberEntry | None:
+        return next((member for member in self.members if replica.etcd_peer_url in member.peer_urls), None)
+
+
+async def fetch_etcd_cluster(store: EtcdStore) -> EtcdCluster:
+    """Return the current list from the single member of `store`."""
+    await store.compare_and_swap({}, {})  # etcd 3.4 answers the next request from its local state.
+    reply = await store.call_api("/v3/cluster/member/list", {})
+    return msgspec.convert({**reply["header"], **reply}, EtcdCluster, strict=False)
+
+
+async def remove_etcd_member(store: EtcdStore, replica: ReplicaAddress) -> None:
+    if (member := (await fetch_etcd_cluster(store)).find_member(replica)) is not None:
+        await store.call_api("/v3/cluster/member/remove", {"ID": str(member.member_id)})
 
 
 class EtcdAdmin:
     """Each method makes one attempt, raises UnavailableError if it fails, and may be repeated."""
 
     def __init__(self, config: ReplicaConfig, ssl_context: ssl.SSLContext) -> None:
-        self._peer_url = config.address.etcd_peer_url
-        self.own_store = EtcdStore([config.address.etcd_client_url], ssl_context)
-        self.peer_stores = [EtcdStore([peer.etcd_client_url], ssl_context) for peer in config.peers]
-        self.any_peer_store = EtcdStore([peer.etcd_client_url for peer in config.peers], ssl_context)
+        self._address = config.address
+        self._ssl_context = ssl_context
+        self._stores: dict[ReplicaAddress, EtcdStore] = {}
+        self.own_store = self.get_store(config.address)
+
+    def get_store(self, replica: ReplicaAddress) -> EtcdStore:
+        if replica not in self._stores:
+            self._stores[replica] = EtcdStore([replica.etcd_client_url], self._ssl_context)
+        return self._stores[replica]
 
     async def close(self) -> None:
-        for store in (self.own_store, self.any_peer_store, *self.peer_stores):
+        for store in self._stores.values():
             await store.close()
 
-    async def replace_with_learner(self) -> None:
-        """Remove this replica's stopped member, and add a learner with a new member id."""
-        if (member := await self._find_own_member()) is not None:
-            await self.any_peer_store.call_api("/v3/cluster/member/remove", {"ID": member["ID"]})
-        request = {"peerURLs": [self._peer_url], "isLearner": True}
-        await self.any_peer_store.call_api("/v3/cluster/member/add", request)
-        # The learner takes its id from either peer, so both must have applied the change.
-        for store in self.peer_stores:
-            await store.read_snapshot()
+    async def replace_with_learner(
+        self, voters: Sequence[ReplicaAddress], joining_peers: Sequence[ReplicaAddress]
+    ) -> dict[str, str]:
+        """Replace this replica's stopped member with a learner. Return the other members' peer URLs.
 
-    async def promote_learner(self) -> None:
+        etcd admits one learner at a time, so one that belongs to none of `joining_peers` is removed.
+        """
+        store = self.get_store(random.choice(voters))
+        await remove_etcd_member(store, self._address)
+        cluster = await fetch_etcd_cluster(store)
+        for member in cluster.members:
+            if member.is_learner and member not in map(cluster.find_member, joining_peers):
+                await store.call_api("/v3/cluster/member/remove", {"ID": str(member.member_id)})
+        request = {"peerURLs": [self._address.etcd_peer_url], "isLearner": True}
+        members = (await store.call_api("/v3/cluster/member/add", request))["members"]
+        # The learner takes its id from any peer, so each must have applied the change.
+        await asyncio.gather(
+            *(self.get_store(peer).read_snapshot() for peer in voters), return_exceptions=True
+        )
+        return {
+            item["ID"]: item["peerURLs"][0] for item in members if item["peerURLs"] != request["peerURLs"]
+        }
+
+    async def promote_learner(self, store: EtcdStore) -> None:
         """Make this replica's member a voter. etcd refuses until the learner has caught up."""
-        member = await self._find_own_member()
+        member = (await fetch_etcd_cluster(store)).find_member(self._address)
         if member is None:
-            raise UnavailableError(f"no etcd member has the peer URL {self._peer_url}")
-        if member.get("isLearner"):
-            await self.any_peer_store.call_api("/v3/cluster/member/promote", {"ID": member["ID"]})
+            raise UnavailableError(f"no etcd member has the peer URL {self._address.etcd_peer_url}")
+        if member.is_learner:
+            # A learner that knows its own entry can vote after a restart, which a majority may then need.
+            await self.own_store.call_api("/v3/maintenance/status", {})
+            await store.call_api("/v3/cluster/member/promote", {"ID": str(member.member_id)})
 
-    async def is_consistent_with_peers(self) -> bool:
-        """Return True if a peer has the same keys as this caught-up member, and False if both differ.
+    async def is_consistent_with_peers(self, peers: Sequence[ReplicaAddress]) -> bool:
+        """Return True if a peer has the same keys as this caught-up member, and False if two differ.
 
         etcd checksums its log, but not the values in its database file.
         """
+        if len(peers) < 2:
+            return True  # No third member could say which of two is damaged.
         own = await self.own_store.call_api("/v3/kv/range", ALL_KEYS)
         request = {**ALL_KEYS, "revision": own["header"]["revision"]}
         mismatch_count = 0
-        for store in self.peer_stores:
+        for peer in peers:
             with contextlib.suppress(UnavailableError):
-                if (await store.call_api("/v3/kv/range", request)).get("kvs") == own.get("kvs"):
+                if (await self.get_store(peer).call_api("/v3/kv/range", request)).get("kvs") == own.get(
+                    "kvs"
+                ):
                     return True
                 mismatch_count += 1
-        if mismatch_count < len(self.peer_stores):
+        if mismatch_count < 2:
             raise UnavailableError(f"no peer has confirmed the keys at revision={request['revision']}")
         return False
 
@@ -111,7 +179,3 @@ class EtcdAdmin:
         if size_bytes >= max(MIN_DEFRAGMENT_BYTES, 4 * used_bytes):
             logger.info("defragmenting_etcd", size_bytes=size_bytes, used_bytes=used_bytes)
             await self.own_store.call_api("/v3/maintenance/defragment", {})
-
-    async def _find_own_member(self) -> dict[str, Any] | None:
-        members = (await self.any_peer_store.call_api("/v3/cluster/member/list", {}))["members"]
-        return next((member for member in members if self._peer_url in member["peerURLs"]), None)

@@ -3,12 +3,13 @@
 import math
 import os
 import socket
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from joulefed.config import ReplicaConfig
+from joulefed.config import ReplicaAddress, ReplicaConfig
+from joulefed.storage.factory import ETCD_DIRECTORY_NAME
 from joulefed.supervisor.etcd.executable import EtcdExecutable
 
 # A new leader is elected 0.7 to 1.4 s after the old one fails, within the workers' failover timeout.
@@ -19,14 +20,25 @@ PARTITIONS_PER_THREAD = 16
 
 
 def get_etcd_directory(config: ReplicaConfig) -> Path:
-    return config.data_directory.absolute() / "etcd"
+    return config.data_directory.absolute() / ETCD_DIRECTORY_NAME
 
 
-def build_member_command(config: ReplicaConfig, etcd: EtcdExecutable, trusted_root: Path) -> list[str]:
-    """Return the command of a member that connects to its peers. It can never create a cluster."""
-    # etcd binds only to IP addresses.
-    bind_address = socket.getaddrinfo(config.bind_host, None, type=socket.SOCK_STREAM)[0][4][0]
-    listen_address = replace(config.address, host=bind_address)
+def resolve_bind_address(config: ReplicaConfig) -> str:
+    """etcd binds only to IP addresses."""
+    return str(socket.getaddrinfo(config.bind_host, None, type=socket.SOCK_STREAM)[0][4][0])
+
+
+def build_member_command(
+    config: ReplicaConfig,
+    etcd: EtcdExecutable,
+    trusted_root: Path,
+    peer_urls: Mapping[str, str] | None = None,
+) -> list[str]:
+    """Return the command of a member that connects to its peers. It can never create a cluster.
+
+    A member without data needs the `peer_urls` of all others, under any distinct names.
+    """
+    listen_address = replace(config.address, host=resolve_bind_address(config))
     flags: dict[str, object] = {
         "listen-peer-urls": listen_address.etcd_peer_url,
         "listen-client-urls": listen_address.etcd_client_url,
@@ -39,6 +51,8 @@ def build_member_command(config: ReplicaConfig, etcd: EtcdExecutable, trusted_ro
         "max-snapshots": 2,
         "max-wals": 2,
         "log-level": "warn",  # A member logs its own removal as a warning.
+        # With this check, etcd adds no learner while a voter is down. The supervisors check the majority.
+        "strict-reconfig-check": "false",
     }
     for prefix in ("", "peer-"):
         flags[f"{prefix}cert-file"] = config.tls.certificate
@@ -48,13 +62,18 @@ def build_member_command(config: ReplicaConfig, etcd: EtcdExecutable, trusted_ro
     # Behind NAT or on a host with several addresses, a peer's source address is not in its certificate.
     prefix = "experimental-" if etcd.version < (3, 6) else ""
     flags[f"{prefix}peer-skip-client-san-verification"] = "true"
-    return _build_command(config, etcd, flags)
+    return _build_command(config, etcd, peer_urls or {}, flags)
 
 
-def build_isolated_command(config: ReplicaConfig, etcd: EtcdExecutable, new_token: str | None) -> list[str]:
+def build_isolated_command(
+    config: ReplicaConfig,
+    etcd: EtcdExecutable,
+    new_token: str | None = None,
+    replicas: Sequence[ReplicaAddress] = (),
+) -> list[str]:
     """Return the command of a member with no certificate and no TCP listener, which no peer can reach.
 
-    With `new_token`, the member writes the first entries of a new cluster.
+    With `new_token`, the member writes the first entries of a new cluster of `replicas`.
     """
     flags: dict[str, object] = {
         "listen-peer-urls": "unix://peer:0",  # Socket files in the working directory.
@@ -65,7 +84,7 @@ def build_isolated_command(config: ReplicaConfig, etcd: EtcdExecutable, new_toke
     }
     if new_token is not None:
         flags |= {"initial-cluster-state": "new", "initial-cluster-token": new_token}
-    return _build_command(config, etcd, flags)
+    return _build_command(config, etcd, {replica.name: replica.etcd_peer_url for replica in replicas}, flags)
 
 
 def build_environment(config: ReplicaConfig) -> dict[str, str]:
@@ -81,11 +100,14 @@ def build_environment(config: ReplicaConfig) -> dict[str, str]:
     return {**inherited, "GOMAXPROCS": str(math.ceil(config.partition_count / PARTITIONS_PER_THREAD))}
 
 
-def _build_command(config: ReplicaConfig, etcd: EtcdExecutable, flags: Mapping[str, object]) -> list[str]:
+def _build_command(
+    config: ReplicaConfig, etcd: EtcdExecutable, peer_urls: Mapping[str, str], flags: Mapping[str, object]
+) -> list[str]:
+    peer_urls = {**peer_urls, config.name: config.address.etcd_peer_url}
     all_flags = {
         "name": config.name,
         "data-dir": get_etcd_directory(config),
-        "initial-cluster": ",".join(f"{replica.name}={replica.etcd_peer_url}" for replica in config.replicas),
+        "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
         "initial-cluster-state": "existing",
         "initial-advertise-peer-urls": config.address.etcd_peer_url,
         "advertise-client-urls": config.address.etcd_client_url,

@@ -1,102 +1,154 @@
-"""The data directory of a stopped etcd member: creating, inspecting and erasing it. Every call blocks."""
+"""The data directory of a stopped etcd member: creating, inspecting and erasing it. Every call blocks.
+
+No message of etcd is taken to mean damage, because each series has others. Instead, `check_machine` starts
+etcd on new data. If that works, and the member's own data does not, the data is at fault.
+"""
 
 import os
 import re
 import selectors
 import shutil
+import socket
 import subprocess
 import tempfile
-import time
+from collections.abc import Sequence
 
 import msgspec
+import structlog
+from msgspec.structs import replace
 
-from joulefed.config import ReplicaConfig
-from joulefed.errors import JoulefedError, UnavailableError
+from joulefed.config import ReplicaAddress, ReplicaConfig
+from joulefed.errors import UnavailableError
 from joulefed.runtime.fsync import replace_file, sync_path
 from joulefed.supervisor.etcd.command import (
     build_environment,
     build_isolated_command,
     get_etcd_directory,
+    resolve_bind_address,
 )
-from joulefed.supervisor.etcd.executable import find_etcd
-from joulefed.supervisor.etcd.exits import find_exit_cause, is_data_rejected, is_unexplained_panic
+from joulefed.supervisor.etcd.executable import EtcdExecutable, find_etcd
 from joulefed.supervisor.processes import set_parent_death_signal
 from joulefed.supervisor.start_gate.gate import RaftPosition
+from joulefed.tls import create_client_context
 
-BOOT_TIMEOUT_S = 60.0
-REPLAY_TIMEOUT_S = 5.0
-POSITION_PATTERN = re.compile(r"newRaft \w+ \[.*lastindex: (\d+), lastterm: (\d+)\]")
+ORIGIN_FILE_NAME = "origin"
+# Waits are counted in polls, so that a pause of the whole replica does not end them.
+POLL_INTERVAL_S = 0.1
+BOOT_POLL_COUNT = 300
+LEARNER_POLL_COUNT = 30
+POSITION_PATTERN = re.compile(r"newRaft (\w+) \[.*lastindex: (\d+), lastterm: (\d+)\]")
 CLUSTER_ID_PATTERN = re.compile(r'starting local member".*?"cluster-id":"(\w+)"')
-# A member campaigns only after it has saved and applied the membership entries of its log.
-CAMPAIGN_MESSAGE = "became pre-candidate"
+VOTERS_PATTERN = re.compile(r"switched to configuration voters=\(([\d ]*)\)")
+# A voter campaigns only after it has saved and applied the membership entries of its log.
+CAMPAIGN_PATTERN = re.compile("became (pre-)?candidate")
+FATAL_LINE_PATTERN = re.compile(r'^(\{"level":"(fatal|panic)"|panic: |fatal error: ).*', re.MULTILINE)
+MAX_CAUSE_LENGTH = 400
+logger = structlog.get_logger()
 
 
-class UnreadableDataError(UnavailableError):
-    """etcd panicked on its data twice in a row, for an unknown reason."""
+class StopProof(msgspec.Struct, frozen=True):
+    """The tokens of rule 4, by peer name. They are void for any other log than that of `position`."""
+
+    tokens: dict[str, int]
+    position: RaftPosition | None
+    is_disk_complete: bool
 
 
 class EtcdData:
     def __init__(self, config: ReplicaConfig) -> None:
-        self.executable = find_etcd(config.etcd_executable)
         self.directory = get_etcd_directory(config)
         self._config = config
-        # Present only while the data belongs to a member that is, or once was, a voter with a complete log.
-        self._voter_marker = self.directory / "voter"
+        self._executable: EtcdExecutable | None = None
+        self._origin_path = config.data_directory / ORIGIN_FILE_NAME
         self._stop_proof_path = self.directory / "stop-proof"
 
-    def create_first_entries(self, token: str) -> None:
-        """Write the initial log of the cluster that `token` identifies. It is equal on all replicas."""
+    def get_executable(self) -> EtcdExecutable:
+        """Return the etcd that the last inspection found. Raise InputError if there is none."""
+        self._executable = self._executable or find_etcd(self._config.etcd_executable)
+        return self._executable
+
+    def write_origin(self, origin: str) -> None:
+        replace_file(self._origin_path, origin.encode())
+
+    def read_origin(self) -> str | None:
+        return self._origin_path.read_text(errors="replace") if self._origin_path.exists() else None
+
+    def delete_origin(self) -> None:
+        if self._origin_path.exists():
+            self._origin_path.unlink()
+            sync_path(self._config.data_directory)
+
+    def create_first_entries(self, token: str, replicas: Sequence[ReplicaAddress]) -> None:
+        """Write the initial log of the cluster that `token` identifies. It is equal on all `replicas`."""
         self.erase_data()
-        log = self._boot_isolated(token)
-        if CAMPAIGN_MESSAGE not in log:
-            shutil.rmtree(self.directory)
-            raise JoulefedError(f"etcd could not initialize {self.directory}: {find_exit_cause(log)}")
-        self.mark_as_voter()
-
-    def read_position(self) -> RaftPosition | None:
-        """Return the end of the log, or None if the data is absent, partial or corrupt.
-
-        No etcd API reports it, so this boots the member in isolation and parses its log.
-        """
-        # Without a write-ahead log, etcd would start empty under its old member id.
-        if not self._voter_marker.exists() or not any(self.directory.glob("member/wal/*.wal")):
-            return None
-        log = self._boot_isolated(None)
-        if is_data_rejected(log):
-            return None
-        if is_unexplained_panic(log) and is_unexplained_panic(self._boot_isolated(None)):
-            raise UnreadableDataError(f"etcd panics on {self.directory}: {find_exit_cause(log)}")
-        position, cluster_id = POSITION_PATTERN.search(log), CLUSTER_ID_PATTERN.search(log)
-        if position is None or cluster_id is None:
-            raise UnavailableError(f"etcd does not start on {self.directory}: {find_exit_cause(log)}")
-        return RaftPosition(cluster_id[1], term=int(position[2]), index=int(position[1]))
-
-    def erase_data(self) -> None:
-        if self.directory.exists():
-            self._voter_marker.unlink(missing_ok=True)
-            sync_path(self.directory)
-            shutil.rmtree(self.directory)
-        self.directory.mkdir(mode=0o700, parents=True)
-
-    def mark_as_voter(self) -> None:
-        self._voter_marker.touch()
+        command = build_isolated_command(self._config, self.get_executable(), token, replicas)
+        if not CAMPAIGN_PATTERN.search(log := self._boot_isolated(command)[0]):
+            self.erase_data()
+            raise UnavailableError(f"etcd does not start, even on new data: {find_exit_cause(log)}")
         sync_path(self.directory)
         sync_path(self.directory.parent)
 
-    def write_stop_proof(self, token: int) -> None:
-        """Store a peer's `token` with the position, so that it is void for any other log."""
-        replace_file(self._stop_proof_path, msgspec.json.encode((token, self.read_position())))
+    def read_position(self) -> RaftPosition | None:
+        """Return the end of the log, or None if the data is absent or etcd fails on it twice.
 
-    def has_stop_proof(self, token: int, position: RaftPosition) -> bool:
-        path = self._stop_proof_path
-        return path.exists() and path.read_bytes() == msgspec.json.encode((token, position))
+        No etcd API reports it, so this boots the member in isolation and parses its log. If etcd fails for
+        another cause than the data, this raises the error of `check_machine`.
+        """
+        self._executable = None
+        command = build_isolated_command(self._config, self.get_executable())
+        # Without a write-ahead log, etcd would start empty under its old member id.
+        if not any(self.directory.glob("member/wal/*.wal")):
+            return None
+        for _ in range(2):
+            log, has_exited = self._boot_isolated(command)
+            if not has_exited and (position := _parse_position(log)):
+                return position
+            self.check_machine()
+        logger.error("etcd_data_unusable", cause=find_exit_cause(log))
+        return None
 
-    def _boot_isolated(self, new_token: str | None) -> str:
-        """Run the member until it campaigns or exits. Return its log."""
+    def check_machine(self) -> None:
+        """Raise OSError or JoulefedError if a member would fail on this machine, whatever its data."""
+        create_client_context(self._config.tls)
+        host = resolve_bind_address(self._config)
+        for port in (self._config.address.port + 1, self._config.address.port + 2):
+            socket.create_server(
+                (host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET
+            ).close()
+        directory = self._config.data_directory / "etcd-check"
+        try:
+            trial_data = EtcdData(replace(self._config, data_directory=directory))
+            trial_data.create_first_entries("check", [self._config.address])
+        finally:
+            shutil.rmtree(directory, ignore_errors=True)
+
+    def erase_data(self) -> None:
+        """Leave an empty directory. A crash leaves either that or all of the data."""
+        erased_directory = self.directory.with_name("etcd-erased")
+        shutil.rmtree(erased_directory, ignore_errors=True)
+        if self.directory.exists():
+            self.directory.rename(erased_directory)
+            sync_path(self.directory.parent)
+            shutil.rmtree(erased_directory, ignore_errors=True)
+        self.directory.mkdir(mode=0o700, parents=True)
+
+    def write_stop_proof(self, tokens: dict[str, int], is_disk_complete: bool) -> None:
+        proof = StopProof(tokens, self.read_position(), is_disk_complete)
+        replace_file(self._stop_proof_path, msgspec.json.encode(proof))
+
+    def read_stop_proof(self, position: RaftPosition | None) -> StopProof | None:
+        try:
+            proof = msgspec.json.decode(self._stop_proof_path.read_bytes(), type=StopProof)
+        except (OSError, msgspec.DecodeError):
+            return None
+        return proof if position is not None and proof.position == position else None
+
+    def _boot_isolated(self, command: Sequence[str]) -> tuple[str, bool]:
+        """Run the member until it has replayed its log. Return its output, and whether it exited."""
         with (
             tempfile.TemporaryDirectory(prefix="joulefed-etcd-") as socket_directory,
             subprocess.Popen(
-                build_isolated_command(self._config, self.executable, new_token),
+                command,
                 cwd=socket_directory,
                 env=build_environment(self._config),
                 stdin=subprocess.DEVNULL,
@@ -105,25 +157,41 @@ class EtcdData:
             ) as process,
         ):
             try:
-                return _read_until_campaign(
-                    process, REPLAY_TIMEOUT_S if new_token is None else BOOT_TIMEOUT_S
-                )
+                return _read_until_replayed(process)
             finally:
                 process.kill()
 
 
-def _read_until_campaign(process: subprocess.Popen[bytes], replay_timeout_s: float) -> str:
-    """Return the log up to the campaign, the exit, or `replay_timeout_s` after the position."""
+def find_exit_cause(log: str) -> str:
+    """Return the line of `log` that best explains why etcd ended."""
+    fatal_line = FATAL_LINE_PATTERN.search(log)
+    line = fatal_line[0] if fatal_line else log.rstrip().rpartition("\n")[2]
+    return line.partition(',"stacktrace"')[0][:MAX_CAUSE_LENGTH]
+
+
+def _parse_position(log: str) -> RaftPosition | None:
+    position, cluster_id = POSITION_PATTERN.search(log), CLUSTER_ID_PATTERN.search(log)
+    if position is None or cluster_id is None or not (voter_lists := VOTERS_PATTERN.findall(log)):
+        return None
+    voter_ids = frozenset(map(int, voter_lists[-1].split()))
+    return RaftPosition(
+        int(cluster_id[1], 16), int(position[1], 16), voter_ids, term=int(position[3]), index=int(position[2])
+    )
+
+
+def _read_until_replayed(process: subprocess.Popen[bytes]) -> tuple[str, bool]:
+    """Read until the member campaigns, exits or hangs. One that is no voter only falls silent."""
     assert process.stderr is not None
     selector = selectors.PollSelector()
     selector.register(process.stderr, selectors.EVENT_READ)
-    log = ""
-    deadline_s = time.monotonic() + BOOT_TIMEOUT_S
-    while CAMPAIGN_MESSAGE not in log and selector.select(deadline_s - time.monotonic()):
-        if not (chunk := os.read(process.stderr.fileno(), 65536)):
-            process.wait()
+    log, poll_count, learner_poll_count = "", 0, 0
+    while poll_count < BOOT_POLL_COUNT and learner_poll_count < LEARNER_POLL_COUNT:
+        if not selector.select(POLL_INTERVAL_S):
+            position = _parse_position(log)
+            poll_count += 1
+            learner_poll_count += position is not None and position.member_id not in position.voter_ids
+        elif not (chunk := os.read(process.stderr.fileno(), 65536)):
+            return log, True
+        elif CAMPAIGN_PATTERN.search(log := log + chunk.decode(errors="replace")):
             break
-        log += chunk.decode(errors="replace")
-        if POSITION_PATTERN.search(log):
-            deadline_s = min(deadline_s, time.monotonic() + replay_timeout_s)
-    return log
+    return log, False

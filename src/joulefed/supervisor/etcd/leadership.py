@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import NoReturn
 
@@ -21,7 +21,7 @@ CALL_TIMEOUT_S = 5.0
 STATUS_PATH = "/v3/maintenance/status"
 
 
-async def watch_leader(own: EtcdStore, peers: Sequence[EtcdStore]) -> NoReturn:
+async def watch_leader(own: EtcdStore, get_peers: Callable[[], Sequence[EtcdStore]]) -> NoReturn:
     """Run until cancelled. A linearizable read waits for the leader, so it serves as the probe."""
     while True:
         await asyncio.sleep(PROBE_INTERVAL_S)
@@ -30,11 +30,11 @@ async def watch_leader(own: EtcdStore, peers: Sequence[EtcdStore]) -> NoReturn:
             await own.call_api("/v3/kv/range", {"key": b"absent"})
         if time.monotonic() - started_at_s > SLOW_READ_S:
             with suppress(UnavailableError):
-                await replace_slow_leader(own, peers)
+                await replace_slow_leader(own, get_peers())
 
 
 async def replace_slow_leader(own: EtcdStore, peers: Sequence[EtcdStore]) -> None:
-    """Move the leadership to `own` if the leader answers far more slowly than both other members."""
+    """Move the leadership to `own` if the leader answers far more slowly than all other members."""
     stores = [own, *peers]
     statuses = [await store.call_api(STATUS_PATH, {}, CALL_TIMEOUT_S) for store in stores]
     member_ids = [status["header"]["member_id"] for status in statuses]

@@ -1,6 +1,7 @@
 """The process of this replica's etcd member."""
 
 import asyncio
+from collections.abc import Mapping
 
 import structlog
 
@@ -10,8 +11,7 @@ from joulefed.supervisor.etcd.command import (
     build_environment,
     build_member_command,
 )
-from joulefed.supervisor.etcd.data import EtcdData
-from joulefed.supervisor.etcd.exits import find_exit_cause, is_data_rejected
+from joulefed.supervisor.etcd.data import EtcdData, find_exit_cause
 from joulefed.supervisor.processes import set_parent_death_signal, stop_process
 from joulefed.supervisor.start_gate.gate import Signal
 
@@ -28,15 +28,16 @@ class EtcdMember:
         self._process: asyncio.subprocess.Process | None = None
         self._log_tail = b""
 
-    async def start(self) -> None:
+    async def start(self, peer_urls: Mapping[str, str] | None = None) -> None:
         """Start the member, unless it was started and not stopped since."""
         if self._process is not None:
             return
+        self.data.delete_origin()
         trusted_root = self.data.directory / "replica-root.pem"
         trusted_root.write_bytes(read_replica_root(self._config.tls))
         self._log_tail = b""
         self._process = await asyncio.create_subprocess_exec(
-            *build_member_command(self._config, self.data.executable, trusted_root),
+            *build_member_command(self._config, self.data.get_executable(), trusted_root, peer_urls),
             env=build_environment(self._config),
             stdin=asyncio.subprocess.DEVNULL,
             stderr=asyncio.subprocess.PIPE,
@@ -58,4 +59,4 @@ class EtcdMember:
         log = self._log_tail.decode(errors="replace")
         self.exit_cause = find_exit_cause(log) if exit_code >= 0 else f"signal {-exit_code}"
         logger.error("etcd_exited", exit_code=exit_code, cause=self.exit_cause)
-        return Signal.DATA_REJECTED if is_data_rejected(log) else Signal.RESTART_NEEDED
+        return Signal.ETCD_FAILED

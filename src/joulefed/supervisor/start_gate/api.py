@@ -1,32 +1,39 @@
 """The supervisor's HTTP API."""
 
 import secrets
-import time
+from functools import cache
+from typing import Any, TypeVar
 
 import msgspec
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from joulefed import __version__
 from joulefed.protocol.endpoints import GATE_STATUS_PATH
 from joulefed.protocol.identity import Identity, Role
+from joulefed.protocol.membership import Membership
+from joulefed.storage.blobs import LocalBlobStore
+from joulefed.storage.local_replica import LocalReplica
+from joulefed.storage.peer_api import ReadApi
 from joulefed.supervisor.start_gate.client import (
     FIRST_RELEASE,
     GRANT_PATH,
     ISSUE_TOKEN_PATH,
+    MEMBERS_PATH,
     POSITION_PATH,
     RELEASE_HEADER,
     TAKE_TOKEN_PATH,
     VOUCH_PATH,
-    GateStatus,
     Grant,
     PositionReport,
     TokenReply,
 )
 from joulefed.supervisor.start_gate.driver import GateDriver
-from joulefed.supervisor.start_gate.gate import Signal, store_stop_token, take_stop_token
+from joulefed.supervisor.start_gate.gate import Event, Signal, store_stop_token, take_stop_token
 from joulefed.tls import parse_identity
 
-MAX_REQUEST_BYTES = 1024
+MAX_REQUEST_BYTES = 2**16
+BodyT = TypeVar("BodyT")
 
 
 class GateApi:
@@ -41,26 +48,45 @@ class GateApi:
         application.router.add_post(VOUCH_PATH, self._handle_vouch)
         application.router.add_post(ISSUE_TOKEN_PATH, self._handle_token_issue)
         application.router.add_post(TAKE_TOKEN_PATH, self._handle_token_take)
+        application.router.add_post(MEMBERS_PATH, self._handle_members)
+        # A peer's workers wait for these blobs, which must not depend on this replica's etcd.
+        for route in ReadApi(cache(self._open_partition)).get_routes():
+            application.router.add_route(route.method, route.path, self._restrict_to_replicas(route.handler))
         return application
+
+    def _open_partition(self, partition: int) -> LocalReplica:
+        config = self._driver.config
+        return LocalReplica(config.name, LocalBlobStore(config.data_directory, partition))
+
+    def _restrict_to_replicas(self, handler: Any) -> Handler:
+        async def handle_request(request: web.Request) -> web.StreamResponse:
+            self._authorize_request(request, Role.REPLICA)
+            response: web.StreamResponse = await handler(request)
+            return response
+
+        return handle_request
 
     async def _handle_status(self, request: web.Request) -> web.Response:
         self._authorize_request(request, Role.REPLICA, Role.OPERATOR, Role.READ_ONLY)
-        return _build_response(
-            GateStatus(self._driver.state.phase, self._driver.detail, time.time(), __version__)
-        )
+        return _build_response(self._driver.build_status())
+
+    async def _handle_members(self, request: web.Request) -> web.Response:
+        self._authorize_request(request, Role.REPLICA)
+        self._driver.adopt_membership(await _read_body(request, Membership))
+        return await self._handle_status(request)
 
     async def _handle_position(self, request: web.Request) -> web.Response:
         self._authorize_request(request, Role.REPLICA)
-        self._submit_signal(Signal.POSITION_REQUESTED, self._driver.state.generation)
-        return _build_response(PositionReport(self._driver.state.position, self._driver.state.generation))
+        self._submit_event(Signal.POSITION_REQUESTED, self._driver.state.generation)
+        state, member_generation = self._driver.state, self._driver.membership.generation
+        return _build_response(
+            PositionReport(state.disk, state.is_disk_complete, state.generation, member_generation)
+        )
 
     async def _handle_grant(self, request: web.Request) -> web.Response:
         self._authorize_request(request, Role.REPLICA)
-        try:
-            grant = msgspec.json.decode(await request.read(), type=Grant)
-        except (msgspec.DecodeError, RecursionError) as error:
-            raise web.HTTPBadRequest(text=str(error)) from error
-        self._submit_signal(Signal.START_GRANTED, grant.generation)
+        grant = await _read_body(request, Grant)
+        self._submit_event(grant.formation or Signal.START_GRANTED, grant.generation)
         return await self._handle_status(request)
 
     async def _handle_token_issue(self, request: web.Request) -> web.Response:
@@ -81,24 +107,38 @@ class GateApi:
             raise web.HTTPForbidden(text=f"only the certificate of {name} can vouch for its disk")
         if releases := self._driver.other_releases:
             raise web.HTTPConflict(text=self._driver.describe_mixed_releases(releases))
-        self._submit_signal(Signal.VOUCHED, self._driver.state.generation)
+        self._submit_event(Signal.VOUCHED, self._driver.state.generation)
         return await self._handle_status(request)
 
     def _authorize_request(self, request: web.Request, *roles: Role) -> Identity:
         identity = parse_identity(request.get_extra_info("peercert"))
-        if identity.serial in self._driver.revoked_serials:
+        if identity.role is Role.REPLICA and identity.name in self._driver.membership.removed_names:
+            if request.path != GATE_STATUS_PATH:  # The status tells it of its removal.
+                raise web.HTTPForbidden(text=f"{identity.name} was removed from the cluster")
+        elif identity.serial in self._driver.revoked_serials:
             raise web.HTTPForbidden(text=f"the certificate with serial={identity.serial} is revoked")
         if identity.role not in roles:
             raise web.HTTPForbidden(text=f"role={identity.role} cannot call {request.path}")
         release = request.headers.get(RELEASE_HEADER, FIRST_RELEASE)
-        if identity.role is Role.REPLICA and release != __version__:
+        if (
+            identity.role is Role.REPLICA
+            and release != __version__
+            and request.path.startswith(GATE_STATUS_PATH)
+        ):
             raise web.HTTPConflict(text=self._driver.describe_mixed_releases({identity.name: release}))
         return identity
 
-    def _submit_signal(self, signal: Signal, generation: int) -> None:
-        if not self._driver.submit_event(signal, generation):
+    def _submit_event(self, event: Event, generation: int) -> None:
+        if not self._driver.submit_event(event, generation):
             phase, detail = self._driver.state.phase, self._driver.detail
             raise web.HTTPConflict(text=f"the request does not apply in state={phase}: {detail}")
+
+
+async def _read_body(request: web.Request, body_type: type[BodyT]) -> BodyT:
+    try:
+        return msgspec.json.decode(await request.read(), type=body_type)
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise web.HTTPBadRequest(text=str(error)) from error
 
 
 def _build_response(body: msgspec.Struct) -> web.Response:

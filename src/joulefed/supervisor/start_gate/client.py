@@ -1,5 +1,8 @@
 """The messages of the supervisor's HTTP API, and its client."""
 
+import asyncio
+import re
+from collections.abc import Sequence
 from contextlib import suppress
 from typing import TypeVar
 
@@ -9,18 +12,22 @@ from joulefed import __version__
 from joulefed.config import ReplicaAddress, TlsFiles
 from joulefed.errors import UnavailableError
 from joulefed.protocol.endpoints import GATE_STATUS_PATH
+from joulefed.protocol.membership import Membership
 from joulefed.runtime.closing import AsyncClosable
 from joulefed.runtime.http import create_session, send_http_request
-from joulefed.supervisor.start_gate.gate import Phase, RaftPosition
+from joulefed.supervisor.members.steps import MemberReport
+from joulefed.supervisor.start_gate.gate import Disk, Formation, Phase
 from joulefed.tls import create_client_context
 
 POSITION_PATH = "/v1/gate/position"
 GRANT_PATH = "/v1/gate/grant"
+MEMBERS_PATH = "/v1/gate/members"
 VOUCH_PATH = "/v1/gate/vouch"
 ISSUE_TOKEN_PATH = "/v1/gate/token/issue"
 TAKE_TOKEN_PATH = "/v1/gate/token/take"
 RELEASE_HEADER = "Joulefed-Release"
 FIRST_RELEASE = "0.1.0"  # It states no release.
+REFUSED_RELEASE_PATTERN = re.compile(r" runs release (\S+), but ")
 ReplyT = TypeVar("ReplyT")
 
 
@@ -29,17 +36,43 @@ class GateStatus(msgspec.Struct, frozen=True):
     detail: str
     unix_time_s: float
     release: str = FIRST_RELEASE
+    membership: Membership | None = None
+    stored_generation: int = 0  # Of the member list in the replica's bundle.
+    copied_generation: int = -1  # The last one for which its workers have fetched the blobs that they lack.
 
 
 class PositionReport(msgspec.Struct, frozen=True):
-    position: RaftPosition | None
+    disk: Disk
+    is_vouched: bool
     generation: int
+    member_generation: int
 
 
 class Grant(msgspec.Struct, frozen=True):
-    """Permission to start under rule 2, valid only while the gate is still in `generation`."""
+    """Permission to start under rule 2, or else `formation`. Valid only while the gate is in `generation`."""
 
     generation: int
+    formation: Formation | None = None
+
+
+class PeerStatuses(msgspec.Struct):
+    """The result of one poll. No rule counts a replica of another release, so its phase is None too."""
+
+    phases: dict[ReplicaAddress, Phase | None]
+    replies: dict[ReplicaAddress, GateStatus] = msgspec.field(default_factory=dict)
+    other_releases: dict[str, str] = msgspec.field(default_factory=dict)
+
+    @property
+    def reports(self) -> dict[str, MemberReport]:
+        return {
+            replica.name: MemberReport(
+                reply.state is Phase.WAITING, reply.stored_generation, reply.copied_generation
+            )
+            for replica, reply in self.replies.items()
+        }
+
+    def select_replicas(self, *phases: Phase) -> list[ReplicaAddress]:
+        return [replica for replica, phase in self.phases.items() if phase in phases]
 
 
 class TokenReply(msgspec.Struct, frozen=True):
@@ -61,12 +94,32 @@ class GateClient(AsyncClosable):
     async def fetch_status(self, replica: ReplicaAddress) -> GateStatus:
         return await self._send_request(replica, GATE_STATUS_PATH, GateStatus, body=None)
 
+    async def fetch_statuses(self, replicas: Sequence[ReplicaAddress]) -> PeerStatuses:
+        statuses = PeerStatuses(dict.fromkeys(replicas))
+
+        async def add_status(replica: ReplicaAddress) -> None:
+            try:
+                status = await self.fetch_status(replica)
+            except UnavailableError as error:
+                if refusal := REFUSED_RELEASE_PATTERN.search(str(error)):
+                    statuses.other_releases[replica.name] = refusal[1]
+                return
+            if status.release == __version__:
+                statuses.phases[replica], statuses.replies[replica] = status.state, status
+            else:
+                statuses.other_releases[replica.name] = status.release
+
+        await asyncio.gather(*map(add_status, replicas))
+        return statuses
+
     async def request_position(self, replica: ReplicaAddress) -> PositionReport:
         return await self._send_request(replica, POSITION_PATH, PositionReport)
 
-    async def grant_start(self, replica: ReplicaAddress, generation: int) -> GateStatus:
-        body = msgspec.json.encode(Grant(generation))
-        return await self._send_request(replica, GRANT_PATH, GateStatus, body)
+    async def send_grant(self, replica: ReplicaAddress, grant: Grant) -> GateStatus:
+        return await self._send_request(replica, GRANT_PATH, GateStatus, msgspec.json.encode(grant))
+
+    async def send_membership(self, replica: ReplicaAddress, membership: Membership) -> GateStatus:
+        return await self._send_request(replica, MEMBERS_PATH, GateStatus, msgspec.json.encode(membership))
 
     async def request_stop_token(self, replica: ReplicaAddress) -> int | None:
         return (await self._send_request(replica, ISSUE_TOKEN_PATH, TokenReply)).token

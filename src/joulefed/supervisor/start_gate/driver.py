@@ -3,20 +3,24 @@
 import asyncio
 import contextlib
 import secrets
+import time
 from abc import ABC, abstractmethod
-from collections.abc import Mapping
-from typing import NoReturn
+from collections.abc import Mapping, Sequence
 
 import structlog
+from msgspec.structs import replace
 
 from joulefed import __version__
-from joulefed.config import ReplicaConfig
+from joulefed.config import ReplicaAddress, ReplicaConfig
 from joulefed.coordinator.log.records import CONTROL_KEY, Control, decode_stored
 from joulefed.errors import UnavailableError
+from joulefed.membership_cache import MembershipCache
+from joulefed.protocol.membership import Membership
 from joulefed.runtime.retries import Backoff
 from joulefed.runtime.tasks import wait_for_first
-from joulefed.storage.metadata import MetadataStore
-from joulefed.supervisor.start_gate.gate import Event, GateState, Signal, apply_event
+from joulefed.storage.metadata import MetadataStore, Snapshot, parse_membership
+from joulefed.supervisor.start_gate.client import GateClient, GateStatus, PeerStatuses
+from joulefed.supervisor.start_gate.gate import Event, GateState, Phase, Signal, apply_event
 from joulefed.supervisor.workers import WorkerGroup
 
 # A crash loop is slowed down, because each epoch increment makes the other replicas repeat a commit.
@@ -24,22 +28,35 @@ BACKOFF_FRACTION = 0.25
 MIN_BACKOFF_S = 0.25
 MAX_BACKOFF_S = 4.0
 BACKOFF_RESET_S = 20.0
-REVOCATION_POLL_INTERVAL_S = 1.0
-FAILURE_SIGNALS = (Signal.RESTART_NEEDED, Signal.DATA_REJECTED, Signal.WORKER_EXITED)
+METADATA_POLL_INTERVAL_S = 1.0
+FAILURE_SIGNALS = (Signal.RESTART_NEEDED, Signal.ETCD_FAILED, Signal.WORKER_EXITED)
 logger = structlog.get_logger()
 
 
 class GateDriver(ABC):
     """Runs one activity per generation of the gate, and cancels it when the generation changes."""
 
-    def __init__(self, config: ReplicaConfig, workers: WorkerGroup) -> None:
+    def __init__(self, config: ReplicaConfig, workers: WorkerGroup, store: MetadataStore) -> None:
         self.config = config
-        self._workers = workers
+        self.store = store
+        self.client = GateClient(config.tls)
         self.state = GateState(generation=secrets.randbits(52))
         self.detail = ""
+        self.is_store_available = False  # Whether the last read succeeded.
         self.revoked_serials: frozenset[str] = frozenset()
         self.other_releases: dict[str, str] = {}  # Of the reachable peers that do not run this release.
+        self._workers = workers
+        self._cache = MembershipCache(config)
         self._state_changed = asyncio.Event()
+        self.adopt_membership(None)
+
+    @property
+    def membership(self) -> Membership:
+        return self._cache.membership
+
+    @property
+    def peers(self) -> list[ReplicaAddress]:
+        return [address for address in self.membership.addresses if address.name != self.config.name]
 
     @abstractmethod
     async def run_phase(self, state: GateState) -> Event:
@@ -59,6 +76,52 @@ class GateDriver(ABC):
             logger.info("gate_changed", state=self.state.phase.value, cause=str(event))
         self._state_changed.set()
         return True
+
+    def build_status(self) -> GateStatus:
+        return GateStatus(
+            self.state.phase,
+            self.detail,
+            time.time(),
+            __version__,
+            self.membership,
+            self._cache.stored_generation,
+            self._workers.copied_generation,
+        )
+
+    def adopt_membership(self, membership: Membership | None) -> None:
+        """Keep `membership` if it is the newest. Only a committed list may be passed."""
+        if self._cache.adopt_membership(membership):
+            # The holders of a peer's tokens were a majority of the earlier list.
+            self.state = replace(self.state, stop_tokens=frozenset())
+            states = {member.name: member.state.value for member in self.membership.members}
+            logger.info("members_changed", generation=self.membership.generation, members=states)
+        if self.config.name in self.membership.removed_names:
+            self.submit_event(Signal.REMOVED, self.state.generation)
+
+    async def read_metadata(self, store: MetadataStore | None = None) -> Snapshot:
+        """Read every key, and adopt the member list and the revocations."""
+        try:
+            snapshot = await (store or self.store).read_snapshot()
+        except UnavailableError:
+            self.is_store_available = False
+            raise
+        self.is_store_available = True
+        self.adopt_membership(parse_membership(snapshot))
+        if entry := snapshot.get(CONTROL_KEY):
+            self.revoked_serials = decode_stored(entry.value, Control).revoked_serials
+        return snapshot
+
+    async def poll_peers(self, peers: Sequence[ReplicaAddress] | None = None) -> PeerStatuses:
+        """Fetch each peer's status. Whichever side has the older member list gets the newer one."""
+        statuses = await self.client.fetch_statuses(self.peers if peers is None else peers)
+        self.other_releases = statuses.other_releases
+        for status in statuses.replies.values():
+            self.adopt_membership(status.membership)
+        for peer, status in statuses.replies.items():
+            if status.stored_generation < self.membership.generation:
+                with contextlib.suppress(UnavailableError):
+                    statuses.replies[peer] = await self.client.send_membership(peer, self.membership)
+        return statuses
 
     def set_detail(self, detail: str) -> None:
         """Record what the replica is waiting for."""
@@ -90,17 +153,24 @@ class GateDriver(ABC):
             await self._workers.stop()
             await self.close()
 
-    async def _supervise_workers(self, store: MetadataStore) -> Signal:
-        """Run the workers until one exits."""
-        await self._workers.start(self.state.is_vouched)
-        return await wait_for_first(self._workers.wait_for_exit(), self._follow_revocations(store))
+    async def _supervise_workers(self) -> Signal:
+        """Run the workers until one exits, or the partition count changes."""
+        partition_count = self.membership.partition_count
+        await self._workers.start(self.membership, self.state.is_disk_complete)
+        return await wait_for_first(
+            self._workers.wait_for_exit(self._record_complete_disk), self._follow_metadata(partition_count)
+        )
 
-    async def _follow_revocations(self, store: MetadataStore) -> NoReturn:
-        while True:
+    def _record_complete_disk(self) -> None:
+        if self.state.phase is Phase.SERVING:
+            self.state = replace(self.state, is_disk_complete=True)
+
+    async def _follow_metadata(self, partition_count: int) -> Signal:
+        while self.membership.partition_count == partition_count:
+            await asyncio.sleep(METADATA_POLL_INTERVAL_S)
             with contextlib.suppress(UnavailableError):
-                if entry := (await store.read_snapshot()).get(CONTROL_KEY):
-                    self.revoked_serials = decode_stored(entry.value, Control).revoked_serials
-            await asyncio.sleep(REVOCATION_POLL_INTERVAL_S)
+                await self.read_metadata()
+        return Signal.WORKER_EXITED
 
     async def _wait_for_change(self) -> Event | None:
         await self._state_changed.wait()

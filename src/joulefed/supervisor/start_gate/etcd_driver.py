@@ -1,47 +1,53 @@
-"""The start gate's I/O for one of three replicas."""
+"""The start gate's I/O for a replica with an etcd member. `gate.py` explains the rules."""
 
 import asyncio
 import contextlib
+import itertools
+import math
+import random
+import secrets
 import shlex
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Mapping
 from pathlib import Path
 from typing import Any, NoReturn
 
 import structlog
 
-from joulefed import __version__
-from joulefed.client.replicas import fetch_worker_health
 from joulefed.config import ReplicaAddress, ReplicaConfig
 from joulefed.errors import JoulefedError, UnavailableError
-from joulefed.protocol.operator import Health
+from joulefed.protocol.membership import MemberState
 from joulefed.runtime.retries import RETRY_INTERVAL_S, retry_until_available
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.storage.metadata import increment_epoch
-from joulefed.supervisor.etcd.admin import EtcdAdmin, fetch_member_versions, find_version_mismatch
-from joulefed.supervisor.etcd.data import UnreadableDataError
+from joulefed.supervisor.bootstrap import prepare_for_rebuild, set_aside_blobs
+from joulefed.supervisor.etcd.admin import (
+    EtcdAdmin,
+    fetch_etcd_cluster,
+    fetch_member_versions,
+    find_version_mismatch,
+)
 from joulefed.supervisor.etcd.leadership import watch_leader
 from joulefed.supervisor.etcd.member import EtcdMember
-from joulefed.supervisor.start_gate.client import GateClient
+from joulefed.supervisor.members.steps import is_stored_on_majority
+from joulefed.supervisor.start_gate import gate
+from joulefed.supervisor.start_gate.client import GateClient, Grant, PeerStatuses, PositionReport
 from joulefed.supervisor.start_gate.driver import GateDriver
-from joulefed.supervisor.start_gate.gate import (
-    Event,
-    GateState,
-    Inspected,
-    Phase,
-    Signal,
-    has_one_unreadable_peer,
-    is_last_running_voter,
-    list_starting_pairs,
-)
+from joulefed.supervisor.start_gate.gate import Disk, Event, Formation, GateState, Phase, Signal
 from joulefed.supervisor.workers import WorkerGroup
 from joulefed.tls import create_client_context
 
 PEER_POLL_INTERVAL_S = 1.0
+IDLE_POLL_DIVISOR = 10  # With a quorum, the peers are polled only to pass on the member list.
 # Counted in polls, not in seconds, so that a paused or partitioned replica keeps its permission to run.
 MAX_CATCH_UP_POLL_COUNT = 20
+SERVING_STOP_POLL_COUNT = 2  # After one poll, a peer's grant may still be in flight.
+STARTING_STOP_POLL_COUNT = 6  # With fewer etcd voters than replicas, a minority needs time to elect a leader.
 REINSPECT_INTERVAL_S = 20.0
-MEMBERSHIP_TIMEOUT_S = 10.0  # etcd refuses a membership change until its peers have been connected for 5 s.
+UNREADABLE_INTERVAL_S = 5.0
+# The others start without an unreadable replica, which uses up a tolerated fault. A short failure must not.
+UNREADABLE_AFTER_S = 10.0
+MEMBERSHIP_TIMEOUT_S = 30.0
 DEFRAGMENT_INTERVAL_S = 60.0
 logger = structlog.get_logger()
 
@@ -50,151 +56,203 @@ class EtcdGateDriver(GateDriver):
     def __init__(
         self, config: ReplicaConfig, config_path: Path, workers: WorkerGroup, member: EtcdMember
     ) -> None:
-        super().__init__(config, workers)
-        self._member = member
         self._admin = EtcdAdmin(config, create_client_context(config.tls))
-        self._client = GateClient(config.tls)
+        super().__init__(config, workers, self._admin.own_store)
+        self._member = member
         self._failed_grant_count = 0
+        self._inspected_at_s = 0.0
+        self._failing_since_s = math.inf
+        self._token_lock = asyncio.Lock()  # A stop must not fall between taking a token and using it.
         self._vouch_command = f"joulefed cluster vouch --config {shlex.quote(str(config_path))}"
 
     async def run_phase(self, state: GateState) -> Event:
         match state.phase:
             case Phase.INSPECTING:
-                return await self._inspect_data()
-            case Phase.UNREADABLE:
-                self.set_detail(f"{self._member.exit_cause}. Move that directory away to have it rebuilt")
-                await asyncio.sleep(REINSPECT_INTERVAL_S)
-                return Signal.RESTART_NEEDED
-            case Phase.WAITING:
+                await self._member.stop()
+                return await self._inspect_data(state)
+            case Phase.WAITING | Phase.UNREADABLE:
                 return await self._wait_for_permission(state)
             case Phase.STARTING:
                 last_exit = self._member.exit_cause and f"; it last exited with {self._member.exit_cause}"
                 self.set_detail(f"waiting for the etcd member to reach a quorum and catch up{last_exit}")
+                await self._member.start()
                 return await self._run_with_member(self._catch_up)
             case Phase.JOINING:
-                self.set_detail("rebuilding the etcd member from its peers")
-                await asyncio.to_thread(self._member.data.erase_data)
+                self.set_detail("building the etcd member from its peers")
+                await asyncio.to_thread(prepare_for_rebuild, self.config)
                 async with asyncio.timeout(MEMBERSHIP_TIMEOUT_S):
-                    await retry_until_available(self._admin.replace_with_learner)
+                    await self._member.start(await retry_until_available(self._add_learner))
                 return await self._run_with_member(self._promote_learner)
             case Phase.SERVING:
                 self._failed_grant_count, self._member.exit_cause = 0, ""
                 return await self._run_with_member(
-                    lambda: self._supervise_workers(self._admin.own_store),
-                    self._run_defragmentation,
-                    lambda: watch_leader(self._admin.own_store, self._admin.peer_stores),
+                    self._supervise_workers, self._run_defragmentation, self._watch_etcd_leader
                 )
+            case Phase.REMOVED:
+                await self._member.stop()
+                self.set_detail("this replica was removed from the cluster: stop it, and delete its bundle")
+                return await asyncio.Future[Event]()
 
     async def run_until_stopped(self, stop_requested: asyncio.Event) -> None:
-        """With one peer gone, leave a proof for rule 4 once etcd and the workers have stopped."""
-        holder = await wait_for_first(self._choose_token_holder(stop_requested), self.run_gate())
-        if holder is None or self.state.phase is not Phase.SERVING:
-            return
-        try:
-            async with GateClient(self.config.tls) as client:
-                token = await client.request_stop_token(holder)
-            if token is not None:
-                await asyncio.to_thread(self._member.data.write_stop_proof, token)
-                logger.info("stop_proof_saved", holder=holder.name)
-        except (OSError, JoulefedError) as error:
-            logger.warning("stop_proof_failed", holder=holder.name, error=str(error))
+        """If the peers have no majority without this replica, leave a proof for rule 4 after the stop."""
+
+        async def wait_for_stop() -> None:
+            await stop_requested.wait()
+            await self._token_lock.acquire()
+
+        await wait_for_first(wait_for_stop(), self.run_gate())
+        if self.state.phase in gate.RUNNING_PHASES:
+            try:
+                await self._leave_stop_proof()
+            except (OSError, JoulefedError) as error:
+                logger.warning("stop_proof_failed", error=str(error))
 
     async def close(self) -> None:
         await self._admin.close()
-        await self._client.close()
+        await self.client.close()
         await self._member.stop()
 
-    async def _choose_token_holder(self, stop_requested: asyncio.Event) -> ReplicaAddress | None:
-        """Wait for `stop_requested`. Return the only serving peer, if this replica has every blob."""
-        await stop_requested.wait()
-        phases, workers = await asyncio.gather(
-            self._fetch_peer_phases(),
-            fetch_worker_health(self._client.session, self.config.address, self.config.partition_count),
-        )
-        if not all(isinstance(item, Health) for item in workers) or phases.count(Phase.SERVING) != 1:
-            return None
-        return self.config.peers[phases.index(Phase.SERVING)]
+    async def _leave_stop_proof(self) -> None:
+        async with GateClient(self.config.tls) as client:
+            holders = (await client.fetch_statuses(self.peers)).select_replicas(*gate.RUNNING_PHASES)
+            if self._is_peer_majority(holders) or not holders:
+                return
+            tokens = {peer.name: await client.request_stop_token(peer) for peer in holders}
+        if issued := {name: token for name, token in tokens.items() if token is not None}:
+            await asyncio.to_thread(self._member.data.write_stop_proof, issued, self.state.is_disk_complete)
+            logger.info("stop_proof_saved", holders=sorted(issued))
 
-    async def _inspect_data(self) -> Event:
-        await self._member.stop()
+    async def _inspect_data(self, state: GateState) -> Event:
         try:
-            return Inspected(await asyncio.to_thread(self._member.data.read_position))
-        except UnreadableDataError as error:
+            disk = await asyncio.to_thread(self._read_disk, state)
+        except (OSError, JoulefedError) as error:
             self._member.exit_cause = str(error)
-            return Signal.INSPECTION_PANICKED
+            self._failing_since_s = min(self._failing_since_s, time.monotonic())
+            if time.monotonic() - self._failing_since_s < UNREADABLE_AFTER_S:
+                raise UnavailableError(str(error)) from error
+            return Signal.ETCD_UNUSABLE
+        finally:
+            self._inspected_at_s = time.monotonic()
+        self._failing_since_s = math.inf
+        return disk
 
-    async def _take_stop_tokens(self, state: GateState, phases: list[Phase | None]) -> bool:
-        """Void this replica's tokens at the serving peers, and return whether one matches the disk."""
-        for peer, phase in zip(self.config.peers, phases, strict=True):
-            token = await self._client.take_stop_token(peer) if phase is Phase.SERVING else None
-            if (
-                token is not None
-                and state.position
-                and self._member.data.has_stop_proof(token, state.position)
-            ):
-                return True
-        return False
+    def _read_disk(self, state: GateState) -> Disk:
+        data = self._member.data
+        if state.formation is not None:
+            data.create_first_entries(state.formation.token, self.membership.addresses)
+        elif self._member.exit_cause:
+            data.check_machine()
+        return Disk(data.read_position(), data.read_origin())
 
-    async def _wait_for_permission(self, state: GateState) -> Signal:
-        deadline_s = time.monotonic() + REINSPECT_INTERVAL_S
-        # Rule 2 needs all three replicas anyway, so a fixed one collects the positions.
-        is_collector = self.config.name == min(replica.name for replica in self.config.replicas)
-        while state.position is not None or time.monotonic() < deadline_s:
-            phases = await self._fetch_peer_phases()
-            are_all_running = all(phase in (Phase.STARTING, Phase.SERVING) for phase in phases)
-            join_error = await self._find_join_error() if are_all_running else None
-            self.set_detail(join_error or self._describe_wait(state, phases))
-            with contextlib.suppress(UnavailableError):
-                if await self._take_stop_tokens(state, phases):
-                    return Signal.STOP_PROVEN
-                if state.position is not None and has_one_unreadable_peer(phases):
-                    return Signal.PEER_UNREADABLE
-                if are_all_running and join_error is None:
-                    await increment_epoch(self._admin.any_peer_store)
-                    return Signal.EPOCH_COMMITTED
-                are_all_waiting = all(phase is Phase.WAITING for phase in phases)
-                if is_collector and are_all_waiting and self.config.name in await self._grant_starts(state):
-                    return Signal.START_GRANTED
+    async def _wait_for_permission(self, state: GateState) -> Event:
+        is_waiting = state.phase is Phase.WAITING
+        deadline_s = self._inspected_at_s + (REINSPECT_INTERVAL_S if is_waiting else UNREADABLE_INTERVAL_S)
+        confirming_names: set[str] = set()
+        while state.disk != Disk() or time.monotonic() < deadline_s:
+            statuses = await self.poll_peers()
+            running_peers = statuses.select_replicas(*gate.RUNNING_PHASES)
+            detail = self._describe_wait(state, statuses)
+            try:
+                if is_waiting:
+                    async with self._token_lock:
+                        if proof := await self._take_stop_tokens(state, running_peers, confirming_names):
+                            self.submit_event(proof, state.generation)
+                            return proof
+                # Each reachable peer has now voided its token. During rebuilds, few of them can be a quorum.
+                if is_waiting and running_peers and self._is_peer_majority(list(statuses.replies)):
+                    self._require_voting_state()
+                    await self._check_etcd_peers(running_peers)
+                    with contextlib.suppress(UnavailableError):
+                        return await self._commit_epoch(state, running_peers)
+                with contextlib.suppress(UnavailableError):
+                    if grant := await self._grant_starts(state, statuses):
+                        return grant
+            except UnavailableError as error:
+                detail = str(error)
+            self.set_detail(detail)
             await asyncio.sleep(RETRY_INTERVAL_S)
         return Signal.RESTART_NEEDED
 
-    async def _find_join_error(self) -> str | None:
-        """Return what would keep this member from joining its running peers, whatever its data."""
-        versions = await fetch_member_versions(self._client.session, self.config.peers)
-        for peer in self.config.peers:
-            if peer.name not in versions:
-                return f"waiting for the etcd member of {peer.name} to answer at {peer.etcd_peer_url}"
-        return find_version_mismatch(self._member.data.executable, versions)
+    async def _take_stop_tokens(
+        self, state: GateState, peers: list[ReplicaAddress], confirming_names: set[str]
+    ) -> Signal | None:
+        """Void this replica's tokens at `peers`, and apply rule 4. `confirming_names` collects matches."""
+        proof = self._member.data.read_stop_proof(state.disk.position)
+        for peer in peers:
+            token = await self.client.take_stop_token(peer)
+            if proof is not None and token is not None and proof.tokens.get(peer.name) == token:
+                confirming_names.add(peer.name)
+                if gate.are_enough_tokens(len(confirming_names), self.membership):
+                    return Signal.STOP_PROVEN if proof.is_disk_complete else Signal.EARLY_STOP_PROVEN
+        return None
 
-    async def _grant_starts(self, state: GateState) -> tuple[str, ...]:
-        """Apply rule 2, and return the names of the replicas that start."""
-        reports = {peer: await self._client.request_position(peer) for peer in self.config.peers}
-        first_peer = self.config.peers[0]
-        earlier, reports[first_peer] = reports[first_peer], await self._client.request_position(first_peer)
-        if reports[first_peer].generation != earlier.generation + 1:
-            return ()
-        peer_positions = {peer.name: report.position for peer, report in reports.items()}
-        pairs = list_starting_pairs({self.config.name: state.position} | peer_positions)
-        if not pairs:
-            return ()
-        names = pairs[self._failed_grant_count % len(pairs)]
-        self._failed_grant_count += 1  # Until this replica serves.
+    async def _commit_epoch(self, state: GateState, peers: list[ReplicaAddress]) -> Signal:
+        """Apply rule 1."""
+        store, position = self._admin.get_store(random.choice(peers)), state.disk.position
+        await increment_epoch(store)
+        cluster = await fetch_etcd_cluster(store)
+        if gate.has_current_voters(position, cluster.cluster_id, cluster.voter_ids):
+            return Signal.EPOCH_COMMITTED
+        if position is not None and position.cluster_id != cluster.cluster_id:
+            set_aside_blobs(self.config)
+        return Signal.REBUILD_PERMITTED
+
+    async def _check_etcd_peers(self, peers: list[ReplicaAddress]) -> None:
+        """Raise UnavailableError if this member could not join `peers`, whatever its data."""
+        versions = await fetch_member_versions(self.client.session, peers)
+        if len(versions) < len(peers) and not gate.is_peer_majority(versions, self.membership):
+            urls = ", ".join(peer.etcd_peer_url for peer in self.peers if peer.name not in versions)
+            raise UnavailableError(f"waiting for the etcd members to answer at {urls}")
+        if mismatch := find_version_mismatch(self._member.data.get_executable(), versions):
+            raise UnavailableError(mismatch)
+
+    async def _grant_starts(self, state: GateState, statuses: PeerStatuses) -> Event | None:
+        """Apply rule 2, or form a new cluster. Return this replica's own grant, if it gets one."""
+        peers = statuses.select_replicas(*gate.STOPPED_PHASES)
+        are_all_stopped = peers == self.peers
+        # Two collectors would void each other's grants, so only the first of the names collects.
+        is_collector = self.config.address in self.membership.addresses and all(
+            self.config.name < peer.name for peer in peers
+        )
+        if not is_collector or not (are_all_stopped or state.is_disk_complete):
+            return None
+        membership, reports = self.membership, await self._collect_reports(peers)
+        if any(report.member_generation != membership.generation for report in reports.values()):
+            return None
+        disks = {self.config.name: state.disk} | {
+            peer.name: report.disk for peer, report in reports.items() if are_all_stopped or report.is_vouched
+        }
+        names: list[str] | tuple[str, ...] = gate.choose_founders(disks, membership)
+        formation = Formation(secrets.token_hex(16)) if names else None
+        if are_all_stopped and not names and (groups := gate.list_starting_groups(disks, membership)):
+            names = groups[self._failed_grant_count % len(groups)]
+            self._failed_grant_count += 1  # Until this replica serves.
         for peer, report in reports.items():
             if peer.name in names:
-                await self._client.grant_start(peer, report.generation)
-        return names
+                await self.client.send_grant(peer, Grant(report.generation, formation))
+        return (formation or Signal.START_GRANTED) if self.config.name in names else None
 
-    def _describe_wait(self, state: GateState, phases: list[Phase | None]) -> str:
+    async def _collect_reports(self, peers: list[ReplicaAddress]) -> Mapping[ReplicaAddress, PositionReport]:
+        """Return reports that were all true at one instant: when the last of `peers` answered."""
+        reports = {peer: await self.client.request_position(peer) for peer in peers}
+        for peer in peers[:-1]:
+            earlier, reports[peer] = reports[peer], await self.client.request_position(peer)
+            if reports[peer].generation != earlier.generation + 1:
+                raise UnavailableError(f"the gate of {peer.name} changed during the comparison")
+        return reports
+
+    def _describe_wait(self, state: GateState, statuses: PeerStatuses) -> str:
         if self.other_releases:
             return self.describe_mixed_releases(self.other_releases)
+        if state.phase is Phase.UNREADABLE:
+            return self._member.exit_cause
         peers = " and ".join(
-            f"{peer.name} ({phase or 'unreachable'})"
-            for peer, phase in zip(self.config.peers, phases, strict=True)
+            f"{peer.name} ({phase or 'unreachable'})" for peer, phase in statuses.phases.items()
         )
-        if state.position is None:
+        if state.disk == Disk():
             return (
                 f"no usable etcd data; waiting for {peers} to form a quorum. A new cluster needs "
-                "`joulefed cluster bootstrap`, and two lost disks need `joulefed cluster restore`"
+                "`joulefed cluster bootstrap`, and a lost majority needs `joulefed cluster restore`"
             )
         return (
             f"waiting for {peers}. If one is gone for good, and the disk of {self.config.name} is "
@@ -202,39 +260,70 @@ class EtcdGateDriver(GateDriver):
         )
 
     async def _run_with_member(self, *activities: Callable[[], Coroutine[Any, Any, Signal]]) -> Signal:
-        """Run `activities` with etcd started, until one ends or the member exits or must stop."""
-        await self._member.start()
+        """Run `activities` until one ends, or the started member exits or must stop."""
         return await wait_for_first(
             self._member.wait_for_exit(), self._watch_peers(), *(activity() for activity in activities)
         )
 
     async def _catch_up(self) -> Signal:
-        await retry_until_available(lambda: increment_epoch(self._admin.own_store))
-        is_consistent = await retry_until_available(self._admin.is_consistent_with_peers)
-        return Signal.CAUGHT_UP if is_consistent else Signal.DATA_REJECTED
+        await retry_until_available(lambda: increment_epoch(self.store))
+        await retry_until_available(self.read_metadata)
+
+        async def compare_keys() -> bool:
+            names = self.membership.owner_names
+            return await self._admin.is_consistent_with_peers(
+                [peer for peer in self.peers if peer.name in names]
+            )
+
+        return Signal.CAUGHT_UP if await retry_until_available(compare_keys) else Signal.ETCD_FAILED
+
+    async def _add_learner(self) -> dict[str, str]:
+        statuses = await self.poll_peers()
+        self._require_voting_state()
+        if not is_stored_on_majority(self.membership, statuses.reports):
+            raise UnavailableError("too few replicas have stored the member list")
+        if not (voters := statuses.select_replicas(*gate.RUNNING_PHASES)):
+            raise UnavailableError("no peer runs its etcd member")
+        return await self._admin.replace_with_learner(voters, statuses.select_replicas(Phase.JOINING))
 
     async def _promote_learner(self) -> Signal:
-        await retry_until_available(self._admin.promote_learner)
-        signal = await self._catch_up()
-        if signal is Signal.CAUGHT_UP:
-            self._member.data.mark_as_voter()
-        return signal
+        async def request_promotion() -> None:
+            store = self._admin.get_store(random.choice(self.peers))
+            await self.read_metadata(store)  # A removal that begins after this read finds the learner.
+            self._require_voting_state()
+            await self._admin.promote_learner(store)
+
+        await retry_until_available(request_promotion)
+        return await self._catch_up()
 
     async def _watch_peers(self) -> Signal:
-        """Return when all replicas are reachable, but the running member can make no progress."""
-        last_voter_poll_count = catch_up_poll_count = 0
-        while True:
+        """Return when the member makes no progress, and the reachable peers could permit another start."""
+        stop_poll_count = catch_up_poll_count = 0
+        for poll_index in itertools.count():
             await asyncio.sleep(PEER_POLL_INTERVAL_S)
-            phases = await self._fetch_peer_phases()
-            last_voter_poll_count = last_voter_poll_count + 1 if is_last_running_voter(phases) else 0
-            if last_voter_poll_count >= 2:  # After one poll, a peer's grant may still be in flight.
-                return Signal.RESTART_NEEDED
-            is_catching_up = self.state.phase is not Phase.SERVING and None not in phases
-            catch_up_poll_count = catch_up_poll_count + 1 if is_catching_up else 0
+            is_serving = self.state.phase is Phase.SERVING
+            has_quorum = is_serving and self.is_store_available
+            if has_quorum and poll_index % IDLE_POLL_DIVISOR:
+                stop_poll_count = 0
+                continue
+            statuses = await self.poll_peers()
+            phases = statuses.phases.values()
+            stop_poll_count = (
+                stop_poll_count + 1 if not has_quorum and gate.must_stop_for_comparison(phases) else 0
+            )
+            if stop_poll_count >= (SERVING_STOP_POLL_COUNT if is_serving else STARTING_STOP_POLL_COUNT):
+                break
+            serving_peers = statuses.select_replicas(Phase.SERVING)
+            can_restart = None not in phases or self._is_peer_majority(serving_peers)
+            catch_up_poll_count = catch_up_poll_count + 1 if can_restart and not is_serving else 0
             if catch_up_poll_count >= MAX_CATCH_UP_POLL_COUNT:
                 # A member whose log contradicts the leader's record of it neither exits nor catches up.
-                is_own_fault = set(phases) == {Phase.SERVING} and await self._find_join_error() is None
-                return Signal.DATA_REJECTED if is_own_fault else Signal.RESTART_NEEDED
+                await self._check_etcd_peers(serving_peers)
+                return Signal.ETCD_FAILED if self._is_peer_majority(serving_peers) else Signal.RESTART_NEEDED
+        return Signal.RESTART_NEEDED
+
+    async def _watch_etcd_leader(self) -> NoReturn:
+        await watch_leader(self._admin.own_store, lambda: list(map(self._admin.get_store, self.peers)))
 
     async def _run_defragmentation(self) -> NoReturn:
         while True:
@@ -242,17 +331,14 @@ class EtcdGateDriver(GateDriver):
             with contextlib.suppress(UnavailableError):
                 await self._admin.defragment_if_sparse()
 
-    async def _fetch_peer_phases(self) -> list[Phase | None]:
-        return await asyncio.gather(*map(self._fetch_phase, self.config.peers))
+    def _is_peer_majority(self, peers: list[ReplicaAddress]) -> bool:
+        return gate.is_peer_majority([peer.name for peer in peers], self.membership)
 
-    async def _fetch_phase(self, peer: ReplicaAddress) -> Phase | None:
-        """Return None for an unreachable peer and for one of another release: no rule counts either."""
-        try:
-            status = await self._client.fetch_status(peer)
-        except UnavailableError:
-            status = None
-        if status is not None and status.release != __version__:
-            self.other_releases[peer.name] = status.release
-            return None
-        self.other_releases.pop(peer.name, None)
-        return None if status is None else status.state
+    def _require_voting_state(self) -> None:
+        member = self.membership.find_member(self.config.name)
+        if member is None:
+            raise UnavailableError(
+                f"{self.config.name} is not a member: `joulefed replica add` registers a replica"
+            )
+        if member.state in (MemberState.REGISTERED, MemberState.REMOVING):
+            raise UnavailableError(f"{self.config.name} is {member.state}, and waits for the other replicas")

@@ -1,66 +1,91 @@
 """The start gate: when a replica may start its etcd member. This module performs no I/O.
 
-etcd trusts its disk, so a member that restarts from an old copy can elect a leader that lacks a committed
-write. A stopped member therefore starts only under one of these rules.
+etcd trusts its disk. A member that restarts from an old copy can help to elect a leader that lacks a
+committed write, and one whose copy has an old list of voters can even elect itself. Nothing on a disk proves
+that it is current, because a copy has the same content. A stopped member therefore starts only under one of
+these rules. They are safe while fewer than half of the disks are damaged: old, empty or unreadable.
 
-1. The other two members committed this replica's epoch increment, so both hold every committed write.
-2. All three replicas reported their log position with etcd stopped. Two start, one with the newest log.
-   The first peer reports again after the second, because rule 4 could have restarted it in between.
+1. A majority committed this replica's epoch increment without it, and so holds every committed write. If the
+   disk has another list of voters than they have, the member is rebuilt.
+2. All replicas reported their log positions with etcd stopped. A bare majority starts, chosen so that it can
+   only elect a member with the newest log. Each peer reports again after the last one, because rule 4 could
+   have restarted it in between.
 3. The operator vouches for the disk.
-4. The disk has the single-use token that a peer issued when this replica last stopped, and has kept in memory
-   since. A replica must take its token from both peers before it uses rule 1 or 5.
-5. One peer reports that its data is unreadable. One disk at a time may be damaged, so this one is intact.
+4. The disk has the single-use tokens that peers issued when this replica last stopped, and have kept in
+   memory since. With this replica they are a majority, so rule 1, which first voids the tokens at a majority,
+   leaves too few.
+
+`cluster bootstrap` and `cluster restore` write no log, only the disk's *origin*. At the first start, the
+replica that collects the positions draws a random etcd cluster token for the disks of one origin. So no disk
+of an earlier bootstrap or restore belongs to the new etcd cluster, however long its log is.
 """
 
-from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping
 from enum import Enum, StrEnum, auto
 from itertools import combinations
 
 import msgspec
 from msgspec.structs import replace
 
-MAX_REJECTION_COUNT = 2  # Consecutive rejections after which the member's data counts as lost.
+from joulefed.protocol.membership import Membership, MemberState, is_majority
+
+MAX_FAILURE_COUNT = 2  # Consecutive failures of etcd after which the member's data counts as lost.
 
 
 class Phase(StrEnum):
     INSPECTING = "inspecting"  # Stopping etcd and the workers, then reading the log position.
     WAITING = "waiting"  # etcd is stopped until a rule holds.
-    UNREADABLE = "unreadable"  # etcd panics on its data for an unknown reason. The data is never erased.
+    UNREADABLE = "unreadable"  # etcd does not run on this machine, even on new data. The data is kept.
     STARTING = "starting"  # etcd runs on its own data and catches up.
     JOINING = "joining"  # The member is removed, erased, added as a learner and promoted.
     SERVING = "serving"  # The workers run.
+    REMOVED = "removed"  # The replica is no longer a member, and never will be again.
+
+
+STOPPED_PHASES = (Phase.WAITING, Phase.UNREADABLE)
+RUNNING_PHASES = (Phase.STARTING, Phase.SERVING)
 
 
 class RaftPosition(msgspec.Struct, frozen=True):
-    """The last entry of a member's Raft log."""
+    """The last entry of a member's Raft log, and the voters that the member knows."""
 
-    cluster_id: str
+    cluster_id: int
+    member_id: int
+    voter_ids: frozenset[int]
     term: int
     index: int
 
 
-class Inspected(msgspec.Struct, frozen=True):
-    """etcd and the workers are stopped. `position` is None if the data is absent, partial or corrupt."""
+class Disk(msgspec.Struct, frozen=True):
+    """The result of an inspection, with etcd and the workers stopped."""
 
-    position: RaftPosition | None
+    position: RaftPosition | None = None  # None if etcd has no data on which it starts.
+    origin: str | None = None  # From `cluster bootstrap` or `cluster restore`, until the first start.
+
+
+class Formation(msgspec.Struct, frozen=True):
+    """The order to write the first log entries of the etcd cluster that `token` identifies."""
+
+    token: str
 
 
 class Signal(Enum):
-    EPOCH_COMMITTED = auto()  # Rule 1.
+    EPOCH_COMMITTED = auto()  # Rule 1, and the disk has the current voters.
+    REBUILD_PERMITTED = auto()  # Rule 1, and it does not.
     POSITION_REQUESTED = auto()
     START_GRANTED = auto()  # Rule 2.
     VOUCHED = auto()  # Rule 3.
     STOP_PROVEN = auto()  # Rule 4.
-    PEER_UNREADABLE = auto()  # Rule 5.
-    INSPECTION_PANICKED = auto()
+    EARLY_STOP_PROVEN = auto()  # Rule 4, for a stop before the workers had fetched the blobs.
+    ETCD_UNUSABLE = auto()
     CAUGHT_UP = auto()
-    DATA_REJECTED = auto()
+    ETCD_FAILED = auto()
     RESTART_NEEDED = auto()
     WORKER_EXITED = auto()
+    REMOVED = auto()
 
 
-Event = Inspected | Signal
+Event = Disk | Formation | Signal
 
 
 class GateState(msgspec.Struct, frozen=True):
@@ -71,51 +96,65 @@ class GateState(msgspec.Struct, frozen=True):
 
     generation: int
     phase: Phase = Phase.INSPECTING
-    position: RaftPosition | None = None  # Only in WAITING.
-    rejection_count: int = 0
-    is_vouched: bool = False  # By rule 3, 4 or 5: the blobs are complete without the absent peer's.
-    stop_tokens: frozenset[tuple[str, int]] = frozenset()  # (peer name, token). Only in SERVING.
+    disk: Disk = Disk()  # Only in WAITING.
+    formation: Formation | None = None  # Only in INSPECTING.
+    failure_count: int = 0
+    is_disk_complete: bool = False  # It is known to have every blob that it ever acknowledged.
+    stop_tokens: frozenset[tuple[str, int]] = frozenset()  # (peer name, token). Only while etcd runs.
 
 
 def apply_event(state: GateState, event: Event, generation: int) -> GateState:
     """Return the state after `event`, whose cause began in `generation`; `state` itself if it is ignored."""
-    if generation != state.generation:
+    if generation != state.generation or state.phase is Phase.REMOVED:
         return state
-    base = GateState(generation + 1, rejection_count=state.rejection_count)
-    has_data = state.position is not None
+    same = replace(state, generation=generation + 1)
+    reset = GateState(generation + 1, failure_count=state.failure_count)
+    has_data = state.disk.position is not None
     match state.phase, event:
-        case Phase.INSPECTING, Inspected(position):
-            is_lost = state.rejection_count >= MAX_REJECTION_COUNT
-            return replace(base, phase=Phase.WAITING, position=None if is_lost else position)
-        case Phase.INSPECTING, Signal.INSPECTION_PANICKED:
-            return replace(base, phase=Phase.UNREADABLE)
-        case Phase.WAITING, Signal.EPOCH_COMMITTED:
-            return replace(base, phase=Phase.STARTING if has_data else Phase.JOINING)
-        case Phase.WAITING, Signal.POSITION_REQUESTED:
-            return replace(state, generation=base.generation)
-        case Phase.WAITING, Signal.START_GRANTED if has_data:
-            return replace(base, phase=Phase.STARTING)
-        case _, Signal.VOUCHED if has_data or state.phase in (Phase.STARTING, Phase.SERVING):
-            return replace(base, phase=Phase.STARTING, is_vouched=True)
-        case Phase.WAITING, Signal.STOP_PROVEN | Signal.PEER_UNREADABLE if has_data:
-            return replace(base, phase=Phase.STARTING, is_vouched=True)
-        case Phase.WAITING, Signal.RESTART_NEEDED:
-            return replace(base, rejection_count=0)  # The cause of the rejections may have been transient.
+        case Phase.INSPECTING, Disk(position=RaftPosition()) if state.is_disk_complete:
+            return replace(
+                reset, phase=Phase.STARTING, is_disk_complete=True
+            )  # Vouched before the formation.
+        case Phase.INSPECTING, Disk() as disk:
+            is_lost = state.failure_count >= MAX_FAILURE_COUNT
+            return replace(reset, phase=Phase.WAITING, disk=Disk() if is_lost else disk)
+        case Phase.INSPECTING, Signal.ETCD_UNUSABLE:
+            return replace(reset, phase=Phase.UNREADABLE, failure_count=0)
+        case Phase.WAITING | Phase.UNREADABLE, Signal.POSITION_REQUESTED:
+            return same
+        case Phase.WAITING, Formation() as formation if state.disk.origin is not None:
+            return replace(same, phase=Phase.INSPECTING, disk=Disk(), formation=formation)
+        case Phase.WAITING, Signal.REBUILD_PERMITTED:
+            return replace(reset, phase=Phase.JOINING, failure_count=0)
+        case Phase.WAITING, Signal.EPOCH_COMMITTED | Signal.START_GRANTED | Signal.EARLY_STOP_PROVEN if (
+            has_data
+        ):
+            return replace(reset, phase=Phase.STARTING)
+        case Phase.WAITING, Signal.VOUCHED | Signal.STOP_PROVEN if has_data:
+            return replace(reset, phase=Phase.STARTING, is_disk_complete=True)
+        case Phase.WAITING, Signal.VOUCHED if state.disk.origin is not None:
+            return replace(same, is_disk_complete=True)
+        case Phase.STARTING | Phase.SERVING, Signal.VOUCHED:
+            return replace(same, phase=Phase.STARTING, is_disk_complete=True)
         case Phase.STARTING | Phase.JOINING, Signal.CAUGHT_UP:
-            return replace(base, phase=Phase.SERVING, rejection_count=0, is_vouched=state.is_vouched)
-        case Phase.STARTING | Phase.JOINING | Phase.SERVING, Signal.DATA_REJECTED:
-            return replace(base, rejection_count=state.rejection_count + 1)
-        case _, Signal.RESTART_NEEDED:
-            return base
+            return replace(same, phase=Phase.SERVING, failure_count=0)
         case Phase.SERVING, Signal.WORKER_EXITED:
             # etcd never stopped, so it needs no new permission. The blobs need a new epoch.
-            return replace(base, phase=Phase.STARTING)
+            return replace(same, phase=Phase.STARTING)
+        case Phase.STARTING | Phase.JOINING | Phase.SERVING, Signal.ETCD_FAILED:
+            return replace(reset, failure_count=state.failure_count + 1)
+        case Phase.INSPECTING | Phase.WAITING, Signal.RESTART_NEEDED:
+            return replace(reset, failure_count=0)  # The failures may have had another cause than the data.
+        case _, Signal.RESTART_NEEDED:
+            return reset
+        case _, Signal.REMOVED:
+            return replace(reset, phase=Phase.REMOVED)
     return state
 
 
 def store_stop_token(state: GateState, peer_name: str, token: int) -> GateState:
-    """Return the state that holds `token` until its next transition; `state` itself if it does not serve."""
-    if state.phase is not Phase.SERVING:
+    """Return the state that holds `token` until its etcd member stops; `state` itself if it does not run."""
+    if state.phase not in RUNNING_PHASES:
         return state
     return replace(state, stop_tokens=frozenset((dict(state.stop_tokens) | {peer_name: token}).items()))
 
@@ -127,27 +166,98 @@ def take_stop_token(state: GateState, peer_name: str) -> tuple[GateState, int | 
     return replace(state, stop_tokens=frozenset(tokens.items())), token
 
 
-def list_starting_pairs(positions: Mapping[str, RaftPosition | None]) -> list[tuple[str, str]]:
-    """Return the pairs that may start under rule 2, given all three positions; the newest two are first.
+def is_peer_majority(names: Collection[str], membership: Membership) -> bool:
+    """Return whether `names` are a majority without this replica. A changing member may not vote."""
+    all_names = [address.name for address in membership.addresses]
+    return is_majority(names, all_names) or is_majority(names, membership.owner_names)
 
-    The other pairs are for when a member cannot start, such as on a port that is in use.
+
+def are_enough_tokens(holder_count: int, membership: Membership) -> bool:
+    return 2 * (1 + holder_count) > len(membership.addresses)
+
+
+def has_current_voters(position: RaftPosition | None, cluster_id: int, voter_ids: frozenset[int]) -> bool:
+    """Return whether rule 1 lets a member keep its data, given the cluster that committed without it."""
+    return (
+        position is not None
+        and (position.cluster_id, position.voter_ids) == (cluster_id, voter_ids)
+        and position.member_id in voter_ids
+    )
+
+
+def choose_founders(disks: Mapping[str, Disk], membership: Membership) -> list[str]:
+    """Return the replicas that must first form a new etcd cluster: a majority that has never started.
+
+    If an earlier formation reached only some of them, it is repeated. So before any of them starts, all have
+    the log, and a copy of a disk from before the formation is only one damaged disk.
     """
-    # A disk from before a restore belongs to another etcd cluster, however long its log is.
-    member_counts = Counter(position.cluster_id for position in positions.values() if position is not None)
-    log_ends = {
-        name: (position.term, position.index)
-        for name, position in positions.items()
-        if position is not None and member_counts[position.cluster_id] >= 2
-    }
-    names = sorted(log_ends, key=log_ends.__getitem__, reverse=True)
-    return [pair for pair in combinations(names, 2) if log_ends[pair[0]] == log_ends[names[0]]]
+    positions = _select_comparable_positions(disks, membership)
+    if any(disks[name].origin is None for name in positions):
+        return []
+    for origin in {disk.origin for disk in disks.values()} - {None}:
+        names = [name for name, disk in disks.items() if disk.origin == origin]
+        if is_majority(names, membership.owner_names) and not positions.keys() >= set(names):
+            return names
+    return []
 
 
-def has_one_unreadable_peer(peer_phases: Sequence[Phase | None]) -> bool:
-    """Return whether rule 5 holds. An unreachable peer (None) may still hold this replica's token."""
-    return peer_phases.count(Phase.UNREADABLE) == 1 and None not in peer_phases
+def list_starting_groups(disks: Mapping[str, Disk], membership: Membership) -> list[tuple[str, ...]]:
+    """Return the groups that may start under rule 2, given every disk; the newest logs are first.
+
+    The other groups are for when a member does not reach the others, such as behind a firewall.
+    """
+    positions = _select_comparable_positions(disks, membership)
+    names = sorted(positions, key=lambda name: _get_log_end(positions[name]), reverse=True)
+    if not names:
+        return []
+    newest = positions[names[0]]
+    voters = [name for name in names if positions[name].member_id in newest.voter_ids]
+    return [
+        group
+        for group in combinations(voters, len(newest.voter_ids) // 2 + 1)
+        if not _can_elect_older_log([positions[name] for name in group], newest)
+    ]
 
 
-def is_last_running_voter(peer_phases: Sequence[Phase | None]) -> bool:
-    """Return whether a running member must stop so that rule 2 can hold. None is an unreachable peer."""
-    return all(phase in (Phase.WAITING, Phase.JOINING) for phase in peer_phases)
+def _select_comparable_positions(
+    disks: Mapping[str, Disk], membership: Membership
+) -> dict[str, RaftPosition]:
+    positions = {name: disk.position for name, disk in disks.items() if disk.position is not None}
+    has_grown = (
+        len(membership.select_names(MemberState.ACTIVE, MemberState.COPYING, MemberState.DRAINING)) > 1
+    )
+    for cluster_id in {position.cluster_id for position in positions.values()}:
+        names = [name for name, position in positions.items() if position.cluster_id == cluster_id]
+        if is_majority(names, membership.owner_names):
+            # A sole voter elects itself whenever it is inspected, so its old disk can have any term.
+            return {
+                name: positions[name]
+                for name in names
+                if not (has_grown and positions[name].voter_ids == {positions[name].member_id})
+            }
+    return {}
+
+
+def _can_elect_older_log(group: Collection[RaftPosition], newest: RaftPosition) -> bool:
+    """Return whether the members that lack the newest log could be a majority of some list of voters.
+
+    A candidate's log is at least as new as that of each member that votes for it. Its list of voters may be
+    any from that log to the newest, and every such list contains the voters that are in both.
+    """
+    for position in group:
+        elector_ids = {other.member_id for other in group if _get_log_end(other) <= _get_log_end(position)}
+        other_voter_ids = (position.voter_ids & newest.voter_ids) - elector_ids
+        if _get_log_end(position) < _get_log_end(newest) and len(elector_ids) > len(other_voter_ids):
+            return True
+    return False
+
+
+def _get_log_end(position: RaftPosition) -> tuple[int, int]:
+    return position.term, position.index
+
+
+def must_stop_for_comparison(peer_phases: Collection[Phase | None]) -> bool:
+    """Return whether a member without a quorum must stop, so that rule 2 can hold. None is unreachable."""
+    running_count = 1 + sum(phase in RUNNING_PHASES for phase in peer_phases)
+    is_undecided = None in peer_phases or Phase.INSPECTING in peer_phases
+    return not is_undecided and 2 * running_count <= 1 + len(peer_phases)

@@ -1,0 +1,1 @@
+"""Adding and removing replicas while rounds go on."""

@@ -1,0 +1,122 @@
+"""When the member list takes its next step. This module performs no I/O.
+
+`protocol/membership.py` describes the states. An operator's command only takes the first step. Every serving
+supervisor then proposes the next one with a swap, so a change goes on after any interruption.
+"""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from joulefed.errors import InputError, UnavailableError, translate_errors
+from joulefed.protocol.membership import (
+    Member,
+    Membership,
+    MemberState,
+    ReplicaAddress,
+    check_addresses,
+    is_majority,
+)
+
+
+class MemberReport(NamedTuple):
+    """What a reachable replica's supervisor says of itself."""
+
+    is_waiting: bool  # Its etcd works, and waits at the start gate.
+    stored_generation: int
+    copied_generation: int  # Negative until its workers have caught up.
+
+
+Reports = Mapping[str, MemberReport]
+
+
+def register_member(membership: Membership, address: ReplicaAddress) -> Membership:
+    """Return the list with `address`; `membership` itself if it has that member already."""
+    if any(member.address == address for member in membership.members):
+        return membership
+    if address.name in membership.removed_names:
+        raise InputError(f"name={address.name!r} belonged to a removed replica, and is never used again")
+    with translate_errors(ValueError, f"cannot add {address.name}"):
+        check_addresses(
+            [*(member.address for member in membership.members), address], membership.partition_count
+        )
+    return membership.build_successor(members=(*membership.members, Member(address, MemberState.REGISTERED)))
+
+
+def begin_removal(membership: Membership, name: str, reports: Reports) -> Membership:
+    """Return the list in which `name` leaves; `membership` itself if it is leaving or has left."""
+    member, changing = membership.find_member(name), membership.changing_member
+    if member is None and name not in membership.removed_names:
+        raise InputError(
+            f"name={name!r} is not one of the replicas {[item.name for item in membership.members]}"
+        )
+    if member is None or member.state in (MemberState.DRAINING, MemberState.REMOVING):
+        return membership
+    if member.state is MemberState.REGISTERED:
+        return _delete_member(membership, name)
+    if changing is not None and changing.name != name:
+        raise InputError(
+            f"{changing.name} is {changing.state}, and one replica changes at a time: "
+            "wait for it, or remove it first"
+        )
+    remaining_names = set(membership.owner_names) - {name}
+    is_active = member.state is MemberState.ACTIVE
+    may_vote = is_active or (name in reports and not reports[name].is_waiting)
+    if may_vote and len(remaining_names) < 2:
+        # If only the leaving one of two etcd members learns that its removal committed, the other is stuck.
+        raise InputError(f"removing {name} would leave fewer than two replicas: add another one first")
+    if not is_majority(ready_names := _select_copied(reports, 0) & remaining_names, remaining_names):
+        raise InputError(
+            f"removing {name} would lose the majority: {len(ready_names)} of the other "
+            f"{len(remaining_names)} replicas are ready"
+        )
+    if not is_stored_on_majority(membership, reports):
+        raise UnavailableError("too few replicas have stored the member list in their bundles")
+    return _set_state(membership, name, MemberState.DRAINING if is_active else MemberState.REMOVING)
+
+
+def choose_next_step(membership: Membership, reports: Reports) -> Membership | None:
+    """Return the next generation, if it is due. Before one that deletes a member, its etcd member must go."""
+    member, new_list = membership.changing_member, membership.storage_lists[1]
+    ready_names, copied_names = _select_copied(reports, 0), _select_copied(reports, membership.generation)
+    if member is not None and member.state is MemberState.DRAINING and not is_majority(ready_names, new_list):
+        return _set_state(membership, member.name, MemberState.ACTIVE)  # Commits need it after all.
+    if not is_stored_on_majority(membership, reports):
+        return None
+    if member is None:
+        names = sorted(membership.select_names(MemberState.REGISTERED) & reports.keys())
+        name = next((name for name in names if reports[name].is_waiting), None)
+        return None if name is None else _set_state(membership, name, MemberState.ADDING)
+    match member.state:
+        case MemberState.ADDING if member.name in ready_names:
+            return _set_state(membership, member.name, MemberState.COPYING)
+        case MemberState.COPYING if member.name in copied_names and is_majority(copied_names, new_list):
+            return _set_state(membership, member.name, MemberState.ACTIVE)
+        case MemberState.DRAINING if is_majority(copied_names, new_list):
+            return _set_state(membership, member.name, MemberState.REMOVING)
+        case MemberState.REMOVING if is_majority(ready_names, new_list):
+            return _delete_member(membership, member.name)
+    return None
+
+
+def is_stored_on_majority(membership: Membership, reports: Reports) -> bool:
+    """Return whether the replicas would know `membership` after a power cut, when they cannot read etcd."""
+    names = [name for name, report in reports.items() if report.stored_generation >= membership.generation]
+    return is_majority(names, membership.owner_names)
+
+
+def _select_copied(reports: Reports, generation: int) -> set[str]:
+    return {name for name, report in reports.items() if report.copied_generation >= generation}
+
+
+def _set_state(membership: Membership, name: str, state: MemberState) -> Membership:
+    members = (
+        replace(member, state=state) if member.name == name else member for member in membership.members
+    )
+    return membership.build_successor(members=tuple(members))
+
+
+def _delete_member(membership: Membership, name: str) -> Membership:
+    members = tuple(member for member in membership.members if member.name != name)
+    return membership.build_successor(members=members, removed_names=membership.removed_names | {name})
