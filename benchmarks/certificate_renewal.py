@@ -64,7 +64,7 @@ def ship_gateways(deployment, gateway_count, lifetime_s):
     inventory = directory / "sensors.csv"
     inventory.write_text("farm_id,sensor_id,plot_id\n" + "".join(f"{name},s,p\n" for name in farm_ids))
     options = ("--mqtt", "--cluster", deployment.directory, "--sensor-directory", directory / "sensors")
-    run_command("sensor", "import", inventory, *options)
+    run_command("sensor", "import", inventory, f"--gateway-uri=coap://{HOST}", *options)
     times_s, generator = int(time.time()) + 3600 * np.arange(-240, 0), np.random.default_rng(1)
     for bundle in bundles:
         data_directory = load_config(bundle.config, GatewayConfig).data_directory

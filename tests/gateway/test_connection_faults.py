@@ -5,11 +5,17 @@ import asyncio
 import pytest
 import structlog.testing
 from msgspec.structs import replace
+from prometheus_client import generate_latest
 
 from joulefed.cli.commands.gateway_run import _run_gateway
+from joulefed.deployment import gateway_checks
 from joulefed.deployment.certificates import Authority
+from joulefed.errors import JoulefedError
 from joulefed.protocol.identity import Role
+from joulefed.protocol.sensor_messages import CheckInReply
+from joulefed.sensor.requests import send_request
 from joulefed.tls import create_server_context
+from tests.support.gateway_farm import CHECK_IN
 from tests.support.waiting import wait_until
 
 
@@ -50,3 +56,18 @@ async def test_log_names_the_certificate_that_fails(farm, tmp_path):
     assert "the gateway's own certificate has expired" in expired
     assert "joulefed certificate renew" in expired
     assert "the replica's certificate failed verification" in foreign
+
+
+async def test_refused_sensor_is_named_until_it_has_the_right_key(farm, monkeypatch):
+    monkeypatch.setattr("joulefed.gateway.health.CHECK_INTERVAL_S", 0.01)
+    farm.enroll_sensors("s")
+    gateway = await farm.start_gateway()
+    with structlog.testing.capture_logs() as events, pytest.raises(JoulefedError):
+        await send_request(farm.open_channel("s", secret=bytes(16)), CHECK_IN, CheckInReply)
+    assert [item["error"] for item in events if item["event"] == "sensor_refused"] == [
+        "sensor 's' uses another key"
+    ]
+    assert b'{cause="wrong_key",peer="sensors"} 1' in generate_latest(gateway.metrics)
+    await wait_until(lambda: gateway_checks.check_sensors(gateway._config))
+    await send_request(farm.open_channel("s"), CHECK_IN, CheckInReply)
+    await wait_until(lambda: not gateway_checks.check_sensors(gateway._config))

@@ -17,7 +17,7 @@ from joulefed.client.calls import call_endpoint
 from joulefed.config import ClientConfig, ConfigKind, ReplicaAddress, ReplicaConfig, load_config
 from joulefed.deployment.certificates import RENEWAL_DAYS, get_identity, parse_host
 from joulefed.deployment.findings import Finding, Severity
-from joulefed.deployment.gateway_checks import check_broker
+from joulefed.deployment.gateway_checks import check_broker, check_sensors
 from joulefed.deployment.ports import check_port_is_free
 from joulefed.deployment.privacy_checks import check_fleet, check_labels
 from joulefed.errors import InputError, JoulefedError, UnavailableError
@@ -59,7 +59,7 @@ def diagnose_config(path: Path) -> list[Finding]:
     if isinstance(config, ReplicaConfig):
         findings += [_check_ports(config), *_check_listen_host(config), *_check_metadata_store(config)]
     if isinstance(config, GatewayConfig):
-        findings += [*check_labels(config), *check_broker(config)]
+        findings += [*check_labels(config), *check_broker(config), *check_sensors(config)]
     elif any(item.check.startswith("replica ") and item.status is Severity.OK for item in findings):
         findings += asyncio.run(check_fleet(config, path))
     return findings

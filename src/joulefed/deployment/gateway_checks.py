@@ -10,11 +10,11 @@ from joulefed.deployment.findings import Finding, Severity
 from joulefed.errors import InputError
 from joulefed.gateway.certificate import RENEWAL_FIX
 from joulefed.gateway.config import GatewayConfig, MqttSettings
-from joulefed.gateway.connection_faults import ConnectionFault, classify_error
+from joulefed.gateway.connection_faults import ConnectionFault, FaultCause, classify_error, read_faults
 from joulefed.gateway.health import LOW_DISK_BYTES
 from joulefed.gateway.mqtt.client import BrokerClient
 from joulefed.gateway.mqtt.mapping import ChannelMapper
-from joulefed.gateway.mqtt.subscriber import create_client_id, read_session_state
+from joulefed.gateway.mqtt.subscriber import create_client_id
 from joulefed.gateway.wall_clock import describe_offset
 from joulefed.isolation.loading import load_trainer
 from joulefed.protocol.operator import GatewayLoad
@@ -70,6 +70,11 @@ def _count_valid_days(gateway: GatewayLoad) -> float:
     return ((gateway.certificate_expiry_unix_s or math.inf) - time.time()) / 86400
 
 
+def check_sensors(config: GatewayConfig) -> list[Finding]:
+    fault = read_faults(config.data_directory).get("sensors")
+    return [Finding("sensors", Severity.WARNING, fault.error, fault.fix)] if fault else []
+
+
 def check_broker(config: GatewayConfig) -> list[Finding]:
     """Subscribe as the gateway does, and report why its last run got no readings from its subscription."""
     if config.mqtt is None:
@@ -83,7 +88,8 @@ def check_broker(config: GatewayConfig) -> list[Finding]:
     if fault:
         return [Finding("broker", Severity.FAILED, f"{address}: {fault.error}", fault.fix)]
     findings = [Finding("broker", Severity.OK, f"{address} accepts the subscription")]
-    if (state := read_session_state(config.data_directory)) and (fault := state.delivery_fault):
+    fault = read_faults(config.data_directory).get("broker")
+    if fault and fault.cause in (FaultCause.NO_UPLINKS, FaultCause.UPLINKS_IGNORED):
         findings.append(Finding("uplinks", Severity.FAILED, fault.error, fault.fix))
     return findings
 

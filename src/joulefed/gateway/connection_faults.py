@@ -2,7 +2,9 @@
 
 import asyncio
 import re
+from contextlib import suppress
 from enum import StrEnum
+from pathlib import Path
 
 import msgspec
 import structlog
@@ -11,6 +13,7 @@ from joulefed.client.gateway import GatewayClient
 from joulefed.config import TlsFiles
 from joulefed.gateway.certificate import find_certificate_fault
 
+FILE_NAME = "faults.json"  # The running gateway's faults by peer, for `doctor`.
 CHECK_INTERVAL_S = 5.0
 LOG_INTERVAL_S = 60.0
 
@@ -26,6 +29,8 @@ class FaultCause(StrEnum):
     SUBSCRIPTION_REFUSED = "subscription_refused"
     NO_UPLINKS = "no_uplinks"
     UPLINKS_IGNORED = "uplinks_ignored"
+    WRONG_KEY = "wrong_key"
+    UNKNOWN_SENSOR = "unknown_sensor"
 
 
 class ConnectionFault(msgspec.Struct, frozen=True):
@@ -63,6 +68,12 @@ def classify_error(peer: str, error: str) -> ConnectionFault:
                 error = f"the {peer}'s certificate failed verification: {error}"
             return ConnectionFault(cause, error, fix.format(peer=peer))
     return ConnectionFault(FaultCause.CLOSED, error, f"read the log of the {peer}")
+
+
+def read_faults(data_directory: Path) -> dict[str, ConnectionFault]:
+    with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
+        return msgspec.json.decode((data_directory / FILE_NAME).read_bytes(), type=dict[str, ConnectionFault])
+    return {}
 
 
 def find_backhaul_fault(client: GatewayClient, tls: TlsFiles) -> ConnectionFault | None:

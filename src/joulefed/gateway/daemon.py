@@ -76,17 +76,16 @@ class Gateway:
         )
         self._scorer = Scorer(self.trainer, self._labels, self.readings, rounds, models, declarer)
         self._health = HealthMonitor(config, self.readings.wall_clock, rounds, declarer)
-        self.metrics = GatewayMetrics(self._service, self._scorer)
+        self.metrics = GatewayMetrics(self._service, self._scorer, self._health.fault_sources)
         self._session = SessionFile(config)
         self._subscriber = (
             UplinkSubscriber(config.mqtt, self._session, self.readings) if config.mqtt else None
         )
         if self._subscriber:
-            self.metrics.fault_sources["broker"] = self._health.find_broker_fault = (
-                self._subscriber.find_fault
-            )
+            self._health.fault_sources["broker"] = self._subscriber.find_fault
         resources = SensorResources(self._service)
         self._protected_site = ProtectedSite(resources)
+        self._health.fault_sources["sensors"] = self._protected_site.find_fault
         self._unprotected_site = UnprotectedSite(resources)
         self.uris: dict[Transport, str] = {}  # Complete once `is_listening` is set.
         self.unprotected_uris: dict[Transport, str] = {}

@@ -12,6 +12,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 
+import msgspec
 import structlog
 
 from joulefed import __version__
@@ -19,9 +20,10 @@ from joulefed.errors import InputError
 from joulefed.gateway.backhaul.declarations import Declarer
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.config import GatewayConfig
-from joulefed.gateway.connection_faults import ConnectionFault
+from joulefed.gateway.connection_faults import FILE_NAME, ConnectionFault, read_faults
 from joulefed.gateway.wall_clock import MAX_CLOCK_OFFSET_S, WallClock, describe_offset
 from joulefed.protocol.messages import Declared, GatewayHealth
+from joulefed.runtime.fsync import replace_file
 from joulefed.runtime.timeouts import wait_for_event
 
 # Real seconds.
@@ -37,7 +39,8 @@ class HealthMonitor:
     def __init__(
         self, config: GatewayConfig, wall_clock: WallClock, rounds: RoundTracker, declarer: Declarer
     ) -> None:
-        self.find_broker_fault: Callable[[], ConnectionFault | None] = lambda: None
+        self.fault_sources: dict[str, Callable[[], ConnectionFault | None]] = {}  # By peer.
+        self._stored_faults = read_faults(config.data_directory)
         self._config = config
         self._wall_clock = wall_clock
         self._rounds = rounds
@@ -59,6 +62,18 @@ class HealthMonitor:
             # After a step, the reply also shows which clock is wrong: a paused machine's boot clock is.
             if self._log_clock_step() or self._is_declaration_due():
                 self._declarer.repeat_declaration()
+            await self._store_faults()
+
+    async def _store_faults(self) -> None:
+        """Store what `doctor` cannot find by connecting itself. Only a new cause costs a write."""
+        sources = {peer: find for peer, find in self.fault_sources.items() if peer != "coordinator"}
+        faults = {peer: fault for peer, find_fault in sources.items() if (fault := find_fault())}
+        if [item.cause for item in faults.values()] != [item.cause for item in self._stored_faults.values()]:
+            with suppress(OSError):
+                await asyncio.to_thread(
+                    replace_file, self._config.data_directory / FILE_NAME, msgspec.json.encode(faults)
+                )
+                self._stored_faults = faults
 
     def _record_reply(self, reply: Declared) -> None:
         if reply.unix_time_s is not None:
@@ -71,7 +86,7 @@ class HealthMonitor:
         return self._declared
 
     def _measure_health(self) -> GatewayHealth:
-        free_disk_bytes, fault = 0, self.find_broker_fault()
+        free_disk_bytes, fault = 0, self.fault_sources.get("broker", lambda: None)()
         with suppress(OSError):
             free_disk_bytes = shutil.disk_usage(self._config.data_directory).free
         cpu_load = os.getloadavg()[2] / (os.cpu_count() or 1)

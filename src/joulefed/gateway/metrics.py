@@ -3,7 +3,7 @@
 import shutil
 from collections import Counter
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
@@ -23,7 +23,7 @@ _PREFIX = "joulefed_gateway_"
 class GatewayMetrics(Collector):
     service: SensorService
     scorer: Scorer
-    fault_sources: dict[str, Callable[[], ConnectionFault | None]] = field(default_factory=dict)  # By peer.
+    fault_sources: dict[str, Callable[[], ConnectionFault | None]]  # By peer.
 
     async def handle_request(self, _: web.Request) -> web.Response:
         return web.Response(body=generate_latest(self), headers={"Content-Type": CONTENT_TYPE_LATEST})

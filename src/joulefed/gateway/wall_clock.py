@@ -12,14 +12,18 @@ majority of the replicas agrees on it.
 
 import asyncio
 import time
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 
 from joulefed.client.calls import call_endpoint
-from joulefed.config import ClientConfig, ReplicaAddress
+from joulefed.config import ClientConfig, ReplicaAddress, TlsFiles
 from joulefed.errors import JoulefedError
+from joulefed.learning.series import MAX_TIME_S
+from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.endpoints import HEALTH
 from joulefed.protocol.operator import Parameters
 from joulefed.runtime.fsync import replace_file
@@ -35,7 +39,7 @@ REQUEST_TIMEOUT_S = 120.0
 
 class _ClockFile(msgspec.Struct):
     boot_id: str
-    boot_unix_s: float
+    boot_unix_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_TIME_S)]
 
 
 class WallClock:
@@ -61,9 +65,13 @@ class WallClock:
 
     async def adopt_time(self, unix_time_s: float, config: ClientConfig) -> None:
         """Take the time from `unix_time_s`, which one replica of the cluster `config` has just sent."""
+        if not 0 <= unix_time_s <= MAX_TIME_S:
+            return
         samples = [unix_time_s - _read_boot_clock()]
-        if abs(unix_time_s - self.get_unix_time()) > MAX_CLOCK_OFFSET_S and len(config.replicas) > 1:
-            samples = _select_majority(await _fetch_boot_times(config), len(config.replicas))
+        if abs(unix_time_s - self.get_unix_time()) > MAX_CLOCK_OFFSET_S:
+            replicas = MembershipCache(config).membership.addresses
+            if len(replicas) > 1:
+                samples = _select_majority(await _fetch_boot_times(replicas, config.tls), len(replicas))
         if samples:
             self._boot_unix_s = samples[0]
             if abs(samples[0] - self._stored_unix_s) > MAX_CLOCK_OFFSET_S / 4:
@@ -93,7 +101,7 @@ def _read_boot_clock() -> float:
     return time.clock_gettime(getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC))
 
 
-async def _fetch_boot_times(config: ClientConfig) -> list[float]:
+async def _fetch_boot_times(replicas: Sequence[ReplicaAddress], tls: TlsFiles) -> list[float]:
     """Return the time of this machine's boot on the clock of each replica that answers."""
     samples: list[float] = []
 
@@ -103,8 +111,8 @@ async def _fetch_boot_times(config: ClientConfig) -> list[float]:
             health = await call_endpoint(session, url, HEALTH, Parameters(), REQUEST_TIMEOUT_S)
             samples.append(health.unix_time_s - _read_boot_clock())
 
-    async with create_session(create_client_context(config.tls)) as session, asyncio.TaskGroup() as group:
-        tasks = [group.create_task(add_sample(replica)) for replica in config.replicas]
+    async with create_session(create_client_context(tls)) as session, asyncio.TaskGroup() as group:
+        tasks = [group.create_task(add_sample(replica)) for replica in replicas]
         for completion in asyncio.as_completed(tasks):
             await completion
             if _select_majority(samples, len(tasks)):

@@ -225,7 +225,7 @@ async def test_subscription_without_uplinks_is_named_in_the_log_a_metric_and_doc
     monkeypatch.setattr(subscriber, "MAX_SILENCE_S", 0.0)
     with Broker(tmp_path, port):
         gateway = await start_gateway(farm, port, topics=("misspelled/#",))
-        await wait_until(lambda: subscriber.read_session_state(tmp_path / "gateway").delivery_fault)
+        await wait_until(lambda: (tmp_path / "gateway/faults.json").exists())
         assert select_events(events, "mqtt_silent")
         assert has_fault_metric(gateway, "no_uplinks")
         failures = diagnose_gateway(gateway, tmp_path)

@@ -27,7 +27,7 @@ HEADER = (
     "free disk",
     "jobs",
     "cpu",
-    "broker",
+    "broker fault",
 )
 
 

@@ -52,8 +52,8 @@ def run_command(
 ) -> None:
     """Issue keys and model slices to the sensors of one farm or of all. Repeating it keeps both."""
     gateways = _load_gateways(config, cluster)
-    if cluster and (gateway_uri is not None or key_generation is not None):
-        raise InputError("--gateway-uri and --key-generation describe one gateway: pass --config")
+    if cluster and key_generation is not None:
+        raise InputError("--key-generation describes one gateway: pass --config")
     with translate_errors(ValueError, "--gateway-uri"):
         uri = None if gateway_uri is None else GatewayAddress(gateways[0].gateway_id, gateway_uri).uri
     notes: list[str] = []
@@ -62,6 +62,8 @@ def run_command(
     for row_indexes in farm_rows.values():  # A bad cell is refused before any farm changes.
         inventory.parse_rows(row_indexes, (), ())
     gateways = [gateway for gateway in gateways if gateway.farm_id in farm_rows]
+    if uri and len(gateways) > len(farm_rows):
+        raise InputError("--gateway-uri cannot describe several gateways of one farm: pass --config")
     new_counts = dict.fromkeys(farm_rows, 0)
     for gateway in gateways:
         name = f"gateway {gateway.gateway_id!r} of farm {gateway.farm_id!r}"

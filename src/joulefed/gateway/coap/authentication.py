@@ -7,16 +7,20 @@ Such a client, which shows itself by a bare ID Context, is first asked to prove 
 (appendix B.1.2), and keeps its keys.
 """
 
+import math
 import secrets
+import time
 from collections import deque
 from collections.abc import Iterable
 
+import structlog
 from aiocoap import Code, Message, error, oscore
 from aiocoap.pipe import Pipe
 
 from joulefed.gateway.coap.blockwise import TransferBuffers
 from joulefed.gateway.coap.options import check_options
 from joulefed.gateway.coap.resources import SensorResources
+from joulefed.gateway.connection_faults import ConnectionFault, FaultCause
 from joulefed.gateway.store.farm_store import SensorRecord
 from joulefed.protocol.sensor_keys import compute_key_id
 from joulefed.protocol.sensor_messages import KeyGenerationHint, encode_payload
@@ -28,6 +32,7 @@ from joulefed.protocol.sensor_security import (
     parse_option,
 )
 
+FAULT_DURATION_S = 3600.0  # How long a refused request counts as a fault, and is not logged again.
 MAX_PENDING_NONCES = 4
 # Per sensor and start. Each takes a random 39-bit sequence number under a key that earlier starts have used,
 # so replays must not be able to draw many (journal/oscore-restarts.md).
@@ -100,6 +105,13 @@ class ProtectedSite:
         self._resources = resources
         self._sessions: dict[bytes, _Session] = {}
         self._outer_buffers = TransferBuffers(MAX_OUTER_BUFFERED_BYTES)
+        self._refused_at_s: dict[str, float] = {}  # By sensor. The empty id stands for all unknown ones.
+
+    def find_fault(self) -> ConnectionFault | None:
+        """Return why a sensor was recently refused, unless it has been authenticated since."""
+        since_s = time.monotonic() - FAULT_DURATION_S
+        sensor_ids = [sensor_id for sensor_id, at_s in self._refused_at_s.items() if at_s > since_s]
+        return _describe_refusal(max(sensor_ids)) if sensor_ids else None
 
     def set_sensors(self, sensors: Iterable[SensorRecord]) -> None:
         """Admit exactly `sensors`. One whose record is unchanged keeps its context."""
@@ -137,6 +149,7 @@ class ProtectedSite:
             option = parse_option(outer)
             session = self._sessions.get(option.key_id)
             if session is None:
+                self._record_refusal("")
                 raise error.Unauthorized("Security context not found")
             context = session.select_context(option.kid_context)
         except oscore.DecodeError as failure:
@@ -152,13 +165,30 @@ class ProtectedSite:
             raise error.Unauthorized("Replay detected") from failure
         except (ValueError, error.UnparsableMessage):
             # The sensor of a replaced gateway learns from this payload which key generation to try.
+            self._record_refusal(session.sensor.sensor_id)
             hint = KeyGenerationHint(session.sensor.key_generation)
             return Message(code=Code.BAD_REQUEST, payload=encode_payload(hint))
+        self._refused_at_s.pop(session.sensor.sensor_id, None)
         if not session.establish_context(context):
             return session.build_challenge(context.nonces, request_id)
         request.remote = outer.remote
         response, _ = context.protect(self._resources.render_request(session.sensor, request), request_id)
         return response
+
+    def _record_refusal(self, sensor_id: str) -> None:
+        now_s = time.monotonic()
+        if now_s > self._refused_at_s.get(sensor_id, -math.inf) + FAULT_DURATION_S:
+            fault = _describe_refusal(sensor_id)
+            structlog.get_logger().warning("sensor_refused", error=fault.error, fix=fault.fix)
+        self._refused_at_s[sensor_id] = now_s
+
+
+def _describe_refusal(sensor_id: str) -> ConnectionFault:
+    if sensor_id:
+        fix = "provision it from its file in the sensor directory, unless the gateway was just replaced"
+        return ConnectionFault(FaultCause.WRONG_KEY, f"sensor {sensor_id!r} uses another key", fix)
+    fix = "run `joulefed sensor import` for this gateway, or switch off a retired sensor"
+    return ConnectionFault(FaultCause.UNKNOWN_SENSOR, "a sensor that is not enrolled sends requests", fix)
 
 
 class UnprotectedSite:

@@ -32,6 +32,7 @@ from joulefed.protocol.fields import MAX_QUANTITY
 TIME_TARGET = "time"
 MAX_SAMPLE_AGE_S = 366 * 86400  # An older time comes from a clock that was never set.
 MAX_BINDING_LENGTH = 200
+MAX_BINDING_COUNT = 10_000
 
 _EVERY_ELEMENT = "[*]"
 _STEP = re.compile(r"\[\*\]|\[[^][=]+=[^][]*\]|[^.[\]]+")
@@ -150,14 +151,16 @@ class ChannelMapper:
             if other := self._bind_path(path, uplink.device_type):
                 raise InputError(f"mqtt.fields maps {path} for the device type {other!r}: {fix}")
         kind = next((f"[{key}={element[key]}]" for key in _KIND_KEYS if key in element), "")
-        if other := self._bind_path(f"{uplink.dev_eui or uplink.device_name}/{path}", kind):
+        if other := self._bind_path(f"{uplink.dev_eui or uplink.device_name:.64}/{path}", kind):
             raise InputError(f"{path} was in the element {other}, and is now in {kind}: select by that key")
 
     def _bind_path(self, key: str, origin: str) -> str:
         """Bind `key` to `origin`, unless that is unknown. Return the other origin if `key` has one."""
         if not (origin := origin[:MAX_BINDING_LENGTH]):
             return ""
-        bound_origin = self._bindings.setdefault(key, origin)
+        if len(self._bindings) < MAX_BINDING_COUNT:
+            self._bindings.setdefault(key, origin)
+        bound_origin = self._bindings.get(key, origin)
         return "" if bound_origin == origin else bound_origin
 
 

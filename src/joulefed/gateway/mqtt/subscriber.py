@@ -49,7 +49,6 @@ class SessionState(msgspec.Struct):
     client_id: Annotated[str, msgspec.Meta(pattern=r"^\w{1,23}$")]
     mappings_digest: str = ""  # Of the settings under which `bindings` were made.
     bindings: dict[str, str] = {}  # Of `ChannelMapper`.
-    delivery_fault: ConnectionFault | None = None  # For `doctor`.
 
 
 def create_client_id() -> str:
@@ -134,8 +133,7 @@ class UplinkSubscriber:
                     for message_id, qos in messages[:count]:
                         self._client.ack(message_id, qos)
                     del messages[:count]
-                self._session.state.delivery_fault = fault = self._find_delivery_fault()
-                if fault and fault.cause is FaultCause.NO_UPLINKS and not self._connection_fault:
+                if (fault := self.find_fault()) and fault.cause is FaultCause.NO_UPLINKS:
                     self._warn_once("mqtt_silent", **msgspec.to_builtins(fault))
                 await self._session.save_changes()
         finally:
