@@ -1,9 +1,7 @@
 import pytest
 
-from joulefed.planner.forecast.errors import ErrorTrap
-
 
 @pytest.fixture(autouse=True)
 def raise_forecast_errors(monkeypatch):
-    """Fail a test whose forecast raises, which the plain rule would otherwise hide."""
-    monkeypatch.setattr(ErrorTrap, "__exit__", lambda *_: False)
+    """Fail a test whose forecast raises, which the quota's floor would otherwise hide."""
+    monkeypatch.setattr("joulefed.simulation.virtual.partition.log_forecast_error", None)

@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from joulefed.protocol.outcomes import Mode
-from tests.support.planner_fleet import build_reports, create_planner, run_round
+from tests.support.planner_fleet import build_reports
+from tests.support.planner_rounds import create_planner, run_round
 
 pytestmark = pytest.mark.parametrize("policy", ["incremental", "batch"])
 

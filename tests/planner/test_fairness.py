@@ -2,7 +2,8 @@ import numpy as np
 import pytest
 
 from joulefed.protocol.outcomes import DecisionReason, Mode
-from tests.support.planner_fleet import build_reports, create_planner, run_round
+from tests.support.planner_fleet import build_reports
+from tests.support.planner_rounds import create_planner, run_round
 
 SENSORS = np.arange(60)
 GOODPUT_BPS = np.linspace(4e6, 4e5, 60)[:, None]
@@ -10,7 +11,7 @@ GOODPUT_BPS = np.linspace(4e6, 4e5, 60)[:, None]
 
 @pytest.mark.parametrize(("capacity", "mode"), [(60, Mode.OFFLOAD), (0, Mode.LOCAL)])
 def test_expensive_sensors_are_served_within_a_cycle(monkeypatch, capacity, mode):
-    monkeypatch.setattr("joulefed.planner.fairness.CYCLE_ROUND_COUNT", 20)
+    monkeypatch.setattr("joulefed.planner.selection.fairness.CYCLE_ROUND_COUNT", 20)
     planner = create_planner(
         60, capacity=capacity, train_j=np.linspace(1.0, 3.0, 60), train_s=40.0 + capacity
     )
@@ -24,7 +25,7 @@ def test_expensive_sensors_are_served_within_a_cycle(monkeypatch, capacity, mode
 
 
 def test_sensor_that_cannot_finish_before_the_close_gets_no_job(monkeypatch):
-    monkeypatch.setattr("joulefed.planner.fairness.CYCLE_ROUND_COUNT", 5)
+    monkeypatch.setattr("joulefed.planner.selection.fairness.CYCLE_ROUND_COUNT", 5)
     planner = create_planner(60, capacity=0, train_s=np.where(SENSORS < 40, 40.0, 300.0))
     for round_id in range(1, 10):
         assert run_round(planner, round_id, 12, build_reports(SENSORS)).assignments["sensor"].max() < 40

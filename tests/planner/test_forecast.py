@@ -1,9 +1,10 @@
 import numpy as np
 import pytest
 
-from joulefed.planner.forecast.curve import GRID_POINT_COUNT, TimeGrid, decode_curve, encode_curve
+from joulefed.planner.selection.target import GRID_POINT_COUNT, TimeGrid, decode_curve, encode_curve
 from joulefed.protocol.outcomes import DecisionReason, Mode
-from tests.support.planner_fleet import build_reports, commit_reports, create_planner, open_round
+from tests.support.planner_fleet import build_reports
+from tests.support.planner_rounds import commit_reports, create_planner, open_round
 
 FAST, SLOW = np.arange(40), np.arange(40, 80)
 
@@ -57,19 +58,19 @@ def test_only_updates_well_before_the_close_may_be_held():
 
 
 def test_error_of_the_forecast_is_kept_for_the_log(monkeypatch):
-    monkeypatch.undo()  # Of `raise_forecast_errors`.
+    errors = []
+    monkeypatch.setattr("joulefed.simulation.virtual.partition.log_forecast_error", errors.append)
     planner = open_second_round()
-    monkeypatch.setattr("joulefed.planner.policies.incremental.compute_round_forecast", None)
+    monkeypatch.setattr("joulefed.planner.selection.snapshot.Forecast", None)
     assert len(commit_reports(planner, build_reports(FAST, 4e6, sequence=1), 900.5).assignments) >= 20
-    assert isinstance(planner.forecast_errors.pop_error(), TypeError)
-    assert planner.forecast_errors.pop_error() is None
+    assert list(map(type, errors)) == [TypeError]
 
 
 def test_grid_finds_the_first_point_at_or_after_each_time():
     grid, times_s = TimeGrid(100.0, 670.0), np.linspace(100.1, 669.9, 500)
-    indexes = grid.find_indexes(times_s)
+    indexes = grid.find_indexes(times_s, 0.0)
     assert ((grid.times_s[indexes - 1] < times_s) & (times_s <= grid.times_s[indexes])).all()
-    assert grid.find_indexes(np.array([0.0, 671.0, np.inf])).tolist() == [
+    assert grid.find_indexes(np.array([0.0, 671.0, np.inf]), 0.0).tolist() == [
         0,
         GRID_POINT_COUNT,
         GRID_POINT_COUNT,

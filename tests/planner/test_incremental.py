@@ -72,9 +72,11 @@ def test_further_gateways_cost_a_solar_fleet_no_rounds_at_night():
     )
     devices = draw_devices(double)
     devices.sensors.goodput_bps[:] = draw_devices(single).sensors.goodput_bps
-    expected, measures = run_policy(World(single)).measures, run_policy(World(double, devices)).measures
-    assert expected.published_count <= measures.published_count < 18
-    assert measures.energy_per_update_j < 1.05 * expected.energy_per_update_j
+    expected, actual = run_policy(World(single)), run_policy(World(double, devices))
+    count = expected.measures.published_count
+    assert count <= actual.measures.published_count < 18
+    expected_j, actual_j = (sum(item.energy_j for item in run.rounds[:count]) for run in (expected, actual))
+    assert actual_j < 1.05 * expected_j
 
 
 def test_rounds_resume_after_total_loss():
@@ -103,7 +105,8 @@ def test_every_sensor_contributes_within_a_day():
 def test_learned_drains_prevent_about_half_of_the_brownouts(monkeypatch):
     keys = "round.reserve_j = 0.2\nsensor.storage_j = 10\nsensor.drain_probability = 0.3\nlink.max_bps = 1e6"
     brownout_count = simulate_rounds(20, keys).job_brownout_count
-    monkeypatch.setattr("joulefed.planner.forecast.candidates.BROWNOUT_PRICE", 0.0)
+    monkeypatch.setattr("joulefed.planner.selection.options.BROWNOUT_PRICE", 0.0)
+    monkeypatch.setattr("joulefed.planner.selection.options.RISK_DELAY_FACTOR", 0.0)
     assert brownout_count < 0.6 * simulate_rounds(20, keys).job_brownout_count
 
 

@@ -7,12 +7,21 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from joulefed.planner.arrivals import Arrivals
-from joulefed.planner.policies import incremental
+from joulefed.planner.estimates.arrivals import Arrivals
+from joulefed.planner.estimates.history import Statistics
+from joulefed.planner.ledger.ledger import Ledger
+from joulefed.planner.selection.forecast import Forecast
 from joulefed.planner.types import PartitionForecast
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.protocol.settings import RoundSettings
-from tests.support.planner_fleet import build_reports, commit_reports, create_planner, open_round, run_round
+from tests.support.planner_fleet import build_reports
+from tests.support.planner_rounds import (
+    commit_reports,
+    create_planner,
+    open_round,
+    run_round,
+    set_latencies,
+)
 from tests.support.scripted_fleet import Farm, ScriptedFleet
 
 ROUND_COUNT = 3
@@ -55,18 +64,16 @@ def find_lost_rounds(seed):
 
 
 def break_forecast(monkeypatch, defect):
-    monkeypatch.undo()  # Of `raise_forecast_errors`.
-    admit_check_ins = incremental.admit_check_ins
+    class WrongForecast(Forecast):
+        def __init__(self, *arguments):
+            super().__init__(*arguments)
+            self.target = self.target._replace(quota=0.0, end_at_s=1e9, limit_at_s=1e9)
+            self.is_reachable = defect == "defers"
 
-    def defer_forever(tally, forecast, *arguments):
-        forecast = forecast._replace(target=forecast.target._replace(quota=0.0, limit_at_s=1e9))
-        admission = admit_check_ins(tally, forecast._replace(is_reachable=defect == "defers"), *arguments)
-        return admission._replace(wait_s=np.full_like(admission.wait_s, np.inf))
-
-    monkeypatch.setattr(incremental, "admit_check_ins", defer_forever)
-    if defect == "raises":
-        monkeypatch.setattr(incremental, "compute_round_forecast", Mock(side_effect=ZeroDivisionError))
-        monkeypatch.setattr("joulefed.planner.round_end.estimate_progress", Mock(side_effect=IndexError))
+    monkeypatch.setattr("joulefed.simulation.virtual.partition.log_forecast_error", Mock())
+    forecast = Mock(side_effect=ZeroDivisionError) if defect == "raises" else WrongForecast
+    monkeypatch.setattr("joulefed.planner.selection.snapshot.Forecast", forecast)
+    monkeypatch.setattr("joulefed.planner.policies.quotas.estimate_waits", Mock(return_value=np.inf))
 
 
 @pytest.mark.parametrize("seed", [*range(2 * SEED_COUNT), 90, 107, 488])
@@ -98,7 +105,8 @@ def test_share_is_lifted_only_beside_a_stalled_partition(peer_round_id, created_
         peer_round_id,
         created_at_s=created_at_s,
         farm_count=9,
-        shared_count=500.0,
+        arrived_count=900,
+        capped_update_count=500.0,
         tallied_counts=(500.0, 500),
     )
     reports = build_reports(sensors, sequence=2, last_job_round_id=1)
@@ -118,7 +126,7 @@ def test_first_check_ins_after_a_long_outage_get_jobs_at_once():
 
 def test_learned_latency_withholds_no_job_from_a_round_that_needs_it():
     planner = create_planner(40, capacity=0, train_s=20.0)
-    planner.fleet.gateways.latency_s[:] = 30.0
+    set_latencies(planner, 30.0)
     open_round(planner, 30, "incremental")
     assert len(commit_reports(planner, build_reports(np.arange(40)), 535.0).assignments) == 40
 
@@ -140,7 +148,7 @@ def test_dead_gateway_gets_no_jobs_from_the_next_round(policy, dead_slot):
 @both_policies
 @pytest.mark.parametrize("partition_count", [1, 3, 5])
 def test_lying_farm_gets_no_more_than_its_share(policy, partition_count):
-    liar = Farm(2000, capacity=2000, job_cpu_s=0.001, train_s=0.01, window_s=0.0)
+    liar = Farm(2000, capacity=2000, job_cpu_s=0.001, train_s=0.01, train_j=0.001, window_s=0.0)
     settings = RoundSettings(quorum=150, deadline_s=18, period_s=20, policy=policy)
     fleet = ScriptedFleet([liar, *map(Farm, (400, 120, 50, 30))], settings, partition_count)
     for _ in range(ROUND_COUNT):
@@ -149,8 +157,9 @@ def test_lying_farm_gets_no_more_than_its_share(policy, partition_count):
 
 
 def test_first_round_expects_further_farms_for_a_window_after_a_late_start():
-    arrivals = Arrivals(known_count=0, past_windows_s=[])
-    arrivals.record_arrivals(np.zeros(40, bool), np.zeros(40, bool), 15.0)
+    arrivals = Arrivals(Ledger(), Statistics(), salt=0)
+    arrivals.table.ensure_rows(40)
+    arrivals.record_check_ins(np.arange(40), np.full(40, 15.0))
     assert arrivals.may_lack_farms(37.0)
     assert not arrivals.may_lack_farms(50.0)
 

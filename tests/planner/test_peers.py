@@ -1,6 +1,7 @@
 import numpy as np
 
-from tests.support.planner_fleet import build_reports, commit_reports, create_planner, open_round
+from tests.support.planner_fleet import build_reports
+from tests.support.planner_rounds import commit_reports, create_planner, open_round
 
 
 def test_large_partition_admits_its_share_before_a_small_peer_opens_the_round():

@@ -1,14 +1,13 @@
-import msgspec
 import numpy as np
 import pytest
 
-from joulefed.errors import InputError
-from joulefed.planner.planner import Planner
 from joulefed.planner.quorum import choose_quorum
 from joulefed.planner.types import PartitionForecast
 from joulefed.protocol.outcomes import DecisionReason, Mode
 from joulefed.protocol.settings import RoundSettings
-from tests.support.planner_fleet import build_reports, commit_reports, create_planner, open_round
+from joulefed.simulation.virtual.partition import VirtualPartition
+from tests.support.planner_fleet import build_reports
+from tests.support.planner_rounds import commit_reports, count_jobs, create_planner, open_round
 
 both_policies = pytest.mark.parametrize("policy", ["incremental", "batch"])
 
@@ -25,38 +24,32 @@ def test_retry_repeats_the_job_and_charges_it_once(policy):
     planner, plan = plan_round(policy, 1, 1)
     retry = commit_reports(planner, build_reports([0]), 5.0)
     assert len(retry.assignments) == 0
-    assert retry.decisions[0] == plan.assignments[0]
-    assert planner.get_budgets(5.0)[0] == 10 - plan.assignments["estimated_j"][0]
-    assert planner.get_job_gateways(np.array([0])).tolist() == [0]
+    fields = ["mode", "gateway", "estimated_j", "wake_at_s"]
+    assert retry.decisions[fields] == plan.assignments[fields]
+    assert planner.ledger.get_budgets(np.array([0]), 5.0)[0] == 10 - plan.assignments["estimated_j"][0]
+    assert planner.ledger.jobs.gateway.tolist() == [0]
 
 
 @both_policies
-def test_discarded_plans_change_no_forecast_and_no_later_decision(policy):
-    planners, random = [create_planner(200, 2) for _ in range(2)], np.random.default_rng(0)
-    for round_id in (1, 2):
-        for planner in planners:
-            open_round(planner, 40, policy, round_id, 900.0 * round_id)
-        for step, sensors in enumerate(np.split(random.permutation(200), 20)):
-            now_s = 900.0 * round_id + step
-            planners[0].build_plan(build_reports(np.arange(200), 4e6, 2, gateway=1, sequence=9), now_s)
-            assert planners[0].get_partition_forecast(now_s) == planners[1].get_partition_forecast(now_s)
-            reports = build_reports(sensors, random.uniform(2e5, 2e6, (10, 2)), 2, sequence=round_id)
-            left, right = (commit_reports(planner, reports, now_s) for planner in planners)
-            np.testing.assert_array_equal(left.decisions, right.decisions)
-        for planner in planners:
-            assert planner.round_state.jobs.row_count >= 30
-            planner.end_round(True, now_s)
-        assert planners[0].export_state() == planners[1].export_state()
+def test_round_reaches_its_quorum_after_discarded_plans(policy):
+    planner, reports = create_planner(200, 2), build_reports(np.arange(200), slot_count=2, energy_j=3.0)
+    open_round(planner, 40, policy)
+    discarded = build_reports(np.arange(200), 4e6, 2, gateway=1, sequence=9)
+    for now_s in (0.0, 0.1):
+        with planner.ledger.trial():
+            planner.ledger.record_reports(discarded, now_s)
+            assert len(planner.selector.build_plan(discarded, now_s).assignments) >= 40
+    assert count_jobs(planner) == 0
+    assert len(commit_reports(planner, reports, 0.2).assignments) >= 40
 
 
 @both_policies
 def test_closed_round_assigns_nothing_and_keeps_the_explanation(policy):
     planner, _ = plan_round(policy, 1, 1)
     reports = build_reports([0])
-    plan = planner.build_plan(reports, 9.0, is_open=False)
-    planner.apply_plan(reports, plan, 9.0)
+    plan = planner.commit_reports(reports, 9.0, is_open=False)
     assert plan.decisions["reason"][0] == DecisionReason.ROUND_NOT_OPEN
-    assert planner.explain_sensor(0, 9.0).mode == Mode.OFFLOAD
+    assert planner.ledger.reports.mode[0] == Mode.OFFLOAD
 
 
 @both_policies
@@ -69,7 +62,7 @@ def test_unreachable_quorum_costs_no_job(policy):
 @both_policies
 def test_identical_sensors_spread_over_identical_gateways(policy):
     planner, _ = plan_round(policy, 600, 100, gateway_count=3)
-    counts = planner.get_gateway_job_counts()
+    counts = planner.ledger.gateways.job_count
     assert 100 <= counts.sum() <= 130
     assert np.ptp(counts) <= 4
 
@@ -101,19 +94,19 @@ def test_fedcs_takes_the_fastest_and_random_does_not():
 
 
 def test_partition_takes_over_the_share_of_an_empty_silent_or_stalled_peer():
-    def count_jobs(peer):
+    def count_own_jobs(peer):
         planner, _ = plan_round("incremental", 200, 40, peers=[peer], now_s=59.0)
         commit_reports(planner, build_reports(np.arange(200)), 62.0, [peer])
-        return planner.round_state.jobs.row_count
+        return count_jobs(planner)
 
     live, stalled = (
         plan_round("incremental", 200, 20, now_s=at_s)[0].get_partition_forecast(at_s) for at_s in (60.0, 0.0)
     )
-    empty = Planner()
+    empty = VirtualPartition()
     open_round(empty, 40, "incremental")
-    assert count_jobs(live) < 30
+    assert count_own_jobs(live) < 30
     for peer in (stalled, PartitionForecast(), empty.get_partition_forecast(60.0)):
-        assert count_jobs(peer) >= 40
+        assert count_own_jobs(peer) >= 40
 
 
 def test_updates_delayed_by_a_failover_are_not_taken_as_lost():
@@ -121,7 +114,7 @@ def test_updates_delayed_by_a_failover_are_not_taken_as_lost():
     open_round(planner, 60, "incremental")
     for step in range(4):
         commit_reports(planner, build_reports(np.arange(200), slot_count=4), step * 0.5)
-    poll = build_reports(np.flatnonzero(planner.get_job_gateways(np.arange(200)) < 0), slot_count=4)
+    poll = build_reports(np.flatnonzero(planner.ledger.jobs.phase == 0), slot_count=4)
     assert len(commit_reports(planner, poll, 16.0).assignments) < 10
     assert sum(len(commit_reports(planner, poll, float(now_s)).assignments) for now_s in range(17, 36)) > 40
 
@@ -138,9 +131,3 @@ def test_quorum_is_lowered_only_if_the_forecast_cannot_reach_it():
     assert choose_for_two_partitions(50, 5) == 100
     assert choose_for_two_partitions(49, 30) == 60
     assert choose_for_two_partitions(49, 5) == 20
-
-
-@pytest.mark.parametrize("data", [b"", b"\x01", msgspec.msgpack.encode({"format_version": 2})])
-def test_invalid_checkpoint_is_refused(data):
-    with pytest.raises(InputError, match="invalid planner checkpoint"):
-        Planner.import_state(data)

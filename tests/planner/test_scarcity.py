@@ -2,7 +2,14 @@
 
 import numpy as np
 
-from tests.support.planner_fleet import build_reports, commit_reports, create_planner, open_round, run_round
+from tests.support.planner_fleet import build_reports
+from tests.support.planner_rounds import (
+    commit_reports,
+    count_jobs,
+    create_planner,
+    open_round,
+    run_round,
+)
 
 SENSORS = np.arange(240)
 
@@ -14,7 +21,7 @@ def test_first_round_spends_nothing_on_a_quorum_that_most_sensors_cannot_afford(
         commit_reports(planner, build_reports(sensors, energy_j=energy_j[sensors]), 1.0 * index)
     for now_s in (40.0, 60.0, 100.0):  # Bursts of polls, which must not count as recovery from a failover.
         commit_reports(planner, build_reports(SENSORS[2::3]), now_s)
-    assert planner.round_state.jobs.row_count == 0
+    assert count_jobs(planner) == 0
 
 
 def test_full_stores_pay_first_after_a_shortage():

@@ -3,13 +3,12 @@
 import numpy as np
 import pytest
 
-from joulefed.planner.planner import Planner
 from joulefed.planner.types import PartitionForecast
-from tests.support.planner_fleet import (
-    build_gateways,
-    build_reports,
-    build_sensors,
+from joulefed.simulation.virtual.partition import VirtualPartition
+from tests.support.planner_fleet import build_gateways, build_reports, build_sensors
+from tests.support.planner_rounds import (
     commit_reports,
+    count_jobs,
     create_planner,
     open_round,
     run_round,
@@ -22,7 +21,7 @@ QUORUM, SHARE = 39, 13
 
 def open_second_round(policy, goodput_bps):
     """Farm 0 has the only fast gateway."""
-    planner, gateways = Planner(), np.arange(6)
+    planner, gateways = VirtualPartition(), np.arange(6)
     job_cpu_s = np.where(gateways, 4.0, 0.1)
     planner.declare_gateways(build_gateways(gateways, farm=gateways, job_cpu_s=job_cpu_s))
     planner.declare_sensors(build_sensors(SENSORS, farm=FARMS))
@@ -44,7 +43,7 @@ def test_updates_and_polls_that_are_seconds_late_lift_no_share(policy):
     commit_reports(planner, build_farm_reports(SENSORS, goodput_bps), 900.0)
     for now_s in np.arange(901.0, 925.0):
         commit_reports(planner, build_farm_reports(SENSORS[:100], goodput_bps), now_s)
-    assert planner.round_state.farm_job_counts[0] == SHARE
+    assert count_jobs(planner, FARMS == 0) == SHARE
 
 
 def test_share_that_no_timely_job_exceeds_causes_no_early_polls():
@@ -69,6 +68,6 @@ def test_batch_keeps_the_share_for_its_longest_window_beside_farms_that_have_not
     open_round(planner, 99, "batch", round_id=2, opened_at_s=900.0)
     peers, reports = [PartitionForecast(peer_round_id, farm_count=9)], build_reports(sensors, sequence=2)
     commit_reports(planner, reports, 1150.0, peers)
-    assert planner.round_state.jobs.row_count <= 33
+    assert count_jobs(planner) <= 33
     commit_reports(planner, reports, 1201.0, peers)
-    assert planner.round_state.jobs.row_count >= 99
+    assert count_jobs(planner) >= 99

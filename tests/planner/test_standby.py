@@ -1,11 +1,11 @@
 import numpy as np
 import pytest
 
-from joulefed.planner.standby import schedule_polls
+from joulefed.planner.selection.polls import schedule_polls
 from joulefed.protocol.outcomes import DecisionReason
-from tests.support.planner_fleet import (
+from tests.support.planner_fleet import build_reports
+from tests.support.planner_rounds import (
     build_options,
-    build_reports,
     commit_reports,
     create_planner,
     open_round,
@@ -17,8 +17,8 @@ from tests.support.planner_fleet import (
 def test_every_sensor_polls_while_a_job_can_finish_whatever_the_forecast_asks(wait_s, deadline_s):
     planner = create_planner(50, capacity=0, train_s=np.linspace(0.01, 0.7, 50) * deadline_s)
     open_round(planner, 10, "incremental", deadline_s=deadline_s)
-    options = build_options(planner, build_reports(np.arange(50)))
-    poll_at_s = schedule_polls(planner.round_state, options, wait_s, np.inf, 0.0)
+    state, options = build_options(planner, build_reports(np.arange(50)))
+    poll_at_s = schedule_polls(state, options, np.full(50, wait_s), np.inf, np.zeros(50))
     assert poll_at_s.min() > 1
     assert (poll_at_s + options.duration_s <= 0.95 * deadline_s).all()
 
@@ -26,8 +26,8 @@ def test_every_sensor_polls_while_a_job_can_finish_whatever_the_forecast_asks(wa
 def test_sensor_without_time_for_a_later_job_does_not_poll():
     planner = create_planner(1, capacity=0, train_s=569.0)
     open_round(planner, 1, "incremental")
-    options = build_options(planner, build_reports([0]))
-    assert schedule_polls(planner.round_state, options, 0.0, np.inf, 0.0).tolist() == [np.inf]
+    state, options = build_options(planner, build_reports([0]))
+    assert schedule_polls(state, options, np.zeros(1), np.inf, np.zeros(1)).tolist() == [np.inf]
 
 
 def test_better_sensors_poll_first_and_replace_lost_jobs():

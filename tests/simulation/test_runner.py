@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from joulefed.planner.planner import Planner
 from joulefed.planner.types import DECISION_DTYPE, Plan
 from joulefed.protocol.outcomes import Mode, PolicyName
 from joulefed.protocol.sensor_timing import INITIAL_LATENCY_S, choose_poll_time
@@ -11,6 +10,7 @@ from joulefed.simulation.reporting.measures import Outcome
 from joulefed.simulation.virtual.backhaul import CHECK_IN_BYTES, DECISION_BYTES, MEMBER_BYTES, VirtualBackhaul
 from joulefed.simulation.virtual.energy_meter import EnergyMeter
 from joulefed.simulation.virtual.outboxes import Outboxes
+from joulefed.simulation.virtual.partition import VirtualPartition
 from joulefed.simulation.virtual.runner import Simulation
 from tests.support.worlds import TrustingPlanner, build_world, run_rounds
 
@@ -38,28 +38,24 @@ OFFLOAD_J = 5.04  # The upload, rekeying, the check-in, one poll and the airtime
 UNANSWERED_J = 0.01 + 2 * 0.1
 
 
-class FixedPlanner(Planner):
+class FixedPlanner(VirtualPartition):
     """Assigns `mode` to every sensor that checks in while the round is open."""
 
     def __init__(self, mode, estimated_j=1.0):
         super().__init__()
-        self.mode, self.estimated_j, self.lost_sensors = mode, estimated_j, []
+        self.mode, self.estimated_j, self.lost_sensors, self.goodput_bps = mode, estimated_j, [], []
 
-    def build_plan(self, reports, now_s, is_open):
+    def commit_reports(self, reports, now_s, lost_sensors, is_open):
+        self.lost_sensors += lost_sensors.tolist()
+        self.goodput_bps += reports.goodput_bps.ravel().tolist()
         decisions = np.zeros(len(reports.rows), dtype=DECISION_DTYPE)
         decisions["sensor"], decisions["gateway"] = reports.rows["sensor"], reports.rows["gateway"]
         decisions["mode"], decisions["wake_at_s"] = (self.mode, now_s) if is_open else (Mode.SIT_OUT, np.inf)
         decisions["estimated_j"], decisions["budget_j"] = self.estimated_j, 1000
         return Plan(decisions[decisions["mode"] != Mode.SIT_OUT], decisions)
 
-    def apply_plan(self, reports, plan, now_s):
-        pass
-
     def record_updates(self, sensors, now_s):
         pass
-
-    def record_lost_jobs(self, sensors, now_s):
-        self.lost_sensors += sensors.tolist()
 
 
 def run_exact_round(overrides, mode=Mode.OFFLOAD, planner=None):
@@ -147,9 +143,11 @@ def test_check_ins_batches_and_fetches_share_the_link():
     )
     gateways = np.array([0])
     batch_s = backhaul.send_requests(gateways, backhaul.count_batch_bytes(np.array([1])), 0.0)
-    assert backhaul.send_items(gateways, CHECK_IN_BYTES, 1.0) == batch_s + CHECK_IN_BYTES
+    assert backhaul.send_requests(gateways, np.array([CHECK_IN_BYTES]), 1.0) == batch_s + CHECK_IN_BYTES
     backhaul.fetch_version(0.0)
-    assert backhaul.send_decisions(gateways, np.array([10.0])) == 10 + DECISION_BYTES
+    assert (
+        backhaul.send_replies(gateways, np.array([DECISION_BYTES]), np.array([10.0])) == 10 + DECISION_BYTES
+    )
     assert backhaul.model_ready_s == 4096 + DECISION_BYTES
 
 
@@ -157,7 +155,8 @@ def test_held_updates_and_those_that_wait_for_a_slot_are_summed():
     world = build_world(EXACT_WORLD, "sensor.slice_bytes = 2097152\ngateway.backhaul_bps = 1e6")
     outboxes, batches = Outboxes(world, VirtualBackhaul(world)), []
     for sensor, hold_until_s in enumerate([30.0, 0.0, 0.0, 0.0]):
-        outboxes.add_updates(np.array([sensor]), np.array([0]), np.array([hold_until_s]))
+        outboxes.set_holds(np.array([0]), np.array([hold_until_s]))
+        outboxes.add_updates(np.array([sensor]), np.array([0]))
         if outboxes.next_due_s <= sensor:
             batches.append(outboxes.send_batches(float(sensor))[0].tolist())
     assert outboxes.next_due_s == pytest.approx(1 + 8 * 2048 * 1036 / 1e6, abs=0.01)
@@ -173,18 +172,14 @@ def test_offload_radios_only_the_readings_that_its_gateway_lacks():
 
 
 def test_sensor_pays_for_a_dead_gateway_once_and_keeps_declaring_its_goodput():
-    class RecordingPlanner(FixedPlanner):
-        def apply_plan(self, reports, plan, now_s):
-            self.goodput_bps = reports.goodput_bps
-
     events = "event = [{kind = 'gateway_outage', gateway_index = 0}]"
     world = build_world(EXACT_WORLD, events, "fleet.gateways_per_farm = 2")
-    measures, jobs = run_rounds(world, PolicyName.GREEDY, 3, planner := RecordingPlanner(Mode.OFFLOAD))
+    measures, jobs = run_rounds(world, PolicyName.GREEDY, 3, planner := FixedPlanner(Mode.OFFLOAD))
     failed_count = np.sum(world.nearest_gateways == 0)
     assert failed_count > 0
     assert jobs["gateway"].tolist() == [1] * 12
     assert measures.energy_per_update_j == pytest.approx(5.03 + (4 * 0.01 + failed_count * UNANSWERED_J) / 12)
-    assert planner.goodput_bps.all()
+    assert len(planner.goodput_bps) == np.count_nonzero(planner.goodput_bps) == 24
 
 
 @pytest.mark.parametrize(
@@ -294,7 +289,6 @@ def test_handling_several_intervals_together_changes_no_job(monkeypatch, overrid
     world = build_world("fleet.farm_sizes = [60, 20]\nround.quorum = 50\ngateway.capacity = 25", overrides)
     together_measures, together = run_rounds(world, PolicyName.INCREMENTAL, 2)
     monkeypatch.setattr("joulefed.simulation.virtual.jobs.UPLOAD_IDLE_TIMEOUT_S", 0.0)
-    monkeypatch.setattr("joulefed.simulation.virtual.check_ins.MAX_DEFERRED_BATCH_COUNT", 0)
     separate_measures, separate = run_rounds(world, PolicyName.INCREMENTAL, 2)
     assert set(together["mode"]) == {Mode.LOCAL, Mode.OFFLOAD}
     assert np.array_equal(together[["sensor", "outcome"]], separate[["sensor", "outcome"]])
@@ -308,7 +302,7 @@ def test_planner_learns_of_a_sensor_only_at_its_first_check_in():
     known_counts = []
     for _ in range(2):
         simulation.run_round()
-        known_counts.append(len(simulation.planner.get_budgets(1800.0)))
+        known_counts.append(simulation.planner.ledger.sensors.row_count)
     assert known_counts == [5, 10]
 
 
@@ -322,15 +316,10 @@ def test_absent_sensor_sends_nothing_and_is_not_counted_as_awake():
 
 
 def test_job_runs_at_the_faded_goodput_that_its_check_in_declares():
-    class RecordingPlanner(FixedPlanner):
-        def apply_plan(self, reports, plan, now_s):
-            declared_bps.extend(reports.goodput_bps[:, 0])
-
-    declared_bps = []
     world = build_world(EXACT_WORLD, "link.fading_sigma = 0.5\nsensor.storage_j = 100")
-    _, jobs = run_rounds(world, PolicyName.GREEDY, 2, RecordingPlanner(Mode.OFFLOAD))
-    assert len(set(declared_bps)) == 8
-    assert jobs["actual_j"] - 0.01 == pytest.approx(5 * 32768 / np.array(declared_bps))
+    _, jobs = run_rounds(world, PolicyName.GREEDY, 2, planner := FixedPlanner(Mode.OFFLOAD))
+    assert len(set(planner.goodput_bps)) == 8
+    assert jobs["actual_j"] - 0.01 == pytest.approx(5 * 32768 / np.array(planner.goodput_bps))
 
 
 def test_job_that_no_sensor_receives_counts_only_for_the_violations():

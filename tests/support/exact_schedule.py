@@ -7,14 +7,8 @@ import numpy as np
 from scipy.optimize import Bounds, LinearConstraint, milp
 
 from joulefed.protocol.outcomes import Mode
-from tests.support.planner_fleet import (
-    SENSOR_DEFAULTS,
-    build_gateways,
-    build_reports,
-    commit_reports,
-    create_planner,
-    open_round,
-)
+from tests.support.planner_fleet import SENSOR_DEFAULTS, build_gateways, build_reports
+from tests.support.planner_rounds import commit_reports, create_planner, open_round
 
 SENSOR_COUNT = 16
 CAPACITY = 6

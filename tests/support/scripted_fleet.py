@@ -7,11 +7,11 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from joulefed.planner.guard import check_plan
-from joulefed.planner.planner import Planner
 from joulefed.planner.quorum import choose_quorum
+from joulefed.planner.selector import Selector
 from joulefed.planner.types import RoundSpec
 from joulefed.protocol.outcomes import Mode
+from joulefed.simulation.virtual import partition as virtual
 from tests.support.planner_fleet import build_gateways, build_reports, build_sensors
 
 STEP_COUNT = 72  # Commits per deadline.
@@ -24,38 +24,30 @@ class Farm:
     capacity: int = 60
     job_cpu_s: float = 0.05
     train_s: float = 1.5
+    train_j: float = 2.0
     window_s: float = 3.0
     result: str | None = "record_updates"  # The planner's method that ends a job; None for silence.
 
 
 class ScriptedPartition:
-    """Registers each sensor at its first report, and keeps the log that a failover replays."""
+    """Registers each sensor at its first report."""
 
     def __init__(self, farms, seed):
-        self.farms, self.random, self.planner = farms, random.Random(seed), Planner(seed)
-        self.checkpoint, self.log = self.planner.export_state(), []
+        self.farms, self.random, self.planner = farms, random.Random(seed), virtual.VirtualPartition(seed)
         self.gateways = [
             (index, slot) for index, farm in enumerate(farms) for slot in range(len(farm.down_at_s))
         ]
         for gateway, (index, slot) in enumerate(self.gateways):
             profile = {"capacity": farms[index].capacity, "job_cpu_s": farms[index].job_cpu_s}
-            self.mutate_planner(
-                "declare_gateways", build_gateways([gateway], farm=index, slot=slot, **profile)
-            )
+            self.planner.declare_gateways(build_gateways([gateway], farm=index, slot=slot, **profile))
         self.sensors, self.indexes = [], {}  # A sensor is (farm index, number).
 
-    def mutate_planner(self, method, *arguments):
-        self.log.append((method, arguments))
-        getattr(self.planner, method)(*arguments)
-
     def fail_over(self):
-        self.planner = Planner.import_state(self.checkpoint)
-        for method, arguments in self.log:
-            getattr(self.planner, method)(*arguments)
+        self.planner.selector = Selector(self.planner.ledger, 0, self.estimates, virtual.log_forecast_error)
 
     def open_round(self, spec):
-        self.checkpoint, self.log, self.round_id = self.planner.export_state(), [], spec.round_id
-        self.mutate_planner("open_round", spec)
+        self.estimates, self.round_id = self.planner.selector.export_estimates(), spec.round_id
+        self.planner.open_round(spec)
         self.poll_at_s = {
             (index, number): spec.opened_at_s + self.random.uniform(0, farm.window_s)
             for index, farm in enumerate(self.farms)
@@ -67,7 +59,7 @@ class ScriptedPartition:
     def commit_requests(self, now_s, peers, is_open):
         for method in ("record_updates", "record_lost_jobs"):
             if sensors := [sensor for at_s, name, sensor in self.results if name == method and at_s <= now_s]:
-                self.mutate_planner(method, np.array(sensors), now_s)
+                getattr(self.planner, method)(np.array(sensors), now_s)
                 self.update_count += len(sensors) * (method == "record_updates")
         self.results = [result for result in self.results if result[0] > now_s]
         due = {
@@ -87,15 +79,14 @@ class ScriptedPartition:
             self.indexes.update(zip(new, indexes, strict=True))
             farms, train_s = [farm for farm, _ in new], [self.farms[farm].train_s for farm, _ in new]
             profiles = build_sensors(indexes, farm=farms, train_s=train_s, raw_bytes=2000, slice_bytes=500)
-            self.mutate_planner("declare_sensors", profiles)
+            profiles["train_j"] = [self.farms[farm].train_j for farm in farms]
+            self.planner.declare_sensors(profiles)
         counters = {"sequence": self.round_id, "last_job_round_id": self.round_id - 1}
         sensors = [self.indexes[sensor] for sensor in relays]
         reports = build_reports(
             sensors, slot_count=2, gateway=list(relays.values()), energy_j=15.0, **counters
         )
-        plan = self.planner.build_plan(reports, now_s, peers, is_open=is_open)
-        check_plan(self.planner, reports, plan, now_s)
-        self.mutate_planner("apply_plan", reports, plan, now_s)
+        plan = self.planner.commit_reports(reports, now_s, peers, is_open=is_open)
         for sensor, decision in zip(relays, plan.decisions, strict=True):
             self.poll_at_s[sensor] = decision["wake_at_s"] + self.random.uniform(0, 0.5)
             if decision["mode"] != Mode.SIT_OUT:

@@ -5,8 +5,8 @@ import tomllib
 import msgspec
 import numpy as np
 
-from joulefed.planner.planner import Planner
 from joulefed.simulation.reporting.measures import MeasureRecorder
+from joulefed.simulation.virtual.partition import VirtualPartition
 from joulefed.simulation.virtual.runner import Simulation
 from joulefed.simulation.world.model import World
 from joulefed.simulation.world.scenario import Scenario
@@ -30,10 +30,10 @@ def run_rounds(world, policy, round_count, planner=None):
     return recorder.compute_measures(), np.concatenate([result.jobs for result in results])
 
 
-class TrustingPlanner(Planner):
+class TrustingPlanner(VirtualPartition):
     """Takes each report as the sensor's present energy."""
 
-    def build_plan(self, reports, *arguments, **options):
+    def commit_reports(self, reports, *arguments, **options):
         reports.rows["age_s"] = 0
         reports.rows["last_job_round_id"] = reports.rows["sequence"] - 1
-        return super().build_plan(reports, *arguments, **options)
+        return super().commit_reports(reports, *arguments, **options)

@@ -1,10 +1,12 @@
-"""Vectorized operations over runs of equal keys, and a stateless hash."""
+"""Vectorized operations over runs of equal keys and on records, and a stateless hash."""
 
 import functools
+from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import ArrayLike
 
-from joulefed.planner.types import Floats, Indexes
+from joulefed.planner.types import Floats, Indexes, Records
 
 
 def find_group_starts(sorted_keys: Indexes) -> Indexes:
@@ -78,3 +80,26 @@ def hash_to_unit_interval(keys: Indexes, salt: int) -> Floats:
     mixed ^= mixed >> 32
     mixed *= 0xBF58476D1CE4E5B9
     return ((mixed >> 32).view(np.int64) + 0.5) / 2**32
+
+
+def build_records(dtype: np.dtype[np.void], row_count: int, **columns: ArrayLike) -> Records:
+    """The fields that `columns` does not name are 0."""
+    records = np.zeros(row_count, dtype)
+    for name, column in columns.items():
+        records[name] = column
+    return records
+
+
+def concatenate_records(parts: Sequence[Records]) -> Records:
+    return (
+        np.concatenate(list(map(_view_as_bytes, parts))).view(parts[0].dtype) if len(parts) > 1 else parts[0]
+    )
+
+
+def overwrite_records(records: Records, rows: Indexes, replacements: Records) -> None:
+    _view_as_bytes(records)[rows] = _view_as_bytes(replacements)
+
+
+def _view_as_bytes(records: Records) -> Records:
+    """NumPy copies such rows with memcpy, but structured rows field by field, several times slower."""
+    return records.view(f"V{records.itemsize}")

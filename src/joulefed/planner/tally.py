@@ -152,7 +152,7 @@ class Tally:
         if peer.round_id != spec.round_id:
             return math.inf if is_early else 0.0
         is_live = is_early or now_s - peer.created_at_s < forecast_s / 2
-        return peer.shared_count if is_live else peer.accepted_count
+        return peer.capped_update_count if is_live else peer.accepted_count
 
     def find_excess_jobs(self, farms: Indexes, priorities: Floats) -> Indexes:
         """Return which proposed jobs of `farms` exceed a share: those with the highest `priorities`."""
@@ -193,6 +193,6 @@ class Tally:
             arrived_count=self.batch.arrivals.arrived_count,
             farm_count=state.fleet.farm_count,
             pending_count=self.pending_count,
-            shared_count=self.shared_count,
+            capped_update_count=self.shared_count,
             tallied_counts=(reachable_count, self.lossless_count),
         )

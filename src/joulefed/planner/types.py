@@ -147,8 +147,10 @@ class PartitionForecast(msgspec.Struct, frozen=True, array_like=True):
     committed_count: float = 0.0  # The part of `supply_curve` that assigned jobs supply by the target time.
     # From `Tally`, which needs no forecast. The pair corresponds to (reachable_count, lossless_count).
     pending_count: float = 0.0
-    shared_count: float = 0.0
+    capped_update_count: float = 0.0  # If no farm exceeds its limit.
     tallied_counts: tuple[float, int] = (0.0, 0)
+    healthy_update_count: float = 0.0  # If every sensor but the last resorts gets a job.
+    last_resort_count: int = 0
 
 
 class Explanation(msgspec.Struct, frozen=True):

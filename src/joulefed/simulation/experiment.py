@@ -6,7 +6,6 @@ from functools import partial
 from multiprocessing import get_context
 
 import msgspec
-import structlog
 
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.runtime.limits import count_cores
@@ -40,8 +39,6 @@ def run_policy(
     history = ModelHistory(world) if train else None
     for _ in range(world.scenario.round_count):
         result = simulation.run_round()
-        if error := simulation.planner.forecast_errors.pop_error():
-            structlog.get_logger().error("forecast_failed", exc_info=error)
         recorder.add_round(result)
         if history:
             history.add_round(result)

@@ -3,10 +3,9 @@
 import msgspec
 import numpy as np
 
-from joulefed.planner.guard import check_plan
-from joulefed.planner.planner import Planner
 from joulefed.planner.types import Records, Reports, RoundSpec
 from joulefed.protocol.outcomes import DecisionReason, Mode, PolicyName
+from joulefed.simulation.virtual.partition import VirtualPartition
 from joulefed.simulation.world.imported_fleet import ImportedFleet
 
 
@@ -63,7 +62,7 @@ def _decide_jobs(fleet: ImportedFleet) -> Records:
     """Return the decisions under `batch`: with all reports at hand, nothing is left to forecast."""
     world = fleet.world
     settings = world.scenario.build_round_settings(PolicyName.BATCH)
-    planner = Planner(seed=world.scenario.seed)
+    planner = VirtualPartition(seed=world.scenario.seed)
     planner.declare_gateways(world.build_gateway_profiles(0.0))
     planner.declare_sensors(world.build_sensor_profiles())
     planner.open_round(RoundSpec(1, 0.0, settings.quorum, settings))
@@ -74,7 +73,4 @@ def _decide_jobs(fleet: ImportedFleet) -> Records:
     rows["age_s"] = fleet.report_age_s
     # As in a running fleet, the gateway holds all but one round's readings. 0 would stand for `raw_bytes`.
     rows["missing_bytes"] = np.minimum(world.sensors.reading_bytes, world.sensors.raw_bytes).clip(1)
-    reports = Reports(rows, world.sensors.goodput_bps)
-    plan = planner.build_plan(reports, 0.0)
-    check_plan(planner, reports, plan, 0.0)
-    return plan.decisions
+    return planner.commit_reports(Reports(rows, world.sensors.goodput_bps), 0.0).decisions

@@ -8,7 +8,7 @@ from msgspec.structs import astuple
 
 from joulefed.errors import InputError
 from joulefed.planner.ledger.ledger import Ledger
-from joulefed.planner.table import Columns
+from joulefed.planner.table import Columns, Table
 
 FORMAT_VERSION = 2
 
@@ -17,6 +17,9 @@ class _Column(msgspec.Struct, array_like=True):
     dtype: str
     shape: tuple[int, ...]
     data: memoryview  # The values in C order, or one value if all are equal. The log compresses them.
+
+
+StoredTable = dict[str, _Column]
 
 
 class _Header(msgspec.Struct):
@@ -31,17 +34,12 @@ class _Statistics(msgspec.Struct):
 
 class _Checkpoint(_Header):
     statistics: _Statistics
-    tables: dict[str, dict[str, _Column]]
+    tables: dict[str, StoredTable]
 
 
 def encode_ledger(ledger: Ledger) -> bytes:
     """Return a checkpoint. It omits `ledger.spec`, so call this between rounds."""
-    tables: dict[str, dict[str, _Column]] = {name: {} for name in ledger.get_tables()}
-    for table_name, table in ledger.get_tables().items():
-        for name, values in table.get_columns().items():
-            flat = values.reshape(-1)
-            stored = flat[:1] if (flat == flat[:1]).all() else flat
-            tables[table_name][name] = _Column(values.dtype.str, values.shape, stored.view(np.uint8).data)
+    tables = {name: encode_table(table) for name, table in ledger.get_tables().items()}
     statistics = _Statistics(ledger.round_id, ledger.round_number, ledger.drain_rates)
     return msgspec.msgpack.encode(_Checkpoint(FORMAT_VERSION, statistics, tables))
 
@@ -52,7 +50,7 @@ def decode_ledger(data: bytes) -> Ledger:
         if not 1 <= version <= FORMAT_VERSION:
             raise ValueError(f"format_version={version}, expected at most {FORMAT_VERSION}")
         checkpoint = msgspec.msgpack.decode(data, type=_Checkpoint)
-        stored = {name: _decode_columns(columns, version) for name, columns in checkpoint.tables.items()}
+        stored = {name: decode_table(columns, version) for name, columns in checkpoint.tables.items()}
         if version == 1:  # Until release 0.2.0, two other tables had the columns of these two.
             stored["reports"] = stored["charges"] = stored["reports"] | stored["history"]
         ledger = Ledger()
@@ -69,7 +67,16 @@ def decode_ledger(data: bytes) -> Ledger:
     return ledger
 
 
-def _decode_columns(columns: dict[str, _Column], version: int) -> Columns:
+def encode_table(table: Table) -> StoredTable:
+    columns = {}
+    for name, values in table.get_columns().items():
+        flat = values.reshape(-1)
+        stored = flat[:1] if (flat == flat[:1]).all() else flat
+        columns[name] = _Column(values.dtype.str, values.shape, stored.view(np.uint8).data)
+    return columns
+
+
+def decode_table(columns: StoredTable, version: int = FORMAT_VERSION) -> Columns:
     arrays = {}
     for name, column in columns.items():
         flat = np.frombuffer(zlib.decompress(column.data) if version == 1 else column.data, column.dtype)

@@ -37,6 +37,7 @@ JOB_DTYPE = np.dtype(
         ("mode", "<i4"),  # Mode
         ("outcome", "<i4"),  # Outcome
         ("capacity", "<i8"),  # The gateway's last declared capacity when the job was assigned.
+        ("released_count", "<i8"),  # The gateway's offloads before it that hold no slot any more.
         ("reported_j", "<f8"),
         ("measured_s", "<f8"),  # When `reported_j` was measured.
         ("reported_s", "<f8"),  # When the sensor sent it.
@@ -61,6 +62,7 @@ class RoundResult:
     sensor_message_count: int
     backhaul_request_count: int
     cell_energy_j: Floats  # What each of `World.cell_sensors` holds after the round.
+    first_reply_job_count: int = 0  # Jobs given in the reply to a sensor's first request.
 
     @cached_property
     def jobs(self) -> Records:
@@ -108,6 +110,7 @@ class Measures(msgspec.Struct, frozen=True):
     load_oscillation: float
     sensor_messages_per_round: float | None
     backhaul_requests_per_round: float | None
+    first_reply_job_fraction: float | None
     low_charge_energy_fraction: float | None
     shortened_life_count: int
 
@@ -136,6 +139,7 @@ class _Totals:
     sensor_message_count: int = 0
     running_gateway_count: int = 0
     backhaul_request_count: int = 0
+    first_reply_job_count: int = 0
     job_j: float = 0.0
     low_charge_job_j: float = 0.0
 
@@ -150,7 +154,8 @@ class MeasureRecorder:
     def __init__(self, world: World) -> None:
         self._world = world
         self.rounds: list[RoundMeasures] = []
-        self._recent_jobs: deque[Records] = deque(maxlen=world.report_span_rounds)
+        # Of each recent round: (2, sensor_count), the end and the estimate of each sensor's job.
+        self._recent_jobs: deque[Floats] = deque(maxlen=world.report_span_rounds)
         self._has_applied = np.zeros(len(world.all_sensors), dtype=np.bool_)
         self._coverages: list[tuple[float, float]] = []
         self._job_counts: Indexes | None = None
@@ -164,6 +169,7 @@ class MeasureRecorder:
         jobs, committed = result.jobs, result.committed_jobs
         committed_offloads = committed.compress(committed["mode"] == Mode.OFFLOAD)
         earlier_counts = count_earlier_duplicates(committed_offloads["gateway"])
+        earlier_counts -= committed_offloads["released_count"]
         applied = jobs.compress(jobs["outcome"] == Outcome.APPLIED)
         offloads = jobs.compress(jobs["mode"] == Mode.OFFLOAD)
         job_counts = np.bincount(offloads["gateway"], minlength=len(self._world.gateways.ids))
@@ -190,7 +196,8 @@ class MeasureRecorder:
         self._add_totals(result)
         self._has_run_job[jobs["sensor"]] |= jobs["actual_j"] > 0
         self._cell_energy_j = result.cell_energy_j
-        self._recent_jobs.append(jobs)
+        self._recent_jobs.append(np.zeros((2, len(self._world.all_sensors))))
+        self._recent_jobs[-1][:, jobs["sensor"]] = jobs["ended_s"], jobs["estimated_j"]
         self._has_applied[applied["sensor"]] = True
         self._observation_delays.record_updates(applied["sensor"], applied["reported_s"], result.round_index)
         if len(self.rounds) % ROUNDS_PER_DAY == 0:
@@ -231,6 +238,9 @@ class MeasureRecorder:
             backhaul_requests_per_round=_compute_ratio(
                 totals.backhaul_request_count, totals.running_gateway_count
             ),
+            first_reply_job_fraction=_compute_ratio(
+                totals.first_reply_job_count, sum(entry.assigned_count for entry in rounds)
+            ),
             low_charge_energy_fraction=_compute_ratio(totals.low_charge_job_j, totals.job_j),
             shortened_life_count=self._count_shortened_lives(),
         )
@@ -241,6 +251,7 @@ class MeasureRecorder:
         totals.sensor_message_count += result.sensor_message_count
         totals.running_gateway_count += count_running_gateways(self._world, result.round_index)
         totals.backhaul_request_count += result.backhaul_request_count
+        totals.first_reply_job_count += result.first_reply_job_count
         totals.job_j += float(jobs["actual_j"].sum())
         totals.low_charge_job_j += float(jobs["actual_j"].sum(where=jobs["charge"] < LOW_CHARGE))
 
@@ -255,16 +266,13 @@ class MeasureRecorder:
 
     def _count_budget_violations(self, jobs: Records) -> int:
         """Count the jobs that exceed the stated budget, or the one that follows from the sensor's history."""
-        world, sensors = self._world, jobs["sensor"]
-        measured_s = np.full(len(world.all_sensors), np.inf)
-        measured_s[sensors] = jobs["measured_s"]
-        unreported_j = np.zeros(len(world.all_sensors))
-        for earlier in self._recent_jobs:
-            is_unreported = earlier["ended_s"] > measured_s[earlier["sensor"]]
-            unreported_j[earlier["sensor"]] += earlier["estimated_j"] * is_unreported
+        world, sensors = self._world, jobs["sensor"].copy()
+        unreported_j = np.zeros(len(jobs))
+        for ended_s, estimated_j in self._recent_jobs:
+            unreported_j += estimated_j[sensors] * (ended_s[sensors] > jobs["measured_s"])
         idle_j = world.sensors.idle_j[sensors] * (jobs["reported_s"] - jobs["measured_s"]) / world.period_s
         budget_j: Floats = np.minimum(
-            jobs["budget_j"], np.maximum(jobs["reported_j"] - idle_j - unreported_j[sensors], 0)
+            jobs["budget_j"], np.maximum(jobs["reported_j"] - idle_j - unreported_j, 0)
         )
         return int(
             np.sum(jobs["estimated_j"] > budget_j - world.scenario.round.reserve_j + BUDGET_TOLERANCE_J)

@@ -3,12 +3,14 @@
 import numpy as np
 
 from joulefed.planner.types import Floats, Indexes
-from joulefed.protocol.sensor_timing import INITIAL_LATENCY_S
+from joulefed.protocol.sensor_timing import INITIAL_LATENCY_S, choose_poll_time
 from joulefed.simulation.world.model import World
 
 CHECK_IN_BYTES = 60
 DECISION_BYTES = 36
-LOST_JOB_BYTES = 16
+EVENT_BYTES = 20  # Of a hand-over, a release, a cancellation or a lost job.
+OFFER_BYTES = 70
+TERMS_BYTES = 130
 MEMBER_BYTES = 24  # Of one member of a batch.
 BLOCK_HEADER_BYTES = 12  # Of a block's index and weight in a batch.
 BLOCK_SCALE_BYTES = 4  # Of a block with fewer than 32 bits per parameter.
@@ -25,6 +27,8 @@ class VirtualBackhaul:
         self.acknowledgement_delay_s = scenario.coordinator.commit_s + self.latency_s
         self.decision_latency_s = np.full(gateway_count, INITIAL_LATENCY_S)  # Each gateway's own estimate.
         self.model_ready_s: Floats = np.zeros(gateway_count)  # When each holds the newest version.
+        self.takes_offers = np.ones(gateway_count, bool)  # False for a gateway of release 0.2.0.
+        self.report_numbers = np.zeros(gateway_count, np.int64)
         self.request_count = 0  # In the current period.
         self._uplink_free_s = np.zeros(gateway_count)
         self._downlink_free_s = np.zeros(gateway_count)
@@ -36,21 +40,20 @@ class VirtualBackhaul:
 
         A request that an outage of the coordinator keeps from committing arrives again at the outage's end.
         """
-        self.request_count += int(np.count_nonzero(np.bincount(gateways)))
+        self.request_count += len(gateways)
         arrival_s = self._send_messages(self._uplink_free_s, gateways, byte_counts, now_s)
         return self._world.events.find_coordinator_time(arrival_s, self._world.scenario.coordinator.commit_s)
 
-    def send_items(self, gateways: Indexes, item_bytes: int, now_s: float) -> Floats:
-        """Return when items reach the coordinator if `gateways`, one per item, send them at `now_s`."""
-        return self.send_requests(gateways, _sum_item_bytes(gateways, item_bytes), now_s)
+    def predict_poll_times(self, send_by_s: Floats, now_s: Floats) -> Floats:
+        """Return when each gateway expects the reply to a report that it sends by `send_by_s`."""
+        return choose_poll_time(send_by_s, self.decision_latency_s, now_s)
 
     def count_batch_bytes(self, member_counts: Indexes) -> Floats:
         block_bytes = self._block_bytes + BLOCK_HEADER_BYTES
         return block_bytes * self.count_blocks(member_counts) + MEMBER_BYTES * member_counts
 
-    def send_decisions(self, gateways: Indexes, committed_s: Floats) -> Floats:
-        """Return when the decisions that are committed at `committed_s` reach `gateways`."""
-        byte_counts = _sum_item_bytes(gateways, DECISION_BYTES)
+    def send_replies(self, gateways: Indexes, byte_counts: Indexes, committed_s: Floats) -> Floats:
+        """Return when the replies that are committed at `committed_s` reach the distinct `gateways`."""
         if len(rows := ((self.model_ready_s - self.latency_s)[gateways] > committed_s).nonzero()[0]):
             self._send_messages(self.model_ready_s, gateways[rows], byte_counts[rows], 0.0)
         return self._send_messages(self._downlink_free_s, gateways, byte_counts, committed_s)
@@ -85,7 +88,7 @@ class VirtualBackhaul:
         return block_counts
 
     def _send_messages(
-        self, free_s: Floats, gateways: Indexes, byte_counts: Floats, ready_s: Floats | float
+        self, free_s: Floats, gateways: Indexes, byte_counts: Floats | Indexes, ready_s: Floats | float
     ) -> Floats:
         """Return the arrival of one message per distinct gateway, and advance the link's `free_s`."""
         sent_s = self._world.events.backhaul_scale.find_finish_times(
@@ -93,8 +96,3 @@ class VirtualBackhaul:
         )
         free_s[gateways] = sent_s
         return sent_s + self.latency_s[gateways]
-
-
-def _sum_item_bytes(gateways: Indexes, item_bytes: int) -> Floats:
-    """Return, for each item, the bytes of all items of its gateway."""
-    return (np.bincount(gateways) * np.float64(item_bytes))[gateways]

@@ -7,12 +7,12 @@ from msgspec.structs import replace
 
 from joulefed.coordinator.log.records import Control, Counts, Head, LogPosition, View
 from joulefed.coordinator.state import rounds
-from joulefed.planner.guard import check_plan
-from joulefed.planner.planner import Planner
-from joulefed.planner.types import Floats, Indexes, Plan, RoundSpec
-from joulefed.protocol.outcomes import PolicyName
+from joulefed.planner.types import Floats, Indexes, Records, RoundSpec
 from joulefed.protocol.settings import RoundSettings
+from joulefed.simulation.virtual.check_ins import Repair
 from joulefed.simulation.virtual.due_queue import DueQueue
+from joulefed.simulation.virtual.hand_overs import Offers
+from joulefed.simulation.virtual.partition import VirtualPartition
 from joulefed.simulation.virtual.registry import SensorRegistry
 from joulefed.simulation.virtual.report_forwarder import ReportBatch
 from joulefed.simulation.world.model import World
@@ -26,7 +26,7 @@ class VirtualRound:
 
     def __init__(
         self,
-        planner: Planner,
+        planner: VirtualPartition,
         registry: SensorRegistry,
         index: int,
         settings: RoundSettings,
@@ -37,8 +37,7 @@ class VirtualRound:
         self._planner = planner
         self._registry = registry
         self._latencies = scenario.coordinator
-        self._is_guarded = settings.policy is not PolicyName.GREEDY
-        self._updates, self._losses = DueQueue(), DueQueue()
+        self._updates = DueQueue()
         self.opened_s = index * settings.period_s
         previous = replace(rounds.build_initial_round(settings, _NO_BLOB, _NO_BLOB, 0.0), round_id=index)
         control = Control(partition_count=1, model=scenario.model, settings=settings, is_paused=False)
@@ -57,12 +56,9 @@ class VirtualRound:
     def receive_updates(self, sensors: Indexes, arrival_s: Floats) -> None:
         self._updates.push_events(sensors, arrival_s + self._latencies.commit_s)
 
-    def receive_losses(self, sensors: Indexes, arrival_s: Floats) -> None:
-        self._losses.push_events(sensors, arrival_s + self._latencies.commit_s)
-
     def get_next_time(self) -> float:
         if self.closed_s == math.inf:
-            return min(self._updates.next_due_s, self._losses.next_due_s, self._close_by_s)
+            return min(self._updates.next_due_s, self._close_by_s)
         return math.inf if self.has_ended else self._find_end_time()
 
     def advance_time(self, now_s: float, is_period_over: bool) -> None:
@@ -76,19 +72,36 @@ class VirtualRound:
                 self.published_s = min(ended_s, now_s)
             self._planner.end_round(self.published_s is not None, self.closed_s)
 
-    def decide_check_ins(self, batch: ReportBatch, now_s: float) -> tuple[Plan, Floats]:
-        """Return the plan, with the planner's sensor indexes, and when each decision is committed."""
-        reports, indexes = batch.reports, self._registry.planner_indexes[batch.sensors]
+    def answer_reports(self, batch: ReportBatch, last_job_round_ids: Indexes, now_s: float) -> Repair:
+        """Commit `batch`. `last_job_round_ids` is by sensor, and only sums the offers' charges."""
+        planner, registry, reports = self._planner, self._registry, batch.reports
         committed_s = batch.arrival_s + self._latencies.commit_s
-        if len(rows := (indexes < 0).nonzero()[0]):
-            indexes[rows] = self._registry.declare_sensors(self._planner, batch.sensors[rows])
-            committed_s[rows] += self._latencies.commit_s  # A profile takes a commit of its own.
-        reports.rows["sensor"] = indexes
-        plan = self._planner.build_plan(reports, now_s, is_open=now_s < self.closed_s)
-        if self._is_guarded:
-            check_plan(self._planner, reports, plan, now_s)
-        self._planner.apply_plan(reports, plan, now_s)
-        return plan, committed_s
+        if len(new := reports.rows[registry.planner_indexes[reports.rows["sensor"]] < 0]):
+            registry.declare_sensors(planner, new["sensor"])
+            # A profile takes a commit of its own.
+            committed_s[reports.senders.searchsorted(new["gateway"])] += self._latencies.commit_s
+        for records in (reports.rows, reports.hand_overs):
+            records["sensor"] = registry.planner_indexes[records["sensor"]]
+        reports = reports._replace(releases=registry.planner_indexes[reports.releases])
+        is_open = now_s < self.closed_s
+        lost_sensors = registry.planner_indexes[batch.lost_sensors if is_open else slice(0)]
+        plan = planner.commit_reports(reports, now_s, lost_sensors=lost_sensors, is_open=is_open)
+        offers = self._complete_offers(plan.offers, last_job_round_ids)
+        for records in (plan.assignments, plan.decisions, plan.offers):
+            records["sensor"] = registry.world_indexes[records["sensor"]]
+        return Repair(
+            plan._replace(cancelled=registry.world_indexes[plan.cancelled]), offers, now_s, committed_s
+        )
+
+    def _complete_offers(self, rows: Records, last_job_round_ids: Indexes) -> Offers:
+        ledger, sensors = self._planner.ledger, rows["sensor"].copy()
+        round_ids = ledger.charges.job_round_ids.take(sensors, axis=0)[:, :-1]
+        is_pending = round_ids > last_job_round_ids[self._registry.world_indexes[sensors], None]
+        pending_j = np.einsum(
+            "ij,ij->i", ledger.charges.job_costs_j.take(sensors, axis=0)[:, :-1], is_pending
+        )
+        pending_j = np.minimum(pending_j, ledger.reports.pending_j[sensors] - ledger.jobs.charge_j[sensors])
+        return Offers(rows, ledger.get_cost_scales(sensors), ledger.reports.boot_count[sensors], pending_j)
 
     def _find_end_time(self) -> float:
         publish_s = self._latencies.publish_s
@@ -106,8 +119,5 @@ class VirtualRound:
                 counts = Counts(update_count=self._accepted_count)
                 self._view.heads[0] = Head(position=LogPosition(round_id=self.entry.round_id, counts=counts))
             self._planner.record_updates(self._registry.planner_indexes[sensors], now_s)
-        if self._losses.next_due_s <= now_s:
-            sensors, _ = self._losses.pop_due(now_s)
-            self._planner.record_lost_jobs(self._registry.planner_indexes[sensors], now_s)
         if rounds.is_closing_due(self._view, now_s):
             self.closed_s = now_s

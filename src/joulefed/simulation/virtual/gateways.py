@@ -4,28 +4,35 @@ import numpy as np
 
 from joulefed.planner.fifo import FifoQueues
 from joulefed.planner.types import Floats, Indexes, Mask
-from joulefed.simulation.virtual.backhaul import LOST_JOB_BYTES, VirtualBackhaul
+from joulefed.simulation.virtual.backhaul import VirtualBackhaul
 from joulefed.simulation.virtual.batch_queue import BatchIntervals, BatchQueue
 from joulefed.simulation.virtual.coordinator import VirtualRound
+from joulefed.simulation.virtual.hand_overs import Requests
 from joulefed.simulation.virtual.outboxes import Outboxes
+from joulefed.simulation.virtual.report_forwarder import LOSS, ReportForwarder
 from joulefed.simulation.world.model import World
 
 
 class VirtualGateways:
     def __init__(
-        self, world: World, backhaul: VirtualBackhaul, round_: VirtualRound, intervals: BatchIntervals
+        self,
+        world: World,
+        backhaul: VirtualBackhaul,
+        round_: VirtualRound,
+        forwarder: ReportForwarder,
+        intervals: BatchIntervals,
     ) -> None:
         self._world = world
         self._backhaul = backhaul
+        self._forwarder = forwarder
         self._round = round_
         columns, sensor_count = world.gateways, len(world.all_sensors)
         self._cores = FifoQueues(np.minimum(columns.core_count, world.farms.sensor_count[columns.farm]))
         self.channels = FifoQueues(np.ones_like(columns.core_count))
         self._offload_counts = np.zeros(len(columns.ids), dtype=np.int64)
         self._job_s = columns.job_cpu_s.copy()
-        self._finished, self._losses = BatchQueue(intervals), BatchQueue(intervals)
-        self._outboxes = Outboxes(world, backhaul)
-        self.hold_until_s: Floats = np.zeros(sensor_count)  # By sensor.
+        self._finished = BatchQueue(intervals)
+        self.outboxes = Outboxes(world, backhaul)
         self.job_gateways: Indexes = np.zeros(sensor_count, dtype=np.int64)  # By sensor.
         # By sensor: unless the gateway learns of the close before this time, it stores the update.
         self._irrevocable_s = np.full(sensor_count, np.inf)
@@ -34,7 +41,7 @@ class VirtualGateways:
     def get_next_time(self) -> float:
         if self._round.closed_s < np.inf:
             return np.inf
-        return min(self._finished.next_due_s, self._losses.next_due_s, self._outboxes.next_due_s)
+        return min(self._finished.next_due_s, self.outboxes.next_due_s)
 
     def count_offloads(self, gateways: Indexes, capacities: Indexes) -> None:
         """Count newly assigned offloads, which slow a gateway's jobs once they exceed its capacity."""
@@ -58,6 +65,7 @@ class VirtualGateways:
 
     def queue_offloads(self, sensors: Indexes, uploaded_s: Floats, outage_s: Floats) -> None:
         """Queue uploads, sorted by gateway and time, for the cores. A job must end before `outage_s`."""
+        self._forwarder.holders.uploads.push_events(sensors, uploaded_s)
         gateways = self.job_gateways[sensors]
         ready_s, job_s = np.maximum(uploaded_s, self.model_ready_s[gateways]), self._job_s[gateways]
         start_s = self.reserve_time(self._cores, gateways, ready_s, job_s, outage_s)
@@ -76,18 +84,15 @@ class VirtualGateways:
         return self._irrevocable_s < self.get_close_times(self.job_gateways)
 
     def report_lost_jobs(self, sensors: Indexes, detected_s: Floats) -> None:
-        self._losses.push_events(sensors, detected_s)
+        self._forwarder.holders.lost_uploads.push_events(sensors, detected_s)
+        self._forwarder.add_events(LOSS, Requests(sensors, self.job_gateways[sensors], detected_s))
 
     def send_batches(self, now_s: float) -> None:
-        """Send the lost jobs and the batches that are due."""
+        """Send the batches that are due."""
         if self.get_next_time() > now_s:
             return
-        if self._losses.next_due_s <= now_s:
-            sensors = self._losses.pop_due(now_s)
-            arrival_s = self._backhaul.send_items(self.job_gateways[sensors], LOST_JOB_BYTES, now_s)
-            self._round.receive_losses(sensors, arrival_s)
         if self._finished.next_due_s <= now_s:
             sensors = self._finished.pop_due(now_s)
-            self._outboxes.add_updates(sensors, self.job_gateways[sensors], self.hold_until_s[sensors])
-        if self._outboxes.next_due_s <= now_s:
-            self._round.receive_updates(*self._outboxes.send_batches(now_s))
+            self.outboxes.add_updates(sensors, self.job_gateways[sensors])
+        if self.outboxes.next_due_s <= now_s:
+            self._round.receive_updates(*self.outboxes.send_batches(now_s))

@@ -70,9 +70,6 @@ class JobRunner:
         if is_foreign.any():
             raise ValueError(f"sensors {sensors[is_foreign]} were assigned gateways outside their farms")
         self._gateways.job_gateways[sensors] = gateways
-        # A gateway learns a hold from the decision that it relays.
-        is_relay = gateways == self._state.relay_gateways[sensors]
-        self._gateways.hold_until_s[sensors] = np.where(is_relay, assignments["hold_until_s"], 0.0)
         self._is_local[sensors] = assignments["mode"] == Mode.LOCAL.value
 
     def start_jobs(self, sensors: Indexes, collected_s: Floats, start_s: Floats) -> None:

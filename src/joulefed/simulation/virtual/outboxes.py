@@ -26,6 +26,7 @@ class Outboxes:
         gateway_count = len(world.gateways.ids)
         self._due_s = np.full(gateway_count, np.inf)
         self._slot_free_s = np.zeros(gateway_count)
+        self._hold_until_s = np.zeros(gateway_count)
         self._batch_counts = np.zeros(gateway_count, dtype=np.int64)
         self._sent_bytes = np.zeros(gateway_count)
         # Ring buffers of each gateway's last batches: when it is answered, and `_sent_bytes` before it.
@@ -33,13 +34,16 @@ class Outboxes:
         self._offset_bytes = np.zeros(self._answered_s.shape)
         self.next_due_s = np.inf
 
-    def add_updates(self, sensors: Indexes, gateways: Indexes, hold_until_s: Floats) -> None:
+    def add_updates(self, sensors: Indexes, gateways: Indexes) -> None:
         self._sensors = np.concatenate((self._sensors, sensors))
         self._gateways = np.concatenate((self._gateways, gateways))
-        may_hold = np.bincount(self._gateways)[gateways] < self._full_member_count
-        due_s = np.maximum(np.where(may_hold, hold_until_s, 0.0), self._slot_free_s[gateways])
-        np.minimum.at(self._due_s, gateways, due_s)
-        self.next_due_s = self._due_s.item(self._due_s.argmin())
+        self._update_due_times()
+
+    def set_holds(self, gateways: Indexes, hold_until_s: Floats) -> None:
+        """Of several holds for one gateway, the shortest counts."""
+        self._hold_until_s[gateways] = np.inf
+        np.minimum.at(self._hold_until_s, gateways, hold_until_s)
+        self._update_due_times()
 
     def send_batches(self, now_s: float) -> tuple[Indexes, Floats]:
         """Send the batches that are due. Return their sensors, and when each reaches the coordinator."""
@@ -57,6 +61,12 @@ class Outboxes:
         sensors, gateways = self._sensors[sent], self._gateways[sent]
         self._sensors, self._gateways = self._sensors[kept], self._gateways[kept]
         return sensors, arrival_s[senders.searchsorted(gateways)]
+
+    def _update_due_times(self) -> None:
+        counts = np.bincount(self._gateways, minlength=len(self._due_s))
+        due_s = np.maximum(self._hold_until_s * (counts < self._full_member_count), self._slot_free_s)
+        self._due_s = np.where(counts > 0, due_s, np.inf)
+        self.next_due_s = self._due_s.item(self._due_s.argmin())
 
     def _record_batches(self, senders: Indexes, byte_counts: Floats, answered_s: Floats) -> None:
         """Set when each of `senders` is next within the limits on unanswered batches and their bytes."""

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from joulefed.planner.planner import Planner
 from joulefed.planner.types import Indexes, Records
+from joulefed.simulation.virtual.partition import VirtualPartition
 
 
 class SensorRegistry:
@@ -13,7 +13,7 @@ class SensorRegistry:
         self.planner_indexes: Indexes = np.full(len(profiles), -1)
         self.world_indexes: Indexes = np.full(len(profiles), -1)
 
-    def declare_sensors(self, planner: Planner, sensors: Indexes) -> Indexes:
+    def declare_sensors(self, planner: VirtualPartition, sensors: Indexes) -> Indexes:
         """Declare to `planner` the world's `sensors`, which it does not know, and return their indexes."""
         profiles = self._profiles.take(sensors)
         profiles["sensor"] = indexes = self._declared_count + np.arange(len(sensors))

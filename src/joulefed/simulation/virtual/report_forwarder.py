@@ -1,27 +1,54 @@
-"""Reports on their way from the gateways to the coordinator during one round, in virtual time."""
+"""The gateways' reports of one round, on their way to the coordinator, in virtual time."""
 
 from typing import NamedTuple
 
 import numpy as np
 
-from joulefed.planner.types import Floats, Indexes, Reports
-from joulefed.simulation.virtual.backhaul import CHECK_IN_BYTES, VirtualBackhaul
-from joulefed.simulation.virtual.batch_queue import BatchIntervals, BatchQueue
-from joulefed.simulation.virtual.due_queue import DueQueue
+from joulefed.gateway.round.core import IDLE_REPORT_INTERVAL_S
+from joulefed.planner.types import HAND_OVER_DTYPE, SEQUENCE_BITS, Floats, Indexes, Mask, Records, Reports
+from joulefed.simulation.virtual.backhaul import CHECK_IN_BYTES, EVENT_BYTES, VirtualBackhaul
+from joulefed.simulation.virtual.batch_queue import BatchIntervals
+from joulefed.simulation.virtual.hand_overs import OfferHolders, Requests
 from joulefed.simulation.virtual.sensor_state import SensorState
 from joulefed.simulation.world.energy import EnergyLedger
 from joulefed.simulation.world.model import World
 
+CHECK_IN, HAND_OVER, LOSS, RELEASE = range(4)  # The kinds of event in a report.
+
 
 class ReportBatch(NamedTuple):
-    sensors: Indexes
-    reports: Reports  # The coordinator fills the column "sensor".
-    sent_s: Floats
-    arrival_s: Floats
+    """The reports of one commit, with the world's sensor indexes."""
+
+    reports: Reports
+    lost_sensors: Indexes
+    arrival_s: Floats  # By sender.
+
+
+class _Events:
+    """Events of one kind, each of which its gateway sends in the first report from a given time."""
+
+    def __init__(self) -> None:
+        self._parts = [Requests(np.empty(0, np.int64), np.empty(0, np.int64), np.empty(0))]
+
+    def add_events(self, events: Requests) -> None:
+        self._parts.append(events)
+
+    def get_events(self) -> Requests:
+        if len(self._parts) > 1:
+            self._parts = [Requests._make(map(np.concatenate, zip(*self._parts, strict=True)))]
+        return self._parts[0]
+
+    def take_events(self, is_selected: Mask, now_s: float) -> Requests:
+        """Remove and return the events until `now_s` of the gateways in the mask `is_selected`."""
+        if not len((events := self.get_events()).sensors):
+            return events
+        is_taken = is_selected[events.gateways] & (events.asked_s <= now_s)
+        self._parts = [events.select_rows((~is_taken).nonzero()[0])]
+        return events.select_rows(is_taken.nonzero()[0])
 
 
 class ReportForwarder:
-    """A poll repeats the report, with a higher age. Every state array is indexed by sensor."""
+    """The array form of the reports in gateway/round/core.py. A gateway has one report in flight."""
 
     def __init__(
         self,
@@ -37,64 +64,173 @@ class ReportForwarder:
         self._backhaul = backhaul
         self._intervals = intervals
         self._round_index = round_index
-        self._has_outages = world.events.gateway_power.has_zero(intervals.opened_s, intervals.end_s)
-        self._unsent, self._arrivals = BatchQueue(intervals), DueQueue()
-        sensors = world.all_sensors
-        self.gateways = np.full(len(sensors), -1)  # The gateway that holds the sensor's report.
-        self.outage_s = np.full(len(sensors), np.inf)  # When it next loses power, and with it the report.
-        self._sent_s = np.zeros(len(sensors))  # When it last sent the report.
+        sensors, gateway_count = world.all_sensors, len(world.gateways.ids)
+        self.gateways = np.full(len(sensors), -1)  # By sensor: the gateway that holds its report.
+        self.outage_s = np.full(len(sensors), np.inf)  # When that next loses power, and with it the report.
+        self.poll_s = np.zeros(len(sensors))  # The poll that a check-in announces; 0 if it awaits the reply.
         self.times = world.draw_report_times(round_index)
         ledger.advance_time(sensors, self.times.wake_s)
-        self._rows = rows = world.build_reports(round_index * world.period_s)
+        self.rows = rows = world.build_reports(round_index * world.period_s)
         self.reported_j, rows["last_job_round_id"] = ledger.get_report(sensors, round_index)
-        rows["energy_j"] = self.reported_j
-        rows["boot_count"] = ledger.boot_count
-        rows["sequence"] = round_index + 1
+        rows["sensor"], rows["energy_j"] = sensors, self.reported_j
+        rows["boot_count"], rows["sequence"] = ledger.boot_count, round_index + 1
         rows["observation_tag"] = world.count_observations(sensors, self.times.wake_s)
+        self.holders = OfferHolders(world, round_index, rows, self.times.measured_s)
+        self._urgent = _Events()
+        self._unsent, self._in_flight = (
+            [_Events() for _ in range(RELEASE)],
+            [_Events() for _ in range(RELEASE + 1)],
+        )
+        # By gateway.
+        self.sent_s = np.full(gateway_count, -np.inf)
+        self.received_s = np.full(gateway_count, -np.inf)  # Of the reply; infinite until it is known.
+        self.report_at_s = np.full(gateway_count, -np.inf)  # Events wait until then.
+        self._report_by_s = np.full(gateway_count, -np.inf)  # A report is due then, even without events.
+        self._event_s = np.full(gateway_count, np.inf)  # Of the first unsent event.
+        self._urgent_s = np.full(gateway_count, np.inf)
+        self._arrival_s = np.full(gateway_count, np.inf)
+        self._closed_s = np.full(gateway_count, np.inf)  # When it learns of the close.
+        self._is_up = np.ones(gateway_count, bool)
+        self._due_s: Floats | None = None
 
-    def get_next_time(self) -> float:
-        return min(self._unsent.next_due_s, self._arrivals.next_due_s - self._intervals.interval_s)
+    def get_send_time(self) -> float:
+        return float(self._get_due_times().min())
 
-    def hold_reports(self, sensors: Indexes, gateways: Indexes, asked_s: Floats) -> None:
-        """Give `gateways` the reports that they first hear at `asked_s`."""
-        power = self._world.events.gateway_power
-        self.gateways[sensors] = self._rows["gateway"][sensors] = gateways
+    def get_arrival_time(self) -> float:
+        return float(self._arrival_s.min())
+
+    def hold_reports(self, requests: Requests) -> None:
+        """Give the gateways the reports that they first hear in `requests`."""
+        (sensors, gateways, asked_s), power = requests, self._world.events.gateway_power
+        self.gateways[sensors] = gateways
         self.outage_s[sensors] = power.find_next_zero(gateways, asked_s, self._intervals.end_s)
         if self._world.scenario.sensor.reading_bytes is not None:
             missing_bytes = self._state.uploads.count_missing_bytes(sensors, gateways, self._round_index)
-            self._rows["missing_bytes"][sensors] = np.maximum(missing_bytes, 1)  # 0 stands for `raw_bytes`.
+            self.rows["missing_bytes"][sensors] = np.maximum(missing_bytes, 1)  # 0 stands for `raw_bytes`.
 
-    def queue_reports(self, sensors: Indexes, due_s: Floats) -> None:
-        """Have each held report enter a batch at `due_s`."""
-        self._unsent.push_events(sensors, due_s)
+    def add_events(self, kind: int, events: Requests) -> None:
+        """Have `events` wait for the gateways' next reports."""
+        if len(events.sensors):
+            self._unsent[kind].add_events(events)
+            np.minimum.at(self._event_s, events.gateways, events.asked_s)
+            self._due_s = None
 
-    def send_reports(self, now_s: float, closed_s: float) -> None:
-        """Send each gateway's due reports as one batch. After the close, it sends no report twice."""
-        if self._unsent.next_due_s > now_s:
+    def add_urgent_check_ins(self, check_ins: Requests) -> None:
+        """Make a report due at the time of each of `check_ins`."""
+        self._urgent.add_events(check_ins)
+        np.minimum.at(self._urgent_s, check_ins.gateways, check_ins.asked_s)
+        self._due_s = None
+
+    def receive_terms(self, terms: Records, received_s: Floats, cancelled: Indexes) -> None:
+        gateways = terms["gateway"]
+        self.received_s[gateways], self._due_s = received_s, None
+        is_open = received_s < self._closed_s[gateways]
+        self.report_at_s[gateways] = np.where(
+            is_open, terms["report_at_s"], received_s + IDLE_REPORT_INTERVAL_S
+        )
+        self._report_by_s[gateways] = np.where(is_open, terms["report_by_s"], np.inf)
+        self._event_s[self.holders.offers["holder"][cancelled]] = -np.inf
+        self.holders.receive_terms(terms, received_s)
+
+    def record_close(self, closed_s: Floats) -> None:
+        """The gateways learn at `closed_s` that the round has closed, and release their offers."""
+        self._closed_s, self._due_s = closed_s, None
+        self._event_s[self.holders.offers["holder"][self.holders.held_from_s < np.inf]] = -np.inf
+        self.report_at_s, self._report_by_s[:] = closed_s + IDLE_REPORT_INTERVAL_S, np.inf
+        self._urgent, self._urgent_s[:] = _Events(), np.inf
+
+    def record_power(self, is_up: Mask, now_s: float) -> None:
+        """A gateway loses its events with its power. After a restart, it reports on a new connection."""
+        for events in (*self._unsent, *self._in_flight):
+            events.take_events(self._is_up & ~is_up, now_s)
+        self._urgent.take_events(~is_up, np.inf)
+        self._arrival_s[~is_up] = self._urgent_s[~is_up] = np.inf
+        restarted = (is_up & ~self._is_up).nonzero()[0]
+        self._backhaul.report_numbers[restarted] += 1 << SEQUENCE_BITS
+        self.received_s[restarted] = self.report_at_s[restarted] = -np.inf
+        self._report_by_s[restarted] = np.where(now_s < self._closed_s[restarted], now_s, np.inf)
+        self._is_up, self._due_s = is_up, None
+
+    def send_reports(self, now_s: float) -> None:
+        """Send the reports that are due."""
+        if not len(senders := (is_sender := self._get_due_times() <= now_s + 1e-6).nonzero()[0]):
             return
-        sensors = self._unsent.pop_due(now_s)
-        sensors.sort()
-        if self._has_outages or closed_s <= now_s:
-            is_open = now_s < closed_s + self._backhaul.latency_s[self.gateways[sensors]]
-            is_first = self._sent_s[sensors] == 0
-            sensors = sensors[(is_open | is_first) & (now_s < self.outage_s[sensors])]
-        self._sent_s[sensors] = now_s
-        arrival_s = self._backhaul.send_items(self.gateways[sensors], CHECK_IN_BYTES, now_s)
-        if self._has_outages:
-            is_delivered = arrival_s < self.outage_s[sensors]
-            sensors, arrival_s = sensors[is_delivered], arrival_s[is_delivered]
-        self._arrivals.push_events(sensors, arrival_s)
+        urgent = self._urgent.take_events(is_sender, now_s + 1e-6)
+        urgent = urgent.select_rows((self.gateways[urgent.sensors] == urgent.gateways).nonzero()[0])
+        released = self.holders.take_releases(is_sender, now_s, self._closed_s <= now_s)
+        parts = [
+            (CHECK_IN, urgent),
+            *((kind, events.take_events(is_sender, now_s)) for kind, events in enumerate(self._unsent)),
+            (RELEASE, Requests(released, self.holders.offers["holder"][released], np.zeros(len(released)))),
+        ]
+        byte_counts = np.zeros(len(is_sender))
+        for kind, events in parts:
+            if len(events.sensors):
+                self._in_flight[kind].add_events(events)
+                event_bytes = CHECK_IN_BYTES if kind == CHECK_IN else EVENT_BYTES
+                byte_counts += event_bytes * np.bincount(events.gateways, minlength=len(is_sender))
+        self._arrival_s[senders] = self._backhaul.send_requests(senders, byte_counts[senders], now_s)
+        self._backhaul.report_numbers[senders] += 1
+        # Until the reply says otherwise, a gateway expects the same interval again.
+        previous_s = np.maximum(self.sent_s[senders], self._intervals.opened_s)
+        self.report_at_s[senders] = now_s + np.maximum(self.report_at_s[senders] - previous_s, 0.0)
+        self.sent_s[senders], self.received_s[senders], self._due_s = now_s, np.inf, None
+        self.holders.needs_repair[senders] = False
+        self._event_s[senders] = self._urgent_s[senders] = np.inf
+        for first_s, queue in ((self._urgent_s, self._urgent), (self._event_s, self._unsent[LOSS])):
+            np.minimum.at(first_s, queue.get_events().gateways, queue.get_events().asked_s)
 
-    def collect_reports(self, now_s: float) -> ReportBatch | None:
-        """Return the reports that reach the coordinator before the next interval ends."""
-        if self._arrivals.next_due_s > (until_s := now_s + self._intervals.interval_s):
-            return None
-        sensors, arrival_s = self._arrivals.pop_due(until_s)
-        # A sensor that has changed its gateway can have two reports in transit.
-        if np.count_nonzero(sensors[1:] <= sensors[:-1]):
-            sensors, first_rows = np.unique(sensors, return_index=True)
-            arrival_s = arrival_s[first_rows]
-        rows, sent_s = self._rows.take(sensors), self._sent_s[sensors]
-        rows["age_s"] = sent_s - self.times.measured_s[sensors]
-        goodput_bps = self._world.get_goodput(sensors, self._round_index, sent_s)
-        return ReportBatch(sensors, Reports(rows, goodput_bps), sent_s, arrival_s)
+    def collect_reports(self, until_s: float) -> ReportBatch:
+        """Return the reports that reach the coordinator by `until_s`."""
+        senders = (is_sender := self._arrival_s <= until_s).nonzero()[0]
+        arrival_s, self._arrival_s[senders] = self._arrival_s[senders], np.inf
+        check_ins, hand_overs, losses, releases = (
+            events.take_events(is_sender, np.inf) for events in self._in_flight
+        )
+        # A sensor that has asked again can have two check-ins in transit.
+        indexes = np.empty(len(self.gateways), np.int64)
+        indexes[check_ins.sensors] = positions = np.arange(len(check_ins.sensors))
+        sensors, gateways, asked_s = check_ins.select_rows(
+            indexes[np.sort(check_ins.sensors[indexes[check_ins.sensors] == positions])]
+        )
+        rows, sent_s = self.rows.take(sensors), self.sent_s[gateways]
+        rows["gateway"], rows["age_s"], rows["waited_s"] = (
+            gateways,
+            sent_s - self.times.measured_s[sensors],
+            sent_s - asked_s,
+        )
+        reply_s = self._backhaul.predict_poll_times(
+            self.sent_s + self._intervals.interval_s, self.sent_s.clip(0)
+        )
+        rows["poll_after_s"] = np.where(
+            self.poll_s[sensors] > reply_s[gateways], self.poll_s[sensors] - sent_s, 0.0
+        )
+        offers, jobs = (
+            self.holders.offers.take(hand_overs.sensors),
+            np.empty(len(hand_overs.sensors), HAND_OVER_DTYPE),
+        )
+        for name in ("sensor", "mode", "gateway", "estimated_j"):
+            jobs[name] = offers[name]
+        jobs["wake_at_s"] = offers["limit_j"]
+        reports = Reports(
+            rows,
+            self._world.get_goodput(sensors, self._round_index, asked_s),
+            senders,
+            self._backhaul.takes_offers[senders],
+            jobs,
+            releases.sensors,
+            self._backhaul.report_numbers[senders],
+        )
+        return ReportBatch(reports, losses.sensors, arrival_s)
+
+    def _get_due_times(self) -> Floats:
+        if self._due_s is None:
+            due_s = np.minimum(
+                np.maximum(self.report_at_s, self._event_s), np.minimum(self._report_by_s, self._urgent_s)
+            )
+            due_s[self.holders.needs_repair] = -np.inf
+            due_s = np.maximum(
+                due_s, np.maximum(self.received_s, self.sent_s + self._intervals.interval_s / 2)
+            )
+            self._due_s = np.where(self._is_up, due_s, np.inf)
+        return self._due_s

@@ -15,6 +15,8 @@ class SensorState:
         self.keyed_boot_counts = np.full(len(world.all_sensors), -1)  # The boot in which it last rekeyed.
         self.retry_delay_s = np.zeros(len(world.all_sensors))  # 0 unless its last check-in failed.
         self.retry_ranks = np.zeros_like(world.all_sensors)  # Of the gateway at which its next retry begins.
+        # Of the newest report that has reached the coordinator.
+        self.recorded_j, self.recorded_age_s, self.recorded_sent_s = np.zeros((3, len(world.all_sensors)))
         self.uploads = UploadHistory(world)
 
     def reset_retries(self, sensors: Indexes) -> None:

@@ -1,0 +1,121 @@
+"""What each gateway's silence means.
+
+A gateway that holds terms is silent on purpose: it *defers* its check-ins until the time that the terms name.
+Any other relays them at once, so its silence shows that nothing has happened, or that it is down. No clock
+alone decides which, since a gateway that nothing was asked of is silent too. It counts as down only on
+evidence: a missed report, an overdue offload, or a sensor that has left it for a sibling.
+
+When the partition itself stalls, as in a failover, every gateway falls silent together. That silence is no
+evidence, and neither is the partial backlog of the seconds after it.
+"""
+
+import math
+
+import numpy as np
+
+from joulefed.planner.estimates.history import History
+from joulefed.planner.ledger.ledger import Ledger
+from joulefed.planner.table import Table, add_column
+from joulefed.planner.types import Floats, Indexes, Mask, RoundSpec
+
+OVERDUE_AFTER_S = 1.2  # A message is overdue this long after its predicted arrival.
+MIN_MISSED_MESSAGE_COUNT = 5  # A silence is a stall only if it lacks this many expected messages.
+RECOVERY_S = 6.0  # Gateways reconnect and resend their backlog within this time.
+MAX_RECOVERY_FRACTION = 0.1  # Of a round, which must leave time to replace jobs that were really lost.
+
+
+class ContactTable(Table):
+    """One row per gateway: its newest report, and what the reply asked of it."""
+
+    reported_at_s: Floats = add_column("f8", -np.inf)
+    report_at_s: Floats = add_column("f8", -np.inf)
+    report_by_s: Floats = add_column("f8", np.inf)
+    hold_until_s: Floats = add_column("f8", 0.0)
+
+
+class Contacts:
+    """The contacts of one round."""
+
+    def __init__(self, ledger: Ledger, history: History, spec: RoundSpec, now_s: float) -> None:
+        self._ledger, self._history, self._opened_at_s = ledger, history, spec.opened_at_s
+        self.table = table = ContactTable(ledger.gateways.row_count)
+        self._min_silence_s = 1.0 + spec.settings.batch_interval_s
+        self._recovery_s = min(RECOVERY_S, MAX_RECOVERY_FRACTION * spec.settings.close_after_s)
+        self.contact_at_s = float(
+            ledger.gateways.contact_at_s.max(initial=spec.opened_at_s)
+        )  # Of any gateway.
+        self._stalled_at_s, self._recovered_at_s = self.contact_at_s, -math.inf
+        self._is_stalled = False
+        if self.contact_at_s > spec.opened_at_s:  # After a takeover, the predecessor's terms are unknown.
+            end_at_s = spec.opened_at_s + (history.statistics.close_delay_s or 0.0)
+            table.hold_until_s[:] = end_at_s
+            table.report_at_s[ledger.gateways.takes_offers] = (now_s + end_at_s) / 2
+
+    def record_messages(self, missed_count: float, now_s: float) -> None:
+        """Note the ledger's contacts since the last call. `missed_count` messages were expected meanwhile."""
+        contacts_s = self._ledger.gateways.contact_at_s
+        contacts_s = contacts_s[contacts_s > self.contact_at_s]
+        is_silent = contacts_s.min(initial=now_s) - self.contact_at_s > self._min_silence_s
+        self._is_stalled = is_silent and missed_count >= MIN_MISSED_MESSAGE_COUNT
+        if len(contacts_s):
+            if self._is_stalled and now_s >= self._recovered_at_s:
+                self.record_stall(self.contact_at_s, now_s)
+            self.contact_at_s, self._is_stalled = float(contacts_s.max()), False
+
+    def record_stall(self, stalled_at_s: float, now_s: float) -> None:
+        self._stalled_at_s, self._recovered_at_s = stalled_at_s, now_s + self._recovery_s
+
+    def record_reports(self, senders: Indexes, now_s: float) -> None:
+        """The reply to `senders` sets their next report's times again, if it has terms."""
+        table = self.table
+        table.reported_at_s[senders] = now_s
+        table.report_at_s[senders], table.report_by_s[senders] = -np.inf, np.inf
+
+    def is_recovering(self, now_s: float) -> bool:
+        return self._stalled_at_s <= now_s < self._recovered_at_s
+
+    def get_evidence_time(self, now_s: float) -> float:
+        """Return the time up to which a message that has not arrived counts as missing."""
+        if self.is_recovering(now_s):
+            return self._stalled_at_s
+        if self._is_stalled and now_s < self.contact_at_s + 2 * self._recovery_s:
+            return self.contact_at_s
+        return now_s
+
+    def estimate_heard_times(self, now_s: float) -> Floats:
+        """Return, by gateway, the time until which all of its check-ins and losses are known."""
+        table = self.table
+        silent_until_s = self.get_evidence_time(now_s) - OVERDUE_AFTER_S - self._history.gateways.latency_s
+        # A burst of scheduled reports takes several commits.
+        is_deferring = silent_until_s < table.report_at_s + self._recovery_s * (
+            table.report_at_s > table.reported_at_s
+        )
+        silent_until_s[is_deferring] = -np.inf
+        return np.maximum(np.maximum(table.reported_at_s, silent_until_s), self._opened_at_s)
+
+    def get_heard_time(self, now_s: float) -> float:
+        """Return the time until which the check-ins of all gateways that are up are known."""
+        table, evidence_at_s = self.table, self.get_evidence_time(now_s)
+        is_deferring = (table.report_at_s > table.reported_at_s) & (
+            evidence_at_s < table.report_at_s + self._recovery_s
+        )
+        return float(table.reported_at_s.min(initial=evidence_at_s, where=is_deferring))
+
+    def find_live_gateways(self, now_s: float) -> Mask:
+        table, failed_at_s = self.table, self._history.gateways.failed_at_s
+        due_at_s = table.report_by_s + self._history.gateways.latency_s + self._recovery_s
+        is_live: Mask = np.where(
+            table.report_by_s < np.inf,
+            due_at_s > self.get_evidence_time(now_s),
+            self._ledger.gateways.contact_at_s >= failed_at_s,
+        )
+        return is_live | (self._ledger.gateways.contact_at_s > table.report_by_s)
+
+
+def record_relays(history: History, sensors: Indexes, relays: Indexes, asked_at_s: Floats) -> None:
+    """A sensor leaves a gateway only if that does not answer, so each move counts as a failure of it."""
+    previous = history.sensors.relay[sensors]
+    if len(rows := (previous != relays).nonzero()[0]):
+        history.sensors.relay[sensors] = relays
+        rows = rows[previous[rows] >= 0]
+        np.maximum.at(history.gateways.failed_at_s, previous[rows], asked_at_s[rows])
