@@ -12,8 +12,8 @@ from joulefed.deployment.certificates import Authority
 from joulefed.protocol.codec import decode_request
 from joulefed.protocol.endpoints import STREAM_PROTOCOL_NAME
 from joulefed.protocol.identity import Role
-from joulefed.protocol.messages import Expired, Rejected, Retry
-from joulefed.protocol.outcomes import ErrorCode, RetryCause
+from joulefed.protocol.messages import Expired, Rejected, Retry, RoundChanged, RoundStatus, WatchRound
+from joulefed.protocol.outcomes import ErrorCode, RetryCause, RoundPhase
 from joulefed.protocol.streams import OwnerNotice
 from joulefed.tls import create_server_context
 from tests.support.messages import build_check_ins
@@ -35,7 +35,8 @@ class ScriptedReplica:
         self.streams.append(GatewayStream(self._handle_request, None, self._handle_probe))
         return self.streams[-1]
 
-    def _handle_request(self, message, send_reply):
+    def _handle_request(self, message, send_reply, _):
+        self.send_reply = send_reply
         self.requests.append(decode_request(message))
         if self.reply is not None:
             send_reply(self.reply)
@@ -92,3 +93,40 @@ async def test_rejection_after_a_lost_connection_is_raised(connected):
     owner.streams[0].abort_connection()
     with pytest.raises(RequestRejectedError, match="revoked"):
         await client.send_request(CHECK_INS)
+
+
+def build_change(revision, version=0):
+    return RoundChanged(RoundStatus(1, RoundPhase.OPEN, version, revision, 0.0, 0.0, 0.0, 0.0, 0.0))
+
+
+async def start_watch(client, revision, min_version=0):
+    task = asyncio.create_task(client.send_request(WatchRound(min_version, revision, is_subscription=True)))
+    await asyncio.sleep(0)
+    return task
+
+
+async def test_subscription_is_sent_again_only_after_a_missed_or_outdated_reply(connected):
+    client, owner, _ = connected
+    owner.reply, owner.requests = build_change(1), []
+    await (await start_watch(client, 0))
+    watch = await start_watch(client, 1)
+    owner.send_reply(build_change(2))
+    assert (await watch, len(owner.requests)) == (build_change(2), 1)
+
+    owner.reply = build_change(3)
+    owner.send_reply(owner.reply)
+    await client.send_request(WatchRound(0))  # Its reply follows the missed one.
+    assert await (await start_watch(client, 2)) == build_change(3)
+
+    owner.reply, watch = build_change(5, version=1), await start_watch(client, 3, min_version=1)
+    owner.send_reply(build_change(4))
+    assert await watch == owner.reply
+
+
+async def test_subscription_moves_to_the_new_primary(connected):
+    client, owner, successor = connected
+    owner.reply, successor.reply = build_change(1), build_change(2)
+    await (await start_watch(client, 0))
+    watch = await start_watch(client, 1)
+    owner.streams[0].abort_connection()
+    assert await watch == build_change(2)

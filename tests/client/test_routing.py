@@ -10,8 +10,8 @@ from joulefed.protocol.streams import OwnerNotice
 class Scenario:
     """A router in virtual time. Each replica of `reachable` answers a probe after `latency_s`."""
 
-    def __init__(self, reachable="abc", latency_s=0.01, handshake_s=0.0):
-        self.router = Router("abc", random.Random(1))
+    def __init__(self, reachable="abc", latency_s=0.01, handshake_s=0.0, names="abc"):
+        self.router = Router(names, random.Random(1))
         self.reachable, self.latency_s, self.owner = reachable, latency_s, "a"
         self.now_s = 0.0
         self.handshake_s = handshake_s
@@ -113,7 +113,7 @@ def test_busy_owner_keeps_its_requests():
     scenario = Scenario().connect()
     scenario.latency_s = 5.0
     scenario.send_request()
-    assert {action for action, _ in scenario.advance_time(25.0)} == {Probe}
+    assert (Close, "a") not in scenario.advance_time(25.0)
     assert scenario.router.primary == "a"
 
 
@@ -144,3 +144,22 @@ def test_newer_status_on_the_backup_makes_the_long_poll_overdue():
     scenario.send_notice("b", status_revision=2)
     scenario.advance_time(1.8)
     assert scenario.router.primary == "b"
+
+
+@pytest.mark.parametrize("gap_s", [0.0, 5.0, 65.0, 200.0])
+@pytest.mark.parametrize("names", ["abc", "abcde"])
+def test_unreachable_owner_and_paused_relay_stall_requests_for_under_five_seconds(names, gap_s):
+    scenario = Scenario(names, names=names).connect()
+    scenario.reachable = names[1:]
+    if gap_s:
+        scenario.send_request()
+        scenario.advance_time(gap_s)
+        scenario.router.link.record_reply(500, 0.1)
+    scenario.reachable = names[2:]
+    scenario.send_request()
+    scenario.advance_time(4.0)
+    assert scenario.router.primary == "c"
+
+
+def test_idle_gateway_probes_a_healthy_backup_at_most_twice_in_fifteen_minutes():
+    assert len(Scenario().connect().advance_time(900.0)) <= 2

@@ -7,7 +7,7 @@ import signal
 import sqlite3
 import subprocess
 from collections.abc import AsyncIterator, Iterator
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, aclosing, closing, contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -113,6 +113,35 @@ async def test_every_client_reads_a_completed_swap(stores, value):
     assert written.snapshot["clé/1"].value == value
     for store in stores:
         assert await store.read_snapshot() == written.snapshot
+
+
+async def test_read_and_swap_return_only_later_keys(stores):
+    revision = (await stores[0].compare_and_swap({}, {"old": b""})).snapshot["old"].revision
+    await stores[1].compare_and_swap({}, {"missed": b""})
+    written = (await stores[0].compare_and_swap({}, {"new": b""}, revision)).snapshot
+    assert written.keys() == {"missed", "new"}
+    assert (await stores[0].compare_and_swap({"new": 0}, {"other": b""}, revision)).snapshot == written
+    assert await stores[2].read_snapshot(revision) == written
+
+
+async def test_watch_delivers_earlier_and_later_swaps_whole(stores):
+    revision = (await stores[0].compare_and_swap({}, {"old": b""})).snapshot["old"].revision
+    async with aclosing(stores[2].watch_changes(revision)) as watch:
+        for value in (b"", b"1", bytes(300_000)):
+            await stores[1].compare_and_swap({}, {})
+            written = await stores[0].compare_and_swap({}, {"left": value, "right": value}, revision)
+            assert await anext(watch) == written.snapshot
+    await stores[0].compare_and_swap({}, {"left": b"", "right": b""})
+
+
+@pytest.mark.parametrize("stores", ["etcd"], indirect=True)
+async def test_etcd_watch_of_a_compacted_revision_fails(stores):
+    revisions = [
+        (await stores[0].compare_and_swap({}, {"old": b""})).snapshot["old"].revision for _ in range(3)
+    ]
+    await stores[0].call_api("/v3/kv/compaction", {"revision": revisions[-1]})
+    with pytest.raises(UnavailableError, match="ended the watch"):
+        await anext(stores[0].watch_changes(revisions[0]))
 
 
 async def test_exactly_one_of_concurrent_swaps_succeeds(stores):

@@ -23,7 +23,7 @@ def test_processes_share_the_owned_partitions_also_after_a_failure(process_count
     assert len(groups) == min(process_count, 16)
     assert sorted(partition for group in groups for partition in group) == list(range(16))
     owners = [
-        next(name for name in rank_replicas("abc", index) if name != failed_name) for index in range(16)
+        next(name for name in rank_replicas("abc", index, 16) if name != failed_name) for index in range(16)
     ]
     counts = [sum(owners[partition] == "a" for partition in group) for group in groups]
     assert max(counts) - min(counts) <= (2 if failed_name else 1)

@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from joulefed.client.gateway import RequestRejectedError
 from joulefed.protocol.messages import (
+    MAX_WATCH_TIMEOUT_S,
     PROTOCOL_VERSION,
     Connect,
     Declare,
@@ -42,11 +43,14 @@ class ScriptedGateway:
                 if not isinstance(reply, Rejected) or reply.code is not ErrorCode.STALE_CONNECTION:
                     return declaration
 
-    async def watch_rounds(self, timeout_s: float = 25.0) -> None:
+    async def watch_rounds(self, timeout_s: float | None = None) -> None:
+        """Subscribe, or with `timeout_s`, send long polls as release 0.2.0 does."""
         while True:
             version, revision = (self.status.version, self.status.revision) if self.status else (0, 0)
             reply = await self.client.send_request(
-                WatchRound(version, revision, timeout_s, self.protocol_version)
+                WatchRound(
+                    version, revision, timeout_s or MAX_WATCH_TIMEOUT_S, self.protocol_version, not timeout_s
+                )
             )
             self.precision_bits = reply.precision_bits
             self.record_status(reply.status)

@@ -41,7 +41,7 @@ def rank_worker_urls(config: ClientConfig, farm_id: str) -> dict[str, str]:
     """Return the URL of the farm's worker on each replica, by name, the preferred owner's first."""
     partition = compute_partition(farm_id, config.partition_count)
     urls = {replica.name: replica.get_worker_url(partition) for replica in config.replicas}
-    return {name: urls[name] for name in rank_replicas(list(urls), partition)}
+    return {name: urls[name] for name in rank_replicas(list(urls), partition, config.partition_count)}
 
 
 class GatewayClient(AsyncClosable, StreamObserver):

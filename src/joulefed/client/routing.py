@@ -16,6 +16,8 @@ from joulefed.client.link_estimate import REPLY_DELAY_S, LinkEstimate
 from joulefed.protocol.streams import OwnerNotice
 
 IDLE_TIMEOUT_S = 14.0  # From a probe to the closing of a stream on which nothing has arrived since.
+HEALTHY_CHECK_INTERVAL_S = 900.0  # TCP keepalives test an open stream in between.
+NEXT_BACKUP_DELAY_S = 2.0  # Longer than most takeovers: thousands of handshakes would slow the survivors.
 BACKUP_CHECK_INTERVAL_S = 60.0  # With jitter, it also spreads the handshakes that follow a failure.
 HANDSHAKE_BYTES = 1000  # At least this much is sent in each direction.
 
@@ -89,6 +91,7 @@ class Router:
         stream.notice, stream.received_at_s = notice, now_s
         if notice.answers_probe:
             stream.answered_at_s, self._failed_at_s[replica] = now_s, -math.inf
+            self._schedule_check(replica, now_s, HEALTHY_CHECK_INTERVAL_S)
             if replica == self.primary:
                 self._exchanges = [exchange for exchange in self._exchanges if not exchange.is_abandoned]
         self._end_outdated_holds(now_s)
@@ -108,12 +111,10 @@ class Router:
     def record_failure(self, replica: str, now_s: float) -> None:
         """Note that `replica` cannot serve requests."""
         self._failed_at_s[replica] = now_s
+        self._schedule_check(replica, now_s)
         self._postpone_checks(now_s)
         if replica == self.primary:
-            self._set_primary(
-                min(self._ranking, key=lambda name: (self._failed_at_s[name], name not in self._streams)),
-                now_s,
-            )
+            self._set_primary(min(self._ranking, key=self._get_preference), now_s)
 
     def choose_next_action(self, now_s: float) -> Probe | Close | SetTimer:
         """Return what the caller must do now. The action counts as done."""
@@ -130,6 +131,7 @@ class Router:
             self.record_close(action.replica, now_s)
         else:
             del self._streams[action.replica]
+            self._schedule_check(action.replica, now_s)
         return action
 
     def _schedule_actions(self) -> Iterator[tuple[float, Probe | Close]]:
@@ -166,22 +168,37 @@ class Router:
         return probe_at_s
 
     def _schedule_failover(self, primary: _StreamState) -> Iterator[tuple[float, Probe | Close]]:
+        """Probe one backup after another, and leave the silent primary once any of them answers."""
+        probe_at_s = primary.probe_sent_by_s + self.link.bound_latency(0) - REPLY_DELAY_S / 2
+        is_first, candidates = True, []
         for replica in self._rank_backups():
             backup = self._streams.get(replica)
-            if backup is not None and backup.probed_at_s >= primary.probed_at_s:
-                if backup.answered_at_s >= backup.probed_at_s:
-                    latency_s = backup.answered_at_s - backup.probed_at_s
-                    # A handshake takes several turns of a busy event loop, and a probe only one.
-                    margin_s = REPLY_DELAY_S * (0.1 if primary.notice else 2)
-                    yield backup.answered_at_s + latency_s + margin_s, Close(self.primary)
+            if backup is None or backup.probed_at_s < primary.probed_at_s:
+                if self._failed_at_s[replica] < primary.probed_at_s:
+                    candidates.append(replica)
+            elif backup.answered_at_s >= backup.probed_at_s:
+                latency_s = backup.answered_at_s - backup.probed_at_s
+                # A handshake takes several turns of a busy event loop, and a probe only one.
+                margin_s = REPLY_DELAY_S * (0.1 if primary.notice else 2)
+                yield backup.answered_at_s + latency_s + margin_s, Close(self.primary)
                 return
-        usable = [name for name in self._rank_backups() if self._failed_at_s[name] < primary.probed_at_s]
-        if usable:
-            delay_s = self.link.bound_latency(0) - REPLY_DELAY_S / 2
-            replica = min(usable, key=lambda name: (name not in self._streams, self._failed_at_s[name]))
-            if primary.notice is not None and replica not in self._streams:
-                delay_s += IDLE_TIMEOUT_S / 2  # Thousands of handshakes would slow busy survivors further.
-            yield primary.probe_sent_by_s + delay_s, Probe(replica)
+            else:
+                # A further handshake would share the link with those that have not ended.
+                size_bytes = 0 if primary.notice and backup.notice else HANDSHAKE_BYTES * len(self._streams)
+                answer_due_s = (
+                    backup.probed_at_s + self.link.round_trip_s + self.link.bound_transfer_time(size_bytes)
+                )
+                is_first, probe_at_s = False, max(probe_at_s, answer_due_s)
+        if candidates:
+            replica = min(candidates, key=self._get_preference)
+            if not is_first or (primary.notice is not None and replica not in self._streams):
+                probe_at_s += NEXT_BACKUP_DELAY_S
+            yield probe_at_s, Probe(replica)
+
+    def _get_preference(self, replica: str) -> tuple[float, bool, float]:
+        """Return a sort key: the oldest failure first, then an open stream, then the newest answer."""
+        stream = self._streams.get(replica)
+        return self._failed_at_s[replica], stream is None, -stream.answered_at_s if stream else 0.0
 
     def _schedule_backup_checks(self) -> Iterator[tuple[float, Probe | Close]]:
         """Keep a stream to the first backup that works, and try those before it again."""

@@ -10,7 +10,9 @@ from urllib.parse import urlsplit
 import aiohappyeyeballs
 
 from joulefed.errors import UnavailableError
+from joulefed.protocol.codec import decode_reply, encode_message
 from joulefed.protocol.endpoints import MAX_STREAM_REPLY_BYTES, STREAM_PROTOCOL_NAME
+from joulefed.protocol.messages import Reply, RoundChanged, WatchRound
 from joulefed.protocol.streams import HANDSHAKE_TIMEOUT_S, NOTICE_ID, RENEWAL_ID, OwnerNotice, decode_notice
 from joulefed.runtime.frames import FRAME_HEADER, FrameProtocol
 from joulefed.runtime.timeouts import limit_wait
@@ -19,6 +21,9 @@ CONNECT_TIMEOUT_S = 15.0
 HAPPY_EYEBALLS_DELAY_S = 0.25  # RFC 8305.
 # Closing then discards the unsent bytes, which would compete with their own resend.
 _NO_LINGER = struct.pack("ii", 1, 0)
+# The kernels exchange keepalives without waking either process. They hold the mapping of a mobile NAT, which
+# may expire after 30 s, and end a stream whose path has been dead for about a minute.
+KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 25, "TCP_KEEPINTVL": 10, "TCP_KEEPCNT": 4}
 
 
 class OutgoingStream(FrameProtocol):
@@ -60,6 +65,9 @@ class OutgoingStream(FrameProtocol):
                     addresses, happy_eyeballs_delay=HAPPY_EYEBALLS_DELAY_S
                 )
             tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_LINGER)
+            tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            for name in KEEPALIVE_OPTIONS.keys() & vars(socket).keys():
+                tcp_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), KEEPALIVE_OPTIONS[name])
             transport, _ = await loop.create_connection(
                 lambda: self,
                 sock=tcp_socket,
@@ -102,6 +110,8 @@ class Stream(OutgoingStream):
         self._request_numbers = itertools.count()
         self._replies: dict[int, asyncio.Future[memoryview | None]] = {}
         self._cause = ""
+        self._subscription_id: int | None = None  # None after a reply for which no caller was waiting.
+        self._pushed_revision: int | None = None  # Of its last reply; None while a caller waits.
 
     async def exchange(self, request: bytes, timeout_s: float | None = None) -> memoryview:
         """Return the reply to `request`. Without `timeout_s`, wait for as long as the stream is open."""
@@ -111,10 +121,29 @@ class Stream(OutgoingStream):
                     return await self.exchange(request)
             except TimeoutError:
                 raise UnavailableError(f"{self.url}: no response within {timeout_s:g} s") from None
+        return await self._wait_for_reply(self._send_request(request))
+
+    async def follow_subscription(self, request: WatchRound) -> Reply:
+        """Return the next pushed reply if the caller has received all earlier ones. Otherwise, subscribe."""
+        request_id = self._subscription_id
+        is_subscribed, self._pushed_revision = request.revision == self._pushed_revision, None
+        if request_id is None or not is_subscribed:
+            request_id = self._subscription_id = self._send_request(encode_message(request))
+        reply = decode_reply(await self._wait_for_reply(request_id))
+        if isinstance(reply, RoundChanged):
+            if is_subscribed and reply.status.version < request.min_version:
+                return await self.follow_subscription(request)
+            self._pushed_revision = reply.status.revision
+        return reply
+
+    def _send_request(self, request: bytes) -> int:
         request_id = next(self._request_numbers) % 2**31
+        self.send_frame(request_id, request)
+        return request_id
+
+    async def _wait_for_reply(self, request_id: int) -> memoryview:
         reply = self._replies[request_id] = asyncio.get_running_loop().create_future()
         try:
-            self.send_frame(request_id, request)
             content: memoryview | None = None if self.is_closed else await reply
         finally:
             del self._replies[request_id]
@@ -144,3 +173,5 @@ class Stream(OutgoingStream):
             self._observer.record_renewal(bytes(message))
         elif (reply := self._replies.get(request_id)) is not None and not reply.done():
             reply.set_result(message)
+        elif request_id == self._subscription_id:
+            self._subscription_id = None

@@ -11,7 +11,7 @@ from joulefed.config import TlsFiles
 from joulefed.errors import UnavailableError
 from joulefed.protocol.codec import decode_reply, encode_message
 from joulefed.protocol.endpoints import GATEWAY_PATH, MAX_STREAM_REQUEST_BYTES, STREAM_PROTOCOL_NAME
-from joulefed.protocol.messages import Batch, Reply, Request
+from joulefed.protocol.messages import Batch, Reply, Request, WatchRound
 from joulefed.runtime.http import create_session, send_http_request
 from joulefed.tls import create_client_context
 
@@ -37,6 +37,8 @@ class GatewayTransport:
     async def exchange(self, worker_url: str, request: Request, timeout_s: float | None) -> Reply:
         """Send `request` once. After `UnavailableError`, it may or may not have taken effect."""
         try:
+            if isinstance(request, WatchRound) and request.is_subscription:
+                return await self.open_stream(worker_url).follow_subscription(request)
             return decode_reply(await self._send_message(worker_url, request, timeout_s))
         except msgspec.DecodeError as error:
             raise UndecodableReplyError(worker_url, error) from error

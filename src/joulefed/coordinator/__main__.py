@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from joulefed.config import ReplicaConfig, load_config
 from joulefed.coordinator.api.server import Server
 from joulefed.coordinator.worker.bootstrap import load_first_snapshot
-from joulefed.coordinator.worker.busy_heartbeats import start_busy_heartbeats
+from joulefed.coordinator.worker.heartbeats import HeartbeatSender
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import JoulefedError
@@ -45,9 +45,11 @@ async def run_workers(config: ReplicaConfig, partitions: Sequence[int], is_disk_
         snapshot = await load_first_snapshot(config, partitions[0], metadata, blobs[partitions[0]])
         tracker = ViewTracker(metadata, snapshot, config.time_scale)
         workers = [Worker(config, partition, tracker, blobs[partition], session) for partition in partitions]
-        if config.peers:
-            start_busy_heartbeats(config, workers)
-        await asyncio.gather(*(_run_worker(worker, servers[worker.index]) for worker in workers))
+        await asyncio.gather(
+            tracker.follow_changes(),
+            HeartbeatSender(config, tracker, workers).send_heartbeats(),
+            *(_run_worker(worker, servers[worker.index]) for worker in workers),
+        )
 
 
 async def _run_worker(worker: Worker, server: Server) -> None:

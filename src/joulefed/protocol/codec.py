@@ -38,9 +38,14 @@ def compute_partition(farm_id: str, partition_count: int) -> int:
     return int.from_bytes(blake3(farm_id.encode()).digest(8), "little") % partition_count
 
 
-def rank_replicas(replica_names: Sequence[str], partition: int) -> list[str]:
-    """Return the preferred owners in order. The partitions of a failed replica split between the others."""
-    turn, first = divmod(partition, len(replica_names))
-    names = sorted(replica_names)
-    others = names[first + 1 :] + names[:first]
-    return [names[first], *(others[::-1] if turn % 2 else others)]
+def rank_replicas(replica_names: Sequence[str], partition: int, partition_count: int) -> list[str]:
+    """Return the preferred owners in order.
+
+    Partitions are assigned round-robin. So are a failed replica's, starting with the least loaded survivors.
+    """
+    names, count = sorted(replica_names), len(replica_names)
+    turn, first = divmod(partition, count)
+    others = [(first + offset) % count for offset in range(1, count)]
+    others.sort(key=lambda index: index < partition_count % count)
+    start = turn % max(len(others), 1)
+    return [names[index] for index in (first, *others[start:], *others[:start])]

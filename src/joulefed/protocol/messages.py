@@ -32,7 +32,8 @@ MAX_GATEWAYS_PER_FARM = 16
 MAX_SENSORS_PER_FARM = 100_000
 MAX_ITEMS_PER_REQUEST = 4096
 MAX_SCORED_COUNT = 1024
-MAX_WATCH_TIMEOUT_S = 60.0
+MAX_WATCH_TIMEOUT_S = 300.0
+MIN_SUBSCRIPTION_TIMEOUT_S = 10.0
 MAX_FETCH_BYTES = 2**20
 NO_POLL_S = MAX_QUANTITY  # The `poll_after_s` of a sensor that will not ask again in its round.
 
@@ -342,6 +343,14 @@ class WatchRound(Message, frozen=True):
     revision: Counter = 0
     timeout_s: Annotated[float, Meta(ge=0, le=MAX_WATCH_TIMEOUT_S)] = 25.0
     protocol_version: PositiveCount = 1
+    # On a stream, a further reply then follows each later change and each `timeout_s`, with the same id.
+    is_subscription: bool = False
+
+    def __post_init__(self) -> None:
+        if self.is_subscription and self.timeout_s < MIN_SUBSCRIPTION_TIMEOUT_S:
+            raise ValueError(
+                f"timeout_s={self.timeout_s} of a subscription is below {MIN_SUBSCRIPTION_TIMEOUT_S}"
+            )
 
 
 class RoundChanged(Message, frozen=True):

@@ -1,6 +1,7 @@
 """Waits with a timeout."""
 
 import asyncio
+import math
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 
@@ -41,5 +42,5 @@ async def limit_wait(timeout_s: float) -> AsyncIterator[None]:
 async def wait_for_event(event: asyncio.Event, timeout_s: float) -> None:
     """Return when `event` is set or after `timeout_s`, whichever is first."""
     with suppress(TimeoutError):
-        async with asyncio.timeout(max(timeout_s, 0.001)):
+        async with asyncio.timeout(max(timeout_s, 0.001) if timeout_s < math.inf else None):
             await event.wait()

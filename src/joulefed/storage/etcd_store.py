@@ -1,13 +1,15 @@
-"""The metadata store of three replicas: etcd, through its JSON API."""
+"""The metadata store of several replicas: etcd, through its JSON API."""
 
 import asyncio
 import ssl
 import time
 from collections import deque
-from collections.abc import Mapping, Sequence
+from collections.abc import AsyncGenerator, Mapping, Sequence
 from typing import Any
 
+import aiohttp
 import msgspec
+from aiohttp.http import HttpProcessingError
 
 from joulefed.errors import UnavailableError
 from joulefed.runtime.http import create_session, send_http_request
@@ -24,6 +26,7 @@ TIMEOUT_LATENCY_FACTOR = 2.0
 LATENCY_SAMPLE_COUNT = 8
 # Longer than an election, during which every member fails.
 PREFERRED_MEMBER_TIMEOUT_S = 3.0
+WATCH_BUFFER_BYTES = 2**22  # A response is one line, whose length aiohttp limits.
 
 ALL_KEYS = {"key": b"\0", "range_end": b"\0"}
 # etcd serves a transaction without a write as a read, which can be stale (journal/library-assumptions.md).
@@ -36,6 +39,32 @@ class _KeyValue(msgspec.Struct):
     key: bytes
     mod_revision: int
     value: bytes = b""  # The JSON API omits every field that has its zero value.
+
+
+class _Range(msgspec.Struct):
+    kvs: list[_KeyValue] = []
+
+
+class _Operation(msgspec.Struct):
+    response_range: _Range = msgspec.field(default_factory=_Range)
+
+
+class _Transaction(msgspec.Struct):
+    responses: list[_Operation]
+    succeeded: bool = False
+
+
+class _Event(msgspec.Struct):
+    kv: _KeyValue
+
+
+class _WatchResponse(msgspec.Struct):
+    events: list[_Event] = []
+    canceled: bool = False
+
+
+class _WatchLine(msgspec.Struct):
+    result: _WatchResponse | None = None  # An error has none.
 
 
 class EtcdStore:
@@ -54,22 +83,45 @@ class EtcdStore:
         if list(urls) != self._urls:
             self._urls, self._url_index = list(urls), 0
 
-    async def read_snapshot(self) -> Snapshot:
-        return _parse_snapshot(await self.call_api("/v3/kv/range", ALL_KEYS))
+    async def read_snapshot(self, after_revision: int = 0) -> Snapshot:
+        content = await self._send_request(
+            "/v3/kv/range", {**ALL_KEYS, "min_mod_revision": after_revision + 1}
+        )
+        return _build_snapshot(msgspec.json.decode(content, type=_Range, strict=False).kvs)
 
-    async def compare_and_swap(self, expected: Mapping[str, int], values: Mapping[str, bytes]) -> SwapResult:
-        read = {"request_range": ALL_KEYS}
+    async def compare_and_swap(
+        self, expected: Mapping[str, int], values: Mapping[str, bytes], after_revision: int = 0
+    ) -> SwapResult:
+        read = {"request_range": {**ALL_KEYS, "min_mod_revision": after_revision + 1}}
         puts = [{"request_put": {"key": key.encode(), "value": value}} for key, value in values.items()]
         comparisons = [
             {"key": key.encode(), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
             for key, revision in expected.items()
         ]
-        response = await self.call_api(
+        content = await self._send_request(
             "/v3/kv/txn",
             {"compare": comparisons, "success": [*(puts or [_NO_OP_WRITE]), read], "failure": [read]},
         )
-        snapshot = _parse_snapshot(response["responses"][-1]["response_range"])
-        return SwapResult(response.get("succeeded", False), snapshot)
+        response = msgspec.json.decode(content, type=_Transaction, strict=False)
+        return SwapResult(response.succeeded, _build_snapshot(response.responses[-1].response_range.kvs))
+
+    async def watch_changes(self, after_revision: int) -> AsyncGenerator[Snapshot, None]:
+        """etcd ends the watch if `after_revision` is compacted, or if its member has lost the leader."""
+        url = self._urls[self._url_index] + "/v3/watch"
+        body = msgspec.json.encode({"create_request": {**ALL_KEYS, "start_revision": after_revision + 1}})
+        try:
+            async with self._session.post(
+                url, data=body, headers=_REQUIRE_LEADER, read_bufsize=WATCH_BUFFER_BYTES
+            ) as response:
+                async for line in response.content:
+                    result = msgspec.json.decode(line, type=_WatchLine, strict=False).result
+                    if result is None or result.canceled:
+                        break
+                    if result.events:
+                        yield _build_snapshot([event.kv for event in result.events])
+        except (aiohttp.ClientError, HttpProcessingError, OSError, ValueError, msgspec.DecodeError) as error:
+            raise UnavailableError(f"{url}: {error}") from error
+        raise UnavailableError(f"{url}: etcd ended the watch after revision {after_revision}")
 
     async def call_api(
         self, path: str, body: Mapping[str, Any], timeout_s: float | None = None
@@ -78,6 +130,14 @@ class EtcdStore:
 
         The message of an `UnavailableError` includes etcd's own.
         """
+        return msgspec.json.decode(await self._send_request(path, body, timeout_s), type=dict[str, Any])
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def _send_request(
+        self, path: str, body: Mapping[str, Any], timeout_s: float | None = None
+    ) -> bytes:
         url_index, started_at_s = self._url_index, time.monotonic()
         url = self._urls[url_index] + path
         try:
@@ -90,10 +150,7 @@ class EtcdStore:
                 self._record_failure(started_at_s)
             raise
         self._failing_since_s = None
-        return msgspec.json.decode(content, type=dict[str, Any])
-
-    async def close(self) -> None:
-        await self._session.close()
+        return content
 
     @property
     def timeout_s(self) -> float:
@@ -134,6 +191,5 @@ class EtcdStore:
             self._failing_since_s = None
 
 
-def _parse_snapshot(range_response: Mapping[str, Any]) -> Snapshot:
-    items = msgspec.convert(range_response.get("kvs", []), list[_KeyValue], strict=False)
+def _build_snapshot(items: Sequence[_KeyValue]) -> Snapshot:
     return {item.key.decode(): Entry(item.value, item.mod_revision) for item in items}

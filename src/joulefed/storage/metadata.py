@@ -1,6 +1,6 @@
-"""The metadata store's interface: a linearizable read and a compare-and-swap over key revisions."""
+"""The metadata store's interface: a linearizable read, a compare-and-swap over key revisions, and a watch."""
 
-from collections.abc import Mapping
+from collections.abc import AsyncGenerator, Mapping
 from functools import lru_cache
 from typing import Protocol
 
@@ -22,20 +22,33 @@ Snapshot = dict[str, Entry]
 
 class SwapResult(msgspec.Struct, frozen=True):
     succeeded: bool
-    snapshot: Snapshot  # Every key after the transaction, whether or not it succeeded.
+    snapshot: Snapshot  # The keys after the transaction, whether or not it succeeded.
 
 
 class MetadataStore(Protocol):
-    """Each operation may raise `UnavailableError`. A swap that raised it may still take effect later."""
+    """Each operation may raise `UnavailableError`. A swap that raised it may still take effect later.
 
-    async def read_snapshot(self) -> Snapshot:
-        """Return every key, including each swap that completed before this call."""
+    Each returns only the keys that were written after `after_revision`. No key is ever deleted, so those
+    keys bring a snapshot of that revision up to date.
+    """
 
-    async def compare_and_swap(self, expected: Mapping[str, int], values: Mapping[str, bytes]) -> SwapResult:
+    async def read_snapshot(self, after_revision: int = 0) -> Snapshot:
+        """Return the keys, including each swap that completed before this call."""
+
+    async def compare_and_swap(
+        self, expected: Mapping[str, int], values: Mapping[str, bytes], after_revision: int = 0
+    ) -> SwapResult:
         """Write `values` atomically if each key of `expected` has that revision (0: the key is absent)."""
+
+    def watch_changes(self, after_revision: int) -> AsyncGenerator[Snapshot, None]:
+        """Yield the keys of one or more whole swaps at a time, in order, after an unbounded delay."""
 
     async def close(self) -> None:
         """Release the store's connections."""
+
+
+def get_newest_revision(snapshot: Snapshot) -> int:
+    return max([entry.revision for entry in snapshot.values()], default=0)
 
 
 def get_revision(snapshot: Snapshot, key: str) -> int:

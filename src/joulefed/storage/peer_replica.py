@@ -120,7 +120,11 @@ class PeerSet:
         if membership.generation != self._generation:
             known = {peer.name: peer for peer in self._peers}
             addresses = {address.name: address for address in membership.addresses}
-            names = rank_replicas(sorted(frozenset.union(*membership.storage_lists)), self._partition)
+            names = rank_replicas(
+                sorted(frozenset.union(*membership.storage_lists)),
+                self._partition,
+                membership.partition_count,
+            )
             self._generation = membership.generation
             self._peers = [
                 known.get(name) or PeerReplica(addresses[name], self._partition, self._session)

@@ -2,7 +2,7 @@
 
 import asyncio
 import sqlite3
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import AsyncGenerator, Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
 from pathlib import Path
@@ -11,10 +11,11 @@ from typing import TypeVar
 from joulefed.errors import InputError, UnavailableError
 from joulefed.runtime.fsync import exit_after_failed_fsync
 from joulefed.runtime.locks import acquire_file_lock
-from joulefed.storage.metadata import Entry, Snapshot, SwapResult, get_revision
+from joulefed.storage.metadata import Entry, Snapshot, SwapResult, get_newest_revision, get_revision
 
 FORMAT_VERSION = 1
 LOCK_TIMEOUT_S = 2.0
+POLL_INTERVAL_S = 0.08  # SQLite does not notify a process of another's write.
 
 ResultT = TypeVar("ResultT")
 
@@ -27,21 +28,31 @@ class SqliteStore:
         self._connection: sqlite3.Connection | None = None
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
 
-    async def read_snapshot(self) -> Snapshot:
-        return await self._run_transaction(_select_entries, is_write=False)
+    async def read_snapshot(self, after_revision: int = 0) -> Snapshot:
+        return await self._run_transaction(
+            lambda connection: _select_entries(connection, after_revision), is_write=False
+        )
 
-    async def compare_and_swap(self, expected: Mapping[str, int], values: Mapping[str, bytes]) -> SwapResult:
+    async def compare_and_swap(
+        self, expected: Mapping[str, int], values: Mapping[str, bytes], after_revision: int = 0
+    ) -> SwapResult:
         def swap_entries(connection: sqlite3.Connection) -> SwapResult:
             snapshot = _select_entries(connection)
-            if any(get_revision(snapshot, key) != revision for key, revision in expected.items()):
-                return SwapResult(False, snapshot)
-            # No key is ever deleted, so the highest revision is the store's.
-            revision = 1 + max((entry.revision for entry in snapshot.values()), default=0)
-            rows = [(key, value, revision) for key, value in values.items()]
-            connection.executemany("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)", rows)
-            return SwapResult(True, _select_entries(connection))
+            has_succeeded = all(get_revision(snapshot, key) == revision for key, revision in expected.items())
+            if has_succeeded:
+                revision = get_newest_revision(snapshot) + 1
+                rows = [(key, value, revision) for key, value in values.items()]
+                connection.executemany("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)", rows)
+            return SwapResult(has_succeeded, _select_entries(connection, after_revision))
 
         return await self._run_transaction(swap_entries, is_write=bool(values))
+
+    async def watch_changes(self, after_revision: int) -> AsyncGenerator[Snapshot, None]:
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            if changes := await self.read_snapshot(after_revision):
+                after_revision = get_newest_revision(changes)
+                yield changes
 
     async def close(self) -> None:
         await asyncio.to_thread(self._executor.shutdown)
@@ -96,6 +107,6 @@ class SqliteStore:
             self._connection = None
 
 
-def _select_entries(connection: sqlite3.Connection) -> Snapshot:
-    rows = connection.execute("SELECT key, value, revision FROM entries")
+def _select_entries(connection: sqlite3.Connection, after_revision: int = 0) -> Snapshot:
+    rows = connection.execute("SELECT key, value, revision FROM entries WHERE revision > ?", [after_revision])
     return {key: Entry(value, revision) for key, value, revision in rows}

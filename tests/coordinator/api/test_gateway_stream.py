@@ -22,7 +22,7 @@ class Connection:
         self.requests = []
         self.transport = Mock(spec=asyncio.Transport, is_closing=lambda: False)
         self.stream = GatewayStream(
-            lambda *request: self.requests.append(request), lambda transfer: transfer.start_sending()
+            lambda *request: self.requests.append(request[:2]), lambda transfer: transfer.start_sending()
         )
         self.stream.connection_made(self.transport)
 

@@ -1,7 +1,6 @@
 import pytest
 from msgspec.structs import replace
 
-from joulefed.coordinator.log.records import Head
 from joulefed.coordinator.state import rounds, scheduling
 from joulefed.coordinator.state.scheduling import Action, OwnerState, QueueLoad, Wait, choose_next_action
 from joulefed.protocol.outcomes import RoundPhase
@@ -9,8 +8,8 @@ from tests.support.memory_log import MemoryLog
 
 
 def choose_action(log, time_s, **fields):
-    """The view was read at time 0. A commit is allowed from time 0.2, and a heartbeat is due at 0.5."""
-    state = OwnerState(log.partition, log.view, 0.0, QueueLoad(), 0.2, 0.5)
+    """A commit is allowed from time 0.2, and a refresh of the head is due at 0.5."""
+    state = OwnerState(log.partition, log.view, QueueLoad(), 0.2, 0.5)
     return choose_next_action(state._replace(**fields), log.now_s, time_s)
 
 
@@ -25,7 +24,7 @@ def log():
     ("queue", "time_s", "expected"),
     [
         (QueueLoad(), 0.1, Wait(0.5)),
-        (QueueLoad(), 0.5, Action.SEND_HEARTBEAT),
+        (QueueLoad(), 0.5, Action.REFRESH_HEAD),
         (QueueLoad(2, 2), 0.1, Wait(0.2)),
         (QueueLoad(2, 2), 0.5, Action.COMMIT_REQUESTS),
         (QueueLoad(3, 3), 0.1, Action.COMMIT_REQUESTS),
@@ -38,7 +37,9 @@ def test_commit_is_paced_unless_it_fills_a_segment_or_the_quorum(log, queue, tim
 
 def test_requests_wait_for_an_overdue_opening():
     log = MemoryLog()
-    assert choose_action(log, 0.3, queue=QueueLoad(1)) is Action.READ_VIEW
+    assert choose_action(log, 0.3, queue=QueueLoad(1), refresh_due_at_s=99.0) == Wait(
+        0.3 + scheduling.MAX_OPENING_WAIT_S
+    )
     log.now_s += scheduling.MAX_OPENING_WAIT_S + 0.1
     assert choose_action(log, 0.3, queue=QueueLoad(1)) is Action.COMMIT_REQUESTS
     log.entry = rounds.open_round(log.view, log.now_s, 0.0)
@@ -49,11 +50,6 @@ def test_round_ends_before_any_commit_and_its_checkpoint_follows_the_fetches(log
     log.entry = replace(log.entry, phase=RoundPhase.ABANDONED)
     assert choose_action(log, 0.3, queue=QueueLoad(1)) is Action.END_ROUND
     log.partition.is_round_active = False
-    assert choose_action(log, 0.3) == Wait(0.5)
+    assert choose_action(log, 0.3, refresh_due_at_s=99.0) == Wait(0.3 + scheduling.CHECKPOINT_DELAY_S)
     log.now_s += scheduling.CHECKPOINT_DELAY_S
     assert choose_action(log, 0.3) is Action.CHECKPOINT
-
-
-def test_leader_polls_the_other_partitions_of_an_open_round(log):
-    view = replace(log.view, heads=[*log.view.heads, Head()])
-    assert choose_action(log, 0.1, view=view) is Action.READ_VIEW

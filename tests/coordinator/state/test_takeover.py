@@ -1,3 +1,5 @@
+import itertools
+import math
 import time
 from collections import Counter
 
@@ -5,59 +7,104 @@ import pytest
 from msgspec.structs import replace
 
 from joulefed.coordinator.log.records import Head
-from joulefed.coordinator.state.takeover import FETCH_PERIOD_S, TakeoverPolicy
+from joulefed.coordinator.state.takeover import (
+    FETCH_PERIOD_S,
+    HEARTBEAT_REQUEST_KEY,
+    MID_ROUND_REBALANCE_DELAY_S,
+    Liveness,
+    TakeoverPolicy,
+    build_liveness_record,
+)
 from joulefed.coordinator.worker.cluster_clock import ClusterClock
 from joulefed.protocol.codec import rank_replicas
+from joulefed.protocol.outcomes import RoundPhase
+from joulefed.storage.metadata import Entry
 from tests.support.memory_log import MemoryLog
 
 NAMES = ["a", "b", "c"]
+REQUEST = {HEARTBEAT_REQUEST_KEY: b""}
 
 
-def build_view(owner, revision, busy_revision=0):
+def build_view(owners, phase=RoundPhase.PUBLISHED):
+    view = MemoryLog().view
     return replace(
-        MemoryLog().view,
-        heads=[Head(owner=owner)],
-        revisions={"partition/0": revision, "busy/0": busy_revision},
+        view, round=replace(view.round, phase=phase), heads=[Head(owner=owner) for owner in owners]
     )
 
 
-def test_partitions_of_a_failed_replica_split_evenly():
-    rankings = [rank_replicas(NAMES, partition) for partition in range(12)]
-    assert Counter(next(name for name in ranking if name != "a") for ranking in rankings) == {"b": 6, "c": 6}
+def observe_writes(phase, *writes):
+    """Return since when each of two partitions of replica a is silent. Write i has revision and time i."""
+    liveness = Liveness(2)
+    for index, values in enumerate([{"round": b""}, *writes]):
+        changes = {key: Entry(value, index) for key, value in values.items()}
+        liveness.record_changes(changes, build_view("aa", phase), index)
+    return liveness.silent_since_s
 
 
-def test_standbys_take_over_an_unchanged_head_in_rank_order():
-    policies = [TakeoverPolicy(name, NAMES, 0, 2.0) for name in "bc"]
-    assert [policy.schedule_takeover(build_view("a", 1), 10.0) for policy in policies] == [12.0, 13.0]
-    assert policies[0].schedule_takeover(build_view("a", 1), 11.0) == 12.0
-    assert policies[0].schedule_takeover(build_view("a", 2), 11.5) == 13.5
+@pytest.mark.parametrize("replica_count", range(2, 8))
+def test_partitions_spread_evenly_over_all_replicas_and_over_the_survivors(replica_count):
+    names = list("abcdefg"[:replica_count])
+    for count, failed in itertools.product(range(1, 65), [None, *names]):
+        rankings = [rank_replicas(names, partition, count) for partition in range(count)]
+        owners = Counter(next(name for name in ranking if name != failed) for ranking in rankings)
+        loads = [owners[name] for name in names if name != failed]
+        assert max(loads) - min(loads) <= 1
 
 
-def test_busy_owner_keeps_its_partition_until_it_appears_to_hang():
-    policy = TakeoverPolicy("b", NAMES, 0, 2.0)
-    due_s = [policy.schedule_takeover(build_view("a", 1, step), step / 2) for step in range(24)]
-    assert due_s[::2] == [2, 3, 4, 5, 6, 7, 8, 9, 10, 10, 10, 10]
+def test_owner_must_keep_writing_during_a_round():
+    assert observe_writes(RoundPhase.OPEN, build_liveness_record("a", 0, [0, 1])) == [1, 1]
 
 
-def test_owner_gets_a_grace_period_after_a_store_outage():
-    policy = TakeoverPolicy("b", NAMES, 0, 2.0)
-    policy.schedule_takeover(build_view("a", 1), 10.0)
-    policy.record_failure()
-    assert policy.schedule_takeover(build_view("a", 1), 30.0) > 30.0
+def test_idle_owner_must_write_once_after_a_request():
+    heartbeat = build_liveness_record("a", 0, [0, 1])
+    assert observe_writes(RoundPhase.PUBLISHED, heartbeat) == [math.inf] * 2
+    assert observe_writes(RoundPhase.PUBLISHED, heartbeat, REQUEST, REQUEST) == [2, 2]
+    assert observe_writes(RoundPhase.PUBLISHED, heartbeat | REQUEST) == [math.inf] * 2
 
 
-@pytest.mark.parametrize(("gap_s", "expected_wait_s"), [(0.5, 2.0), (0.8, 1.7), (1.5, 1.3), (60.0, 2.0)])
-def test_part_of_an_election_counts_toward_the_timeout(gap_s, expected_wait_s):
-    policy = TakeoverPolicy("b", NAMES, 0, 2.0)
-    policy.schedule_takeover(build_view("a", 1), -gap_s)
-    assert policy.schedule_takeover(build_view("a", 2), 0.0) == pytest.approx(expected_wait_s)
-    assert policy.schedule_takeover(build_view("a", 3), 0.5) == 2.5
+def test_record_counts_only_for_the_partitions_that_it_lists_and_its_replica_owns():
+    records = [build_liveness_record("a", 0, [1]), build_liveness_record("b", 0, [0, 1, 2])]
+    assert observe_writes(RoundPhase.OPEN, *records) == [0, 1]
 
 
-def test_returning_replica_reclaims_its_partition_after_the_model_fetches():
-    policy = TakeoverPolicy("a", NAMES, 0, 2.0)
-    due_s = [policy.schedule_takeover(build_view("b", time_s), time_s) for time_s in range(20)]
-    assert next(time_s for time_s in range(20) if due_s[time_s] <= time_s) == FETCH_PERIOD_S
+def test_heartbeat_before_a_request_does_not_answer_it_although_both_arrive_together():
+    liveness, ((key, value),) = Liveness(1), build_liveness_record("a", 0, [0]).items()
+    liveness.record_changes(
+        {HEARTBEAT_REQUEST_KEY: Entry(b"", 2), key: Entry(value, 1)}, build_view("a"), 7.0
+    )
+    assert liveness.silent_since_s == [7.0]
+
+
+@pytest.mark.parametrize(
+    ("owner", "available_since_s", "expected_s"),
+    [
+        ("a", 0.0, [-math.inf, 12.0, 13.0, math.inf]),
+        ("a", 30.0, [-math.inf, 30.6, 31.6, math.inf]),
+        ("b", 0.0, [12.0, -math.inf, 13.0, math.inf]),
+        (None, 0.0, [-math.inf, 12.0, 13.0, math.inf]),
+        ("x", 0.0, [-math.inf, 13.0, 14.0, math.inf]),
+    ],
+)
+def test_members_replace_a_silent_owner_in_rank_order(owner, available_since_s, expected_s):
+    """Replica x is being removed."""
+    policies, view = [TakeoverPolicy(name, 0, 2.0) for name in "abcx"], build_view([owner])
+    assert [item.schedule_failover(view, NAMES, 10.0, available_since_s) for item in policies] == expected_s
+
+
+@pytest.mark.parametrize(
+    ("name", "owner", "phase", "expected_s"),
+    [
+        ("a", "b", RoundPhase.PUBLISHED, FETCH_PERIOD_S),
+        ("b", "c", RoundPhase.PUBLISHED, FETCH_PERIOD_S),
+        ("a", "b", RoundPhase.OPEN, MID_ROUND_REBALANCE_DELAY_S),
+        ("c", "b", RoundPhase.PUBLISHED, math.inf),
+    ],
+)
+def test_returning_replica_reclaims_its_partition_after_the_model_fetches(name, owner, phase, expected_s):
+    assert (
+        TakeoverPolicy(name, 0, 2.0).schedule_rebalancing(build_view(owner, phase), NAMES, 0.0, 0.0)
+        == expected_s
+    )
 
 
 @pytest.mark.parametrize(
@@ -72,9 +119,21 @@ def test_cluster_clock_ignores_a_skewed_wall_clock(monkeypatch, age_s, max_age_s
     assert clock.get_time() == expected_s
 
 
-@pytest.mark.parametrize(("owners", "expected"), [("abc", "ab"), ("aba", "a"), ("bbc", "a")])
-def test_successor_follows_the_log_only_while_every_replica_is_up(owners, expected):
-    view = replace(MemoryLog().view, heads=[Head(owner=owner) for owner in owners])
-    assert [name for name in NAMES if TakeoverPolicy(name, NAMES, 0, 2.0).is_warm_standby(view)] == list(
-        expected
+def test_running_cluster_clock_ignores_a_skew_below_the_age_of_its_view(monkeypatch):
+    clock, entry = ClusterClock(1.0), replace(MemoryLog().entry, written_at_s=100.0, written_unix_s=1e6)
+    monkeypatch.setattr(time, "time", lambda: 1e6)
+    monkeypatch.setattr(time, "monotonic", lambda: 7.0)
+    clock.synchronize_with(entry)
+    clock.synchronize_with(replace(entry, written_unix_s=1e6 - 8), max_age_s=9.0)
+    assert clock.get_time() == 100.0
+
+
+@pytest.mark.parametrize(
+    ("owners", "expected"), [("abc", "ab"), ("aba", "a"), ("bbc", "a"), ("aacde", "ac"), ("aaade", "a")]
+)
+def test_successor_follows_the_log_only_while_a_further_failure_is_survivable(owners, expected):
+    view, names = build_view(owners), list("abcde"[: len(owners)])
+    assert (
+        "".join(name for name in names if TakeoverPolicy(name, 0, 2.0).is_warm_standby(view, names))
+        == expected
     )

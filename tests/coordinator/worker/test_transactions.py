@@ -1,23 +1,10 @@
 import asyncio
-from unittest.mock import AsyncMock
 
 import pytest
 
-from joulefed.coordinator.log.records import Head, encode_stored
+from joulefed.coordinator.log.records import Head
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import UnavailableError
-from joulefed.storage.sqlite_store import SqliteStore
-from tests.support.memory_log import MemoryLog
-
-
-@pytest.fixture
-async def store(tmp_path):
-    sqlite_store, log = SqliteStore(tmp_path / "metadata.sqlite"), MemoryLog()
-    await sqlite_store.compare_and_swap(
-        {}, {"round": encode_stored(log.entry), "control": encode_stored(log.control)}
-    )
-    yield AsyncMock(wraps=sqlite_store)
-    await sqlite_store.close()
 
 
 async def swap_concurrently(store, *swaps):

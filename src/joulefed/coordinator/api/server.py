@@ -20,7 +20,7 @@ from joulefed.coordinator.api.gateway.stream import ForwardingStream, GatewayStr
 from joulefed.coordinator.api.operator.http import OPERATIONS, OperatorApi
 from joulefed.coordinator.api.operator.openapi import build_openapi_description
 from joulefed.coordinator.api.renewals import RenewalSender
-from joulefed.coordinator.log.records import CONTROL_KEY
+from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, get_head_key
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.errors import InputError, JoulefedError, UnavailableError, translate_errors
 from joulefed.protocol.endpoints import GATEWAY_PATH, STREAM_PROTOCOL_NAME, Endpoint
@@ -106,7 +106,9 @@ class Server:
                 self._access.set_revoked_serials(worker.tracker.view.control.revoked_serials)
                 self._renewals.has_changes.set()
             service.forwarder.follow_owner()
-            await worker.tracker.view_changed.wait()
+            await worker.tracker.wait_for_change(
+                worker.tracker.view, ROUND_KEY, CONTROL_KEY, get_head_key(worker.index)
+            )
 
     def _get_apis(self) -> tuple[GatewayApi, OperatorApi]:
         if self._apis is None:
@@ -121,7 +123,7 @@ class Server:
             sender = self._access.authorize_stream(transport, role)
         except AccessDeniedError as error:
             rejection = Rejected(ErrorCode.FORBIDDEN, str(error))
-            return GatewayStream(lambda _, send_reply: send_reply(rejection), lambda _: None)
+            return GatewayStream(lambda _, send_reply, __: send_reply(rejection), lambda _: None)
         stream_type = GatewayStream if role is Role.GATEWAY else ForwardingStream
         stream = stream_type(
             partial(self._submit_message, sender),
@@ -145,13 +147,15 @@ class Server:
         if self._apis is not None:
             self._apis[0].service.forwarder.handle_probe(stream)
 
-    def _submit_message(self, sender: Identity, message: memoryview, send_reply: ReplyCallback) -> None:
+    def _submit_message(
+        self, sender: Identity, message: memoryview, send_reply: ReplyCallback, stream: GatewayStream
+    ) -> None:
         if self._apis is None:
             send_reply(UNAVAILABLE_REPLY)
         elif sender.role is Role.REPLICA:
             self._apis[0].service.submit_forwarded_message(message, send_reply)
         else:
-            self._apis[0].service.submit_message(sender, message, send_reply)
+            self._apis[0].service.submit_message(sender, message, send_reply, stream)
 
     async def _handle_operation(self, endpoint: Endpoint[Any, Any], request: web.Request) -> web.Response:
         sender = self._access.get_identity(request.transport)

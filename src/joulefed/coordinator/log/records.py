@@ -16,7 +16,7 @@ from joulefed.protocol.compatibility import decode_tolerantly
 from joulefed.protocol.membership import Membership
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelSettings, RoundSettings
-from joulefed.storage.metadata import EPOCH_KEY, MEMBERS_KEY, Snapshot
+from joulefed.storage.metadata import EPOCH_KEY, Snapshot, parse_membership
 from joulefed.storage.refs import BlobRef
 
 ROUND_KEY = "round"
@@ -198,14 +198,26 @@ class BackupView(View, frozen=True, kw_only=True):
     label_key_ids: dict[str, int] = msgspec.field(default_factory=dict)  # By farm.
 
 
-def parse_view(snapshot: Snapshot) -> View:
-    control = decode_stored(snapshot[CONTROL_KEY].value, Control)
-    entries = (snapshot.get(get_head_key(partition)) for partition in range(control.partition_count))
-    members = snapshot.get(MEMBERS_KEY)
+def parse_view(snapshot: Snapshot, previous: View | None = None) -> View:
+    """Return the view of `snapshot`. It reuses the values that `previous` has at the same revision."""
+    revisions = {key: entry.revision for key, entry in snapshot.items()}
+    known: dict[str, Any] = {}
+    if previous is not None:
+        values: dict[str, Any] = {get_head_key(index): head for index, head in enumerate(previous.heads)}
+        values |= {ROUND_KEY: previous.round, CONTROL_KEY: previous.control}
+        known = {
+            key: value for key, value in values.items() if revisions.get(key) == previous.revisions.get(key)
+        }
+
+    def parse_value(key: str, stored_type: type[StoredT]) -> StoredT:
+        return known.get(key) or decode_stored(snapshot[key].value, stored_type)
+
+    control = parse_value(CONTROL_KEY, Control)
+    head_keys = map(get_head_key, range(control.partition_count))
     return View(
-        revisions={key: entry.revision for key, entry in snapshot.items()},
-        round=decode_stored(snapshot[ROUND_KEY].value, RoundEntry),
+        revisions=revisions,
+        round=parse_value(ROUND_KEY, RoundEntry),
         control=control,
-        heads=[Head() if entry is None else decode_stored(entry.value, Head) for entry in entries],
-        membership=None if members is None else msgspec.msgpack.decode(members.value, type=Membership),
+        heads=[parse_value(key, Head) if key in snapshot else Head() for key in head_keys],
+        membership=parse_membership(snapshot),
     )

@@ -1,6 +1,7 @@
 """Steps 2 to 4 of a group commit: store an entry on a majority, swap the head, and apply the entry."""
 
 import asyncio
+import math
 import time
 
 from msgspec.structs import replace
@@ -19,11 +20,16 @@ from joulefed.coordinator.log.staging import BatchStager
 from joulefed.coordinator.state.partition import Partition, advance_position
 from joulefed.coordinator.state.retention import choose_retained_round
 from joulefed.coordinator.worker.views import ViewTracker
+from joulefed.protocol.outcomes import RoundPhase
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.storage.refs import BlobKind, BlobRef
 from joulefed.storage.replication import ReplicatedBlobStore
 
-HEARTBEATS_PER_TIMEOUT = 4
+# The head has a forecast, with which the leader and the other partitions plan. A commit swaps it before the
+# segment is applied, and peers take an old one for a stall, so the head is also rewritten without a commit.
+REFRESH_DELAY_S = 1.0  # After a commit, on the cluster clock.
+REFRESH_INTERVAL_S = 3.0  # From then on, while the round is open.
+MIN_REFRESH_INTERVAL_S = 0.5  # In real seconds.
 
 
 class OwnershipLostError(Exception):
@@ -54,20 +60,23 @@ class LogWriter:
         self._key = get_head_key(partition.index)
         self._head_revision = head_revision
         self._writes = BackgroundTasks()
+        self._is_head_outdated = True
         self.partition = partition
         self.stager = BatchStager(partition, blobs)
         self.swapped_at_s = time.monotonic()
 
     @property
-    def heartbeat_due_s(self) -> float:
-        """The monotonic time by which the head must be swapped again."""
-        return self.swapped_at_s + self._config.failover_timeout_s / HEARTBEATS_PER_TIMEOUT
+    def refresh_due_s(self) -> float:
+        """The monotonic time at which an unchanged head is due to be rewritten."""
+        is_open = self._tracker.view.round.phase is RoundPhase.OPEN
+        delay_s = REFRESH_DELAY_S if self._is_head_outdated else REFRESH_INTERVAL_S if is_open else math.inf
+        return self.swapped_at_s + max(delay_s / self._config.time_scale, MIN_REFRESH_INTERVAL_S)
 
     def check_ownership(self) -> None:
         if self._tracker.view.revisions[self._key] != self._head_revision:
             raise OwnershipLostError
 
-    async def send_heartbeat(self) -> None:
+    async def refresh_head(self) -> None:
         await self._advance_head(self.partition.position, None)
 
     async def commit_segment(self, segment: Segment, view: View) -> None:
@@ -80,6 +89,7 @@ class LogWriter:
         )
         await self._advance_head(advance_position(self.partition.position, segment, ref), view)
         self.partition.apply_segment(segment, ref)
+        self._is_head_outdated = True
 
     async def commit_checkpoint(self, view: View) -> None:
         partition, config = self.partition, self._config
@@ -99,13 +109,13 @@ class LogWriter:
         partition.apply_checkpoint(checkpoint, ref)
 
     async def _write_blob(self, kind: BlobKind, round_id: int, value: Stored) -> BlobRef:
-        """Heartbeats continue during the write: a successor would wait for the same slow disks."""
+        """A slow write is not a stuck partition: a successor would wait for the same disks."""
         write = self._writes.start_task(self._blobs.write_to_majority(kind, round_id, encode_stored(value)))
         while True:
-            await asyncio.wait([write], timeout=max(self.heartbeat_due_s - time.monotonic(), 0.1))
+            await asyncio.wait([write], timeout=self._config.failover_timeout_s)
             if write.done():
                 return write.result()
-            await self.send_heartbeat()
+            await self.refresh_head()
 
     async def _advance_head(self, position: LogPosition, view: View | None) -> None:
         partition = self.partition
@@ -123,5 +133,5 @@ class LogWriter:
         if swapped is None:
             self.check_ownership()
             raise ViewChangedError
-        self._head_revision = swapped.revisions[self._key]
+        self._head_revision, self._is_head_outdated = swapped.revisions[self._key], False
         self.swapped_at_s = time.monotonic()

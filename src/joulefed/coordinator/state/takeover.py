@@ -1,87 +1,119 @@
-"""When a standby takes over a partition. No I/O; times are monotonic real seconds."""
+"""When a standby takes over a partition. No I/O; times are monotonic real seconds.
+
+Safety does not depend on these rules, because every commit compares the partition's head. They only choose
+between a long outage and a needless takeover.
+
+Each worker process has one liveness record, which lists the partitions that it serves. Every write of the
+process rewrites that record, and a *heartbeat* rewrites nothing else. While a round is in progress, an owner
+must keep writing. Between rounds that would be most of the cluster's work, so it must write only once after
+each *heartbeat request*: a change of `round`, or of a key that any process may rewrite.
+
+All processes see the same writes in the same order, so each can tell since when an owner's write has been
+outstanding, without comparing clocks. The owner sends a heartbeat after a fraction of the failover timeout,
+and a standby takes over after all of it. A process that no longer serves a partition omits it from its
+record, so its other partitions do not hide the failure.
+"""
 
 import math
-from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
 
 from joulefed.coordinator.log.records import ROUND_KEY, View, get_head_key
 from joulefed.protocol.codec import rank_replicas
+from joulefed.storage.metadata import Snapshot
+
+LIVENESS_KEY_PREFIX = "liveness/"
+HEARTBEAT_REQUEST_KEY = "heartbeat-request"
 
 # Multiples of the failover timeout.
-RANK_DELAY_FACTOR = 0.5  # The second standby's additional wait.
-RECOVERY_GRACE_FACTOR = 0.4  # The owner's head start after a store outage.
-READ_GAP_FACTOR = 0.25  # A standby's views are at most this far apart, unless the store stalls.
-MAX_CHANGE_AGE_FACTOR = 0.35  # The rest of the timeout exceeds the longest gap before a busy heartbeat.
-MAX_BUSY_FACTOR = 4.0  # An owner that only reports being busy for this long has hung.
+RANK_DELAY_FACTOR = 0.5  # Each further standby's additional wait.
+RECOVERY_GRACE_FACTOR = 0.3  # The owner's time for a heartbeat after an outage of the metadata store.
 
 REBALANCE_DELAY_S = 5.0
 FETCH_PERIOD_S = 10.0  # On the cluster clock. Moving a partition earlier would interrupt model fetches.
 MID_ROUND_REBALANCE_DELAY_S = 120.0
 
-
-def get_busy_key(partition: int) -> str:
-    """Return the key that an owner rewrites while its event loop is too busy to swap the head."""
-    return f"busy/{partition}"
+_decode_partitions = msgspec.msgpack.Decoder(list[int]).decode
 
 
-class TakeoverPolicy:
-    def __init__(
-        self,
-        name: str,
-        replica_names: Sequence[str],
-        partition: int,
-        timeout_s: float,
-        time_scale: float = 1.0,
-    ) -> None:
-        self._name = name
-        self._ranking = rank_replicas(replica_names, partition)
-        self._partition = partition
-        self._timeout_s = timeout_s
-        self._fetch_period_s = FETCH_PERIOD_S / time_scale
-        self._changes: dict[str, tuple[int, float]] = {}  # By key: its revision, and when it changed.
-        self._observed_at_s = -math.inf
-        self._reachable_since_s = math.inf
+def build_liveness_record(replica_name: str, process_id: int, partitions: list[int]) -> dict[str, bytes]:
+    """Return the key and the value by which a process states that it serves `partitions`."""
+    return {f"{LIVENESS_KEY_PREFIX}{process_id}/{replica_name}": msgspec.msgpack.encode(partitions)}
 
-    def is_warm_standby(self, view: View) -> bool:
-        """Return whether to follow the log. While a replica is down, no further failure is survivable."""
-        preferred_owners = sorted(self._ranking)[: len(view.heads)]
-        are_all_up = {head.owner for head in view.heads}.issuperset(preferred_owners)
-        return self._name in self._ranking[: 2 if are_all_up else 1]
 
-    def record_failure(self) -> None:
-        """Note that a store was unavailable, possibly to the owner too."""
-        self._reachable_since_s = math.inf
+class Liveness:
+    """What one process has observed of the owners' writes."""
 
-    def schedule_takeover(self, view: View, time_s: float) -> float:
-        """Return the time after which a read that still shows the same as `view` permits a takeover."""
-        self._reachable_since_s = min(self._reachable_since_s, time_s)
-        changed_at_s = time_s - self._estimate_change_age(time_s - self._observed_at_s)
-        self._observed_at_s = time_s
-        swapped_at_s = self._observe_key(view, get_head_key(self._partition), changed_at_s)
-        busy_at_s = self._observe_key(view, get_busy_key(self._partition), changed_at_s)
-        round_changed_at_s = self._observe_key(view, ROUND_KEY, time_s)
-        owner = view.heads[self._partition].owner or self._ranking[0]
-        if owner == self._name:
+    def __init__(self, partition_count: int) -> None:
+        self.silent_since_s = [math.inf] * partition_count  # Infinity if no write is outstanding.
+        self.requested_at_s = -math.inf  # Of the newest heartbeat request.
+        self.round_changed_at_s = -math.inf
+        self._partitions = {get_head_key(partition): partition for partition in range(partition_count)}
+
+    def record_changes(self, changes: Snapshot, view: View, time_s: float) -> None:
+        """Record `changes`, which `view` includes. Within one revision, a request precedes the writes."""
+        request_keys = (ROUND_KEY, HEARTBEAT_REQUEST_KEY)
+        for key in sorted(changes, key=lambda key: (changes[key].revision, key not in request_keys)):
+            if key in request_keys:
+                self.requested_at_s = time_s
+                self.silent_since_s = [min(since_s, time_s) for since_s in self.silent_since_s]
+            for partition in self._list_served_partitions(key, changes[key].value, view):
+                self.silent_since_s[partition] = math.inf if view.round.has_ended else time_s
+        if ROUND_KEY in changes:
+            self.round_changed_at_s = time_s
+
+    def _list_served_partitions(self, key: str, value: bytes, view: View) -> list[int]:
+        if not key.startswith(LIVENESS_KEY_PREFIX):
+            return [self._partitions[key]] if key in self._partitions else []
+        replica_name, count = key.split("/", 2)[2], len(self._partitions)
+        listed = _decode_partitions(value)
+        return [index for index in listed if index < count and view.heads[index].owner == replica_name]
+
+
+class TakeoverPolicy(NamedTuple):
+    """The rules for the standby of `partition` on the replica `name`."""
+
+    name: str
+    partition: int
+    timeout_s: float
+    time_scale: float = 1.0
+
+    def is_warm_standby(self, view: View, owner_names: list[str]) -> bool:
+        """Return whether to follow the log: to reclaim the partition, or to survive the next failure."""
+        ranking = rank_replicas(owner_names, self.partition, len(view.heads))
+        down_names = set(owner_names[: len(view.heads)]) - {head.owner for head in view.heads}
+        owner = view.heads[self.partition].owner
+        successors = [name for name in ranking if name != owner and name not in down_names]
+        is_failure_survivable = 2 * (len(down_names) + 1) < len(owner_names)
+        return self.name == ranking[0] or (is_failure_survivable and self.name == successors[0])
+
+    def schedule_failover(
+        self, view: View, owner_names: list[str], silent_since_s: float, available_since_s: float
+    ) -> float:
+        """Return when to replace the owner, given that the store has been available since that time."""
+        ranking = rank_replicas(owner_names, self.partition, len(view.heads))
+        owner = view.heads[self.partition].owner
+        if self.name not in ranking:
+            return math.inf
+        if self.name == owner or (self.name == ranking[0] and owner not in ranking):
             return -math.inf
-        alive_at_s = min(max(swapped_at_s, busy_at_s), swapped_at_s + MAX_BUSY_FACTOR * self._timeout_s)
-        rank = [name for name in self._ranking if name != owner].index(self._name)
-        due_s = rank * RANK_DELAY_FACTOR * self._timeout_s + max(
-            alive_at_s + self._timeout_s, self._reachable_since_s + RECOVERY_GRACE_FACTOR * self._timeout_s
+        rank = [name for name in ranking if name != (owner or ranking[0])].index(self.name)
+        return rank * RANK_DELAY_FACTOR * self.timeout_s + max(
+            silent_since_s + self.timeout_s, available_since_s + RECOVERY_GRACE_FACTOR * self.timeout_s
         )
-        if self._ranking[0] != self._name:
-            return due_s
-        if view.round.has_ended:
-            idle_at_s = round_changed_at_s + self._fetch_period_s
-            due_s = min(due_s, max(self._reachable_since_s + REBALANCE_DELAY_S, idle_at_s))
-        return min(due_s, self._reachable_since_s + MID_ROUND_REBALANCE_DELAY_S)
 
-    def _estimate_change_age(self, gap_s: float) -> float:
-        """Return the age of a change between two views. An election hides a dead owner's last swap."""
-        stall_s = gap_s - READ_GAP_FACTOR * self._timeout_s
-        return min(stall_s, MAX_CHANGE_AGE_FACTOR * self._timeout_s) if 0 < stall_s < self._timeout_s else 0.0
-
-    def _observe_key(self, view: View, key: str, time_s: float) -> float:
-        """Return the `time_s` of the first call that saw the revision of `key` in `view`."""
-        revision = view.revisions.get(key, 0)
-        if key not in self._changes or self._changes[key][0] != revision:
-            self._changes[key] = (revision, time_s)
-        return self._changes[key][1]
+    def schedule_rebalancing(
+        self, view: View, owner_names: list[str], round_changed_at_s: float, ready_since_s: float
+    ) -> float:
+        """Return when to take the partition from a healthy owner that ranks after this replica."""
+        ranking = rank_replicas(owner_names, self.partition, len(view.heads))
+        owner = view.heads[self.partition].owner
+        if self.name not in ranking or owner not in ranking[ranking.index(self.name) :]:
+            return math.inf
+        idle_at_s = (
+            round_changed_at_s + FETCH_PERIOD_S / self.time_scale if view.round.has_ended else math.inf
+        )
+        return min(
+            max(ready_since_s + REBALANCE_DELAY_S, idle_at_s), ready_since_s + MID_ROUND_REBALANCE_DELAY_S
+        )

@@ -3,8 +3,9 @@
 import asyncio
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
+from functools import partial
 
 import structlog
 from msgspec.structs import replace
@@ -12,8 +13,8 @@ from msgspec.structs import replace
 from joulefed.config import ReplicaConfig
 from joulefed.coordinator.api.metrics import WorkerMetrics
 from joulefed.coordinator.log.formats import BlobReader, RoundEnd, Segment
-from joulefed.coordinator.log.history import find_record, read_restored_key_ids
-from joulefed.coordinator.log.records import View
+from joulefed.coordinator.log.history import find_record
+from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, View, get_head_key
 from joulefed.coordinator.log.writer import LogWriter, ViewChangedError
 from joulefed.coordinator.state import scheduling
 from joulefed.coordinator.state.commit_pacing import CommitPacer
@@ -26,7 +27,6 @@ from joulefed.planner.types import RoundSpec
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Batch, Decisions, Reply, Retry
 from joulefed.protocol.outcomes import RetryCause, RoundPhase
-from joulefed.runtime.tasks import BackgroundTasks, wait_for_first
 from joulefed.runtime.timeouts import wait_for_event
 
 # The caller routes such a request again.
@@ -43,6 +43,7 @@ class PartitionOwner:
         read_blob: BlobReader,
         log: LogWriter,
         metrics: WorkerMetrics,
+        restored_key_ids: Mapping[str, int],
     ) -> None:
         self.log = log
         self._tracker = tracker
@@ -50,17 +51,22 @@ class PartitionOwner:
         self._metrics = metrics
         self._queue = RequestQueue()
         self._wakeup = asyncio.Event()
-        self._is_released = asyncio.Event()
-        self._tasks = BackgroundTasks()
+        self._stagings: set[asyncio.Task[bytes | None]] = set()
         self._pacer = CommitPacer(
             config.commit_interval_s / config.time_scale, config.partition_count, tracker.created_at_s
         )
+        self._step_started_at_s = math.inf
         self._missing_update_count = math.inf
-        self._restored_key_ids: dict[str, int] = {}
+        self._restored_key_ids = restored_key_ids
 
     @property
     def partition(self) -> Partition:
         return self.log.partition
+
+    @property
+    def busy_since_s(self) -> float:
+        """The monotonic time since which the loop has worked without a swap; infinity while it waits."""
+        return max(self._step_started_at_s, self.log.swapped_at_s)
 
     def submit_request(
         self, sender: Identity, request: LoggedRequest, send_reply: Callable[[Reply], None]
@@ -70,20 +76,24 @@ class PartitionOwner:
             and self._tracker.view.round.phase is RoundPhase.OPEN
             and self.log.stager.claim_batch(sender, request)
         ):
-            self._tasks.start_task(self._stage_batch(sender, request, send_reply))
+            staging = asyncio.create_task(self.log.stager.stage_batch(request, self._tracker.view))
+            staging.add_done_callback(partial(self._finish_staging, sender, request, send_reply))
+            self._stagings.add(staging)
         else:
             self._queue_request(sender, request, send_reply)
 
-    async def _stage_batch(self, sender: Identity, batch: Batch, send_reply: Callable[[Reply], None]) -> None:
-        result: object = None
-        try:
-            result = await wait_for_first(
-                self.log.stager.stage_batch(batch, self._tracker.view), self._is_released.wait()
-            )
-        finally:
-            self._queue_request(sender, batch, send_reply, result if isinstance(result, bytes) else None)
-            if self._is_released.is_set():
-                self.release_requests()
+    def _finish_staging(
+        self,
+        sender: Identity,
+        batch: Batch,
+        send_reply: Callable[[Reply], None],
+        staging: asyncio.Task[bytes | None],
+    ) -> None:
+        if staging in self._stagings:
+            self._stagings.remove(staging)
+            self._queue_request(sender, batch, send_reply, staging.result())
+        else:
+            send_reply(RELEASED_REPLY)
 
     def _queue_request(
         self,
@@ -99,23 +109,20 @@ class PartitionOwner:
 
     def release_requests(self) -> None:
         """Answer every waiting request with `RELEASED_REPLY`. Called once the loop has ended."""
-        self._is_released.set()
+        while self._stagings:
+            self._stagings.pop().cancel()
         self._queue.reply_to_all_requests(RELEASED_REPLY)
         self._metrics.queued_items.set(0)
 
     async def run_commits(self) -> None:
         """Run until `OwnershipLostError` or `UnavailableError`."""
-        self._restored_key_ids = await read_restored_key_ids(self._read_blob, self._tracker.view.control)
-        while True:
-            self.log.check_ownership()
-            with suppress(ViewChangedError):
-                await self._run_step(self._tracker.view)
-
-    async def follow_view(self) -> None:
-        """Wake the commit loop when another task of this process sees a change."""
-        while True:
-            await self._tracker.view_changed.wait()
-            self._wakeup.set()
+        head_keys = map(get_head_key, range(len(self._tracker.view.heads)))
+        with self._tracker.subscribe_event(self._wakeup, ROUND_KEY, CONTROL_KEY, *head_keys):
+            while True:
+                self.log.check_ownership()
+                self._step_started_at_s = time.monotonic()
+                with suppress(ViewChangedError):
+                    await self._run_step(self._tracker.view)
 
     async def _run_step(self, view: View) -> None:
         clock, position, entry = self._tracker.clock, self.partition.position, view.round
@@ -125,10 +132,9 @@ class PartitionOwner:
         state = OwnerState(
             self.partition,
             view,
-            self._tracker.current_at_s,
             self._measure_queue(),
             self._pacer.due_at_s,
-            self.log.heartbeat_due_s,
+            self.log.refresh_due_s,
             clock.time_scale,
         )
         segment = Segment(round_id=position.round_id, previous=position.newest, now_s=now_s)
@@ -142,11 +148,10 @@ class PartitionOwner:
                 await self.log.commit_segment(replace(segment, round_id=entry.round_id, opened=spec), view)
             case Action.COMMIT_REQUESTS:
                 await self._commit_requests(view, now_s)
-            case Action.SEND_HEARTBEAT:
-                await self.log.send_heartbeat()
-            case Action.READ_VIEW:
-                await self._tracker.read_view(state.view_read_at_s)
+            case Action.REFRESH_HEAD:
+                await self.log.refresh_head()
             case Wait(until_s):
+                self._step_started_at_s = math.inf
                 self._wakeup.clear()
                 await wait_for_event(self._wakeup, until_s - time_s)
 

@@ -12,25 +12,26 @@ from msgspec.structs import astuple, replace
 from joulefed.client.calls import call_endpoint
 from joulefed.config import ReplicaConfig
 from joulefed.coordinator.api.metrics import WorkerMetrics
-from joulefed.coordinator.log.records import View, get_head_key
+from joulefed.coordinator.log.history import read_restored_key_ids
+from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, View, get_head_key
 from joulefed.coordinator.log.replay import replay_log
-from joulefed.coordinator.log.writer import HEARTBEATS_PER_TIMEOUT, LogWriter, OwnershipLostError
+from joulefed.coordinator.log.writer import LogWriter, OwnershipLostError
 from joulefed.coordinator.state.partition import Partition
-from joulefed.coordinator.state.takeover import TakeoverPolicy
+from joulefed.coordinator.state.takeover import HEARTBEAT_REQUEST_KEY, TakeoverPolicy
 from joulefed.coordinator.worker.leader import Leader
 from joulefed.coordinator.worker.owner import PartitionOwner
 from joulefed.coordinator.worker.quality_monitor import QualityMonitor
-from joulefed.coordinator.worker.views import MetadataUnavailableError, ViewTracker
+from joulefed.coordinator.worker.views import RETRY_INTERVAL_S, MetadataUnavailableError, ViewTracker
 from joulefed.errors import UnavailableError
 from joulefed.learning.farm_weights import PartitionSums
 from joulefed.protocol.endpoints import PARTITION_FIGURES, PARTITION_SUMS, Endpoint, ParametersT, ResultT
+from joulefed.protocol.membership import Membership
 from joulefed.protocol.operator import BlobQuery, Parameters
 from joulefed.runtime.tasks import wait_for_first
-from joulefed.runtime.timeouts import wait_for_event
+from joulefed.storage.metadata import MEMBERS_KEY
 from joulefed.storage.refs import LOG_KINDS, BlobKind, BlobRef
 from joulefed.storage.replication import ReplicatedBlobStore
 
-RETRY_INTERVAL_S = 0.1
 CLAIM_ATTEMPT_COUNT = 5
 SUMS_TIMEOUT_S = 2.0
 
@@ -55,10 +56,18 @@ class Worker:
         self.on_takeover: Callable[[], None] = lambda: None
         self._session = session
         self._partition: Partition | None = None
-        replica_names = [replica.name for replica in config.replicas]
-        self._takeover = TakeoverPolicy(
-            config.name, replica_names, index, config.failover_timeout_s, config.time_scale
-        )
+        self._head_key = get_head_key(index)
+        self._takeover = TakeoverPolicy(config.name, index, config.failover_timeout_s, config.time_scale)
+        self._seed_membership = config.seed_membership
+        self._ready_since_s = time.monotonic()  # Since then, this standby has been able to own the partition.
+
+    @property
+    def membership(self) -> Membership:
+        return self.tracker.view.membership or self._seed_membership
+
+    def find_owner_url(self, partition: int) -> str | None:
+        member = self.membership.find_member(self.tracker.view.heads[partition].owner)
+        return None if member is None else member.address.get_worker_url(partition)
 
     async def run_partition(self) -> None:
         while True:
@@ -68,12 +77,12 @@ class Worker:
                 logger.info("ownership_lost", owner=self.tracker.view.heads[self.index].owner)
             except* UnavailableError as group:
                 logger.warning("store_unavailable", cause=str(group.exceptions[0]))
-            self._takeover.record_failure()
+            self._ready_since_s = time.monotonic()
             await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def run_retention(self) -> None:
         while True:
-            view, changed = self.tracker.view, self.tracker.view_changed
+            view = self.tracker.view
             try:
                 await self.blobs.set_retention_floor(
                     LOG_KINDS, view.heads[self.index].position.retained_round_id
@@ -81,7 +90,7 @@ class Worker:
                 await self.blobs.set_retention_floor([BlobKind.MODEL], view.control.pruned_round_id)
             except UnavailableError as error:
                 logger.warning("retention_delayed", cause=str(error))
-            await changed.wait()
+            await self.tracker.wait_for_change(view, self._head_key, CONTROL_KEY)
 
     def get_owned_partition(self) -> Partition:
         if self.owner is None:
@@ -103,12 +112,9 @@ class Worker:
         parameters: ParametersT,
         timeout_s: float,
     ) -> ResultT:
-        name = self.tracker.view.heads[partition].owner
-        for replica in self.config.replicas:
-            if replica.name == name:
-                url = replica.get_worker_url(partition)
-                return await call_endpoint(self._session, url, endpoint, parameters, timeout_s)
-        raise UnavailableError(f"partition {partition} has no owner")
+        if (url := self.find_owner_url(partition)) is None:
+            raise UnavailableError(f"partition {partition} has no owner")
+        return await call_endpoint(self._session, url, endpoint, parameters, timeout_s)
 
     async def _fetch_figures(self, partition: int) -> bytes:
         return await self.call_owner(partition, PARTITION_FIGURES, Parameters(), SUMS_TIMEOUT_S)
@@ -121,6 +127,7 @@ class Worker:
         return PartitionSums.from_bytes(data, view.control.model.layout)
 
     async def _wait_for_takeover(self) -> LogWriter:
+        await self.tracker.read_view()
         while True:
             await wait_for_first(self._watch_owner(), self._follow_log())
             if log := await self._claim_head(self.tracker.view):
@@ -128,23 +135,38 @@ class Worker:
 
     async def _watch_owner(self) -> None:
         """Return when a takeover is due. That takes a fresh read: this process may have stalled."""
-        tracker, interval_s = self.tracker, self.config.failover_timeout_s / HEARTBEATS_PER_TIMEOUT
-        view = await tracker.read_view()
-        while (due_s := self._takeover.schedule_takeover(view, time.monotonic())) >= tracker.current_at_s:
-            await wait_for_event(
-                tracker.view_changed, min(due_s, tracker.current_at_s + interval_s) - time.monotonic()
+        tracker = self.tracker
+        while (due_s := self._schedule_takeover()) >= tracker.current_at_s:
+            if (delay_s := due_s - time.monotonic()) <= 0:
+                await tracker.read_view(due_s)
+                continue
+            membership, keys = (
+                self.membership,
+                (self._head_key, ROUND_KEY, HEARTBEAT_REQUEST_KEY, MEMBERS_KEY),
             )
-            time_s = time.monotonic()
-            view = await tracker.read_view(due_s if due_s <= time_s else time_s - interval_s)
+            await tracker.wait_for_change(tracker.view, *keys, timeout_s=delay_s)
+            if self.membership != membership:
+                self._ready_since_s = time.monotonic()
+
+    def _schedule_takeover(self) -> float:
+        tracker, liveness, names = self.tracker, self.tracker.liveness, self.membership.owner_names
+        return min(
+            self._takeover.schedule_failover(
+                tracker.view, names, liveness.silent_since_s[self.index], tracker.recovered_at_s
+            ),
+            self._takeover.schedule_rebalancing(
+                tracker.view, names, liveness.round_changed_at_s, self._ready_since_s
+            ),
+        )
 
     async def _follow_log(self) -> None:
         """Apply each committed segment, so that a takeover has little to replay."""
         while True:
-            changed = self.tracker.view_changed
-            if self._takeover.is_warm_standby(self.tracker.view):
+            view = self.tracker.view
+            if self._takeover.is_warm_standby(view, self.membership.owner_names):
                 with suppress(UnavailableError):
-                    await self._replay_to_head(self.tracker.view)
-            await changed.wait()
+                    await self._replay_to_head(view)
+            await self.tracker.wait_for_change(view, self._head_key, HEARTBEAT_REQUEST_KEY)
 
     async def _claim_head(self, view: View) -> LogWriter | None:
         """Replay first and swap last, so that the head is never held by a worker that cannot serve."""
@@ -153,16 +175,15 @@ class Worker:
         await self.blobs.write_to_majority(BlobKind.SEGMENT, position.round_id, b"")
         await self._replay_to_head(view)
         for _ in range(CLAIM_ATTEMPT_COUNT):
-            view = self.tracker.view
-            if self._takeover.schedule_takeover(view, time.monotonic()) > time.monotonic():
+            if self._schedule_takeover() > time.monotonic():
                 break
-            if log := await self._swap_owner(view):
+            if log := await self._swap_owner(self.tracker.view):
                 return log
         return None
 
     async def _swap_owner(self, view: View) -> LogWriter | None:
         """Name this replica in the head of `view`. Every earlier swap has then either landed or failed."""
-        key, head = get_head_key(self.index), replace(view.heads[self.index], owner=self.config.name)
+        key, head = self._head_key, replace(view.heads[self.index], owner=self.config.name)
         claimed = await self.tracker.swap_values(view.select_revisions(key), {key: head})
         if claimed is None:
             return None
@@ -194,8 +215,9 @@ class Worker:
     async def _own_partition(self, log: LogWriter) -> None:
         logger.info("ownership_acquired", sequence=log.partition.position.sequence)
         self.metrics.takeovers.inc()
+        key_ids = await read_restored_key_ids(self.blobs.read_blob, self.tracker.view.control)
         self.owner = owner = PartitionOwner(
-            self.config, self.tracker, self.blobs.read_blob, log, self.metrics
+            self.config, self.tracker, self.blobs.read_blob, log, self.metrics, key_ids
         )
         try:
             self.on_takeover()
@@ -213,7 +235,6 @@ class Worker:
     async def _run_owner(self, owner: PartitionOwner) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(owner.run_commits())
-            group.create_task(owner.follow_view())
             if self.index == 0:
                 monitor = QualityMonitor(self.tracker, self._fetch_figures)
                 group.create_task(monitor.follow_rounds())

@@ -1,13 +1,11 @@
 """Grouping of a process's concurrent swaps into one transaction of the metadata store."""
 
 import asyncio
-import time
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from typing import NamedTuple
 
 from joulefed.coordinator.log.records import View
 from joulefed.runtime.tasks import BackgroundTasks
-from joulefed.storage.metadata import MetadataStore, Snapshot
 
 
 class _Swap(NamedTuple):
@@ -19,9 +17,11 @@ class _Swap(NamedTuple):
 class SwapBatcher:
     """Keeps one transaction in flight, so the store's load follows the processes and not the partitions."""
 
-    def __init__(self, store: MetadataStore, record_snapshot: Callable[[Snapshot, float], View]) -> None:
-        self._store = store
-        self._record_snapshot = record_snapshot
+    def __init__(
+        self, send_transaction: Callable[[dict[str, int], dict[str, bytes]], Awaitable[tuple[bool, View]]]
+    ) -> None:
+        """`send_transaction` returns whether the comparisons held, and the view after the transaction."""
+        self._send_transaction = send_transaction
         self._tasks = BackgroundTasks()
         self._sender: asyncio.Task[None] | None = None
         self._swaps: list[_Swap] = []
@@ -37,18 +37,16 @@ class SwapBatcher:
         while group := self._select_group():
             expected = {key: revision for swap in group for key, revision in swap.expected.items()}
             values = {key: value for swap in group for key, value in swap.values.items()}
-            started_at_s = time.monotonic()
             try:
-                result = await self._store.compare_and_swap(expected, values)
-                view = self._record_snapshot(result.snapshot, started_at_s)
+                has_succeeded, view = await self._send_transaction(expected, values)
             except Exception as error:
                 for swap in filter(_is_waiting, group):
                     swap.result.set_exception(error)
                 continue
             # A swap that failed only because of another's comparison stays for the next transaction.
             for swap in filter(_is_waiting, group):
-                if result.succeeded or view.select_revisions(*swap.expected) != swap.expected:
-                    swap.result.set_result(view if result.succeeded else None)
+                if has_succeeded or view.select_revisions(*swap.expected) != swap.expected:
+                    swap.result.set_result(view if has_succeeded else None)
 
     def _select_group(self) -> list[_Swap]:
         """Return the oldest swaps of which none writes a key that another compares or writes."""

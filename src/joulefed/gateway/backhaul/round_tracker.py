@@ -9,7 +9,14 @@ from joulefed.clock import Clock
 from joulefed.gateway.change_signal import ChangeSignal
 from joulefed.gateway.hooks import Backhaul
 from joulefed.gateway.round.core import RoundCore
-from joulefed.protocol.messages import PROTOCOL_VERSION, GatewayProfile, RoundChanged, RoundStatus, WatchRound
+from joulefed.protocol.messages import (
+    MAX_WATCH_TIMEOUT_S,
+    PROTOCOL_VERSION,
+    GatewayProfile,
+    RoundChanged,
+    RoundStatus,
+    WatchRound,
+)
 from joulefed.protocol.settings import PrecisionBits
 
 BACKHAUL_TIMEOUT_S = 15.0  # Real seconds until sensors are sent to other gateways: longer than a failover.
@@ -67,11 +74,11 @@ class RoundTracker:
         await self.changes.wait_until(lambda: self.status.round_id > round_id)
 
     async def watch_rounds(self) -> None:
-        """Follow the status by long polling, forever."""
-        await self._send_watch(WatchRound(self.min_version, timeout_s=0.0))
-        revision = self.status.revision
+        """Follow the status, forever. The client sends the subscription once per stream."""
+        revision = 0
         while True:
-            revision = await self._send_watch(WatchRound(self.min_version, revision))
+            request = WatchRound(self.min_version, revision, MAX_WATCH_TIMEOUT_S, is_subscription=True)
+            revision = await self._send_watch(request)
 
     async def _send_watch(self, request: WatchRound) -> int:
         request = replace(request, protocol_version=PROTOCOL_VERSION)

@@ -2,7 +2,7 @@
 
 from joulefed.gateway.hooks import Backhaul
 from joulefed.protocol.codec import encode_message
-from joulefed.protocol.messages import Accepted, Batch, Declare, Refused, Reply, Request
+from joulefed.protocol.messages import Accepted, Batch, Declare, Refused, Reply, Request, WatchRound
 from joulefed.simulation.processes.reports import Reporter, Stage
 from joulefed.simulation.processes.scenario_clock import ScenarioClock
 from joulefed.simulation.world.model import World
@@ -30,9 +30,10 @@ class SimulatedBackhaul:
         self._capacity_bound = 0
 
     async def send_request(self, request: Request) -> Reply:
-        if (now_s := self._clock.get_time()) >= 0:
+        is_pushed = isinstance(request, WatchRound) and request.is_subscription
+        if (now_s := self._clock.get_time()) >= 0 and not is_pushed:
             self._reporter.report.usage[1 + int(now_s // self._period_s)].backhaul_request_count += 1
-        await self._transfer_message(request, "up")
+            await self._transfer_message(request, "up")
         await self._wait_for_coordinator()
         sent_s = self._clock.get_time()
         if isinstance(request, Declare):

@@ -32,7 +32,7 @@ RETRY_AFTER_S = 0.2
 UNAVAILABLE_REPLY = Retry(RetryCause.UNAVAILABLE, RETRY_AFTER_S)
 _RELEASED_MESSAGE = encode_message(RELEASED_REPLY)
 FORWARDING_TIMEOUT_S = 12.0  # Above a takeover plus any wait in the owner's queue.
-MAX_VIEW_AGE_FACTOR = 2.0  # Of the failover timeout. A worker with an older view is probably isolated.
+ISOLATION_FACTOR = 2.0  # Of the failover timeout. No etcd election makes the store fail for this long.
 
 
 class _HeldRequest(NamedTuple):
@@ -69,9 +69,6 @@ class Forwarder:
         self._route_request = route_request
         self._notifier = Notifier(worker)
         self._context = create_client_context(worker.config.tls, [PEER_PROTOCOL_NAME])
-        self._urls: dict[str | None, str] = {
-            peer.name: peer.get_worker_url(worker.index) for peer in worker.config.peers
-        }
         self._stream: _PeerStream | None = None
         self._request_numbers = itertools.count()
         self._requests: dict[int, _HeldRequest] = {}  # Oldest first.
@@ -119,7 +116,9 @@ class Forwarder:
         return bool(self._requests or self._notifier.probe_times_s)
 
     def _get_owner_url(self) -> str | None:
-        return self._urls.get(self._worker.tracker.view.heads[self._worker.index].owner)
+        worker = self._worker
+        is_owner = worker.tracker.view.heads[worker.index].owner == worker.config.name
+        return None if is_owner else worker.find_owner_url(worker.index)
 
     def _probe_owner(self) -> None:
         self._probed_at_s = time.monotonic()
@@ -141,6 +140,8 @@ class Forwarder:
                 self._stream.send_frame(request_id, held.message)
 
     def _retry_requests(self) -> None:
+        if self._has_work:
+            self._worker.tracker.request_heartbeats()
         self._expire_requests()
         if self._stream is None or self._stream.is_closed:
             self._open_stream()
@@ -153,7 +154,7 @@ class Forwarder:
     def _expire_requests(self) -> None:
         time_s, worker = time.monotonic(), self._worker
         is_isolated = (
-            time_s - worker.tracker.current_at_s > MAX_VIEW_AGE_FACTOR * worker.config.failover_timeout_s
+            time_s - worker.tracker.failing_since_s > ISOLATION_FACTOR * worker.config.failover_timeout_s
         )
         for request_id, held in list(self._requests.items()):
             if not is_isolated and time_s < held.arrived_at_s + FORWARDING_TIMEOUT_S:

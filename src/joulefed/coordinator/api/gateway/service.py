@@ -12,12 +12,12 @@ import structlog
 from joulefed.coordinator.api.gateway.fetches import FetchService
 from joulefed.coordinator.api.gateway.forwarding import UNAVAILABLE_REPLY, Forwarder
 from joulefed.coordinator.api.gateway.replies import ReplyCallback, ServiceReply
+from joulefed.coordinator.api.gateway.watches import RoundWatches
 from joulefed.coordinator.log.blob_cache import BlobCache
 from joulefed.coordinator.log.formats import BlobReader, RoundReceipts
 from joulefed.coordinator.log.records import View, decode_stored
 from joulefed.coordinator.state.batches import find_member_indexes, refuse_batch
 from joulefed.coordinator.state.partition import Partition
-from joulefed.coordinator.state.rounds import build_round_status
 from joulefed.coordinator.worker.owner import RELEASED_REPLY
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.coordinator.worker.queueing import build_overload_reply
@@ -35,13 +35,12 @@ from joulefed.protocol.messages import (
     Rejected,
     Request,
     Retry,
-    RoundChanged,
     WatchRound,
 )
 from joulefed.protocol.outcomes import ErrorCode, RefusalReason
 from joulefed.protocol.streams import decode_forwarded_request
+from joulefed.runtime.frames import FrameProtocol
 from joulefed.runtime.tasks import BackgroundTasks
-from joulefed.runtime.timeouts import wait_for_event
 from joulefed.storage.refs import BlobRef
 
 MAX_REQUESTS_PER_GATEWAY = 64  # Unanswered at one time.
@@ -57,6 +56,7 @@ class GatewayService:
         self._fetches = FetchService(worker.blobs.read_blob)
         self._receipts = BlobCache(partial(_read_receipts, worker.blobs.read_blob), capacity=4)
         self._request_counts: Counter[str] = Counter()
+        self._watches = RoundWatches(worker.tracker, self._find_denial)
         self.forwarder = Forwarder(worker, self._route_request)
         worker.on_takeover = self.forwarder.follow_owner
 
@@ -66,14 +66,26 @@ class GatewayService:
         layout = self._tracker.view.control.model.layout
         return layout.block_count * (4 * layout.block_size + 12) + 8 * 2**20
 
-    def submit_message(self, sender: Identity, data: bytes | memoryview, send_reply: ReplyCallback) -> None:
-        """Start on the encoded request `data`. `send_reply` is called once, possibly before this returns."""
+    def submit_message(
+        self,
+        sender: Identity,
+        data: bytes | memoryview,
+        send_reply: ReplyCallback,
+        stream: FrameProtocol | None = None,
+    ) -> None:
+        """Start on the encoded request `data`. `send_reply` may be called before this returns.
+
+        It is called once, except for a subscription that arrived on a `stream`.
+        """
         request: Request | Rejected
         try:
             request = decode_request(data)
         except _DECODE_ERRORS as error:
             request = Rejected(ErrorCode.MALFORMED, str(error)[:300])
-        self._admit_request(sender, request, send_reply)
+        if isinstance(request, WatchRound) and request.is_subscription and stream is not None:
+            self._watches.add_watch(sender, request, send_reply, stream)
+        else:
+            self._admit_request(sender, request, send_reply)
 
     def submit_forwarded_message(self, data: memoryview, send_reply: ReplyCallback) -> None:
         """Like `submit_message`, for a `ForwardedRequest`. The caller has checked that a replica sent it."""
@@ -130,7 +142,7 @@ class GatewayService:
         elif isinstance(request, FetchModel):
             self._start_read(self._fetch_model(request), send_reply)
         elif isinstance(request, WatchRound):
-            self._start_read(self._watch_round(request), send_reply)
+            self._watches.add_watch(sender, request, send_reply)
         elif owner is None:
             self.forwarder.forward_request(sender, request, send_reply)
         elif isinstance(request, Batch) and (
@@ -174,14 +186,6 @@ class GatewayService:
     async def _fetch_model(self, request: FetchModel) -> ServiceReply:
         view = require_version(await self._tracker.read_view(), request.min_version)
         return await self._fetches.build_reply(view, request)
-
-    async def _watch_round(self, request: WatchRound) -> ServiceReply:
-        arrived_at_s = time.monotonic()
-        if self._tracker.view.status_revision == request.revision:
-            await wait_for_event(self._tracker.status_changed, request.timeout_s)
-        view = require_version(await self._tracker.read_view(arrived_at_s), request.min_version)
-        status = build_round_status(view, self._tracker.clock.get_time())
-        return RoundChanged(status, view.round.settings.precision_bits)
 
     async def _refuse_archived_batch(
         self, partition: Partition, sender: Identity, batch: Batch

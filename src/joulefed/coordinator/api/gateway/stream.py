@@ -26,7 +26,7 @@ class GatewayStream(FrameProtocol):
 
     def __init__(
         self,
-        submit_message: Callable[[memoryview, ReplyCallback], None],
+        submit_message: Callable[[memoryview, ReplyCallback, "GatewayStream"], None],
         add_transfer: Callable[[ModelTransfer], None],
         handle_probe: Callable[["GatewayStream"], None] = lambda _: None,
     ) -> None:
@@ -57,7 +57,7 @@ class GatewayStream(FrameProtocol):
         if request_id == NOTICE_ID and not message:
             self._handle_probe(self)
         else:
-            self._submit_message(message, partial(self._send_reply, request_id))
+            self._submit_message(message, partial(self._send_reply, request_id), self)
 
     def send_notice(self, message: bytes) -> None:
         self.send_frame(NOTICE_ID, message)

@@ -76,6 +76,7 @@ class OperatorApi:
             # A new process sends no min_version, and etcd's reads, unlike its swaps, can be stale after a
             # pause (journal/library-assumptions.md).
             await self._tracker.swap_values({}, {})
+            self._tracker.request_heartbeats()
             require_version(self._tracker.view, min_version)
         require_unrevoked(sender, self._tracker.view.control.revoked_serials)
         service = self._queries if endpoint.method == "GET" else Controls(self._worker, sender)

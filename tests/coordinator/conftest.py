@@ -1,15 +1,20 @@
 import asyncio
+from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
+from joulefed.coordinator.log.records import encode_stored
 from joulefed.coordinator.worker.bootstrap import load_first_snapshot
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.runtime.http import create_session
 from joulefed.storage.factory import open_metadata_store
 from joulefed.storage.replication import ReplicatedBlobStore
+from joulefed.storage.sqlite_store import SqliteStore
 from joulefed.tls import create_client_context
 from tests.support.live_cluster import create_cluster
+from tests.support.memory_log import MemoryLog
 from tests.support.waiting import wait_until
 
 
@@ -30,3 +35,24 @@ async def running(tmp_path):
                 task.cancel()
                 await asyncio.wait([task])
                 await store.close()
+
+
+@pytest.fixture
+async def store(tmp_path):
+    """A store with an ended round and a paused cluster. It records its calls."""
+    sqlite_store, log = SqliteStore(tmp_path / "metadata.sqlite"), MemoryLog()
+    values = {"round": log.entry, "control": replace(log.control, is_paused=True, partition_count=2)}
+    await sqlite_store.compare_and_swap({}, {key: encode_stored(value) for key, value in values.items()})
+    yield AsyncMock(wraps=sqlite_store, watch_changes=Mock(wraps=sqlite_store.watch_changes))
+    await sqlite_store.close()
+
+
+@pytest.fixture
+async def start_task():
+    """A function that runs a coroutine until the test ends."""
+    tasks = []
+    yield lambda coroutine: tasks.append(asyncio.create_task(coroutine))
+    for task in tasks:
+        task.cancel()
+    await asyncio.wait(tasks)
+    assert all(task.cancelled() for task in tasks)
