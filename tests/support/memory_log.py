@@ -43,10 +43,14 @@ class MemoryLog:
     def view(self):
         head = Head(
             position=self.partition.position,
+            sensor_count=self.partition.registry.sensor_count,
             outlook=self.partition.planner.get_partition_forecast(self.now_s),
         )
         return View(
-            revisions={"round": 1, "control": 1}, round=self.entry, control=self.control, heads=[head]
+            revisions={"round": self.entry.round_id + 1, "control": 1},
+            round=self.entry,
+            control=self.control,
+            heads=[head],
         )
 
     def store_blob(self, kind, round_id, value):
@@ -79,6 +83,8 @@ class MemoryLog:
         segment, replies = build_segment(self.partition, self.view, pairs, self.now_s)
         if not segment.is_empty:
             self.commit_segment(segment)
+        if error := self.partition.planner.pop_error():
+            raise error
         return replies
 
     def send_request(self, request, sender=GATEWAY):
@@ -89,10 +95,11 @@ class MemoryLog:
         self.send_request(Declare(number, 0, GATEWAY_PROFILE), sender)
         return number
 
-    def open_round(self):
-        self.now_s = self.entry.next_open_at_s
+    def open_round(self, lead_s=0.0):
+        """Announce the next round `lead_s` before its opening."""
+        self.now_s = self.entry.next_open_at_s - lead_s
         self.entry = entry = rounds.open_round(self.view, self.now_s, 0.0)
-        self.commit_fields(opened=RoundSpec(entry.round_id, self.now_s, entry.quorum, entry.settings))
+        self.commit_fields(opened=RoundSpec(entry.round_id, entry.opened_at_s, entry.quorum, entry.settings))
 
     def assign_jobs(self, sensor_ids):
         """Poll until each of `sensor_ids` has a job."""
@@ -119,6 +126,7 @@ class MemoryLog:
         record = await build_record(self.read_blob, entry, summary, model, self.view.get_update_segments())
         ref = self.store_blob(BlobKind.RECORD, entry.round_id, record)
         self.entry = replace(entry, phase=summary.phase, version=summary.version, model=model, record=ref)
+        self.partition.planner.learn_round(is_published, self.now_s)
         self.commit_fields(ended=RoundEnd(is_published, self.now_s))
         checkpoint = self.partition.build_checkpoint(None, 0)
         self.partition.apply_checkpoint(

@@ -8,13 +8,13 @@ from itertools import takewhile
 import numpy as np
 
 from joulefed.coordinator.log.blob_cache import cache_blobs
-from joulefed.coordinator.log.formats import BlobReader, Checkpoint, RoundRecord, Segment
-from joulefed.coordinator.log.records import View, decode_stored
+from joulefed.coordinator.log.formats import BlobReader, Checkpoint, PlanEntry, RoundRecord, Segment
+from joulefed.coordinator.log.records import Exclusion, View, decode_stored
 from joulefed.coordinator.log.replay import list_log, read_segment
-from joulefed.coordinator.state.partition import Partition
+from joulefed.coordinator.state.partition import Partition, record_updates
 from joulefed.learning.farm_weights import PartitionAccumulator
 from joulefed.learning.validation import find_batch_errors
-from joulefed.planner.guard import BudgetViolationError, check_plan
+from joulefed.planner.ledger.guard import BudgetViolationError, check_plan
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.storage.refs import BlobKind, BlobRef
 
@@ -83,35 +83,44 @@ class LogChecker:
         return first_round_id
 
     def _check_segment(self, partition: Partition, segment: Segment, ref: BlobRef) -> None:
-        causes = []
-        if segment.plan is not None:
-            try:
-                check_plan(partition.planner, *segment.plan.unpack_arrays(), segment.now_s)
-            except BudgetViolationError as error:
-                causes.append(f"budget: {error}")
+        causes = list(self._check_plan(partition, segment, segment.plan)) if segment.plan else []
         if segment.batches:
             causes += self._check_batches(partition, segment)
-        causes += self._check_exclusions(partition, segment)
+        causes += self._check_revocations(partition, segment)
         location = (
             f"round {segment.round_id}, partition {ref.partition}, segment {partition.position.sequence + 1}"
         )
         self.violations += (f"{location}: {cause}" for cause in causes)
 
-    def _check_exclusions(self, partition: Partition, segment: Segment) -> Iterator[str]:
+    def _find_exclusions(self, partition: Partition, segment: Segment) -> Iterator[Exclusion]:
         position = (partition.index, segment.round_id, partition.position.sequence + 1)
         for item in self._view.control.exclusions:
-            if not item.start.precedes_segment(*position) or (
+            if item.start.precedes_segment(*position) and not (
                 item.end and item.end.precedes_segment(*position)
             ):
-                continue
+                yield item
+
+    def _check_plan(self, partition: Partition, segment: Segment, entry: PlanEntry) -> Iterator[str]:
+        ledger, (reports, plan) = partition.ledger, entry.unpack_arrays()
+        with ledger.trial():
+            record_updates(ledger, segment.batches, segment.now_s)
+            ledger.record_reports(reports, segment.now_s)
+            ledger.record_lost_jobs(np.array(segment.lost_sensors, np.int64), segment.now_s)
+            try:
+                check_plan(ledger, plan, segment.now_s)
+            except BudgetViolationError as error:
+                yield f"budget: {error}"
+        farms = ledger.sensors.farm[np.append(plan.assignments["sensor"], plan.offers["sensor"])]
+        for item in self._find_exclusions(partition, segment):
+            if (farm := partition.registry.farms.get(item.farm_id or "")) and farm.index in farms:
+                yield f"quarantine: farm {item.farm_id!r} was assigned a job"
+
+    def _check_revocations(self, partition: Partition, segment: Segment) -> Iterator[str]:
+        for item in self._find_exclusions(partition, segment):
             for serial in item.serials.intersection(accepted.serial for accepted in segment.batches):
                 yield f"revocation: updates were accepted from the revoked certificate {serial}"
             for serial in item.serials.intersection(entry.serial for entry in segment.gateways):
                 yield f"revocation: a declaration was accepted from the revoked certificate {serial}"
-            if segment.plan and (farm := partition.registry.farms.get(item.farm_id or "")):
-                sensors = segment.plan.unpack_assignments()["sensor"]
-                if farm.index in partition.planner.fleet.sensors.farm[sensors]:
-                    yield f"quarantine: farm {item.farm_id!r} was assigned a job"
 
     def _check_batches(self, partition: Partition, segment: Segment) -> list[str]:
         if partition.spec is None or not partition.is_round_active:
@@ -121,7 +130,7 @@ class LogChecker:
         if len(set(sensors)) != len(sensors) or not partition.receipts.keys().isdisjoint(sensors):
             causes.append("saved: a sensor's update was accepted twice")
         senders = [accepted.gateway for accepted in segment.batches for _ in accepted.sensors]
-        if min(senders) < 0 or partition.planner.get_job_gateways(np.array(sensors)).tolist() != senders:
+        if min(senders) < 0 or not partition.ledger.find_jobs_at(np.array(sensors), np.array(senders)).all():
             causes.append("whole: an update was accepted without a job on its gateway")
         record, settings = self._records.get(segment.round_id), partition.spec.settings
         base_version = self._view.round.version

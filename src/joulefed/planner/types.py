@@ -171,3 +171,4 @@ class Explanation(msgspec.Struct, frozen=True):
     previous_mode: int
     previous_reason: int
     previous_budget_j: float
+    has_offer: bool = False

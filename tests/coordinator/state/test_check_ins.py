@@ -23,7 +23,7 @@ CHECK_IN = st.builds(
     last_job_round_id=st.integers(0, 1),
     goodput_bps=st.dictionaries(st.sampled_from(["g", "second", "unknown"]), st.floats(1e3, 1e6)),
     has_labels=st.booleans(),
-    profile=st.none(),
+    profile=st.just(SENSOR_PROFILE),
 )
 
 
@@ -34,7 +34,15 @@ def test_each_check_in_is_answered_from_its_sensors_newest_report(groups):
     for sender in SENDERS[1:]:
         log.connect_gateway(sender)
     log.send_request(build_check_ins("abc"), SENDERS[2])
-    requests = [(sender, CheckIns(0, items)) for sender, items in groups]
+    requests = [
+        (
+            sender,
+            CheckIns(
+                0, [replace(item, profile=None) if item.sensor_id == "unknown" else item for item in items]
+            ),
+        )
+        for sender, items in groups
+    ]
 
     segment, outcomes = build_segment(log.partition, log.view, requests, log.now_s)
 
@@ -45,8 +53,7 @@ def test_each_check_in_is_answered_from_its_sensors_newest_report(groups):
             assert (decision.reason is DecisionReason.UNREGISTERED) == (item.sensor_id == "unknown")
             if item.sensor_id in farm.sensors:
                 candidates.setdefault(farm.sensors[item.sensor_id], []).append((item, decision, farm, sender))
-    assert (segment.plan is None) == (not candidates)
-    if segment.plan is None:
+    if not groups:
         return
     reports, plan = segment.plan.unpack_arrays()
     assert sorted(reports.rows["sensor"]) == sorted(candidates)
@@ -105,7 +112,7 @@ async def test_log_of_a_paused_cluster_grows_only_with_new_sensors():
         reply = log.send_request(build_check_ins("abcz", sequence=sequence, profile=None))
         assert {decision.reason for decision in reply.decisions} == {DecisionReason.ROUND_NOT_OPEN}
     assert log.partition.position == position
-    assert log.partition.planner.get_budgets(log.now_s)[-1] > 0
+    assert log.partition.ledger.get_budgets(np.array([3]), log.now_s) > 0
 
 
 @pytest.mark.parametrize(("missing_bytes", "expected_limit"), [(0, 0), (20, 20), (2**31 - 1, 96_000)])

@@ -70,5 +70,6 @@ def test_job_is_not_repeated_to_a_sensor_with_another_profile(boot_count):
     assert check_in(start_with_job(7, 0), boot_count, 0, COSTLY_PROFILE).mode is Mode.SIT_OUT
 
 
-def test_job_is_repeated_after_a_reboot_with_the_same_profile():
+def test_job_is_repeated_after_a_reboot_only_with_the_same_profile():
+    assert check_in(start_with_job(7, 0), 8, 0).reason is DecisionReason.UNREGISTERED
     assert check_in(start_with_job(7, 0), 8, 0, SENSOR_PROFILE).mode is not Mode.SIT_OUT

@@ -1,6 +1,6 @@
 from msgspec.structs import replace
 
-from joulefed.coordinator.state.explanations import CAUSES, describe_sensor
+from joulefed.coordinator.state.explanations import CAUSES, describe_sensor, explain_sensor
 from joulefed.coordinator.state.inspection import explain_sensors
 from joulefed.coordinator.state.rounds import build_cluster_status
 from joulefed.protocol.operator import SensorQuery
@@ -55,7 +55,7 @@ async def test_sensor_is_silent_after_two_missed_rounds():
 
 def test_learned_cost_is_shown_beside_the_declared_one():
     explanation = replace(
-        start_round().partition.planner.explain_sensor(0, 0.0), offload_j=0.75, cost_scale=1.5
+        explain_sensor(start_round().partition.ledger, 0, 0.0), offload_j=0.75, cost_scale=1.5
     )
     assert (
         "1.50 times the declared ones (0.75 J instead of 0.5 J)"

@@ -47,7 +47,7 @@ async def test_new_gateway_takes_the_place_of_a_revoked_or_long_silent_one(is_re
 @pytest.mark.parametrize("sensor_id", "cd")
 async def test_long_silent_sensor_is_forgotten_and_it_or_a_successor_starts_afresh(monkeypatch, sensor_id):
     monkeypatch.setattr("joulefed.coordinator.state.declarations.MAX_SENSORS_PER_FARM", 3)
-    monkeypatch.setattr("joulefed.planner.planner.EXPIRY_ROUND_COUNT", 2)
+    monkeypatch.setattr("joulefed.planner.ledger.ledger.EXPIRY_ROUND_COUNT", 2)
     log = start_round("abc")
     for _ in range(3):
         await log.end_round()

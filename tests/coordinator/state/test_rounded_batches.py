@@ -53,10 +53,10 @@ def test_reply_has_the_shortest_hold_of_its_jobs(monkeypatch):
     build_plan = log.partition.planner.build_plan
 
     def build_plan_with_holds(*arguments, **options):
-        plan = build_plan(*arguments, **options)
+        plan, error = build_plan(*arguments, **options)
         for jobs in (plan.assignments, plan.decisions):
             jobs["hold_until_s"] = log.now_s + np.array([9.0, 7.0, 8.0])[jobs["sensor"]]
-        return plan
+        return plan, error
 
     monkeypatch.setattr(log.partition.planner, "build_plan", build_plan_with_holds)
     assert log.send_request(build_check_ins("abc")).hold_s == 7.0

@@ -37,7 +37,7 @@ async def test_sensors_poll_during_an_overdue_opening_and_sleep_during_a_pause()
     assert rounds.compute_wake_delay(log.view, 910.0) == rounds.OVERDUE_POLL_S
     log.control = replace(log.control, is_paused=True)
     assert rounds.compute_wake_delay(log.view, 910.0) == 890.0
-    assert not rounds.is_opening_due(log.view, 910.0)
+    assert not rounds.is_announcement_due(log.view, 910.0)
 
 
 async def run_empty_rounds(round_count):

@@ -49,7 +49,7 @@ def test_requests_wait_for_an_overdue_opening():
 def test_round_ends_before_any_commit_and_its_checkpoint_follows_the_fetches(log):
     log.entry = replace(log.entry, phase=RoundPhase.ABANDONED)
     assert choose_action(log, 0.3, queue=QueueLoad(1)) is Action.END_ROUND
-    log.partition.is_round_active = False
+    log.partition.ledger.end_round(True)
     assert choose_action(log, 0.3, refresh_due_at_s=99.0) == Wait(0.3 + scheduling.CHECKPOINT_DELAY_S)
     log.now_s += scheduling.CHECKPOINT_DELAY_S
     assert choose_action(log, 0.3) is Action.CHECKPOINT

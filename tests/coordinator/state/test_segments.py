@@ -1,12 +1,12 @@
 from msgspec.structs import replace
 
-from joulefed.coordinator.log.formats import MIN_COMPRESSED_REPORT_COUNT, Segment
-from joulefed.coordinator.log.records import decode_stored
 from joulefed.coordinator.log.replay import replay_log, sum_round_updates
 from joulefed.coordinator.state import declarations
 from joulefed.coordinator.state.inspection import explain_sensors
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.segments import build_segment
+from joulefed.planner.ledger.checkpoint import encode_ledger
+from joulefed.planner.selector import Selector
 from joulefed.protocol.messages import (
     MAX_GATEWAYS_PER_FARM,
     Accepted,
@@ -68,10 +68,12 @@ def test_discarded_check_ins_do_not_count_as_arrivals():
     log.connect_gateway()
     log.send_request(build_check_ins("abc"))
     log.open_round()
-    before = log.view
-    segment, _ = build_segment(log.partition, before, [(GATEWAY, build_check_ins("abc", profile=None))], 0.0)
-    assert len(segment.plan.unpack_assignments()) == 3
-    assert log.view == before
+    before = encode_ledger(log.partition.ledger)
+    segment, _ = build_segment(
+        log.partition, log.view, [(GATEWAY, build_check_ins("abc", profile=None))], 0.0
+    )
+    assert len(segment.plan.unpack_arrays()[1].assignments) == 3
+    assert encode_ledger(log.partition.ledger) == before
 
 
 def test_delayed_declaration_replaces_nothing_newer():
@@ -87,7 +89,7 @@ def test_delayed_profile_replaces_nothing_newer():
     log = start_round()
     log.send_request(build_check_ins("a", sequence=9, profile=replace(SENSOR_PROFILE, train_j=7.0)))
     log.send_request(build_check_ins("a", sequence=8))
-    assert log.partition.planner.explain_sensor(0, log.now_s).local_j >= 7.0
+    assert log.partition.ledger.sensors.train_j[0] == 7.0
 
 
 async def test_saved_update_is_explained_until_the_next_decision():
@@ -140,20 +142,23 @@ async def test_replay_rebuilds_the_state_of_the_owner():
         owner.registry,
         owner.receipts,
     )
-    assert follower.planner.get_budgets(log.now_s).tolist() == owner.planner.get_budgets(log.now_s).tolist()
+    assert encode_ledger(follower.ledger) == encode_ledger(owner.ledger)
     recomputed = await sum_round_updates(log.read_blob, owner.position.update_segment, MODEL.layout)
     assert follower.accumulator.sums[0, 0] == recomputed.accumulator.sums[0, 0] == 0.25
 
 
-async def test_compressed_plan_is_replayed():
-    log = start_round([f"s{index}" for index in range(MIN_COMPRESSED_REPORT_COUNT)])
-    reply = log.send_request(build_check_ins(log.partition.registry.farms["farm"].sensors, profile=None))
-    newest = log.partition.position.newest
-    entry = decode_stored(log.blobs[newest], Segment).plan
-    assert entry.is_compressed and len(entry.unpack_assignments()) == 0
-    assert entry.unpack_arrays()[1].decisions["budget_j"].tolist() == [
-        item.budget_j for item in reply.decisions
-    ]
-    follower = await replay_log(log.read_blob, Partition(0, MODEL.layout), newest)
-    assert follower.position == log.partition.position
-    assert follower.planner.get_budgets(0.0).tolist() == log.partition.planner.get_budgets(0.0).tolist()
+async def test_defect_of_the_selector_stops_neither_the_owner_nor_a_successor(monkeypatch):
+    log = start_round()
+    monkeypatch.setattr(Selector, "follow_ledger", lambda *_: 1 / 0)
+    segment, (reply,) = build_segment(
+        log.partition, log.view, [(GATEWAY, build_check_ins("a", sequence=1))], log.now_s
+    )
+    assert (
+        reply.decisions[0].reason is DecisionReason.NOT_NEEDED
+        and "ZeroDivisionError" in segment.planner_error
+    )
+    log.commit_segment(segment)
+    assert isinstance(log.partition.planner.pop_error(), ZeroDivisionError)
+    follower = await replay_log(log.read_blob, Partition(0, MODEL.layout), log.partition.position.newest)
+    assert follower.planner.pop_error() is None and follower.position == log.partition.position
+    assert (await log.end_round()).assigned_count == 3

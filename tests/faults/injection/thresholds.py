@@ -4,7 +4,7 @@ import contextlib
 import os
 from pathlib import Path
 
-from joulefed.coordinator.log import formats, staging
+from joulefed.coordinator.log import staging
 from joulefed.coordinator.log.writer import LogWriter
 from joulefed.storage.refs import BlobKind
 from joulefed.storage.replication import ReplicatedBlobStore
@@ -13,7 +13,6 @@ from tests.faults.injection.patching import replace_attribute, wrap_method
 
 def lower_thresholds(max_inline_sums_bytes: int) -> None:
     replace_attribute(staging, "MAX_INLINE_SUMS_BYTES", max_inline_sums_bytes)
-    replace_attribute(formats, "MIN_COMPRESSED_REPORT_COUNT", 2)
 
 
 def install_counters(log_path: Path) -> None:

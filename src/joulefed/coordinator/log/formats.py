@@ -2,6 +2,7 @@
 
 from collections.abc import Awaitable, Callable
 from functools import cache
+from itertools import chain, repeat
 from typing import TypeVar
 
 import msgspec
@@ -10,8 +11,17 @@ import zstandard
 from numpy.lib.recfunctions import require_fields
 from numpy.typing import NDArray
 
-from joulefed.coordinator.log.records import LogPosition, Stored
-from joulefed.planner.types import DECISION_DTYPE, REPORT_DTYPE, Plan, Records, Reports, RoundSpec
+from joulefed.coordinator.log.records import Counts, LogPosition, Stored
+from joulefed.planner.types import (
+    DECISION_DTYPE,
+    HAND_OVER_DTYPE,
+    OFFER_DTYPE,
+    REPORT_DTYPE,
+    Plan,
+    Records,
+    Reports,
+    RoundSpec,
+)
 from joulefed.protocol.messages import (
     MIN_PROTOCOL_VERSION,
     Batch,
@@ -30,12 +40,7 @@ from joulefed.storage.refs import BlobRef
 StructT = TypeVar("StructT", bound=msgspec.Struct)
 BlobReader = Callable[[BlobRef], Awaitable[bytes]]
 
-MIN_COMPRESSED_REPORT_COUNT = 32
-_COMPRESSOR = zstandard.ZstdCompressor(level=3)
-# Some columns of a checkpoint nearly repeat others, megabytes apart.
-_STATE_COMPRESSOR = zstandard.ZstdCompressor(
-    compression_params=zstandard.ZstdCompressionParameters.from_level(3, window_log=24, enable_ldm=True)
-)
+_COMPRESSOR = zstandard.ZstdCompressor(level=1)
 _DECOMPRESSOR = zstandard.ZstdDecompressor()
 
 
@@ -109,13 +114,14 @@ class RoundEnd(Row, frozen=True):
 
 
 class PlanEntry(Row, frozen=True):
-    """The bytes of a batch of reports and of its plan. `planner.types` defines the dtypes."""
+    """The bytes of one commit's reports and of their plan. `planner.types` defines the dtypes."""
 
+    # Earlier releases used these five fields if they stored no `frame`.
     reports: bytes
     goodput_bps: bytes
     assignments: bytes
     decisions: bytes
-    is_compressed: bool = False  # Into `frame`; in release 0.1.0, each field above into a frame of its own.
+    is_compressed: bool = False
     # The stored dtypes. The defaults are those of release 0.1.0, which stored none.
     report_columns: str = (
         "sensor:i8 gateway:i8 boot_count:i8 sequence:i8 energy_j:f8 age_s:f8 "
@@ -124,34 +130,45 @@ class PlanEntry(Row, frozen=True):
     decision_columns: str = (
         "sensor:i8 mode:i4 reason:i4 gateway:i8 estimated_j:f8 budget_j:f8 wake_at_s:f8 finish_at_s:f8"
     )
-    frame: bytes = b""  # Replaces the first four fields: one Zstandard frame, as they share many values.
+    frame: bytes = b""  # All arrays in one Zstandard frame, as they share many values.
+    offer_columns: str = ""  # Empty until release 0.2.0, whose frames have only the first four arrays.
+    hand_over_columns: str = ""
 
     @classmethod
     def pack_arrays(cls, reports: Reports, plan: Plan) -> "PlanEntry":
-        arrays = (reports.rows, reports.goodput_bps, plan.assignments, plan.decisions)
-        rows, goodput_bps, assignments, decisions = fields = [array.tobytes() for array in arrays]
-        columns = (_format_columns(reports.rows.dtype), _format_columns(plan.decisions.dtype))
-        if len(reports.rows) < MIN_COMPRESSED_REPORT_COUNT:
-            return cls(rows, goodput_bps, assignments, decisions, False, *columns)
-        return cls(b"", b"", b"", b"", True, *columns, _COMPRESSOR.compress(msgspec.msgpack.encode(fields)))
+        arrays = (*reports[:2], plan.assignments, plan.decisions, plan.offers, *reports[2:])
+        frame = _COMPRESSOR.compress(msgspec.msgpack.encode([array.tobytes() for array in arrays]))
+        dtypes = (reports.rows.dtype, plan.decisions.dtype, plan.offers.dtype, reports.hand_overs.dtype)
+        rows, decisions, offers, hand_overs = map(_format_columns, dtypes)
+        return cls(b"", b"", b"", b"", True, rows, decisions, frame, offers, hand_overs)
 
     def unpack_arrays(self) -> tuple[Reports, Plan]:
-        reports, goodput_bps, *plan = self._decompress_fields()
-        rows = self._unpack_records(reports, self.report_columns, REPORT_DTYPE)
-        assignments, decisions = (
-            self._unpack_records(data, self.decision_columns, DECISION_DTYPE) for data in plan
-        )
-        return Reports(rows, np.frombuffer(goodput_bps, "<f8").reshape(len(rows), -1)), Plan(
-            assignments, decisions
-        )
+        fields = chain(self._decompress_fields(), repeat(b""))
 
-    def unpack_assignments(self) -> Records:
-        return self._unpack_records(self._decompress_fields()[2], self.decision_columns, DECISION_DTYPE)
+        def unpack_records(columns: str, dtype: np.dtype[np.void]) -> Records:
+            """A column that `columns` lacks is zero, and an unknown one is dropped."""
+            records = np.frombuffer(next(fields), _parse_columns(columns) if columns else dtype)
+            return records if records.dtype == dtype else require_fields(records, dtype)
 
-    def _unpack_records(self, data: bytes, columns: str, dtype: np.dtype[np.void]) -> Records:
-        """Return records of `dtype`. A column that `columns` lacks is zero, and an unknown one is dropped."""
-        records = np.frombuffer(data, _parse_columns(columns))
-        return records if records.dtype == dtype else require_fields(records, dtype)
+        rows, goodput_bps = (
+            unpack_records(self.report_columns, REPORT_DTYPE),
+            np.frombuffer(next(fields), "<f8"),
+        )
+        plan = Plan(
+            assignments=unpack_records(self.decision_columns, DECISION_DTYPE),
+            decisions=unpack_records(self.decision_columns, DECISION_DTYPE),
+            offers=unpack_records(self.offer_columns, OFFER_DTYPE),
+        )
+        reports = Reports(
+            rows,
+            goodput_bps.reshape(len(rows), -1 if len(rows) else 0),
+            senders=np.frombuffer(next(fields), "<i8"),
+            takes_offers=np.frombuffer(next(fields), bool),
+            hand_overs=unpack_records(self.hand_over_columns, HAND_OVER_DTYPE),
+            releases=np.frombuffer(next(fields), "<i8"),
+            report_numbers=np.frombuffer(next(fields), "<i8"),
+        )
+        return reports, plan
 
     def _decompress_fields(self) -> list[bytes]:
         if self.frame:
@@ -163,17 +180,19 @@ class PlanEntry(Row, frozen=True):
 class LogEntry(Stored, frozen=True, kw_only=True):
     """The fields that link segments and checkpoints into a partition's log."""
 
+    format_version: int = 2
     round_id: int
     previous: BlobRef | None
 
 
 class StoredSegment(LogEntry, frozen=True, kw_only=True):
-    """One group commit. Its parts take effect in the order of the fields."""
+    """One group commit. `Partition.apply_segment` has the order in which its parts take effect."""
 
     now_s: float
     opened: RoundSpec | None = None
     plan: PlanEntry | None = None
-    first_check_in_count: int = 0  # Sensors of `plan` that had not yet checked in during the round.
+    counts: Counts | None = None  # The round's totals after this segment, if it has a plan or batches.
+    first_check_in_count: int = 0  # Earlier releases stored this increase instead of `counts`.
     batches: tuple[StoredBatch, ...] = ()
     lost_sensors: tuple[int, ...] = ()
     gateways: tuple[GatewayEntry, ...] = ()
@@ -211,18 +230,26 @@ class Checkpoint(LogEntry, frozen=True, kw_only=True):
     position: LogPosition
     retained_rounds: dict[int, RetainedRound]
     registry: bytes
-    planner: bytes
-    is_compressed: bool = False  # `registry` and `planner` are then Zstandard frames.
+    planner: bytes  # The ledger.
+    estimates: bytes = b""  # The selector's. A successor can do without them.
+    is_compressed: bool = False  # The three fields above are then Zstandard frames.
 
     def compress_state(self) -> "Checkpoint":
-        registry, planner = map(_STATE_COMPRESSOR.compress, (self.registry, self.planner))
-        return msgspec.structs.replace(self, registry=registry, planner=planner, is_compressed=True)
+        return self._convert_state(_COMPRESSOR.compress)
 
     def decompress_state(self) -> "Checkpoint":
-        if not self.is_compressed:
-            return self
-        registry, planner = map(_DECOMPRESSOR.decompress, (self.registry, self.planner))
-        return msgspec.structs.replace(self, registry=registry, planner=planner, is_compressed=False)
+        return self._convert_state(_DECOMPRESSOR.decompress) if self.is_compressed else self
+
+    def decompress_estimates(self) -> bytes:
+        return self.estimates and _DECOMPRESSOR.decompress(self.estimates)
+
+    def _convert_state(self, convert_bytes: Callable[[bytes], bytes]) -> "Checkpoint":
+        state = {
+            name: convert_bytes(data)
+            for name in ("registry", "planner", "estimates")
+            if (data := getattr(self, name))
+        }
+        return msgspec.structs.replace(self, **state, is_compressed=not self.is_compressed)
 
 
 class RoundReceipts(Stored, frozen=True, kw_only=True):

@@ -3,8 +3,6 @@
 import asyncio
 from contextlib import suppress
 
-import numpy as np
-
 from joulefed.coordinator.log.formats import Segment, StoredBatch, StoredSegment, convert_struct
 from joulefed.coordinator.log.records import View
 from joulefed.coordinator.state.batches import find_member_indexes
@@ -51,7 +49,7 @@ class BatchStager:
         sensor = find_member_indexes(partition.registry, sender.farm_id, batch)[0]
         if sensor == UNKNOWN_SENSOR or sensor in self._claimed_sensors:
             return False
-        if partition.planner.get_job_gateways(np.array([sensor]))[0] < 0:
+        if not partition.ledger.jobs.update_slots[sensor]:
             return False
         self._claimed_sensors.add(sensor)
         return True

@@ -52,9 +52,12 @@ class BatchValidator:
         registry = self._partition.registry
         members = [find_member_indexes(registry, sender.farm_id, batch) for sender, batch in batches]
         indexes = np.array([sensor for sensors in members for sensor in sensors], np.int64)
-        is_known = indexes != UNKNOWN_SENSOR
-        job_gateways = np.full(len(indexes), -1)
-        job_gateways[is_known] = self._partition.planner.get_job_gateways(indexes[is_known])
+        found = (registry.find_gateway(sender.farm_id, sender.name) for sender, _ in batches)
+        senders = np.repeat([item.index if item else -1 for item in found], list(map(len, members)))
+        rows = ((indexes != UNKNOWN_SENSOR) & (senders >= 0)).nonzero()[0]
+        rows = rows[self._partition.ledger.find_jobs_at(indexes[rows], senders[rows])]
+        job_gateways = np.full(len(indexes), -1)  # The sender, if the member has a job or an offer there.
+        job_gateways[rows] = senders[rows]
         remaining = iter(job_gateways.tolist())
         settings, layout, decoder = self._entry.settings, self._partition.layout, self._partition.decoder
         decoder.clear()
@@ -89,7 +92,7 @@ class BatchValidator:
             return refuse_batch(batch, sensors, {}, RefusalReason.LATE)
         if entry.phase is not RoundPhase.OPEN:
             return refuse_batch(batch, sensors, partition.receipts, RefusalReason.LATE)
-        refusals = self._find_refusals(sender, batch, sensors, job_gateways, is_valid)
+        refusals = self._find_refusals(batch, sensors, job_gateways, is_valid)
         if refusals:
             return Refused(refusals)
         if self._now_s > entry.opened_at_s + entry.settings.deadline_s:
@@ -104,9 +107,8 @@ class BatchValidator:
         return Accepted(receipt)
 
     def _find_refusals(
-        self, sender: Identity, batch: Batch, sensors: list[int], job_gateways: list[int], is_valid: bool
+        self, batch: Batch, sensors: list[int], job_gateways: list[int], is_valid: bool
     ) -> list[Refusal]:
-        gateway = self._partition.registry.find_gateway(sender.farm_id, sender.name)
         # This reason applies to all members, since a sum does not show which one is at fault.
         is_valid = is_valid and batch.precision_bits >= self._entry.settings.precision_bits
         content_reason = None if is_valid else RefusalReason.INVALID_UPDATE
@@ -118,7 +120,7 @@ class BatchValidator:
             receipt = self._partition.receipts.get(sensor) or self._new_receipts.get(sensor)
             if receipt is not None:
                 refusals.append(Refusal(member.sensor_id, RefusalReason.DUPLICATE, receipt))
-            elif gateway is None or job_gateway != gateway.index:
+            elif job_gateway < 0:
                 refusals.append(Refusal(member.sensor_id, RefusalReason.NOT_ASSIGNED))
             elif content_reason is not None or sensor in seen:
                 refusals.append(Refusal(member.sensor_id, content_reason or RefusalReason.INVALID_UPDATE))

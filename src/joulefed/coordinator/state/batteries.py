@@ -13,7 +13,7 @@ MAX_DAYS_LEFT = 36_500  # A slower loss is the noise of a steady charge.
 
 def list_batteries(partition: Partition, query: BatteryQuery, now_s: float) -> BatteryList:
     """Return the batteries that will run out first. Only those are converted to objects."""
-    table = partition.planner.ledger.batteries
+    table = partition.ledger.batteries
     farms = [item for item in partition.registry.farms.items() if query.farm_id in (None, item[0])]
     by_farm = [np.fromiter(farm.sensors.values(), np.int64) for _, farm in farms]
     sensors = np.concatenate([np.empty(0, np.int64), *by_farm])
@@ -35,7 +35,7 @@ def build_battery_statuses(
     partition: Partition, sensors: Indexes, names: list[tuple[str, str]], now_s: float
 ) -> list[BatteryStatus]:
     """`names` has the (farm_id, sensor_id) of each of `sensors`."""
-    ledger = partition.planner.ledger
+    ledger = partition.ledger
     table, age_s = ledger.batteries, np.fmax(now_s - ledger.reports.measured_at_s[sensors], 0.0)
     daily_loss_j, days_left = _estimate_lifetimes(partition, sensors, now_s)
     remaining_s = table.remaining_life_s[sensors]
@@ -87,7 +87,7 @@ def _compute_charges(table: BatteryTable, sensors: Indexes) -> Floats:
 
 def _estimate_lifetimes(partition: Partition, sensors: Indexes, now_s: float) -> tuple[Floats, Floats]:
     """Return the joules that each of `sensors` loses a day, and its days left; infinity if it is steady."""
-    ledger = partition.planner.ledger
+    ledger = partition.ledger
     daily_loss_j = DAY_S * ledger.batteries.estimate_drain_power(
         sensors, ledger.compute_standing_power(sensors)
     )

@@ -8,9 +8,9 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from joulefed.coordinator.log.formats import GatewayEntry, SensorEntry
-from joulefed.coordinator.state.check_ins import build_report_rows, get_report_order
 from joulefed.coordinator.state.partition import Partition
-from joulefed.coordinator.state.registry import MAX_SILENCE_S, Registry
+from joulefed.coordinator.state.registry import MAX_SILENCE_S, Registry, build_profile_rows
+from joulefed.coordinator.state.reports import build_report_rows, get_report_order
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import (
     MAX_GATEWAYS_PER_FARM,
@@ -98,7 +98,11 @@ class Declarations:
                 detail = f"farm {sender.farm_id!r} already has {MAX_GATEWAYS_PER_FARM} gateways; revoke one"
                 return Rejected(ErrorCode.LIMIT_EXCEEDED, detail)
             self._new_gateway_counts[sender.farm_id] += 1
-            entry = GatewayEntry(sender.farm_id, sender.name, 0, -1, None, replaced_gateway_id=replaced_id)
+            # The ledger orders the reports of a slot by their connection numbers.
+            number = farm.gateways[replaced_id].entry.connection_number if farm and replaced_id else 0
+            entry = GatewayEntry(
+                sender.farm_id, sender.name, number, -1, None, replaced_gateway_id=replaced_id
+            )
         entry = replace(
             entry,
             connection_number=entry.connection_number + 1,
@@ -175,12 +179,14 @@ def declare_sensors(
     known = [item for item in found if item.sensor is not None]
     disputed = []
     if known:
-        planner = partition.planner
-        rows = build_report_rows([item.check_in for item in known])
-        rows["sensor"] = [item.sensor for item in known]
-        differs = planner.fleet.find_other_profiles(rows["sensor"], [item.entry.profile for item in known])
-        has_profile = planner.fleet.sensors.has_profile[rows["sensor"]]
-        is_outdated, _ = planner.ledger.compare_counters(rows, now_s)
+        ledger, rows = partition.ledger, build_report_rows([item.check_in for item in known])
+        profiles = build_profile_rows([item.entry for item in known])
+        rows["sensor"] = profiles["sensor"] = [item.sensor for item in known]
+        differs, has_profile = (
+            ledger.find_changed_profiles(profiles),
+            ledger.sensors.has_profile[rows["sensor"]],
+        )
+        _, is_outdated = ledger.compare_counters(rows, now_s)
         new += compress(known, ~is_outdated & (differs | ~has_profile))
         disputed = rows["sensor"][is_outdated & differs & has_profile].tolist()
     return [item.entry for item in new], disputed

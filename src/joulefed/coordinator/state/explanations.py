@@ -1,6 +1,11 @@
 """Decisions and the state of a round as sentences, for `explain`, `status` and the dashboard. No I/O."""
 
+import numpy as np
+
 from joulefed.coordinator.log.records import View
+from joulefed.planner.ledger.costs import compute_costs
+from joulefed.planner.ledger.ledger import Ledger
+from joulefed.planner.ledger.tables import JobPhase
 from joulefed.planner.types import Explanation
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 
@@ -33,6 +38,26 @@ CAUSES = {
         "so it trains only if the round would otherwise be lost"
     ),
 }
+
+
+def explain_sensor(ledger: Ledger, sensor: int, now_s: float) -> Explanation:
+    balances, table = ledger.get_balances(np.array([sensor]), now_s), ledger.reports
+    costs = compute_costs(ledger, balances, np.ones(ledger.gateways.row_count, bool))
+    has_link = costs.local_j.min() < np.inf
+    return Explanation(
+        round_id=table.decided_round_id.item(sensor),
+        reported_j=table.energy_j.item(sensor),
+        report_age_s=now_s - table.measured_at_s.item(sensor),
+        budget_j=balances.budget_j.item(),
+        local_j=float(costs.local_j.min()) if has_link else None,
+        offload_j=float(costs.offload_j.min()) if has_link else None,
+        cost_scale=balances.cost_scales.item(),
+        has_offer=ledger.spec is not None and ledger.jobs.phase.item(sensor) == JobPhase.OFFERED,
+        **{
+            name: getattr(table, name).item(sensor)
+            for name in table.COLUMNS.keys() & Explanation.__struct_fields__
+        },
+    )
 
 
 def describe_sensor(
@@ -69,6 +94,8 @@ def describe_sensor(
                 sensor.previous_budget_j,
             )
         )
+    if sensor.has_offer:
+        notes.append("Its gateway holds an offer for it, and hands that job over if its check-in affords it.")
     if sensor.cost_scale >= MIN_REPORTED_COST_SCALE:
         notes.append(
             f"Its costs are learned from its reports and restarts: {sensor.cost_scale:.2f} times the "

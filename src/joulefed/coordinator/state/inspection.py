@@ -9,7 +9,7 @@ from msgspec.structs import asdict
 
 from joulefed.coordinator.log.records import View
 from joulefed.coordinator.state.batteries import build_battery_statuses, describe_battery
-from joulefed.coordinator.state.explanations import describe_sensor
+from joulefed.coordinator.state.explanations import describe_sensor, explain_sensor
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import RegisteredFarm, RegisteredGateway, Registry
 from joulefed.protocol.operator import (
@@ -30,7 +30,7 @@ SILENT_PERIOD_COUNT = 2
 
 def summarize_farms(partition: Partition, view: View, now_s: float) -> list[FarmStatus]:
     registry = partition.registry
-    job_counts = partition.planner.get_gateway_job_counts().tolist()
+    job_counts = partition.ledger.gateways.job_count.tolist()
     farms = []
     for farm_id, farm in registry.farms.items():
         indexes = [gateway.index for gateway in farm.gateways.values()]
@@ -71,7 +71,7 @@ def _describe_gateway(
 
 
 def summarize_fleet(partition: Partition, view: View, now_s: float) -> Fleet:
-    budgets_j = partition.planner.get_budgets(now_s)
+    budgets_j = partition.ledger.get_budgets(np.arange(partition.ledger.sensors.row_count), now_s)
     counts, _ = np.histogram(budgets_j[~np.isnan(budgets_j)].clip(min=0.0), [*ENERGY_BIN_EDGES_J, math.inf])
     return Fleet(summarize_farms(partition, view, now_s), counts.tolist())
 
@@ -84,13 +84,13 @@ def explain_sensors(
         _match_sensors(partition, query), query.offset, query.offset + query.limit
     ):
         sensor = farm.sensors[sensor_id]
-        explanation = partition.planner.explain_sensor(sensor, now_s)
+        explanation = explain_sensor(partition.ledger, sensor, now_s)
         has_saved_update = partition.registry.saved_round_ids[sensor] == explanation.round_id
         missed_round_count = partition.position.round_id - partition.is_round_active - explanation.round_id
         is_silent = missed_round_count >= SILENT_PERIOD_COUNT
         summary, notes = describe_sensor(explanation, settings.reserve_j, has_saved_update, is_silent)
         battery = None
-        if partition.planner.ledger.batteries.capacity_j[sensor]:
+        if partition.ledger.batteries.capacity_j[sensor]:
             (battery,) = build_battery_statuses(partition, np.array([sensor]), [(farm_id, sensor_id)], now_s)
             if battery.service_days_left is not None and explanation.reason == DecisionReason.LOW_ENERGY:
                 summary = f"{summary} {describe_battery(battery)}"
@@ -109,7 +109,7 @@ def explain_sensors(
                 offload_j=explanation.offload_j,
                 mode=Mode(explanation.mode).name.lower(),
                 reason=DecisionReason(explanation.reason).name.lower(),
-                gateway_id=farm.get_gateway_ids().get(explanation.gateway),
+                gateway_id=partition.registry.gateway_ids.get(explanation.gateway),
                 has_saved_update=has_saved_update,
                 cost_scale=explanation.cost_scale,
                 is_silent=is_silent,

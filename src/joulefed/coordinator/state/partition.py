@@ -1,19 +1,28 @@
 """A partition's committed state. The owner, replay and the audit all change it through `apply_segment`."""
 
-from itertools import groupby
+from collections.abc import Sequence
+from itertools import chain, groupby
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from joulefed.coordinator.log.formats import Checkpoint, RetainedRound, RoundReceipts, StoredSegment
+from joulefed.coordinator.log.formats import (
+    Checkpoint,
+    RetainedRound,
+    RoundReceipts,
+    StoredBatch,
+    StoredSegment,
+)
 from joulefed.coordinator.log.records import Counts, LogPosition
+from joulefed.coordinator.state.planning import GuardedPlanner
 from joulefed.coordinator.state.registry import Registry, decode_registry
 from joulefed.coordinator.state.update_sizes import UpdateSizes
 from joulefed.learning.block_sums import BatchDecoder
 from joulefed.learning.farm_weights import PartitionAccumulator
-from joulefed.planner.planner import Planner
-from joulefed.planner.types import Mask, RoundSpec
+from joulefed.planner.ledger.checkpoint import decode_ledger, encode_ledger
+from joulefed.planner.ledger.ledger import Ledger
+from joulefed.planner.types import RoundSpec
 from joulefed.protocol.messages import Receipt
 from joulefed.protocol.outcomes import Mode
 from joulefed.protocol.settings import ModelLayout
@@ -24,89 +33,100 @@ def advance_position(position: LogPosition, segment: StoredSegment, ref: BlobRef
     """Return the end of the log once `segment`, stored as `ref`, follows `position`."""
     if segment.opened is not None:
         position = replace(position, round_id=segment.round_id, counts=Counts(), update_segment=None)
-    counts = Counts(update_count=sum(len(accepted.sensors) for accepted in segment.batches))
-    if segment.plan is not None:
-        assignments = segment.plan.unpack_assignments()
-        offload_count = int(np.count_nonzero(assignments["mode"] == Mode.OFFLOAD.value))
-        counts += Counts(segment.first_check_in_count, len(assignments), offload_count)
     return replace(
         position,
         sequence=position.sequence + 1,
         newest=ref,
-        counts=position.counts + counts,
+        counts=segment.counts or position.counts + _count_increase(segment),
         update_segment=ref if segment.batches else position.update_segment,
     )
 
 
+def _count_increase(segment: StoredSegment) -> Counts:
+    """Return what a segment without `counts`, and so without offers, adds to the round's totals."""
+    modes = segment.plan.unpack_arrays()[1].assignments["mode"].tolist() if segment.plan else []
+    update_count = sum(len(accepted.sensors) for accepted in segment.batches)
+    return Counts(segment.first_check_in_count, len(modes), modes.count(Mode.OFFLOAD), update_count)
+
+
+def record_updates(ledger: Ledger, batches: Sequence[StoredBatch], now_s: float) -> None:
+    if batches:
+        sensors = np.fromiter(chain.from_iterable(accepted.sensors for accepted in batches), np.int64)
+        ledger.record_updates(sensors, now_s, np.array([accepted.gateway for accepted in batches]))
+
+
 class Partition:
-    def __init__(self, index: int, layout: ModelLayout) -> None:
+    def __init__(self, index: int, layout: ModelLayout, ledger: Ledger | None = None) -> None:
         self.index = index
         self.layout = layout
         self.position = LogPosition()
         self.registry = Registry()
-        self.planner = Planner(seed=index)
+        self.ledger = ledger or Ledger()
+        self.planner = GuardedPlanner(self.ledger, seed=index)
         self.retained_rounds: dict[int, RetainedRound] = {}
         self.update_sizes = UpdateSizes(layout)
         self.segment_count = 0  # Since the last checkpoint.
-        self.is_round_active = False
         # The state of one round, from its opening until the checkpoint that follows its end.
         self.spec: RoundSpec | None = None
-        self.has_checked_in: Mask = np.zeros(0, bool)  # By sensor.
         self.receipts: dict[int, Receipt] = {}
         self.accumulator = PartitionAccumulator(layout)
         self.has_all_sums = True  # False if a replay has skipped a staged batch.
         self.decoder = BatchDecoder(layout)
 
+    @property
+    def is_round_active(self) -> bool:
+        return self.ledger.spec is not None
+
     @classmethod
     def load_checkpoint(cls, checkpoint: Checkpoint, ref: BlobRef, layout: ModelLayout) -> "Partition":
-        partition = cls(ref.partition, layout)
-        checkpoint = checkpoint.decompress_state()
-        partition.registry, profile_orders = decode_registry(checkpoint.registry, checkpoint.round_id)
-        partition.planner = Planner.import_state(checkpoint.planner)
+        state = checkpoint.decompress_state()
+        partition = cls(ref.partition, layout, decode_ledger(state.planner))
+        partition.registry, profile_orders = decode_registry(state.registry, checkpoint.round_id)
         if profile_orders:
             # Earlier releases kept the profile of an erased sensor, whose counters are now below its own.
-            reports = partition.planner.ledger.reports
+            reports = partition.ledger.reports
             orders = reports.boot_count.astype(np.int64) << 31 | reports.sequence
-            partition.planner.dispute_profiles(((orders >= 0) & (orders < profile_orders)).nonzero()[0])
-        partition.has_checked_in = np.zeros(partition.registry.sensor_index_count, bool)
+            partition.ledger.dispute_profiles(((orders >= 0) & (orders < profile_orders)).nonzero()[0])
         partition.apply_checkpoint(checkpoint, ref)
         return partition
 
     def apply_segment(self, segment: StoredSegment, ref: BlobRef) -> None:
         self.position = advance_position(self.position, segment, ref)
         self.segment_count += 1
-        now_s = segment.now_s
+        self.planner.record_commit()
+        ledger, now_s = self.ledger, segment.now_s
         if segment.opened is not None:
-            self.spec, self.is_round_active = segment.opened, True
+            self.spec = segment.opened
             self.accumulator, self.has_all_sums = PartitionAccumulator(self.layout), True
             self.registry.update_counts.clear()
             self.update_sizes.decay_sums()
-            self.has_checked_in[:] = False
-            self.planner.open_round(segment.opened)
-        if segment.plan is not None:
-            reports, plan = segment.plan.unpack_arrays()
-            self.planner.apply_plan(reports, plan, now_s)
-            self.has_checked_in[reports.rows["sensor"]] = True
-            for gateway in set(reports.rows["gateway"].tolist()):
-                self.registry.last_check_in_at_s[gateway] = now_s
+            ledger.open_round(segment.opened)
         if segment.batches:
             self._apply_batches(segment)
+        if segment.plan is not None:
+            reports, plan = segment.plan.unpack_arrays()
+            ledger.record_reports(reports, now_s)
+            for gateway in np.bincount(reports.rows["gateway"]).nonzero()[0].tolist():
+                self.registry.last_check_in_at_s[gateway] = now_s
         if segment.lost_sensors:
-            self.planner.record_lost_jobs(np.array(segment.lost_sensors, np.int64), now_s)
+            ledger.record_lost_jobs(np.array(segment.lost_sensors), now_s)
+        if segment.plan is not None:
+            ledger.record_plan(plan, now_s)
         if segment.gateways:
-            self.planner.declare_gateways(self.registry.register_gateways(segment.gateways))
+            ledger.declare_gateways(rows := self.registry.register_gateways(segment.gateways))
+            ledger.gateways.contact_at_s[rows["gateway"]] = now_s
+            ledger.gateways.is_disabled[rows["gateway"]] = [
+                not item.can_serve_jobs for item in segment.gateways
+            ]
         if segment.forgotten_sensors:
             self.registry.forget_sensors(segment.forgotten_sensors)
-            self.planner.forget_sensors(np.array(segment.forgotten_sensors))
+            ledger.forget_sensors(np.array(segment.forgotten_sensors))
         if segment.sensors:
-            self.planner.declare_sensors(self.registry.register_sensors(segment.sensors))
-            added_count = self.registry.sensor_index_count - len(self.has_checked_in)
-            self.has_checked_in = np.append(self.has_checked_in, np.zeros(added_count, bool))
+            ledger.declare_sensors(self.registry.register_sensors(segment.sensors))
         if segment.disputed_sensors:
-            self.planner.dispute_profiles(np.array(segment.disputed_sensors))
+            ledger.dispute_profiles(np.array(segment.disputed_sensors))
         if segment.ended is not None:
-            self.is_round_active = False
-            self.planner.end_round(segment.ended.is_published, segment.ended.closed_at_s)
+            ledger.end_round(segment.ended.is_published)
 
     def _apply_batches(self, segment: StoredSegment) -> None:
         sensors: list[int] = []
@@ -125,7 +145,7 @@ class Partition:
         self.decoder.clear()
         for sensor in sensors:
             self.registry.saved_round_ids[sensor] = segment.round_id
-        self.planner.record_updates(np.array(sensors, np.int64), segment.now_s)
+        record_updates(self.ledger, segment.batches, segment.now_s)
 
     def build_receipts(self) -> RoundReceipts:
         groups = groupby(self.receipts, self.receipts.__getitem__)
@@ -143,7 +163,8 @@ class Partition:
             position=replace(self.position, retained_round_id=retained_round_id),
             retained_rounds=rounds,
             registry=msgspec.msgpack.encode(self.registry),
-            planner=self.planner.export_state(),
+            planner=encode_ledger(self.ledger),
+            estimates=self.planner.export_estimates(),
         ).compress_state()
 
     def apply_checkpoint(self, checkpoint: Checkpoint, ref: BlobRef) -> None:
@@ -154,6 +175,7 @@ class Partition:
             self.retained_rounds[checkpoint.round_id] = replace(ended, checkpoint=ref)
         self.segment_count = 0
         self.spec, self.receipts = None, {}
+        self.planner.adopt_estimates(checkpoint.decompress_estimates())
 
     def is_round_archived(self, round_id: int) -> bool:
         """Return whether the receipts of `round_id` are final and no longer in memory."""

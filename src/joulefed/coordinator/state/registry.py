@@ -1,15 +1,18 @@
 """The mapping from a partition's farm, gateway and sensor ids to the planner's dense indexes."""
 
 from collections.abc import Sequence
+from functools import cached_property
+from operator import attrgetter
 
 import msgspec
 import numpy as np
 from msgspec.structs import astuple
 
 from joulefed.coordinator.log.formats import GatewayEntry, SensorEntry
+from joulefed.coordinator.log.records import Control
 from joulefed.planner.types import GATEWAY_DTYPE, SENSOR_DTYPE, Records
 from joulefed.protocol.identity import Identity
-from joulefed.protocol.messages import GatewayProfile
+from joulefed.protocol.messages import GatewayProfile, SensorProfile
 
 UNKNOWN_SENSOR = -1
 MAX_SILENCE_S = 30 * 86400.0  # A device that is silent for longer no longer counts towards its farm's limits.
@@ -28,15 +31,12 @@ class RegisteredFarm(msgspec.Struct):
     gateways: dict[str, RegisteredGateway] = msgspec.field(default_factory=dict)
     sensors: dict[str, int] = msgspec.field(default_factory=dict)
 
-    def get_gateway_ids(self) -> dict[int, str]:
-        return {gateway.index: gateway_id for gateway_id, gateway in self.gateways.items()}
-
     def get_label_key_id(self) -> int | None:
         entries = (gateway.entry for gateway in self.gateways.values())
         return max(entries, key=lambda entry: entry.label_key_generation).label_key_id
 
 
-class Registry(msgspec.Struct):
+class Registry(msgspec.Struct, dict=True):
     """Gateway and sensor ids are unique within a farm, so no farm can name another's devices."""
 
     farms: dict[str, RegisteredFarm] = msgspec.field(default_factory=dict)
@@ -56,6 +56,29 @@ class Registry(msgspec.Struct):
     @property
     def sensor_count(self) -> int:
         return len(self.saved_round_ids) - len(self.free_sensors)
+
+    @cached_property
+    def gateway_ids(self) -> dict[int, str]:
+        return {item.index: name for farm in self.farms.values() for name, item in farm.gateways.items()}
+
+    @cached_property
+    def sensor_ids(self) -> list[str]:
+        """By index. Only an owner that makes offers needs them."""
+        names = [""] * self.sensor_index_count
+        for farm in self.farms.values():
+            for name, sensor in farm.sensors.items():
+                names[sensor] = name
+        return names
+
+    def list_excluded_gateways(self, control: Control) -> list[int]:
+        """Return the gateways that are revoked, or whose farm is in quarantine."""
+        farms = self.farms.items() if control.revoked_serials or control.quarantined_farm_ids else ()
+        return [
+            gateway.index
+            for farm_id, farm in farms
+            for gateway in farm.gateways.values()
+            if gateway.entry.serial in control.revoked_serials or farm_id in control.quarantined_farm_ids
+        ]
 
     def is_active(self, gateway: RegisteredGateway, revoked_serials: frozenset[str], now_s: float) -> bool:
         heard_at_s = self.last_check_in_at_s[gateway.index]
@@ -85,6 +108,7 @@ class Registry(msgspec.Struct):
 
     def register_gateways(self, entries: Sequence[GatewayEntry]) -> Records:
         """Insert or update `entries`, and return their GATEWAY_DTYPE rows."""
+        vars(self).pop("gateway_ids", None)
         rows = []
         for entry in entries:
             farm = self.farms.setdefault(entry.farm_id, RegisteredFarm(len(self.farms)))
@@ -116,16 +140,26 @@ class Registry(msgspec.Struct):
 
     def register_sensors(self, entries: Sequence[SensorEntry]) -> Records:
         """Insert or update `entries`, and return their SENSOR_DTYPE rows."""
-        rows = []
+        rows, sensors, names = build_profile_rows(entries), [], vars(self).get("sensor_ids")
         for entry in entries:
             farm = self.farms[entry.farm_id]
             if self.free_sensors and entry.sensor_id not in farm.sensors:
                 farm.sensors[entry.sensor_id] = self.free_sensors.pop()
-            sensor = farm.sensors.setdefault(entry.sensor_id, len(self.saved_round_ids))
+            sensors.append(sensor := farm.sensors.setdefault(entry.sensor_id, len(self.saved_round_ids)))
             if sensor == len(self.saved_round_ids):
                 self.saved_round_ids.append(-1)
-            rows.append((sensor, farm.index, *astuple(entry.profile)))
-        return np.array(rows, SENSOR_DTYPE)
+            if names is not None:
+                names[sensor : sensor + 1] = [entry.sensor_id]
+        rows["sensor"], rows["farm"] = sensors, [self.farms[entry.farm_id].index for entry in entries]
+        return rows
+
+
+def build_profile_rows(entries: Sequence[SensorEntry]) -> Records:
+    """Return SENSOR_DTYPE rows whose `sensor` and `farm` the caller fills in."""
+    rows, profiles = np.zeros(len(entries), SENSOR_DTYPE), [entry.profile for entry in entries]
+    for name in SensorProfile.__struct_fields__:
+        rows[name] = np.fromiter(map(attrgetter(name), profiles), np.float64, len(rows))
+    return rows
 
 
 class _FormerFields(msgspec.Struct):

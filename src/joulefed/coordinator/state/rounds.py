@@ -8,13 +8,14 @@ from joulefed.coordinator.state.explanations import find_round_warning
 from joulefed.planner.quorum import choose_quorum
 from joulefed.protocol.messages import RoundStatus
 from joulefed.protocol.operator import AbandonReason, ClusterStatus, RoundKind, RoundSummary
-from joulefed.protocol.outcomes import RoundPhase
+from joulefed.protocol.outcomes import PolicyName, RoundPhase
 from joulefed.protocol.settings import RoundSettings
 from joulefed.storage.refs import BlobRef
 
 # An opening that is later than this fraction of the period shifts the schedule of the following rounds.
 MAX_LATENESS_FRACTION = 0.1
 OVERDUE_POLL_S = 2.0
+ANNOUNCEMENT_LEAD_S = 20.0  # Enough for a failover, and then a plan for a million sensors.
 
 
 def build_initial_round(
@@ -37,8 +38,25 @@ def build_initial_round(
     )
 
 
-def is_opening_due(view: View, now_s: float) -> bool:
-    return view.round.has_ended and not view.control.is_paused and now_s >= view.round.next_open_at_s
+def get_announcement_time(view: View) -> float:
+    """Return when the leader fixes the round after the ended one, so that the owners can make offers.
+
+    It leaves half of the gap between the rounds for the checkpoints, and for commands such as a rollback.
+    """
+    entry, has_sensors = view.round, any(head.sensor_count for head in view.heads)
+    if not has_sensors or view.control.settings.policy is not PolicyName.INCREMENTAL:
+        return entry.next_open_at_s
+    return entry.next_open_at_s - min(
+        ANNOUNCEMENT_LEAD_S, max(entry.next_open_at_s - entry.closed_at_s, 0) / 2
+    )
+
+
+def is_announcement_due(view: View, now_s: float) -> bool:
+    return view.round.has_ended and not view.control.is_paused and now_s >= get_announcement_time(view)
+
+
+def is_opening_overdue(view: View, now_s: float) -> bool:
+    return is_announcement_due(view, now_s) and now_s >= view.round.next_open_at_s
 
 
 def is_cleanup_due(view: View) -> bool:
@@ -59,7 +77,8 @@ def count_farms(view: View) -> int:
     return sum(head.outlook.farm_count for head in view.heads)
 
 
-def open_round(view: View, now_s: float, unix_s: float) -> RoundEntry:
+def open_round(view: View, now_s: float, unix_s: float, time_scale: float = 1.0) -> RoundEntry:
+    """Return the next round. It is open from its announcement, but no job starts before `opened_at_s`."""
     settings = view.control.settings
     scheduled_at_s = view.round.next_open_at_s
     is_on_schedule = now_s - scheduled_at_s <= MAX_LATENESS_FRACTION * settings.period_s
@@ -69,8 +88,8 @@ def open_round(view: View, now_s: float, unix_s: float) -> RoundEntry:
         phase=RoundPhase.OPEN,
         quorum=choose_quorum(settings, [head.outlook for head in view.heads]),
         settings=settings,
-        opened_at_s=now_s,
-        opened_unix_s=unix_s,
+        opened_at_s=max(now_s, scheduled_at_s),
+        opened_unix_s=unix_s + max(scheduled_at_s - now_s, 0.0) / time_scale,
         next_open_at_s=(scheduled_at_s if is_on_schedule else now_s) + settings.period_s,
     )
 
@@ -128,6 +147,7 @@ def build_round_status(view: View, now_s: float) -> RoundStatus:
         clip_norm=entry.settings.clip_norm,
         max_weight=entry.settings.max_weight,
         is_paused=view.control.is_paused,
+        opening_after_s=max(entry.opened_at_s - now_s, 0.0),
     )
 
 

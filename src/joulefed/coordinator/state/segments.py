@@ -1,21 +1,19 @@
 """Step 1 of a group commit: decide on the waiting requests without changing the partition."""
 
 from collections.abc import Mapping, Sequence
-from itertools import islice
-
-import numpy as np
 
 from joulefed.coordinator.log.formats import Segment
-from joulefed.coordinator.log.records import View
+from joulefed.coordinator.log.records import Counts, View
 from joulefed.coordinator.state.batches import BatchValidator
-from joulefed.coordinator.state.check_ins import ResolvedCheckIns, plan_check_ins, resolve_check_ins
+from joulefed.coordinator.state.check_ins import PlannedCheckIns, plan_check_ins
 from joulefed.coordinator.state.declarations import OUTDATED_REJECTION, Declarations, declare_sensors
-from joulefed.coordinator.state.partition import Partition
+from joulefed.coordinator.state.partition import Partition, record_updates
 from joulefed.coordinator.state.registry import MAX_SILENCE_S
+from joulefed.coordinator.state.reports import ResolvedCheckIns, resolve_check_ins
 from joulefed.coordinator.state.rounds import build_round_status
 from joulefed.protocol.identity import Identity
-from joulefed.protocol.messages import Batch, CheckIns, Connect, Decisions, Declare, Rejected, Reply
-from joulefed.protocol.outcomes import RoundPhase
+from joulefed.protocol.messages import Batch, CheckIns, Connect, Declare, Rejected, Reply
+from joulefed.protocol.outcomes import Mode, RoundPhase
 
 LoggedRequest = Connect | Declare | CheckIns | Batch
 
@@ -29,7 +27,7 @@ def build_registration(
         for sender, request in requests
         if isinstance(request, CheckIns) and any(item.profile for item in request.check_ins)
     ]
-    forgotten = partition.planner.find_silent_sensors(now_s - MAX_SILENCE_S).tolist() if declaring else []
+    forgotten = partition.ledger.find_silent_sensors(now_s - MAX_SILENCE_S).tolist() if declaring else []
     position = partition.position
     entries, disputed = declare_sensors(partition, declaring, set(forgotten), now_s)
     return Segment(
@@ -79,43 +77,38 @@ def build_segment(
         else:
             replies[index] = declarations.declare_gateway(sender, request)
 
-    planned = plan_check_ins(partition, view, list(check_ins.values()), now_s)
-    decisions = iter(planned.decisions)
-    for index, resolved in check_ins.items():
-        answers = list(islice(decisions, len(resolved.sensors)))
-        hold_s = planned.holds_s.get(resolved.gateway) or None
-        replies[index] = Decisions(answers, status, view.round.settings.reserve_j, hold_s)
     validator = BatchValidator(partition, view.round, now_s)
     if batches:
         digests = map(batch_digests.get, batches)
         replies.update(zip(batches, validator.decide_batches(list(batches.values()), digests), strict=True))
-    is_open = view.round.phase is RoundPhase.OPEN
+    with partition.ledger.trial():
+        record_updates(partition.ledger, validator.accepted, now_s)
+        planned = plan_check_ins(partition, view, list(check_ins.values()), now_s)
+        counts = _count_totals(partition, view, planned) if planned.entry or validator.accepted else None
+    replies.update(zip(check_ins, planned.replies, strict=True))
     segment = Segment(
         round_id=partition.position.round_id,
         previous=partition.position.newest,
         now_s=now_s,
         plan=planned.entry,
-        first_check_in_count=planned.first_check_in_count if is_open else 0,
+        counts=counts,
         batches=tuple(validator.accepted),
-        lost_sensors=_find_lost_sensors(partition, list(check_ins.values())) if is_open else (),
+        lost_sensors=planned.lost_sensors,
         gateways=tuple(declarations.gateways.values()),
         planner_error=planned.planner_error,
     )
     return segment, [replies[index] for index in range(len(requests))]
 
 
-def _find_lost_sensors(partition: Partition, requests: Sequence[ResolvedCheckIns]) -> tuple[int, ...]:
-    """Return the sensors whose job of this round was reported lost.
-
-    Any gateway of the farm may report it: the one that relays a check-in can withhold its sibling's job.
-    """
-    claims = [
-        request.farm.sensors[job.sensor_id]
-        for request in requests
-        for job in request.message.lost_jobs
-        if job.round_id == partition.position.round_id and job.sensor_id in request.farm.sensors
-    ]
-    if not claims:
-        return ()
-    sensors = np.unique(claims)
-    return tuple(sensors[partition.planner.get_job_gateways(sensors) >= 0].tolist())
+def _count_totals(partition: Partition, view: View, planned: PlannedCheckIns) -> Counts:
+    """Return the round's totals, which its close freezes. The ledger has all of the segment but its plan."""
+    counts, modes = partition.position.counts, planned.assignments["mode"].tolist()
+    if view.round.phase is not RoundPhase.OPEN:
+        return counts
+    job_count, offload_count = partition.ledger.count_started_jobs()
+    return Counts(
+        counts.check_in_count + planned.first_check_in_count,
+        job_count + len(modes),
+        offload_count + modes.count(Mode.OFFLOAD),
+        partition.ledger.accepted_count,
+    )

@@ -46,8 +46,8 @@ class Leader:
             view, now_s = tracker.view, tracker.clock.get_time()
             if rounds.is_cleanup_due(view):
                 await self._publisher.publish_cleanup(view)
-            elif rounds.is_opening_due(view, now_s):
-                opened = rounds.open_round(view, now_s, time.time())
+            elif rounds.is_announcement_due(view, now_s):
+                opened = rounds.open_round(view, now_s, time.time(), tracker.clock.time_scale)
                 await tracker.swap_values(view.select_fence(), {ROUND_KEY: opened})
             elif rounds.is_closing_due(view, now_s):
                 await tracker.swap_values(view.select_fence(), {ROUND_KEY: rounds.close_round(view, now_s)})
@@ -56,7 +56,7 @@ class Leader:
             elif view.round.has_ended and view.control.is_paused:
                 await tracker.view_changed.wait()
             else:
-                due_s = view.round.next_open_at_s if view.round.has_ended else view.round.close_by_s
+                due_s = rounds.get_announcement_time(view) if view.round.has_ended else view.round.close_by_s
                 await wait_for_event(tracker.view_changed, (due_s - now_s) / tracker.clock.time_scale)
 
     async def _end_round(self, view: View) -> None:

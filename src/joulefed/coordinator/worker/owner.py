@@ -140,7 +140,9 @@ class PartitionOwner:
         segment = Segment(round_id=position.round_id, previous=position.newest, now_s=now_s)
         match scheduling.choose_next_action(state, now_s, time_s):
             case Action.END_ROUND:
-                await self.log.commit_segment(replace(segment, ended=await self._find_round_end(view)), view)
+                end = await self._find_round_end(view)
+                self.partition.planner.learn_round(end.is_published, end.closed_at_s)
+                await self.log.commit_segment(replace(segment, ended=end), view)
             case Action.CHECKPOINT:
                 await self.log.commit_checkpoint(view)
             case Action.OPEN_ROUND:
@@ -201,7 +203,7 @@ class PartitionOwner:
             raise
         if segment.planner_error:
             structlog.get_logger().error("plan_rejected", cause=segment.planner_error)
-        if error := self.partition.planner.forecast_errors.pop_error():
+        if error := self.partition.planner.pop_error():
             structlog.get_logger().error("forecast_failed", exc_info=error)
         for queued, reply in zip(taken, replies, strict=True):
             queued.send_reply(reply)

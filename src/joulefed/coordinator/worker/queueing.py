@@ -67,7 +67,7 @@ class RequestQueue:
             return
         queued = QueuedRequest(sender, request, send_reply, time.monotonic(), digest)
         if isinstance(request, CheckIns):
-            queued.item_count += len(request.check_ins) + len(request.lost_jobs)
+            queued.item_count += len(request.check_ins) + len(request.lost_jobs) + len(request.releases)
         elif isinstance(request, Batch):
             queued.item_count = queued.update_count = len(request.members)
             queued.size_bytes = measure_unpacked_size(request)

@@ -32,6 +32,7 @@ from joulefed.planner.ledger.tables import (
 from joulefed.planner.table import Columns, Table
 from joulefed.planner.types import (
     DECISION_DTYPE,
+    OFFER_DTYPE,
     SEQUENCE_BITS,
     Floats,
     Indexes,
@@ -49,7 +50,6 @@ from joulefed.protocol.settings import RoundSettings
 DRAIN_HISTORY_LENGTH = 7
 _DEFAULT_PERIOD_S = RoundSettings(quorum=1).period_s
 _PROFILE_FIELDS = SensorProfile.__struct_fields__
-_JOB_FIELDS = [name for name in DECISION_DTYPE.names or () if name in JobTable.COLUMNS]
 _RUNNING = JobPhase.RUNNING.value
 
 
@@ -378,11 +378,11 @@ class Ledger:
         """Record that the jobs of `sensors` will yield no update. Their energy and slots stay charged."""
         self._end_jobs(sensors, JobPhase.LOST, now_s)
 
-    def get_jobs(self, sensors: Indexes) -> Records:
-        """Return the jobs of `sensors` as DECISION_DTYPE rows."""
-        jobs = np.zeros(len(sensors), DECISION_DTYPE)
+    def get_jobs(self, sensors: Indexes, dtype: np.dtype[np.void] = DECISION_DTYPE) -> Records:
+        """Return the jobs or offers of `sensors` as rows of `dtype`."""
+        jobs = np.zeros(len(sensors), dtype)
         jobs["sensor"] = sensors
-        for name in _JOB_FIELDS:
+        for name in JobTable.COLUMNS.keys() & (dtype.names or ()):
             jobs[name] = getattr(self.jobs, name)[sensors]
         return jobs
 
@@ -405,6 +405,36 @@ class Ledger:
         is_valid &= (charges.resolver[sensors] == senders) | (self.jobs.holder[sensors] == senders)
         is_valid &= offer_numbers >> SEQUENCE_BITS == report_numbers >> SEQUENCE_BITS
         return np.asarray(is_valid & (offer_numbers < report_numbers))
+
+    def find_undelivered_offers(self, holders: Indexes) -> Records:
+        """Return the recorded offers (OFFER_DTYPE) that answer the newest reports of `holders`.
+
+        There are some if such a report is a retry, or the first of a new connection. They omit the offers
+        that a new profile or a lower capacity has overtaken.
+        """
+        jobs, table = self.jobs, self.gateways
+        numbers = np.full(table.row_count, -1)
+        numbers[holders] = table.report_number[holders]
+        sensors = (jobs.phase == JobPhase.OFFERED.value).nonzero()[0]
+        sensors = sensors[self.charges.report_number[sensors] == numbers[jobs.holder[sensors]]]
+        offers = self.get_jobs(
+            sensors[self.reports.has_labels[sensors] & ~jobs.is_withdrawn[sensors]], OFFER_DTYPE
+        )
+        is_full = (table.job_count > table.capacity)[offers["gateway"]] & (
+            offers["mode"] == Mode.OFFLOAD.value
+        )
+        return offers.compress(~is_full & ~table.is_disabled[offers["gateway"]])
+
+    def find_earlier_charges(self, sensors: Indexes) -> tuple[Indexes, Floats]:
+        """Return each sensor's newest charged round before this one, and its pending charges up to that."""
+        older_ids, newest_ids = self.charges.job_round_ids[sensors, -2:].T
+        round_ids = np.where(newest_ids == self.round_id, older_ids, newest_ids)
+        return round_ids, self.reports.pending_j[sensors] - self.jobs.charge_j[sensors]
+
+    def count_started_jobs(self) -> tuple[int, int]:
+        """Return how many jobs of the newest round have started, and how many of those are offloads."""
+        modes = self.jobs.mode * (self.jobs.phase >= _RUNNING)
+        return int(np.count_nonzero(modes)), int(np.count_nonzero(modes == Mode.OFFLOAD.value))
 
     def find_new_offloads(self, jobs: Records) -> Mask:
         """Return which of `jobs` need a slot that their sensor does not have yet."""

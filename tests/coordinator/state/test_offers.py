@@ -1,0 +1,189 @@
+"""Announced rounds and offers, between a partition and the gateway's core."""
+
+import random
+from collections import Counter
+from contextlib import suppress
+
+import pytest
+from msgspec.structs import replace
+
+from joulefed.audit.auditor import audit_log
+from joulefed.coordinator.log.replay import replay_log
+from joulefed.coordinator.state import rounds
+from joulefed.coordinator.state.partition import Partition
+from joulefed.errors import UnavailableError
+from joulefed.gateway.round.core import RoundCore
+from joulefed.planner.ledger.checkpoint import encode_ledger
+from joulefed.planner.ledger.ledger import Ledger
+from joulefed.protocol.codec import decode_reply, encode_message
+from joulefed.protocol.messages import Accepted, CheckIn, CheckIns, Declare, Release
+from joulefed.protocol.outcomes import Mode, RefusalReason
+from tests.support.memory_log import GATEWAY, MemoryLog, start_round
+from tests.support.messages import (
+    GATEWAY_PROFILE,
+    MODEL,
+    SENSOR_PROFILE,
+    build_check_ins,
+    build_constant_batch,
+)
+
+SENDERS = {"g": GATEWAY, "sibling": replace(GATEWAY, name="sibling", serial="2")}
+SENSOR_IDS = "abcdefgh"
+
+
+def send_report(log, sequence, connection_number=1, released_ids=""):
+    releases = tuple(Release(log.entry.round_id, name) for name in released_ids)
+    return log.send_request(CheckIns(0, [], (), connection_number, sequence, releases=releases))
+
+
+async def fail_over(log):
+    deposed = log.partition
+    log.partition = await replay_log(log.read_blob, Partition(0, MODEL.layout), deposed.position.newest)
+    assert encode_ledger(log.partition.ledger) == encode_ledger(deposed.ledger)
+
+
+@pytest.fixture
+async def log():
+    """Return a log whose round 2 is announced."""
+    log = start_round()
+    log.send_request(build_constant_batch(1, 0, "abc"))
+    await log.end_round()
+    log.open_round(lead_s=20.0)
+    return log
+
+
+@pytest.mark.parametrize(("closed_at_s", "expected_s"), [(50.0, 880.0), (890.0, 895.0), (950.0, 900.0)])
+async def test_announcement_leaves_half_of_the_gap_between_rounds(closed_at_s, expected_s):
+    log = start_round()
+    log.now_s = closed_at_s
+    await log.end_round()
+    assert rounds.get_announcement_time(log.view) == expected_s
+
+
+def test_check_in_before_the_opening_gets_a_poll_time(log):
+    reply = log.send_request(build_check_ins("a", sequence=2))
+    assert reply.status.opening_after_s == 20.0
+    assert reply.decisions[0].mode is Mode.SIT_OUT and reply.decisions[0].wait_s >= 20.0
+    assert not reply.offers
+
+
+def test_offer_names_the_profile_and_the_unsettled_job(log):
+    offer = send_report(log, 1).offers[0]
+    assert offer.profile_tag == SENSOR_PROFILE.compute_tag()
+    assert offer.pending_charges == ((1, pytest.approx(0.00528)),)
+
+
+async def test_retry_gets_the_offers_of_the_lost_reply_from_a_successor(log):
+    expected_ids = {offer.sensor_id for offer in send_report(log, 1).offers}
+    await fail_over(log)
+    assert {offer.sensor_id for offer in send_report(log, 1).offers} == expected_ids == set("abc")
+
+
+@pytest.mark.parametrize(("sequence", "is_released"), [(2, True), (1, False)])
+def test_release_covers_only_the_offers_of_earlier_replies(log, sequence, is_released):
+    send_report(log, 1)
+    log.control = replace(log.control, quarantined_farm_ids=frozenset(["farm"]))  # So that no offer follows.
+    assert not send_report(log, sequence, released_ids="a").offers
+    reply = log.send_request(build_constant_batch(2, 1, "a"))
+    assert (
+        reply.refusals[0].reason is RefusalReason.NOT_ASSIGNED if is_released else isinstance(reply, Accepted)
+    )
+
+
+def test_restarted_gateway_gets_no_offload_above_its_new_capacity(log):
+    assert {offer.mode for offer in send_report(log, 1).offers} == {Mode.OFFLOAD}
+    number = log.connect_gateway()
+    log.send_request(Declare(number, 1, replace(GATEWAY_PROFILE, capacity=0)))
+    assert all(offer.mode is Mode.LOCAL for offer in send_report(log, 1, number).offers)
+
+
+class UnreliableFarm:
+    """Two gateways that restart, whose reports are lost and repeated, and whose sensors move between them."""
+
+    def __init__(self, seed):
+        self.random, self.log, self.cores = random.Random(seed), MemoryLog(quorum=5), {}
+        self.sent_reports, self.sequence, self.event_counts = [], 0, Counter()
+        self.jobs = []  # (sensor_id, decision) of the round.
+        for name in SENDERS:
+            self.restart_gateway(name)
+
+    def restart_gateway(self, name):
+        self.cores[name] = core = RoundCore(name, GATEWAY_PROFILE, timeout_s=15.0)
+        core.record_connection(self.log.connect_gateway(SENDERS[name]))
+        core.record_status(rounds.build_round_status(self.log.view, self.log.now_s), self.log.now_s)
+
+    def check_in(self, name):
+        sensor_id, self.sequence = self.random.choice(SENSOR_IDS), self.sequence + 1
+        links = {gateway_id: self.random.choice([1e6, 7e5, 1e5]) for gateway_id in SENDERS}
+        item = CheckIn(sensor_id, 0, self.sequence, 15.0, 0.0, 0, links, True, SENSOR_PROFILE)
+        with suppress(UnavailableError):
+            if (decision := self.cores[name].answer_check_in(item, self.log.now_s)).mode is not Mode.SIT_OUT:
+                self.jobs.append((sensor_id, decision))
+
+    def exchange_report(self, name):
+        if report := self.cores[name].take_report(self.log.now_s):
+            self.sent_reports.append((report, SENDERS[name]))
+            self.event_counts.update(hand_over=len(report.hand_overs), release=len(report.releases))
+            if self.random.random() < 0.9:
+                reply = decode_reply(encode_message(self.log.send_request(report, SENDERS[name])))
+                if self.random.random() < 0.8:
+                    self.cores[name].record_reply(reply, self.log.now_s)
+                    return
+            self.cores[name].record_failure("timeout", self.log.now_s)
+
+    def repeat_report(self, _):
+        if self.sent_reports:
+            self.log.send_request(*self.random.choice(self.sent_reports[-6:]))
+
+    async def run_round(self):
+        log, self.jobs = self.log, []
+        log.open_round(lead_s=2.0 * bool(log.entry.round_id))
+        for core in self.cores.values():
+            core.record_status(rounds.build_round_status(log.view, log.now_s), log.now_s)
+        weights = {
+            self.check_in: 10,
+            self.exchange_report: 20,
+            self.repeat_report: 5,
+            self.restart_gateway: 1,
+        }
+        for run_step in self.random.choices(list(weights), list(weights.values()), k=60):
+            log.now_s += self.random.uniform(0, 0.6)
+            run_step(self.random.choice(["g", "g", "sibling"]))
+            if self.random.random() < 0.02:
+                await fail_over(log)
+            self.verify_jobs()
+        for sensor_id, job in dict(reversed(self.jobs)).items():
+            batch = build_constant_batch(log.entry.round_id, log.entry.version, sensor_id)
+            assert isinstance(log.send_request(batch, SENDERS[job.gateway_id]), Accepted)
+        await log.end_round()
+
+    def verify_jobs(self):
+        """Every job that a sensor was told to run is charged, and has a slot."""
+        ledger, farm = self.log.partition.ledger, self.log.partition.registry.farms["farm"]
+        for sensor_id, job in self.jobs:
+            assert job.estimated_j <= ledger.jobs.charge_j[farm.sensors[sensor_id]]
+        offloads = {(job.gateway_id, sensor_id) for sensor_id, job in self.jobs if job.mode is Mode.OFFLOAD}
+        for name, job_count in Counter(name for name, _ in offloads).items():
+            assert job_count <= ledger.gateways.job_count[farm.gateways[name].index]
+
+
+async def run_schedules(seeds):
+    event_counts = Counter()
+    for seed in seeds:
+        farm = UnreliableFarm(seed)
+        for _ in range(4):
+            await farm.run_round()
+        assert not (await audit_log(farm.log.read_blob, farm.log.view)).violations
+        event_counts += farm.event_counts
+    return event_counts
+
+
+async def test_every_job_that_a_gateway_hands_over_stays_charged():
+    event_counts = await run_schedules(range(8))
+    assert min(event_counts["hand_over"], event_counts["release"]) >= 10
+
+
+async def test_schedules_expose_a_ledger_that_accepts_every_release(monkeypatch):
+    monkeypatch.setattr(Ledger, "find_releasable_offers", lambda _, sensors, *others: sensors >= 0)
+    with pytest.raises(AssertionError):
+        await run_schedules(range(8))
