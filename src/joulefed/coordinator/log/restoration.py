@@ -5,7 +5,7 @@ import time
 
 from msgspec.structs import replace
 
-from joulefed.coordinator.log.history import build_record, read_model
+from joulefed.coordinator.log.history import build_record, find_record, read_model
 from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, BackupView, View, encode_stored
 from joulefed.protocol.operator import RoundKind, RoundSummary
 from joulefed.protocol.outcomes import RoundPhase
@@ -21,13 +21,17 @@ SKIPPED_COUNT_PER_S = 2.0
 SKIPPED_COUNT_PER_PERIOD = 10.0
 
 
-def count_skipped_numbers(view: View, unix_s: float, time_scale: float) -> int:
-    """Return an upper bound on the round ids, and so the versions, that were used after `view`.
+def choose_restored_number(view: View, created_unix_s: float, unix_s: float, time_scale: float) -> int:
+    """Return a number above every round id and version that the cluster of the backup `view` has used.
 
-    The bound grows faster than a cluster uses ids, so it also covers earlier restores of the same backup.
+    Other backups may have been restored since, and this one knows nothing of that. So the number follows from
+    the cluster's age, on which all backups agree, at a higher rate than a running cluster uses numbers.
     """
     rate = max(SKIPPED_COUNT_PER_S, SKIPPED_COUNT_PER_PERIOD * time_scale / view.control.settings.period_s)
-    return MIN_SKIPPED_COUNT + math.ceil(rate * max(unix_s - view.round.written_unix_s, 0.0))
+    by_cluster_age = MIN_SKIPPED_COUNT + rate * max(unix_s - created_unix_s, 0.0)
+    # This is higher only if the period was once much shorter, or after restores by an earlier release.
+    by_backup_age = view.round.round_id + 1 + rate * max(unix_s - view.round.written_unix_s, 0.0)
+    return math.ceil(max(by_cluster_age, by_backup_age))
 
 
 async def store_restored_round(
@@ -38,8 +42,9 @@ async def store_restored_round(
     The partitions start empty: the backup's budgets omit every job since then.
     """
     unix_s = time.time()
-    skipped_count = count_skipped_numbers(view, unix_s, time_scale)
-    round_id, version = view.round.round_id + skipped_count, view.round.version + skipped_count
+    initial = await find_record(blobs.read_blob, view.round.record, lambda summary: summary.round_id > 0)
+    assert initial is not None
+    round_id = version = choose_restored_number(view, initial.summary.opened_unix_s, unix_s, time_scale)
     model = replace(await read_model(blobs.read_blob, view.round.model), round_id=round_id, version=version)
     model_ref = await blobs.write_to_majority(BlobKind.MODEL, round_id, encode_stored(model))
     summary = RoundSummary(
