@@ -2,7 +2,7 @@ import pytest
 from msgspec.structs import replace
 
 from joulefed.protocol.messages import Accepted
-from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
+from joulefed.protocol.outcomes import DecisionReason, Mode, PolicyName, RoundPhase
 from tests.support.memory_log import GATEWAY, MemoryLog, start_round
 from tests.support.messages import build_check_ins, build_constant_batch
 
@@ -43,3 +43,18 @@ async def test_jobs_from_before_the_quarantine_are_published_and_a_release_resto
     set_quarantine(log)
     log.open_round()
     assert len(log.assign_jobs("abc")) == 3
+
+
+def test_sensors_that_wait_for_a_batch_plan_get_no_job_after_a_quarantine():
+    log = MemoryLog(quorum=2)
+    log.control = replace(log.control, settings=replace(log.control.settings, policy=PolicyName.BATCH))
+    for sender in (SUSPECT, GATEWAY):
+        log.connect_gateway(sender)
+        log.send_request(build_check_ins("abc"), sender)
+    log.open_round()
+    log.send_request(build_check_ins("abc", sequence=1), SUSPECT)
+    set_quarantine(log, "suspect")
+    log.send_request(build_check_ins("abc", sequence=1))
+    assert log.partition.position.counts.assigned_count >= 2
+    decisions = log.send_request(build_check_ins("abc", sequence=1), SUSPECT).decisions
+    assert {decision.mode for decision in decisions} == {Mode.SIT_OUT}
