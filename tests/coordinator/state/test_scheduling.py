@@ -46,6 +46,11 @@ def test_requests_wait_for_an_overdue_opening():
     assert choose_action(log, 0.3, queue=QueueLoad(1)) is Action.OPEN_ROUND
 
 
+def test_reports_gather_after_an_announcement(log):
+    log.entry = replace(log.entry, opened_at_s=20.0)
+    assert choose_action(log, 0.0, queue=QueueLoad(1), refresh_due_at_s=99.0) == Wait(scheduling.GATHERING_S)
+
+
 def test_round_ends_before_any_commit_and_its_checkpoint_follows_the_fetches(log):
     log.entry = replace(log.entry, phase=RoundPhase.ABANDONED)
     assert choose_action(log, 0.3, queue=QueueLoad(1)) is Action.END_ROUND

@@ -12,6 +12,7 @@ from joulefed.coordinator.state.partition import Partition
 from joulefed.protocol.outcomes import RoundPhase
 
 MAX_OPENING_WAIT_S = 1.0
+GATHERING_S = 2.0  # After an announcement, so that one plan answers the reports of most gateways.
 CHECKPOINT_DELAY_S = 20.0  # On the cluster clock; the gateways fetch the new version first.
 MAX_IDLE_SEGMENT_COUNT = 2000
 
@@ -60,7 +61,10 @@ def choose_next_action(state: OwnerState, now_s: float, time_s: float) -> Action
     opening_s = math.inf
     if view.round.has_ended and not view.control.is_paused:
         opening_s = time_s + (view.round.next_open_at_s - now_s) / state.time_scale
-    if (commit_s := _schedule_commit(state, opening_s, time_s)) <= time_s:
+    commit_s = _schedule_commit(state, opening_s, time_s)
+    if now_s < view.round.opened_at_s - 2 * GATHERING_S:
+        commit_s = max(commit_s, time_s + (view.round.written_at_s + GATHERING_S - now_s) / state.time_scale)
+    if commit_s <= time_s:
         return Action.COMMIT_REQUESTS
     if state.refresh_due_at_s <= time_s:
         return Action.REFRESH_HEAD
