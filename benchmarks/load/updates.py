@@ -15,7 +15,7 @@ from joulefed.learning.disease import create_trainer
 from joulefed.learning.farm_weights import PartitionAccumulator, PartitionSums, compute_farm_scales
 from joulefed.learning.rounding import get_max_level
 from joulefed.learning.series import Observations, Readings, decode_readings
-from joulefed.planner.tally import compute_farm_fraction
+from joulefed.planner.quorum import compute_farm_fraction
 from joulefed.protocol.messages import Batch, RoundStatus
 from joulefed.protocol.settings import ModelLayout
 from joulefed.simulation.dataset import Dataset

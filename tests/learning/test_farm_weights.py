@@ -3,7 +3,7 @@ import pytest
 
 from joulefed.learning.block_sums import BlockSums
 from joulefed.learning.farm_weights import PartitionAccumulator, PartitionSums, compute_farm_scales
-from joulefed.planner.tally import compute_farm_fraction
+from joulefed.planner.quorum import compute_farm_fraction
 from joulefed.protocol.settings import ModelLayout
 
 CONNECTED_FARM_COUNT = 20

@@ -4,6 +4,7 @@ import numpy as np
 
 from joulefed.planner.estimates.history import History
 from joulefed.planner.estimates.round_state import RoundState
+from joulefed.planner.ledger.checkpoint import decode_ledger
 from joulefed.planner.selection import options
 from joulefed.planner.selector import Selector
 from joulefed.planner.types import RoundSpec
@@ -18,6 +19,14 @@ def create_planner(sensor_count, gateway_count=1, *, capacity=60, **sensor_colum
     planner, gateways = VirtualPartition(), np.arange(gateway_count)
     planner.declare_gateways(build_gateways(gateways, slot=gateways, capacity=capacity))
     planner.declare_sensors(build_sensors(np.arange(sensor_count), **sensor_columns))
+    return planner
+
+
+def load_planner(checkpoint):
+    """Return a successor that has the ledger of `checkpoint`, and no estimates."""
+    planner = VirtualPartition()
+    planner.ledger = decode_ledger(checkpoint)
+    planner.selector = Selector(planner.ledger)
     return planner
 
 

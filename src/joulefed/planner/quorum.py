@@ -1,9 +1,18 @@
-"""The choice of a round's quorum."""
+"""The choice of a round's quorum, and each farm's share of it."""
 
 from collections.abc import Sequence
 
 from joulefed.planner.types import PartitionForecast
 from joulefed.protocol.settings import RoundSettings
+
+# A farm gets at most this fraction of the quorum, or this multiple of an equal share if that is more.
+MAX_FARM_FRACTION = 1 / 3
+MAX_EQUAL_SHARE_COUNT = 2
+
+
+def compute_farm_fraction(farm_count: int) -> float:
+    """Return the largest fraction of a version that one of `farm_count` farms may supply."""
+    return max(MAX_FARM_FRACTION, MAX_EQUAL_SHARE_COUNT / max(farm_count, 1))
 
 
 def choose_quorum(settings: RoundSettings, forecasts: Sequence[PartitionForecast]) -> int:

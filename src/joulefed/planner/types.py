@@ -151,24 +151,3 @@ class PartitionForecast(msgspec.Struct, frozen=True, array_like=True):
     tallied_counts: tuple[float, int] = (0.0, 0)
     healthy_update_count: float = 0.0  # If every sensor but the last resorts gets a job.
     last_resort_count: int = 0
-
-
-class Explanation(msgspec.Struct, frozen=True):
-    """A sensor's last report and decision. A cost is None if the sensor has no link."""
-
-    round_id: int
-    reported_j: float
-    report_age_s: float
-    budget_j: float
-    local_j: float | None
-    offload_j: float | None
-    mode: int
-    reason: int
-    gateway: int
-    cost_scale: float  # Learned over declared cost, at least 1. `local_j` and `offload_j` include it.
-    decided_budget_j: float  # At the decision; NaN if unknown.
-    previous_round_id: int  # Of the last decision in an earlier round; 0 if there is none.
-    previous_mode: int
-    previous_reason: int
-    previous_budget_j: float
-    has_offer: bool = False

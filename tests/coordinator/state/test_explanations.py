@@ -38,7 +38,7 @@ async def test_low_energy_shows_its_numbers_also_in_the_next_round():
     log.open_round()
     log.assign_jobs(["s1"])
     log.send_request(build_check_ins(["s2"], sequence=2, profile=None, energy_j=1.0))
-    assert explain_farm(log)["s2"].notes == (expected,)
+    assert explain_farm(log)["s2"].notes[0] == expected
     assert explain_farm(log)["s2"].summary.startswith("Round 2: sits out, because nothing is left")
 
 

@@ -23,7 +23,7 @@ from joulefed.learning.aggregation import Accumulator
 from joulefed.learning.block_sums import decode_block_sums
 from joulefed.learning.blocks import Floats
 from joulefed.learning.farm_weights import PartitionAccumulator, PartitionSums, compute_farm_scales
-from joulefed.planner.tally import compute_farm_fraction
+from joulefed.planner.quorum import compute_farm_fraction
 from joulefed.protocol.messages import Batch
 from joulefed.protocol.settings import ModelLayout
 from joulefed.storage.refs import BlobKind, BlobRef

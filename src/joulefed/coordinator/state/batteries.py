@@ -3,7 +3,7 @@
 import numpy as np
 
 from joulefed.coordinator.state.partition import Partition
-from joulefed.planner.batteries import BatteryTable
+from joulefed.planner.ledger.batteries import BatteryTable
 from joulefed.planner.types import Floats, Indexes
 from joulefed.protocol.operator import BatteryList, BatteryQuery, BatteryState, BatteryStatus
 from joulefed.protocol.sensor_energy import DAY_S

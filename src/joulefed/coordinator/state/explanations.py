@@ -1,12 +1,12 @@
 """Decisions and the state of a round as sentences, for `explain`, `status` and the dashboard. No I/O."""
 
+import msgspec
 import numpy as np
 
 from joulefed.coordinator.log.records import View
 from joulefed.planner.ledger.costs import compute_costs
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.ledger.tables import JobPhase
-from joulefed.planner.types import Explanation
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 
 # Fractions of the deadline. Before the first, too few sensors have woken for the planners' counts to be firm.
@@ -38,6 +38,27 @@ CAUSES = {
         "so it trains only if the round would otherwise be lost"
     ),
 }
+
+
+class Explanation(msgspec.Struct, frozen=True):
+    """A sensor's last report and decision. A cost is None if the sensor has no link."""
+
+    round_id: int
+    reported_j: float
+    report_age_s: float
+    budget_j: float
+    local_j: float | None
+    offload_j: float | None
+    mode: int
+    reason: int
+    gateway: int
+    cost_scale: float  # Learned over declared cost, at least 1. `local_j` and `offload_j` include it.
+    decided_budget_j: float  # At the decision; NaN if unknown.
+    previous_round_id: int  # Of the last decision in an earlier round; 0 if there is none.
+    previous_mode: int
+    previous_reason: int
+    previous_budget_j: float
+    has_offer: bool = False
 
 
 def explain_sensor(ledger: Ledger, sensor: int, now_s: float) -> Explanation:

@@ -11,7 +11,7 @@ import numpy as np
 from joulefed.coordinator.log.formats import GatewayEntry
 from joulefed.coordinator.log.records import Control, View
 from joulefed.coordinator.state.registry import UNKNOWN_SENSOR, RegisteredFarm, Registry
-from joulefed.planner.batteries import write_batteries
+from joulefed.planner.ledger.batteries import write_batteries
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.types import (
     HAND_OVER_DTYPE,

@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from joulefed.planner.batteries import BatteryTable, compute_standing_power
+from joulefed.planner.ledger.batteries import BatteryTable, compute_standing_power
 from joulefed.planner.ledger.charges import EXPIRY_ROUND_COUNT, ROUND_HISTORY_LENGTH, ChargeTable, ExpiryTable
 from joulefed.planner.ledger.energy import EnergyTable, Measurements
 from joulefed.planner.ledger.tables import (

@@ -116,7 +116,8 @@ class Snapshot:
         if now_s - since_s < 1.0:
             return 0.0
         overdue_at_s = progress.overdue_at_s[progress.phases == JobPhase.RUNNING.value]
-        times_s = np.concatenate((overdue_at_s, table.report_by_s + 2 + progress.queues.latency_s))
+        latency_s = progress.queues.latency_s  # It lacks the gateways that were declared since.
+        times_s = np.concatenate((overdue_at_s, table.report_by_s[: len(latency_s)] + 2 + latency_s))
         count = float(
             np.count_nonzero((since_s < times_s) & (times_s < now_s))
             + self.added_job_count * (now_s - since_s > 6)

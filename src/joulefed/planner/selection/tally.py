@@ -19,9 +19,9 @@ from joulefed.planner.estimates.history import DEFAULT_SUCCESS_RATE, update_rate
 from joulefed.planner.estimates.progress import Progress
 from joulefed.planner.estimates.round_state import FORECAST_FRACTION, RoundState
 from joulefed.planner.ledger.tables import JobPhase
+from joulefed.planner.quorum import compute_farm_fraction
 from joulefed.planner.selection.candidates import Candidates
 from joulefed.planner.selection.options import Availability
-from joulefed.planner.tally import compute_farm_fraction
 from joulefed.planner.types import Floats, Indexes, Mask, PartitionForecast
 from joulefed.protocol.outcomes import DecisionReason
 

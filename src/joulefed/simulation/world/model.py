@@ -12,7 +12,7 @@ from itertools import pairwise
 import numpy as np
 from numpy.typing import NDArray
 
-from joulefed.planner.batteries import BatteryKind
+from joulefed.planner.ledger.batteries import BatteryKind
 from joulefed.planner.types import GATEWAY_DTYPE, REPORT_DTYPE, SENSOR_DTYPE, Floats, Indexes, Mask, Records
 from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM
 from joulefed.simulation.weather import load_weather

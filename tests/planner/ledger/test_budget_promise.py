@@ -9,13 +9,15 @@ import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
-from joulefed.planner.guard import check_plan
-from joulefed.planner.planner import Planner
+from joulefed.planner.ledger.checkpoint import encode_ledger
+from joulefed.planner.ledger.guard import check_plan
 from joulefed.planner.types import PartitionForecast, RoundSpec
 from joulefed.protocol.fields import MAX_QUANTITY
 from joulefed.protocol.outcomes import Mode, PolicyName
 from joulefed.protocol.settings import RoundSettings
+from joulefed.simulation.virtual.partition import VirtualPartition
 from tests.support.planner_fleet import SENSOR_DEFAULTS, build_gateways, build_reports, build_sensors
+from tests.support.planner_rounds import load_planner
 
 FARM_COUNT = 2
 MAX_SENSOR_COUNT = 10
@@ -36,8 +38,8 @@ class Partition:
 
     def __init__(self, seed, extreme_probability):
         self.random, self.extreme_probability = random.Random(seed), extreme_probability
-        self.planner = Planner()
-        self.checkpoint, self.log = self.planner.export_state(), []
+        self.planner = VirtualPartition()
+        self.checkpoint, self.log = encode_ledger(self.planner.ledger), []
         self.now_s, self.round_id, self.settings = 1.8e9, 0, None
         self.profiles, self.capacities, self.reports = {}, {}, {}
         self.jobs = []  # (round_id, job)
@@ -55,9 +57,9 @@ class Partition:
         self.random.choices(list(weights), list(weights.values()))[0]()
         self.planner.get_partition_forecast(self.now_s)
 
-    def mutate_planner(self, method, *arguments):
+    def mutate_ledger(self, method, *arguments):
         self.log.append((method, arguments))
-        getattr(self.planner, method)(*arguments)
+        getattr(self.planner.ledger, method)(*arguments)
 
     def draw_quantity(self, typical):
         if self.random.random() < self.extreme_probability:
@@ -71,14 +73,14 @@ class Partition:
             for name, value in (SENSOR_DEFAULTS | {"idle_power_w": 1e-3}).items()
         }
         self.profiles[sensor] = profile
-        self.mutate_planner("declare_sensors", build_sensors([sensor], farm=sensor % FARM_COUNT, **profile))
+        self.mutate_ledger("declare_sensors", build_sensors([sensor], farm=sensor % FARM_COUNT, **profile))
 
     def declare_gateway(self):
         gateway = min(len(self.capacities), self.random.randrange(MAX_GATEWAY_COUNT))
         self.capacities[gateway] = self.random.choice([0, 1, 1, 2, 2**31 - 1])
         slot, farm = divmod(gateway, FARM_COUNT)
         profile = {"core_count": self.random.choice([1, 4, 2**31 - 1]), "job_cpu_s": self.draw_quantity(4.0)}
-        self.mutate_planner(
+        self.mutate_ledger(
             "declare_gateways",
             build_gateways([gateway], farm=farm, slot=slot, capacity=self.capacities[gateway], **profile),
         )
@@ -89,7 +91,7 @@ class Partition:
     def advance_round(self):
         if self.settings:
             self.planner.end_round(self.random.random() < 0.7, self.now_s)
-            self.checkpoint, self.log, self.settings = self.planner.export_state(), [], None
+            self.checkpoint, self.log, self.settings = encode_ledger(self.planner.ledger), [], None
         if self.random.random() < 0.8:
             self.round_id += self.random.choice([1, 1, 5])
             policy = self.random.choice([*GUARDED_POLICIES, *[PolicyName.INCREMENTAL] * 3])
@@ -97,18 +99,17 @@ class Partition:
             self.settings = RoundSettings(
                 quorum=quorum, min_quorum=1, policy=policy, reserve_j=self.draw_quantity(2.0)
             )
-            self.mutate_planner("open_round", RoundSpec(self.round_id, self.now_s, quorum, self.settings))
+            self.mutate_ledger("open_round", RoundSpec(self.round_id, self.now_s, quorum, self.settings))
 
     def end_jobs(self):
         sensors = np.array([sensor for sensor in self.profiles if self.random.random() < 0.4], np.int64)
-        self.mutate_planner(self.random.choice(["record_updates", "record_lost_jobs"]), sensors, self.now_s)
+        self.mutate_ledger(self.random.choice(["record_updates", "record_lost_jobs"]), sensors, self.now_s)
 
     def fail_over(self):
-        deposed, self.planner = self.planner, Planner.import_state(self.checkpoint)
+        deposed, self.planner = self.planner, load_planner(self.checkpoint)
         for method, arguments in self.log:
-            getattr(self.planner, method)(*arguments)
-        np.testing.assert_array_equal(self.planner.get_budgets(self.now_s), deposed.get_budgets(self.now_s))
-        np.testing.assert_array_equal(self.planner.get_gateway_job_counts(), deposed.get_gateway_job_counts())
+            getattr(self.planner.ledger, method)(*arguments)
+        assert encode_ledger(self.planner.ledger) == encode_ledger(deposed.ledger)
 
     def send_reports(self):
         if not (sensors := [sensor for sensor in self.profiles if self.random.random() < 0.6]):
@@ -127,14 +128,18 @@ class Partition:
         peers = self.random.choice(
             [[], [], [PartitionForecast()], [self.planner.get_partition_forecast(self.now_s)]]
         )
-        plan = self.planner.build_plan(reports, self.now_s, peers, is_open=self.random.random() < 0.95)
-        check_plan(self.planner, reports, plan, self.now_s)
-        if self.random.random() < 0.85:  # Otherwise the commit fails and the plan is discarded.
-            self.mutate_planner("apply_plan", reports, plan, self.now_s)
-            for row in reports.rows:
-                self.record_report(row)
-            for job in plan.assignments:
-                self.verify_job(job)
+        ledger, is_open = self.planner.ledger, self.random.random() < 0.95
+        for _ in range(1 + (self.random.random() < 0.15)):  # A commit that fails is planned again.
+            with ledger.trial():
+                ledger.record_reports(reports, self.now_s)
+                plan = self.planner.selector.build_plan(reports, self.now_s, peers, is_open=is_open)
+                check_plan(ledger, plan, self.now_s)
+        self.mutate_ledger("record_reports", reports, self.now_s)
+        self.mutate_ledger("record_plan", plan, self.now_s)
+        for row in reports.rows:
+            self.record_report(row)
+        for job in plan.assignments:
+            self.verify_job(job)
 
     def record_report(self, row):
         order = int(row["boot_count"]), int(row["sequence"])
@@ -176,7 +181,7 @@ def test_no_sequence_of_events_exceeds_a_budget_or_a_capacity(seed, extreme_prob
 
 
 def test_sequences_expose_a_ledger_that_omits_jobs(monkeypatch):
-    monkeypatch.setattr("joulefed.planner.budget.Ledger.charge_jobs", lambda *_: None)
+    monkeypatch.setattr("joulefed.planner.ledger.ledger.Ledger._change_charges", lambda *_: None)
     with pytest.raises(AssertionError):
         for seed in range(40):
             run_partition(seed, 0.0)

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from joulefed.planner.batteries import BatteryKind, BatteryTable
+from joulefed.planner.ledger.batteries import BatteryKind, BatteryTable
 from joulefed.planner.types import REPORT_DTYPE
 from joulefed.protocol.sensor_energy import DAY_S
 

@@ -1,17 +1,19 @@
 import numpy as np
 import pytest
 
-from joulefed.planner import options
-from joulefed.planner.guard import BudgetViolationError, check_plan
+from joulefed.planner.ledger.guard import BudgetViolationError, check_plan
+from joulefed.planner.selection import options
 from joulefed.planner.types import Plan
-from tests.support.planner_fleet import build_gateways, build_reports, create_planner, open_round
+from tests.support.planner_fleet import build_gateways, build_reports
+from tests.support.planner_rounds import commit_reports, create_planner, open_round
 
 
 def build_proposal(policy="batch", capacity=4):
     planner, reports = create_planner(4, capacity=capacity), build_reports(np.arange(4))
     planner.declare_gateways(build_gateways([1], farm=1))
     open_round(planner, 3, policy)
-    return planner, reports, planner.build_plan(reports, 0.0)
+    planner.ledger.record_reports(reports, 0.0)
+    return planner.ledger, planner.selector.build_plan(reports, 0.0)
 
 
 @pytest.mark.parametrize(
@@ -26,11 +28,11 @@ def build_proposal(policy="batch", capacity=4):
     ],
 )
 def test_guard_refuses_an_altered_assignment(field, value, message):
-    planner, reports, plan = build_proposal()
-    check_plan(planner, reports, plan, 0.0)
+    ledger, plan = build_proposal()
+    check_plan(ledger, plan, 0.0)
     plan.assignments[field], plan.assignments["budget_j"] = value, 100.0
     with pytest.raises(BudgetViolationError, match=message):
-        check_plan(planner, reports, Plan(plan.assignments, plan.decisions[:0]), 0.0)
+        check_plan(ledger, Plan(plan.assignments, plan.decisions[:0]), 0.0)
 
 
 @pytest.mark.parametrize("cost_name", ["local_j", "offload_j"])
@@ -44,13 +46,13 @@ def test_guard_refuses_a_job_that_the_policy_priced_too_low(monkeypatch, cost_na
     planner, reports = create_planner(1, train_j=40.0, raw_bytes=8e6), build_reports([0])
     open_round(planner, 1, "batch")
     with pytest.raises(BudgetViolationError, match="is below the cost"):
-        check_plan(planner, reports, planner.build_plan(reports, 0.0), 0.0)
+        commit_reports(planner, reports, 0.0)
 
 
 def test_guard_refuses_an_answer_that_is_not_charged():
-    planner, reports, plan = build_proposal()
+    ledger, plan = build_proposal()
     with pytest.raises(BudgetViolationError, match="not a recorded assignment"):
-        check_plan(planner, reports, Plan(plan.assignments[:1], plan.decisions), 0.0)
+        check_plan(ledger, Plan(plan.assignments[:1], plan.decisions), 0.0)
 
 
 def test_guard_refuses_the_greedy_policy_above_capacity():
@@ -59,7 +61,7 @@ def test_guard_refuses_the_greedy_policy_above_capacity():
 
 
 def test_guard_refuses_jobs_between_rounds():
-    planner, reports, plan = build_proposal()
-    planner.end_round(False, 0.0)
+    ledger, plan = build_proposal()
+    ledger.end_round(False)
     with pytest.raises(BudgetViolationError, match="no round is open"):
-        check_plan(planner, reports, plan, 0.0)
+        check_plan(ledger, plan, 0.0)

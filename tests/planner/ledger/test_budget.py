@@ -1,9 +1,10 @@
 import numpy as np
 import pytest
 
-from joulefed.planner.budget import EXPIRY_ROUND_COUNT, JOB_HISTORY_LENGTH
+from joulefed.planner.ledger.charges import EXPIRY_ROUND_COUNT, JOB_HISTORY_LENGTH
 from joulefed.protocol.outcomes import DecisionReason
-from tests.support.planner_fleet import build_reports, commit_reports, create_planner, open_round
+from tests.support.planner_fleet import build_reports
+from tests.support.planner_rounds import commit_reports, create_planner, open_round
 
 PERIOD_S = 900.0
 JOB_J = 2.0
@@ -28,8 +29,8 @@ def run_round(planner, round_id, now_s, **report_columns):
 def test_idle_use_is_charged_from_the_measurement():
     planner = create_planner(2, idle_power_w=0.001)
     assert report_budget(planner, 1000.0, age_s=400.0) == pytest.approx(9.6)
-    np.testing.assert_allclose(planner.get_budgets(1100.0), [9.5, np.nan])
-    assert planner.get_budgets(0.0)[0] == 10.0
+    np.testing.assert_allclose(planner.ledger.get_budgets(np.arange(2), 1100.0), [9.5, np.nan])
+    assert planner.ledger.get_budgets(np.arange(2), 0.0)[0] == 10.0
 
 
 def test_job_is_charged_until_a_measurement_follows_it(planner):
@@ -85,5 +86,5 @@ def test_sit_out_names_its_reason(policy, fleet, report, reason):
     planner = create_planner(1, **fleet)
     open_round(planner, 1, policy)
     plan = commit_reports(planner, build_reports([0], **report), 0.0)
-    assert plan.decisions["reason"][0] == planner.explain_sensor(0, 1.0).reason == reason
+    assert plan.decisions["reason"][0] == planner.ledger.reports.reason[0] == reason
     assert plan.decisions["wake_at_s"][0] == np.inf

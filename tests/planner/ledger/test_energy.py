@@ -3,9 +3,11 @@
 import numpy as np
 import pytest
 
-from joulefed.planner.planner import Planner
+from joulefed.coordinator.state.explanations import explain_sensor
+from joulefed.planner.ledger.checkpoint import encode_ledger
 from joulefed.protocol.outcomes import DecisionReason
-from tests.support.planner_fleet import build_reports, build_sensors, create_planner, run_round
+from tests.support.planner_fleet import build_reports, build_sensors
+from tests.support.planner_rounds import create_planner, load_planner, run_round
 
 
 def create_local_planner(sensor_count=1, storage_j=20.0):
@@ -20,7 +22,7 @@ def estimate_after_jobs(real_j, harvest_j):
         jobs = run_round(planner, round_id, 1, reports).assignments
         estimates_j += jobs["estimated_j"].tolist()
         energy_j = min(energy_j - real_j * len(jobs) + harvest_j, 20.0)
-        planner = Planner.import_state(planner.export_state())
+        planner = load_planner(encode_ledger(planner.ledger))
     return estimates_j, planner
 
 
@@ -28,7 +30,7 @@ def test_estimate_approaches_the_real_cost_despite_harvest():
     estimates_j, planner = estimate_after_jobs(real_j=5.0, harvest_j=1.7)
     assert estimates_j[0] == 2.0
     assert estimates_j[-1] == pytest.approx(5.0, rel=0.1)
-    assert planner.explain_sensor(0, 0.0).cost_scale == pytest.approx(2.5, rel=0.1)
+    assert explain_sensor(planner.ledger, 0, 0.0).cost_scale == pytest.approx(2.5, rel=0.1)
 
 
 @pytest.mark.parametrize(("real_j", "harvest_j"), [(0.5, 0.2), (2.0, 0.7), (2.0, 9.0)])
@@ -41,9 +43,9 @@ def test_estimate_stays_at_the_declared_cost_unless_jobs_cost_more(real_j, harve
 def test_only_a_changed_declaration_resets_the_learned_cost():
     _, planner = estimate_after_jobs(real_j=5.0, harvest_j=1.7)
     planner.declare_sensors(build_sensors([0], slice_bytes=0))
-    assert planner.explain_sensor(0, 0.0).cost_scale > 2
+    assert explain_sensor(planner.ledger, 0, 0.0).cost_scale > 2
     planner.declare_sensors(build_sensors([0], slice_bytes=0, train_j=5.0))
-    assert planner.explain_sensor(0, 0.0).local_j == 5.0
+    assert explain_sensor(planner.ledger, 0, 0.0).local_j == 5.0
 
 
 @pytest.mark.parametrize("policy", ["incremental", "batch"])
@@ -66,7 +68,7 @@ def test_frost_is_not_attributed_to_jobs():
     planner, sensors = create_local_planner(40), np.arange(40)
     served = run_round(planner, 1, 8, build_reports(sensors, energy_j=15.0)).assignments["sensor"]
     run_round(planner, 2, 8, build_reports(sensors, energy_j=15.0 - 4.5 - 2.0 * np.isin(sensors, served)))
-    assert max(planner.explain_sensor(sensor, 900.0).cost_scale for sensor in served) < 1.05
+    assert max(explain_sensor(planner.ledger, sensor, 900.0).cost_scale for sensor in served) < 1.05
 
 
 def test_recurring_drains_make_full_stores_go_first():

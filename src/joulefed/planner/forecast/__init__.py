@@ -1,1 +1,0 @@
-"""What the `incremental` policy predicts during a round."""
