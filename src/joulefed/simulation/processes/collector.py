@@ -42,6 +42,7 @@ class Collector:
         self._clock = clock
         self._energy_j = world.sensors.initial_charge * world.sensors.storage_j
         self._recorder = MeasureRecorder(world)
+        self.round_measures = self._recorder.rounds  # Complete after `compute_measures`.
         self._sensors = {sensor_id: index for index, sensor_id in enumerate(world.sensors.ids)}
         self._gateways = {gateway_id: index for index, gateway_id in enumerate(world.gateways.ids)}
         self._reports: defaultdict[int, _RoundReports] = defaultdict(_RoundReports)

@@ -25,7 +25,7 @@ from joulefed.simulation.processes.progress import DemoProgress
 from joulefed.simulation.processes.round_driver import RoundDriver
 from joulefed.simulation.processes.sizing import check_resources, count_gateways, place_devices
 from joulefed.simulation.processes.supervision import Supervision
-from joulefed.simulation.reporting.measures import Measures
+from joulefed.simulation.reporting.measures import Measures, RoundMeasures
 from joulefed.simulation.world.model import World
 from joulefed.simulation.world.scenario import Scenario
 
@@ -57,6 +57,7 @@ class DemoResult(msgspec.Struct, frozen=True, kw_only=True):
     replica_cpu_s: float
     fleet_cpu_s: float
     rounds: list[RoundSummary]
+    round_measures: list[RoundMeasures]
 
 
 def run_demo(
@@ -152,6 +153,7 @@ class _Demo:
             replica_cpu_s=replica_cpu_s,
             fleet_cpu_s=self._supervision.measure_fleet_cpu(),
             rounds=driver.rounds,
+            round_measures=driver.collector.round_measures,
         )
 
 

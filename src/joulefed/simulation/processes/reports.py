@@ -45,6 +45,7 @@ class Usage(msgspec.Struct, array_like=True):
     wake_count: int = 0
     sensor_message_count: int = 0
     backhaul_request_count: int = 0
+    first_reply_job_count: int = 0
 
     def add_usage(self, other: "Usage") -> None:
         for name in self.__struct_fields__:

@@ -37,6 +37,7 @@ class SimulatedHardware:
         self._brownout_count = 0  # The ledger's count at the last boot.
         self._is_awake = False  # A wake-up found the sensor with power, and it has not checked in since.
         self._round_id = 0  # The round that the sensor last woke for.
+        self._reply_count = 0  # Of check-ins in that round.
         self._ideal_time_s = 0.0  # What the time would be if the current stage took no processing.
         # The report of the last wake-up, which polls repeat.
         self._reported_j = self._measured_s = self._reported_s = self._charge = 0.0
@@ -128,12 +129,14 @@ class SimulatedHardware:
         await self._run_phase(TRAINING, 1.0)
 
     def record_reply(self, reply: CheckInReply) -> None:
+        self._reply_count += 1
         self._end_stage(Stage.CHECK_IN)
 
     def start_job(self, round_id: int, decision: Decision) -> None:
         now_s = self._clock.get_time()
         report = (self._reported_j, self._measured_s, self._reported_s, self._charge)
         self.job = JobRecord(round_id, self._sensor_id, decision, *report, started_s=now_s, ended_s=now_s)
+        self._get_usage().first_reply_job_count += self._reply_count == 1
         noise = self._group.draw_job_noise(round_id - 1)
         goodput_bps = np.array([self._get_goodput(str(decision.gateway_id))])
         nominal_s = self._world.compute_phase_durations(self._rows, decision.mode is Mode.LOCAL, goodput_bps)
@@ -162,6 +165,7 @@ class SimulatedHardware:
         self._ideal_time_s = wake_s
         self._ledger.advance_time(self._rows, now_s)
         is_new_round, self._round_id = round_id != self._round_id, round_id
+        self._reply_count *= not is_new_round
         self._is_awake = self._ledger.is_live.item(self._row) and not self._is_absent(round_id)
         self._get_usage().wake_count += is_new_round and self._is_awake
         self._charge = self._ledger.energy_j.item(self._row) / self._profile.storage_j

@@ -83,6 +83,10 @@ class RoundMeasures(msgspec.Struct, frozen=True):
     budget_violation_count: int
     capacity_violation_count: int  # Jobs beyond their gateway's capacity.
     max_gateway_job_count: int
+    wake_count: int
+    sensor_message_count: int
+    backhaul_request_count: int
+    first_reply_job_count: int
 
 
 class Measures(msgspec.Struct, frozen=True):
@@ -191,6 +195,10 @@ class MeasureRecorder:
                 budget_violation_count=self._count_budget_violations(committed),
                 capacity_violation_count=int(np.sum(earlier_counts >= committed_offloads["capacity"])),
                 max_gateway_job_count=int(earlier_counts.max(initial=-1)) + 1,
+                wake_count=result.wake_count,
+                sensor_message_count=result.sensor_message_count,
+                backhaul_request_count=result.backhaul_request_count,
+                first_reply_job_count=result.first_reply_job_count,
             )
         )
         self._add_totals(result)
