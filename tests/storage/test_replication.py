@@ -7,6 +7,7 @@ import threading
 from collections.abc import AsyncIterator
 from functools import partial
 from pathlib import Path
+from unittest.mock import Mock
 
 import aiohttp
 import pytest
@@ -145,9 +146,9 @@ async def test_one_full_disk_does_not_fail_a_write(replicas, index):
 
 async def test_staged_batch_gets_its_third_copy_from_repair(replicas):
     ref = await replicas[0].store.write_to_majority(BlobKind.BATCH, 1, b"data", hedge_delay_s=3600.0)
-    assert [replica.has_blob(ref) for replica in replicas] == [True, True, False]
-    assert replicas[2].request_count == 0
-    repair_task = asyncio.create_task(replicas[2].store.run_repair())
+    assert [replica.has_blob(ref) for replica in replicas] == [True, False, True]
+    assert replicas[1].request_count == 0
+    repair_task = asyncio.create_task(replicas[1].store.run_repair())
     await wait_until(lambda: replicas[2].has_blob(ref))
     repair_task.cancel()
 
@@ -327,3 +328,27 @@ async def test_malformed_peer_request_is_refused_and_stores_nothing(replicas, me
     async with replicas[0].session.request(method, url, data=b"data") as response:
         assert response.status == 400
     assert not replicas[1].config.data_directory.exists()
+
+
+async def test_repair_waits_for_the_end_of_a_round(replicas):
+    is_round_active = Mock(return_value=True)
+    repair_task = asyncio.create_task(replicas[0].store.run_repair(is_round_active))
+    await wait_until(lambda: is_round_active.called)
+    ref, call_count = store_blob(replicas[1:], 1, b"data"), is_round_active.call_count
+    await wait_until(lambda: is_round_active.call_count > call_count + 5)
+    assert not replicas[0].has_blob(ref)
+    is_round_active.return_value = False
+    await wait_until(lambda: replicas[0].has_blob(ref))
+    repair_task.cancel()
+
+
+async def test_catch_up_is_throttled_while_a_peer_runs_a_round(replicas, monkeypatch):
+    monkeypatch.setattr(repair, "THROTTLED_BYTES_PER_S", 1e-6)
+    refs = [store_blob(replicas[1:], 1, bytes([index])) for index in range(repair.FETCH_CONCURRENCY + 1)]
+    is_round_active = Mock(return_value=True)
+    tasks = asyncio.gather(replicas[1].store.run_repair(is_round_active), replicas[0].store.catch_up(False))
+    await wait_until(lambda: sum(map(replicas[0].has_blob, refs)) >= repair.FETCH_CONCURRENCY)
+    call_count = is_round_active.call_count
+    await wait_until(lambda: is_round_active.call_count > call_count + 10)
+    tasks.cancel()
+    assert not all(map(replicas[0].has_blob, refs))

@@ -32,6 +32,7 @@ class LocalReplica:
         self.is_complete = False  # It is known to have every blob that it ever acknowledged.
         self.partition = store.partition
         self.round_sizes: dict[int, int] = {}  # A rewritten blob counts twice until `measure_round`.
+        self.is_round_active: Callable[[], bool] = lambda: False
         self._store = store
         self._backlog = Backlog(name)
         self._retention_floors = dict.fromkeys(BlobKind, 0)

@@ -33,6 +33,7 @@ def compute_listing_digest(file_names: Sequence[str]) -> str:
 class RoundListing(msgspec.Struct, frozen=True):
     round_ids: list[int]
     is_complete: bool  # The replica has every blob that it ever acknowledged.
+    is_round_active: bool = False
 
 
 class ReadApi:
@@ -56,7 +57,8 @@ class ReadApi:
 
     async def _list_round_ids(self, request: web.Request) -> bytes:
         local = self._select_local(request)
-        return msgspec.msgpack.encode(RoundListing(await local.list_round_ids(), local.is_complete))
+        listing = RoundListing(await local.list_round_ids(), local.is_complete, local.is_round_active())
+        return msgspec.msgpack.encode(listing)
 
     async def _list_differing_rounds(self, request: web.Request) -> bytes:
         """Given a listing digest per round, return the file names of each round whose digest differs."""

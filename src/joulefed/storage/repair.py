@@ -1,4 +1,8 @@
-"""Catch-up after a restart, anti-entropy by listing, and the scrub that finds corrupt files."""
+"""Catch-up after a restart, anti-entropy by listing, and the scrub that finds corrupt files.
+
+All three yield to a round, which needs the same disks, links and event loops. Each still progresses if
+one round follows another without a gap.
+"""
 
 import asyncio
 import time
@@ -21,11 +25,15 @@ from joulefed.storage.refs import BlobRef
 LIVE_ROUND_COUNT = 2
 FETCH_CONCURRENCY = 3
 REPAIR_INTERVAL_S = 5.0
+MAX_REPAIR_INTERVAL_S = 120.0  # During a round, and while the listings are equal.
+THROTTLED_BYTES_PER_S = 20e6  # Of a replica's copies: a sixth of a 1 Gbit/s link.
+THROTTLING_PERIOD_S = 60.0  # After a peer has reported a round in progress.
 FULL_COMPARISON_INTERVAL_S = 3600.0
 IN_FLIGHT_DELAY_S = 1.0
 SCRUB_INTERVAL_S = 60.0
+SCRUB_SLOWDOWN_FACTOR = 5.0  # During a round.
 SCRUB_BYTES_PER_S = 250e3  # Per partition: one pass over the default quota takes about a day.
-SCRUB_BLOBS_PER_S = 10.0
+SCRUB_BLOBS_PER_S = 1.5  # A week of the reference fleet has about 100,000 blobs.
 
 logger = structlog.get_logger()
 
@@ -36,6 +44,8 @@ class Repairer:
     def __init__(self, local: LocalReplica, peer_set: PeerSet) -> None:
         self._local = local
         self._peer_set = peer_set
+        self._has_differences = True  # Whether a peer may have blobs that this replica lacks.
+        self._throttled_until_s = 0.0
 
     async def catch_up(self, is_disk_complete: bool) -> None:
         """Retry until the live rounds' blobs, and all that lack a majority of the peers, are durable here.
@@ -55,10 +65,11 @@ class Repairer:
             first_round_ids: dict[PeerReplica, int] = defaultdict(int)
             restart_at_s = time.monotonic() + FULL_COMPARISON_INTERVAL_S
             while time.monotonic() < restart_at_s:
+                self._has_differences = False
                 for peer in self._get_peers():
                     with suppress(UnavailableError):
                         first_round_ids[peer] = await self._copy_missing_blobs(peer, first_round_ids[peer])
-                await asyncio.sleep(REPAIR_INTERVAL_S)
+                await self._wait_for_comparison()
 
     async def run_scrub(self) -> None:
         """Measure every round, then verify every local blob at a low rate, again and again."""
@@ -70,6 +81,15 @@ class Repairer:
             with suppress(UnavailableError):
                 for round_id in reversed(await self._local.list_round_ids()):
                     await self._scrub_round(round_id)
+
+    async def _wait_for_comparison(self) -> None:
+        deadline_s = time.monotonic() + MAX_REPAIR_INTERVAL_S
+        while time.monotonic() < deadline_s:
+            await asyncio.sleep(REPAIR_INTERVAL_S)
+            if self._local.is_round_active():
+                self._has_differences = True
+            elif self._has_differences:
+                return
 
     def _get_peers(self) -> list[PeerReplica]:
         return self._peer_set.get_peers()[::-1]  # The likely owner is the busiest.
@@ -96,6 +116,12 @@ class Repairer:
             await self._ensure_local_copies(peers, self._select_retained(round_id, names))
             completed_round_ids.add(round_id)
 
+    async def _list_rounds(self, peer: PeerReplica) -> RoundListing:
+        listing = await peer.list_rounds()
+        if listing.is_round_active:
+            self._throttled_until_s = time.monotonic() + THROTTLING_PERIOD_S
+        return listing
+
     async def _list_peer_rounds(self, needs_every_name: bool) -> dict[PeerReplica, RoundListing]:
         """Return the reachable peers' rounds. With `needs_every_name`, they list every committed blob.
 
@@ -108,7 +134,7 @@ class Repairer:
         async def add_listing(peer: PeerReplica) -> None:
             for source in (peer, peer.get_supervisor()) if needs_every_name else (peer,):
                 try:
-                    listings[source] = await source.list_rounds()
+                    listings[source] = await self._list_rounds(source)
                 except UnavailableError as error:
                     errors.setdefault(peer.name, error)
                 else:
@@ -127,12 +153,13 @@ class Repairer:
     async def _copy_missing_blobs(self, peer: PeerReplica, first_round_id: int) -> int:
         """Copy what only `peer` lists from `first_round_id` on. Return the next call's `first_round_id`."""
         recent_round_ids = [
-            round_id for round_id in (await peer.list_rounds()).round_ids if round_id >= first_round_id
+            round_id for round_id in (await self._list_rounds(peer)).round_ids if round_id >= first_round_id
         ]
         live_round_ids = recent_round_ids[-LIVE_ROUND_COUNT:]
         round_ids = self._local.get_corrupt_round_ids().union(recent_round_ids)
         async for round_id, local_names, holders in self._compare_rounds([peer], round_ids):
             refs = self._select_retained(round_id, holders.keys() - local_names)
+            self._has_differences |= bool(refs)
             if refs and round_id in live_round_ids:
                 await asyncio.sleep(IN_FLIGHT_DELAY_S)  # Most of them are being written right now.
             await self._ensure_local_copies([peer], refs)
@@ -148,7 +175,8 @@ class Repairer:
                 size_bytes = 0
                 with suppress(UnavailableError):
                     await self._copy_blob(self._get_peers(), ref)
-            await asyncio.sleep(1 / SCRUB_BLOBS_PER_S + size_bytes / SCRUB_BYTES_PER_S)
+            delay_s = 1 / SCRUB_BLOBS_PER_S + size_bytes / SCRUB_BYTES_PER_S
+            await asyncio.sleep(delay_s * (SCRUB_SLOWDOWN_FACTOR if self._local.is_round_active() else 1.0))
 
     async def _compare_rounds(
         self, peers: Sequence[PeerReplica], round_ids: Iterable[int]
@@ -195,3 +223,6 @@ class Repairer:
             logger.warning("blob_not_copied", cause=str(error))
         else:
             await self._local.write_blob(ref, data)
+            if time.monotonic() < self._throttled_until_s:
+                copy_count = FETCH_CONCURRENCY * self._peer_set.get_membership().partition_count
+                await asyncio.sleep(copy_count * len(data) / THROTTLED_BYTES_PER_S)

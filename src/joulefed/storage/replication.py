@@ -96,8 +96,9 @@ class ReplicatedBlobStore:
         """Retry until this replica holds each blob that lacks a majority of the new list without it."""
         await self._repairer.copy_for_new_list()
 
-    async def run_repair(self) -> None:
+    async def run_repair(self, is_round_active: Callable[[], bool] = lambda: False) -> None:
         """Fetch missing blobs and replace corrupt ones until cancelled."""
+        self._local.is_round_active = is_round_active
         async with asyncio.TaskGroup() as group:
             group.create_task(self._repairer.run_anti_entropy())
             group.create_task(self._repairer.run_scrub())

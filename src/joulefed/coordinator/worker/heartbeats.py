@@ -119,7 +119,8 @@ class HeartbeatSender:
             is_overdue = is_loop_busy or self._schedule_heartbeat() + interval_s / 2 < time_s
             if is_overdue and (record := self._build_record()):
                 writes.start_task(store.compare_and_swap({}, record))
-            await asyncio.sleep(interval_s)
+            is_idle = not is_overdue and self._schedule_heartbeat() == math.inf
+            await asyncio.sleep(2 * interval_s if is_idle else interval_s)
         await store.close()
 
     def _record_loop_iteration(self) -> None:

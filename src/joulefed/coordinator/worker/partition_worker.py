@@ -17,7 +17,7 @@ from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, View, get_h
 from joulefed.coordinator.log.replay import replay_log
 from joulefed.coordinator.log.writer import LogWriter, OwnershipLostError
 from joulefed.coordinator.state.partition import Partition
-from joulefed.coordinator.state.takeover import HEARTBEAT_REQUEST_KEY, TakeoverPolicy
+from joulefed.coordinator.state.takeover import FETCH_PERIOD_S, HEARTBEAT_REQUEST_KEY, TakeoverPolicy
 from joulefed.coordinator.worker.leader import Leader
 from joulefed.coordinator.worker.owner import PartitionOwner
 from joulefed.coordinator.worker.quality_monitor import QualityMonitor
@@ -64,6 +64,11 @@ class Worker:
     @property
     def membership(self) -> Membership:
         return self.tracker.view.membership or self._seed_membership
+
+    def is_round_active(self) -> bool:
+        """Return whether a round is in progress, or gateways are still fetching its version."""
+        entry = self.tracker.view.round
+        return not entry.has_ended or self.tracker.clock.get_time() < entry.written_at_s + FETCH_PERIOD_S
 
     def find_owner_url(self, partition: int) -> str | None:
         member = self.membership.find_member(self.tracker.view.heads[partition].owner)

@@ -1,6 +1,7 @@
 """Replacement of an etcd leader that is slow, but not slow enough to lose an election."""
 
 import asyncio
+import math
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -12,6 +13,7 @@ from joulefed.errors import UnavailableError
 from joulefed.storage.etcd_store import EtcdStore
 
 PROBE_INTERVAL_S = 2.0
+IDLE_PROBE_INTERVAL_S = 10.0
 SLOW_READ_S = 0.25
 COMPARISON_COUNT = 8
 COMPARISON_INTERVAL_S = 0.05
@@ -21,10 +23,15 @@ CALL_TIMEOUT_S = 5.0
 STATUS_PATH = "/v3/maintenance/status"
 
 
-async def watch_leader(own: EtcdStore, get_peers: Callable[[], Sequence[EtcdStore]]) -> NoReturn:
+async def watch_leader(
+    own: EtcdStore, get_peers: Callable[[], Sequence[EtcdStore]], is_round_active: Callable[[], bool]
+) -> NoReturn:
     """Run until cancelled. A linearizable read waits for the leader, so it serves as the probe."""
+    started_at_s = -math.inf
     while True:
         await asyncio.sleep(PROBE_INTERVAL_S)
+        if not is_round_active() and time.monotonic() < started_at_s + IDLE_PROBE_INTERVAL_S:
+            continue
         started_at_s = time.monotonic()
         with suppress(UnavailableError):
             await own.call_api("/v3/kv/range", {"key": b"absent"})

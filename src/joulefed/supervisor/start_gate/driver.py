@@ -12,13 +12,20 @@ from msgspec.structs import replace
 
 from joulefed import __version__
 from joulefed.config import ReplicaAddress, ReplicaConfig
-from joulefed.coordinator.log.records import CONTROL_KEY, Control, decode_stored
+from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, Control, RoundEntry, decode_stored
 from joulefed.errors import UnavailableError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.membership import Membership
 from joulefed.runtime.retries import Backoff
 from joulefed.runtime.tasks import wait_for_first
-from joulefed.storage.metadata import MetadataStore, Snapshot, parse_membership
+from joulefed.storage.etcd_store import EtcdStore
+from joulefed.storage.metadata import (
+    MEMBERS_KEY,
+    MetadataStore,
+    Snapshot,
+    get_newest_revision,
+    parse_membership,
+)
 from joulefed.supervisor.start_gate.client import GateClient, GateStatus, PeerStatuses
 from joulefed.supervisor.start_gate.gate import Event, GateState, Phase, Signal, apply_event
 from joulefed.supervisor.workers import WorkerGroup
@@ -29,6 +36,7 @@ MIN_BACKOFF_S = 0.25
 MAX_BACKOFF_S = 4.0
 BACKOFF_RESET_S = 20.0
 METADATA_POLL_INTERVAL_S = 1.0
+METADATA_WATCH_TIMEOUT_S = 20.0
 FAILURE_SIGNALS = (Signal.RESTART_NEEDED, Signal.ETCD_FAILED, Signal.WORKER_EXITED)
 logger = structlog.get_logger()
 
@@ -43,9 +51,11 @@ class GateDriver(ABC):
         self.state = GateState(generation=secrets.randbits(52))
         self.detail = ""
         self.is_store_available = False  # Whether the last read succeeded.
+        self.is_round_active = False
         self.revoked_serials: frozenset[str] = frozenset()
         self.other_releases: dict[str, str] = {}  # Of the reachable peers that do not run this release.
         self._workers = workers
+        self._metadata_revision = 0
         self._cache = MembershipCache(config)
         self._state_changed = asyncio.Event()
         self.adopt_membership(None)
@@ -106,7 +116,10 @@ class GateDriver(ABC):
             self.is_store_available = False
             raise
         self.is_store_available = True
+        self._metadata_revision = get_newest_revision(snapshot)
         self.adopt_membership(parse_membership(snapshot))
+        if entry := snapshot.get(ROUND_KEY):
+            self.is_round_active = not decode_stored(entry.value, RoundEntry).has_ended
         if entry := snapshot.get(CONTROL_KEY):
             self.revoked_serials = decode_stored(entry.value, Control).revoked_serials
         return snapshot
@@ -168,9 +181,19 @@ class GateDriver(ABC):
     async def _follow_metadata(self, partition_count: int) -> Signal:
         while self.membership.partition_count == partition_count:
             await asyncio.sleep(METADATA_POLL_INTERVAL_S)
+            if self.is_store_available and isinstance(self.store, EtcdStore):
+                await self._wait_for_metadata_change()
             with contextlib.suppress(UnavailableError):
                 await self.read_metadata()
         return Signal.WORKER_EXITED
+
+    async def _wait_for_metadata_change(self) -> None:
+        """etcd ends the watch about 3 s after its member has lost the majority."""
+        watch = self.store.watch_changes(self._metadata_revision)
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(METADATA_WATCH_TIMEOUT_S), contextlib.aclosing(watch):
+                while (await anext(watch)).keys().isdisjoint((ROUND_KEY, CONTROL_KEY, MEMBERS_KEY)):
+                    pass
 
     async def _wait_for_change(self) -> Event | None:
         await self._state_changed.wait()

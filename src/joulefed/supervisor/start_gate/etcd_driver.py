@@ -323,7 +323,11 @@ class EtcdGateDriver(GateDriver):
         return Signal.RESTART_NEEDED
 
     async def _watch_etcd_leader(self) -> NoReturn:
-        await watch_leader(self._admin.own_store, lambda: list(map(self._admin.get_store, self.peers)))
+        await watch_leader(
+            self._admin.own_store,
+            lambda: list(map(self._admin.get_store, self.peers)),
+            lambda: self.is_round_active,
+        )
 
     async def _run_defragmentation(self) -> NoReturn:
         while True:
