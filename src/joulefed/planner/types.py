@@ -50,6 +50,7 @@ REPORT_DTYPE = np.dtype(
         ("remaining_life_s", "<f4"),  # Of a cell's service life; otherwise 0.
         ("waited_s", "<f8"),  # Since the sensor's request.
         ("poll_after_s", "<f8"),  # Until its next one: 0 if it waits for this answer, MAX_QUANTITY for never.
+        ("max_delay_s", "<f8"),  # The longest that the report can have been in transit, which `age_s` omits.
     ]
 )
 DECISION_DTYPE = np.dtype(
@@ -81,7 +82,14 @@ OFFER_DTYPE = np.dtype(
     ]
 )
 HAND_OVER_DTYPE = np.dtype(
-    [("sensor", "<i8"), ("mode", "<i8"), ("gateway", "<i8"), ("wake_at_s", "<f8"), ("estimated_j", "<f8")]
+    [
+        ("sensor", "<i8"),
+        ("mode", "<i8"),
+        ("gateway", "<i8"),
+        ("wake_at_s", "<f8"),
+        ("estimated_j", "<f8"),
+        ("is_of_earlier_round", "?"),
+    ]
 )
 TERMS_DTYPE = np.dtype(  # See `OfferTerms`.
     [

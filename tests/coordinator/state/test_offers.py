@@ -16,7 +16,7 @@ from joulefed.gateway.round.core import RoundCore
 from joulefed.planner.ledger.checkpoint import encode_ledger
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.protocol.codec import decode_reply, encode_message
-from joulefed.protocol.messages import Accepted, CheckIn, CheckIns, Declare, Release
+from joulefed.protocol.messages import Accepted, CheckIn, CheckIns, Declare, HandOver, Release
 from joulefed.protocol.outcomes import Mode, RefusalReason
 from tests.support.memory_log import GATEWAY, MemoryLog, start_round
 from tests.support.messages import (
@@ -88,6 +88,22 @@ def test_release_covers_only_the_offers_of_earlier_replies(log, sequence, is_rel
     assert (
         reply.refusals[0].reason is RefusalReason.NOT_ASSIGNED if is_released else isinstance(reply, Accepted)
     )
+
+
+@pytest.mark.parametrize("situation", ["unused", "delayed_report", "late_hand_over"])
+async def test_only_a_measurement_that_certainly_follows_the_deadline_settles_an_offer(log, situation):
+    offer = send_report(log, 1).offers[0]
+    await log.end_round()
+    log.open_round()
+    log.control = replace(log.control, quarantined_farm_ids=frozenset(["farm"]))  # So that no job follows.
+    hand_overs = (HandOver(2, offer.sensor_id, offer.mode, "g", 0.005, 0.0),) * (
+        situation == "late_hand_over"
+    )
+    if situation != "delayed_report":
+        log.send_request(CheckIns(0, [], (), 1, 2, hand_overs))
+    item = CheckIn(offer.sensor_id, 0, 9, 15.0, 0.0, 1, {"g": 1e6})
+    (decision,) = log.send_request(CheckIns(0, [item], (), 1, 3)).decisions
+    assert decision.budget_j == 15.0 - offer.limit_j * (situation != "unused")
 
 
 def test_restarted_gateway_gets_no_offload_above_its_new_capacity(log):

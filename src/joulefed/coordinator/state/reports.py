@@ -24,7 +24,7 @@ from joulefed.planner.types import (
 )
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import MAX_SENSORS_PER_FARM, CheckIn, CheckIns, Rejected
-from joulefed.protocol.outcomes import ErrorCode, Mode
+from joulefed.protocol.outcomes import ErrorCode
 
 _COPIED_FIELDS = [name for name in CheckIn.__struct_fields__ if name in (REPORT_DTYPE.names or ())]
 
@@ -81,7 +81,16 @@ def build_reports(
     rows["sensor"] = np.fromiter(
         chain.from_iterable(request.sensors for request in requests), np.int64, len(rows)
     )
-    rows["gateway"] = np.repeat([item.gateway for item in requests], [len(item.sensors) for item in requests])
+    row_counts = [len(item.sensors) for item in requests]
+    rows["gateway"] = gateways = np.repeat([item.gateway for item in requests], row_counts)
+    # A report with a new number was sent after the reply to the previous one. Of any other, nothing is known.
+    is_new = (
+        np.repeat([item.report_number for item in requests], row_counts)
+        > ledger.gateways.report_number[gateways]
+    )
+    rows["max_delay_s"] = np.where(
+        is_new, np.maximum(now_s - ledger.gateways.numbered_at_s[gateways], 0), np.inf
+    )
     write_batteries(rows, [item.battery for item in check_ins], view.round.written_unix_s)
     _reject_unregistered(ledger, check_ins, rows, now_s)
     selected, report_rows = _select_newest(rows)
@@ -170,19 +179,24 @@ def _list_senders(ledger: Ledger, control: Control, requests: Sequence[ResolvedC
 
 
 def _build_hand_overs(ledger: Ledger, requests: Sequence[ResolvedCheckIns], now_s: float) -> Records:
-    claims = {
-        sensor: (sensor, item.mode.value, gateway.index, now_s + item.start_after_s, item.estimated_j)
-        for request in requests
-        for item in request.message.hand_overs
-        if item.round_id == ledger.round_id
-        and item.mode is not Mode.SIT_OUT
-        and (sensor := request.farm.sensors.get(item.sensor_id)) is not None
-        and (gateway := request.farm.gateways.get(item.gateway_id))
-    }
+    claims, charged_round_ids = {}, ledger.charges.job_round_ids[:, -1]
+    for request in requests:
+        for item in request.message.hand_overs:
+            sensor, gateway = (
+                request.farm.sensors.get(item.sensor_id),
+                request.farm.gateways.get(item.gateway_id),
+            )
+            if (
+                sensor is not None
+                and gateway
+                and item.mode
+                and item.round_id == charged_round_ids.item(sensor)
+            ):
+                wake_at_s, is_earlier = now_s + item.start_after_s, item.round_id < ledger.round_id
+                claims[sensor] = (sensor, item.mode, gateway.index, wake_at_s, item.estimated_j, is_earlier)
     rows = np.array(list(claims.values()), HAND_OVER_DTYPE)
-    return rows.compress(
-        ledger.find_jobs_at(rows["sensor"], rows["gateway"]) & ~ledger.find_new_offloads(rows)
-    )
+    is_offered = ledger.find_jobs_at(rows["sensor"], rows["gateway"]) & ~ledger.find_new_offloads(rows)
+    return rows.compress(is_offered | rows["is_of_earlier_round"])
 
 
 def _find_releases(ledger: Ledger, requests: Sequence[ResolvedCheckIns]) -> Indexes:

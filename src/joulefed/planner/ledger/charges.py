@@ -7,8 +7,8 @@ old measurement look new. A number of rounds must have opened too.
 
 An offer is charged at its limit, as if it ran. Most are then resolved by their holder: a hand-over lowers the
 charge to the job's cost, and a release removes it. That is safe only while a single connection of a single
-gateway has received offers for the sensor. An offer that stays unresolved expires by the clock alone, or the
-crash of a gateway would lock its sensors' budgets for hours.
+gateway has received offers for the sensor. An offer that stays unresolved is settled by a measurement that
+certainly follows its round's deadline, or the crash of a gateway would lock its sensors' budgets for hours.
 """
 
 import numpy as np
@@ -44,7 +44,7 @@ class ExpiryTable(Table):
 
     def find_ended_rounds(self, measured_at_s: Floats) -> Indexes:
         """Return the id of the newest round whose deadline precedes each measurement; 0 if none."""
-        round_ids: Indexes = self.round_id[self.ends_at_s.searchsorted(measured_at_s) - 1]
+        round_ids: Indexes = self.round_id[self.ends_at_s[1:].searchsorted(measured_at_s)]
         return round_ids
 
     def find_expired_rounds(self, measured_at_s: Floats, age_s: Floats) -> Indexes:

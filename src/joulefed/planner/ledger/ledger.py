@@ -284,6 +284,7 @@ class Ledger:
         if not len(numbers):
             return
         reconnected = senders[numbers >> SEQUENCE_BITS > table.report_number[senders] >> SEQUENCE_BITS]
+        table.numbered_at_s[senders[numbers > table.report_number[senders]]] = now_s
         table.report_number[senders] = numbers
         if len(reconnected):
             # The earlier connection may have handed these over, so the new one gets them but cannot release.
@@ -331,7 +332,7 @@ class Ledger:
             np.maximum(
                 rows["last_job_round_id"], self.expiries.find_expired_rounds(measured_at_s, rows["age_s"])
             ),
-            self.expiries.find_ended_rounds(measured_at_s),
+            self.expiries.find_ended_rounds(measured_at_s - rows["max_delay_s"]),
         )
         update = self.batteries.build_update(
             rows,
@@ -472,6 +473,8 @@ class Ledger:
     def _record_hand_overs(self, rows: Records) -> None:
         sensors, jobs = rows["sensor"].copy(), self.jobs
         self._save_rows(sensors, jobs, self.charges, self.reports, self.energy)
+        self.charges.offer_bits[sensors] &= 0xFE
+        rows, sensors = rows.compress(is_current := ~rows["is_of_earlier_round"]), sensors[is_current]
         jobs.write_records(sensors, rows)
         jobs.estimated_j[sensors] = costs_j = np.minimum(rows["estimated_j"], jobs.charge_j[sensors])
         is_resolved = self.charges.resolver[sensors] >= 0

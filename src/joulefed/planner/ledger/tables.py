@@ -27,6 +27,7 @@ class GatewayTable(Table):
     previous_job_count: Indexes = add_column("i8", 0)
     contact_at_s: Floats = add_column("f8", -np.inf)  # Of the last report, update or declaration.
     report_number: Indexes = add_column("i8", 0)  # The highest; see `Reports`.
+    numbered_at_s: Floats = add_column("f8", -np.inf)  # When that report was first recorded.
     takes_offers: Mask = add_column("?", False)  # As its last report in the newest round said.
 
     def count_free_slots(self) -> Indexes:

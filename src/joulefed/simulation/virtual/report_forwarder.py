@@ -207,7 +207,7 @@ class ReportForwarder:
         )
         offers, jobs = (
             self.holders.offers.take(hand_overs.sensors),
-            np.empty(len(hand_overs.sensors), HAND_OVER_DTYPE),
+            np.zeros(len(hand_overs.sensors), HAND_OVER_DTYPE),
         )
         for name in ("sensor", "mode", "gateway", "estimated_j"):
             jobs[name] = offers[name]
