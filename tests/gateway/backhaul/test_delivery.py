@@ -80,11 +80,3 @@ async def test_updates_behind_a_large_upload_are_summed_and_not_sent_late(
     farm.coordinator.set_outage()
     assert [await wait_for_final_state(channel) for channel in channels] == [expected_state] * 2
     assert list_members(farm) == expected_members
-
-
-def test_hold_ends_when_summing_would_save_little():
-    waiting, due_times_s = waiting_updates.WaitingUpdates(), []
-    for block in [0] * 20 + list(range(1, waiting_updates.MAX_HELD_SLICE_COUNT)):
-        waiting.add_update(1, 0, f"s{len(due_times_s)}", block.to_bytes(4, "little"), hold_until_s=9.0)
-        due_times_s.append(waiting.get_due_time())
-    assert (set(due_times_s[:-1]), due_times_s[-1]) == ({9.0}, float("-inf"))

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from joulefed.errors import UnavailableError
 from joulefed.gateway.round.core import RoundCore
+from joulefed.gateway.round.waiting_updates import MAX_HELD_SLICE_COUNT
 from joulefed.protocol import messages
 from joulefed.protocol.codec import decode_request, encode_message
 from joulefed.protocol.messages import NO_POLL_S, CheckIn, Decision, HandOver, LostJob, Release
@@ -340,6 +341,14 @@ def test_updates_wait_for_the_newest_hold():
     driver.exchange_report(30.0, 30.5, terms=TERMS, hold_s=1.0)
     assert driver.core.get_seal_time([]) == 31.5
     assert list(driver.core.take_update_groups(31.5)) == [(5, 0, ["a"])]
+
+
+def test_hold_ends_when_the_batch_would_take_long_to_send():
+    core, seal_times_s = start_with_offers(hold_s=9.0).core, []
+    for block in [0] * 20 + list(range(1, MAX_HELD_SLICE_COUNT)):
+        core.record_update(5, 0, f"s{len(seal_times_s)}", block.to_bytes(4, "little"))
+        seal_times_s.append(core.get_seal_time([]))
+    assert (set(seal_times_s[:-1]), seal_times_s[-1]) == ({9.0}, -math.inf)
 
 
 @pytest.mark.parametrize("seed", range(30))

@@ -199,13 +199,13 @@ class RoundCore:
 
     def record_update(self, round_id: int, base_version: int, sensor_id: str, blocks: bytes = b"") -> None:
         """An update of `blocks` awaits a batch. Without `blocks`, as after a refusal, it is due at once."""
-        self._updates.add_update(round_id, base_version, sensor_id, blocks, math.inf)
+        self._updates.add_update(round_id, base_version, sensor_id, blocks)
 
     def get_seal_time(self, in_flight_bytes: Sequence[int]) -> float:
         """Return when to sum the waiting updates, given the sizes of the unanswered batches."""
         if not self._updates or not has_free_slot(in_flight_bytes):
             return math.inf
-        due_s = min(self._updates.get_due_time(), self._plan.hold_until_s)
+        due_s = self._plan.hold_until_s if self._updates.may_wait else -math.inf
         return max(due_s, self._sealed_at_s + self.view.status.batch_interval_s)
 
     def take_update_groups(self, now_s: float) -> Iterator[tuple[int, int, list[str]]]:

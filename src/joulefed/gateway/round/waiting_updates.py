@@ -1,6 +1,5 @@
-"""When a gateway sums its waiting updates into a batch. No I/O: times are parameters."""
+"""When a gateway sums its waiting updates into a batch."""
 
-import math
 from collections.abc import Iterator, Sequence
 
 from joulefed.protocol.messages import MAX_ITEMS_PER_REQUEST
@@ -8,7 +7,7 @@ from joulefed.protocol.messages import MAX_ITEMS_PER_REQUEST
 MAX_BATCHES_IN_FLIGHT = 4
 MAX_PIPELINED_BYTES = 2**16  # Behind a larger upload, a batch would only queue, and could not grow.
 # Past this many slices of distinct blocks, summing saves little, and the batch takes long to send.
-MAX_HELD_SLICE_COUNT = 8
+MAX_HELD_SLICE_COUNT = 16
 
 
 def has_free_slot(in_flight_bytes: Sequence[int]) -> bool:
@@ -17,35 +16,24 @@ def has_free_slot(in_flight_bytes: Sequence[int]) -> bool:
 
 
 class WaitingUpdates:
-    """The updates that are in no batch. They are all due as soon as one of them is."""
+    """The updates that are in no batch."""
 
     def __init__(self) -> None:
+        self.may_wait = True
         self._groups: dict[tuple[int, int], list[str]] = {}  # Sensor ids by (round_id, base_version).
         self._blocks: set[int] = set()
-        self._due_s = math.inf
 
     def __bool__(self) -> bool:
         return bool(self._groups)
 
-    def add_update(
-        self,
-        round_id: int,
-        base_version: int,
-        sensor_id: str,
-        blocks: bytes = b"",
-        hold_until_s: float = -math.inf,
-    ) -> None:
+    def add_update(self, round_id: int, base_version: int, sensor_id: str, blocks: bytes) -> None:
         self._groups.setdefault((round_id, base_version), []).append(sensor_id)
         self._blocks.update(indexes := memoryview(blocks).cast("I"))
-        is_full = len(self._blocks) >= MAX_HELD_SLICE_COUNT * len(indexes)
-        self._due_s = -math.inf if is_full else min(self._due_s, hold_until_s)
-
-    def get_due_time(self) -> float:
-        return self._due_s
+        self.may_wait &= len(self._blocks) < MAX_HELD_SLICE_COUNT * len(indexes)
 
     def take_groups(self) -> Iterator[tuple[int, int, list[str]]]:
         """Remove all updates, and return the (round_id, base_version, sensor_ids) of each batch."""
-        groups, self._groups, self._blocks, self._due_s = self._groups, {}, set(), math.inf
+        groups, self._groups, self._blocks, self.may_wait = self._groups, {}, set(), True
         return (
             (*key, sensor_ids[start : start + MAX_ITEMS_PER_REQUEST])
             for key, sensor_ids in groups.items()
