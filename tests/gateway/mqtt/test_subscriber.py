@@ -4,6 +4,7 @@ import asyncio
 import shutil
 import time
 import tracemalloc
+from contextlib import closing, suppress
 
 import msgspec
 import numpy as np
@@ -296,6 +297,35 @@ async def test_copy_of_a_gateway_gets_a_session_of_its_own(farm, tmp_path, port,
             broker.publish_messages(map(build_uplink, range(5)))
             for gateway in gateways:
                 await wait_for_offsets(gateway, list(range(5)))
+
+
+async def test_session_outlasts_a_link_that_keeps_closing_and_a_lost_disk(farm, tmp_path, port, events):
+    async def copy_bytes(reader, writer):
+        with closing(writer), suppress(OSError):
+            while data := await reader.read(2**16):
+                writer.write(data)
+
+    async def relay_connection(reader, writer):
+        broker_reader, broker_writer = await asyncio.open_connection(HOST, port)
+        writers.append(writer)
+        await asyncio.gather(copy_bytes(reader, broker_writer), copy_bytes(broker_reader, writer))
+
+    writers = []
+    with Broker(tmp_path, port) as broker:
+        async with await asyncio.start_server(relay_connection, HOST, 0) as link:
+            link_port = link.sockets[0].getsockname()[1]
+            await start_gateway(farm, link_port)
+            for _ in range(subscriber.TAKEOVER_COUNT + 1):
+                await wait_until(lambda: select_events(events, "mqtt_subscribed"))
+                assert not select_events(events, "mqtt_client_id_changed")
+                events.clear()
+                for writer in writers:
+                    writer.close()
+            await farm.stop_device()
+            broker.publish_messages([build_uplink(0)])
+            shutil.rmtree(tmp_path / "gateway")
+            await wait_for_offsets(await start_gateway(farm, link_port), [0])
+            await farm.stop_device()
 
 
 async def test_upgraded_gateway_keeps_the_session_of_release_0_2_0(farm, tmp_path):

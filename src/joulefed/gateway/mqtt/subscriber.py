@@ -2,8 +2,12 @@
 
 The session is persistent, and a message is acknowledged only after its readings are on disk. The broker knows
 the session by its client id, and gives it to whoever connected last. Two gateways with one id would each get
-half of the uplinks, so the id is random and kept in `mqtt.json`. A copy of a data directory still shares it.
-That shows as connections which the broker closes again and again, and then the gateway takes a new id.
+half of the uplinks. A random id would lose the queued uplinks with the gateway's disk. So the id is derived
+from the cluster, the names and the data directory's path, which a replacement shares.
+
+So does a clone on another machine. That shows as connections which the broker closes again and again. A bad
+link looks the same, so a second connection with a random id is opened as a control. Only if that one stays up
+does the gateway take a random id for good.
 """
 
 import asyncio
@@ -68,11 +72,16 @@ class SessionFile:
         self._path = config.data_directory / FILE_NAME
         stored = read_session_state(config.data_directory)
         self._content = msgspec.json.encode(stored)
-        self.state = stored or SessionState(create_client_id())
-        if not self._path.exists() and (config.data_directory / "outbox.sqlite").exists():
-            # The id of release 0.2.0, under which the broker has queued uplinks since the gateway stopped.
-            digest = blake3(f"{config.farm_id}/{config.gateway_id}".encode()).hexdigest(7)
-            self.state.client_id = f"joulefed{digest}"
+        self.state = stored or SessionState(self._derive_client_id(config))
+
+    def _derive_client_id(self, config: GatewayConfig) -> str:
+        digest = blake3(f"{config.farm_id}/{config.gateway_id}".encode())
+        # An upgraded gateway keeps the id of release 0.2.0, under which the broker has queued its uplinks.
+        if self._path.exists() or not self._path.with_name("outbox.sqlite").exists():
+            digest.update(bytes(config.data_directory.resolve()))
+            with suppress(OSError):  # The backhaul reports that error.
+                digest.update(config.tls.authority.read_bytes())
+        return f"joulefed{digest.hexdigest(7)}"
 
     async def save_changes(self) -> None:
         if (content := msgspec.json.encode(self.state)) != self._content:
@@ -104,8 +113,9 @@ class UplinkSubscriber:
         self._warnings: set[tuple[str, ...]] = set()
         self._warnings_expire_s = 0.0
         self._connection_fault: ConnectionFault | None = None
-        self._subscribed_at_s = -math.inf
+        self._subscribed_at_s: float | None = None
         self._takeover_count = 0
+        self._control_client: BrokerClient | None = None
         self._started_at_s = time.monotonic()
         self._stored_at_s: dict[str, float] = {}  # By sensor.
         self._sensor_errors: dict[str, str] = {}  # Of the sensors that send uplinks, but no readings.
@@ -136,8 +146,32 @@ class UplinkSubscriber:
                 if (fault := self.find_fault()) and fault.cause is FaultCause.NO_UPLINKS:
                     self._warn_once("mqtt_silent", **msgspec.to_builtins(fault))
                 await self._session.save_changes()
+                if self._subscribed_at_s is not None and not self._is_subscription_new():
+                    self._takeover_count = 0
+                await self._switch_control_client(is_needed=self._takeover_count > 0)
         finally:
             await asyncio.to_thread(self._client.stop)
+            await self._switch_control_client(is_needed=False)
+
+    async def _switch_control_client(self, is_needed: bool) -> None:
+        """It also receives the uplinks that go to the other gateway meanwhile."""
+        if is_needed and self._control_client is None:
+            self._control_client = client = BrokerClient(
+                self._settings, create_client_id(), is_persistent=False
+            )
+            client.on_fault, client.on_subscribed = self._handle_control_fault, lambda _: None
+            client.on_message = self._handle_message
+            client.manual_ack_set(False)
+            client.start()
+        elif not is_needed and self._control_client:
+            await asyncio.to_thread(self._control_client.stop)
+            self._control_client = None
+
+    def _is_subscription_new(self) -> bool:
+        return time.monotonic() < (self._subscribed_at_s or -math.inf) + TAKEOVER_INTERVAL_S
+
+    def _handle_control_fault(self, _: ConnectionFault) -> None:
+        self._takeover_count = 0
 
     def _find_delivery_fault(self) -> ConnectionFault | None:
         silence_s = time.monotonic() - max(self._stored_at_s.copy().values(), default=self._started_at_s)
@@ -164,8 +198,8 @@ class UplinkSubscriber:
 
     def _handle_disconnection(self, is_closed_by_broker: bool) -> None:
         self._unacknowledged = []
-        is_takeover = is_closed_by_broker and time.monotonic() < self._subscribed_at_s + TAKEOVER_INTERVAL_S
-        self._subscribed_at_s = -math.inf
+        is_takeover = is_closed_by_broker and self._is_subscription_new()
+        self._subscribed_at_s = None
         self._takeover_count = self._takeover_count + 1 if is_takeover else 0
         if self._takeover_count == TAKEOVER_COUNT:
             self._warn_once(
@@ -173,9 +207,9 @@ class UplinkSubscriber:
             )
             self._session.state.client_id = create_client_id()
             self._client.set_client_id(self._session.state.client_id)
-            self._loop.call_soon_threadsafe(self._has_changes.set)
+        self._loop.call_soon_threadsafe(self._has_changes.set)
 
-    def _handle_message(self, _client: Client, _user: Any, message: MQTTMessage) -> None:
+    def _handle_message(self, client: Client, _user: Any, message: MQTTMessage) -> None:
         if message.qos == 0:  # The publisher's QoS bounds that of the subscription.
             self._warn_once(
                 "uplinks_not_queued",
@@ -186,7 +220,8 @@ class UplinkSubscriber:
             self._queue_uplink(bytes(message.payload))
         except Exception as error:  # The broker would resend the message forever, ahead of all later ones.
             self._record_ignored(str(error) if isinstance(error, InputError) else repr(error))
-        self._unacknowledged.append((message.mid, message.qos))
+        if client is self._client:
+            self._unacknowledged.append((message.mid, message.qos))
         self._loop.call_soon_threadsafe(self._has_changes.set)
 
     def _queue_uplink(self, payload: bytes) -> None:
