@@ -76,7 +76,7 @@ class GeneratedGateway(ScriptedGateway):
 
     async def take_saved_sums(self) -> PartitionSums | None:
         batches, self._saved_batches = self._saved_batches, []
-        return await sum_per_process(id(self), batches, self.layout)
+        return await sum_per_process(batches, self.layout)
 
     async def _request_receipt(self, batch: messages.Batch) -> bool:
         reply = await self.client.send_request(batch)

@@ -13,7 +13,7 @@ SAMPLES_PER_S = 37  # Each sampler then takes about an eighth of a core from the
 # A sample belongs to the first cause with a pattern in any of its frames, "function (path:line)".
 CAUSES = {
     "checkpoints": ("checkpoint",),
-    "publishing": ("worker/leader.py", "log/publishing.py", "get_sums", "summarize_sums"),
+    "publishing": ("worker/leader.py", "log/publishing.py", "worker/sums.py"),
     "standby_replay": ("log/replay.py",),
     "version_fetches": ("gateway/fetches.py", "gateway/link_pacing.py", "_fetch_model"),
     "update_batches": ("learning/", "state/batches.py", "_apply_batches"),

@@ -1,6 +1,7 @@
 """The generated gateways' updates, and the version that they must produce. No update is sent twice."""
 
 import asyncio
+import itertools
 from abc import ABC, abstractmethod
 from collections.abc import Iterable, Sequence
 from functools import cache
@@ -9,7 +10,7 @@ import numpy as np
 
 from joulefed.errors import JoulefedError
 from joulefed.learning.aggregation import Accumulator, Update, build_batch
-from joulefed.learning.block_sums import decode_block_sums, round_batch
+from joulefed.learning.block_sums import round_batch
 from joulefed.learning.blocks import ModelSlice
 from joulefed.learning.disease import create_trainer
 from joulefed.learning.farm_weights import PartitionAccumulator, PartitionSums, compute_farm_scales
@@ -95,15 +96,17 @@ class _Training:
 
 
 _get_training = cache(_Training)
+_farm_indexes = itertools.count()
 _process_sums: dict[ModelLayout, PartitionAccumulator] = {}
 
 
-async def sum_per_process(farm: int, batches: Iterable[Batch], layout: ModelLayout) -> PartitionSums | None:
+async def sum_per_process(batches: Iterable[Batch], layout: ModelLayout) -> PartitionSums | None:
     """Of the actors that call this together, one gets the sums of all, and the others None."""
     if layout not in _process_sums:
         _process_sums[layout] = PartitionAccumulator(layout)
+    farm = next(_farm_indexes)
     for batch in batches:
-        _process_sums[layout].add_batch(farm, decode_block_sums(batch, layout), len(batch.members))
+        _process_sums[layout].add_batch(farm, batch)
     await asyncio.sleep(0)
     return _process_sums.pop(layout).summarize_sums() if layout in _process_sums else None
 

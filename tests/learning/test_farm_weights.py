@@ -1,9 +1,9 @@
 import numpy as np
 import pytest
 
-from joulefed.learning.block_sums import BlockSums
 from joulefed.learning.farm_weights import PartitionAccumulator, PartitionSums, compute_farm_scales
 from joulefed.planner.quorum import compute_farm_fraction
+from joulefed.protocol.messages import Batch, Member
 from joulefed.protocol.settings import ModelLayout
 
 CONNECTED_FARM_COUNT = 20
@@ -15,13 +15,16 @@ def compute_scales(weights, update_counts, partition_count=1):
     accumulators = [PartitionAccumulator(layout) for _ in range(partition_count)]
     for farm in [*range(len(weights))] * 2:
         blocks = np.flatnonzero(weights[farm]).astype(np.uint32)
-        block_sums = BlockSums(blocks, weights[farm, blocks] / 2, np.zeros((len(blocks), 1), np.float32))
-        accumulators[farm % partition_count].add_batch(farm, block_sums, update_counts[farm])
+        members = [Member("sensor", 1.0)] * update_counts[farm]
+        arrays = (blocks, weights[farm, blocks] / 2, np.zeros(len(blocks), np.float32))
+        batch = Batch(1, 0, members, *(array.tobytes() for array in arrays))
+        if len(blocks):
+            accumulators[farm % partition_count].add_batch(farm, batch)
     parts = [PartitionSums.from_bytes(item.summarize_sums().to_bytes(), layout) for item in accumulators]
     scales = np.ones(weights.shape)
     for part_scales in compute_farm_scales(parts, CONNECTED_FARM_COUNT, compute_farm_fraction):
         for farm, farm_scales in part_scales.items():
-            scales[farm] = farm_scales
+            scales[farm, list(farm_scales)] = list(farm_scales.values())
     return scales
 
 

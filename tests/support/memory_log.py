@@ -1,12 +1,14 @@
 """One partition and its round, driven through the pure state machines with blobs in memory."""
 
+from functools import partial
+
 import numpy as np
 from msgspec.structs import replace
 
 from joulefed.coordinator.log.formats import Model, RoundEnd, RoundRecord, Segment
 from joulefed.coordinator.log.history import build_record, read_model
 from joulefed.coordinator.log.records import Control, Head, RoundEntry, View, encode_stored
-from joulefed.coordinator.log.replay import merge_partitions
+from joulefed.coordinator.log.replay import merge_partitions, read_correction
 from joulefed.coordinator.state import rounds
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.segments import build_registration, build_segment
@@ -101,10 +103,10 @@ class MemoryLog:
         self.entry = entry = rounds.open_round(self.view, self.now_s, 0.0)
         self.commit_fields(opened=RoundSpec(entry.round_id, entry.opened_at_s, entry.quorum, entry.settings))
 
-    def assign_jobs(self, sensor_ids):
+    def assign_jobs(self, sensor_ids, sender=GATEWAY):
         """Poll until each of `sensor_ids` has a job."""
         for _ in range(100):
-            reply = self.send_request(build_check_ins(sensor_ids, sequence=self.entry.round_id))
+            reply = self.send_request(build_check_ins(sensor_ids, sequence=self.entry.round_id), sender)
             if all(decision.mode != Mode.SIT_OUT for decision in reply.decisions):
                 return reply.decisions
             self.now_s += 5.0
@@ -120,7 +122,8 @@ class MemoryLog:
             parts = dict.fromkeys(
                 self.view.get_update_segments(), self.partition.accumulator.summarize_sums()
             )
-            total = await merge_partitions(self.read_blob, parts, MODEL.layout, summary.farm_count)
+            fetch_correction = partial(read_correction, self.read_blob, MODEL.layout)
+            total = await merge_partitions(parts, MODEL.layout, summary.farm_count, fetch_correction)
             weights = total.compute_version(base) + np.float32(weight_error)
             model = self.store_model(entry.round_id, summary.version, weights)
         record = await build_record(self.read_blob, entry, summary, model, self.view.get_update_segments())

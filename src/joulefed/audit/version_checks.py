@@ -1,12 +1,14 @@
 """Checks of one round record against its predecessor and the logged updates."""
 
+from functools import partial
+
 import numpy as np
 
 from joulefed.audit.log_checks import LoggedUpdates
 from joulefed.coordinator.log.formats import BlobReader, RoundRecord
 from joulefed.coordinator.log.history import find_record
 from joulefed.coordinator.log.records import View
-from joulefed.coordinator.log.replay import merge_partitions
+from joulefed.coordinator.log.replay import merge_partitions, read_correction
 from joulefed.coordinator.log.versions import VersionReader, compute_version
 from joulefed.learning.disease import clear_correction_blocks
 from joulefed.protocol.operator import RoundKind
@@ -63,7 +65,8 @@ async def _matches_recomputation(
     if base.model.round_id < view.control.pruned_round_id:
         return True  # The operator has deleted the weights that the recomputation needs.
     parts = {ref: accumulator.summarize_sums() for ref, accumulator in updates.parts.values()}
-    sums = await merge_partitions(read_blob, parts, view.control.model.layout, record.summary.farm_count)
+    layout, farm_count = view.control.model.layout, record.summary.farm_count
+    sums = await merge_partitions(parts, layout, farm_count, partial(read_correction, read_blob, layout))
     base_weights = (await versions.read_model(base.model)).get_weights()
     model = await versions.read_model(record.model)
     if model.step and (model.step.base, model.step.precision_bits) != (

@@ -90,11 +90,17 @@ class Accumulator:
         self.sums[rows] += block_sums.sums
         self.weights[rows] += block_sums.weights
 
-    def rescale_sums(self, block_sums: BlockSums, scales: Floats) -> None:
-        """Make `block_sums`, which were added, count `scales` (block_count,) times."""
-        changes = scales[block_sums.blocks] - 1
-        self.sums[block_sums.blocks] += changes[:, None] * block_sums.sums
-        self.weights[block_sums.blocks] += changes * block_sums.weights
+    def to_bytes(self) -> bytes:
+        """Return all weights, and the sums of the blocks whose weight is not zero."""
+        sums = self.sums if self.weights.all() else self.sums[self.weights != 0]
+        return b"".join((self.weights.data, sums.data))
+
+    @classmethod
+    def from_bytes(cls, data: bytes | memoryview, layout: ModelLayout) -> "Accumulator":
+        accumulator = cls(layout)
+        accumulator.weights, sums = np.split(np.frombuffer(data, "<f8"), [layout.block_count])
+        accumulator.sums[accumulator.weights != 0] = sums.reshape(-1, layout.block_size)
+        return accumulator
 
     def merge(self, other: "Accumulator") -> None:
         self.sums += other.sums

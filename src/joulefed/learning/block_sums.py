@@ -20,6 +20,7 @@ from joulefed.protocol.compression import decompress_bytes, read_content_size
 from joulefed.protocol.messages import Batch
 from joulefed.protocol.settings import MAX_PARAMETER_COUNT, ModelLayout, PrecisionBits
 
+MAX_CACHED_VALUE_BYTES = 2**17  # A larger batch is cached as levels, which take a quarter of the memory.
 WEIGHT_DTYPE = np.dtype("<f8")
 _HEADER_BYTES = WEIGHT_DTYPE.itemsize + BLOCK_DTYPE.itemsize  # Per block of a rounded batch.
 
@@ -70,15 +71,25 @@ class BatchDecoder:
     def __init__(self, layout: ModelLayout) -> None:
         self._layout = layout
         # By `id(batch)`. Each entry refers to its batch, so that the id is not reused.
-        self._entries: dict[int, tuple[Batch, Blocks, Floats, RoundedBlocks]] = {}
+        self._entries: dict[int, tuple[Batch, Blocks, Floats, Values | RoundedBlocks]] = {}
 
     def decode_sums(self, batch: Batch) -> BlockSums:
         if batch.precision_bits == 32:
-            return decode_block_sums(batch, self._layout)
+            blocks, weights, sums = decode_block_sums(batch, self._layout)
+            self._entries[id(batch)] = (batch, blocks, weights, sums)
+        else:
+            blocks, weights, rounded = _decode_rounded_batch(batch, self._layout)
+            sums = rounded.to_values()
+            is_small = sums.nbytes <= MAX_CACHED_VALUE_BYTES
+            self._entries[id(batch)] = (batch, blocks, weights, sums if is_small else rounded)
+        return BlockSums(blocks, weights, sums)
+
+    def take_sums(self, batch: Batch) -> BlockSums | None:
+        """Remove `batch` from the cache, and return its arrays. Return None if it was not decoded."""
         if id(batch) not in self._entries:
-            self._entries[id(batch)] = (batch, *_decode_rounded_batch(batch, self._layout))
-        _, blocks, weights, rounded = self._entries[id(batch)]
-        return BlockSums(blocks, weights, rounded.to_values())
+            return None
+        _, blocks, weights, sums = self._entries.pop(id(batch))
+        return BlockSums(blocks, weights, sums.to_values() if isinstance(sums, RoundedBlocks) else sums)
 
     def clear(self) -> None:
         self._entries.clear()

@@ -51,4 +51,5 @@ PARTITION_FLEET = Endpoint("GET", "/v1/peer/fleet", operator.Parameters, operato
 PARTITION_SENSORS = Endpoint("GET", "/v1/peer/sensors", operator.SensorQuery, operator.SensorList)
 PARTITION_BATTERIES = Endpoint("GET", "/v1/peer/batteries", operator.BatteryQuery, operator.BatteryList)
 PARTITION_FIGURES = Endpoint("GET", "/v1/peer/figures", operator.Parameters, bytes)  # MessagePack.
+PARTITION_CORRECTION = Endpoint("POST", "/v1/peer/correction", operator.CorrectionQuery, bytes)
 PARTITION_SUMS = Endpoint("GET", "/v1/peer/sums", operator.BlobQuery, bytes)

@@ -144,7 +144,11 @@ async def test_replay_rebuilds_the_state_of_the_owner():
     )
     assert encode_ledger(follower.ledger) == encode_ledger(owner.ledger)
     recomputed = await sum_round_updates(log.read_blob, owner.position.update_segment, MODEL.layout)
-    assert follower.accumulator.sums[0, 0] == recomputed.accumulator.sums[0, 0] == 0.25
+    assert (
+        follower.accumulator.summarize_sums().accumulator.sums[0, 0]
+        == recomputed.accumulator.sums[0, 0]
+        == 0.25
+    )
 
 
 async def test_defect_of_the_selector_stops_neither_the_owner_nor_a_successor(monkeypatch):

@@ -1,7 +1,7 @@
 """Reading a partition's log."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Container, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Container, Mapping
 from itertools import starmap
 
 import msgspec
@@ -21,8 +21,13 @@ from joulefed.coordinator.log.records import decode_stored
 from joulefed.coordinator.state.partition import Partition
 from joulefed.learning.aggregation import Accumulator
 from joulefed.learning.block_sums import decode_block_sums
-from joulefed.learning.blocks import Floats
-from joulefed.learning.farm_weights import PartitionAccumulator, PartitionSums, compute_farm_scales
+from joulefed.learning.farm_weights import (
+    FarmScales,
+    PartitionAccumulator,
+    PartitionSums,
+    add_correction,
+    compute_farm_scales,
+)
 from joulefed.planner.quorum import compute_farm_fraction
 from joulefed.protocol.messages import Batch
 from joulefed.protocol.settings import ModelLayout
@@ -93,34 +98,36 @@ async def sum_round_updates(
     accumulator = PartitionAccumulator(layout)
     async for segment in _iterate_round_segments(read_blob, update_segment):
         for accepted in segment.batches:
-            accumulator.add_batch(
-                accepted.farm, decode_block_sums(accepted.batch, layout), len(accepted.sensors)
-            )
+            accumulator.add_batch(accepted.farm, accepted.batch, decode_block_sums(accepted.batch, layout))
     return accumulator.summarize_sums()
 
 
+async def read_correction(
+    read_blob: BlobReader, layout: ModelLayout, update_segment: BlobRef, scales: FarmScales
+) -> Accumulator:
+    """Return what `scales` change in the result of `sum_round_updates`."""
+    correction = Accumulator(layout)
+    async for segment in _iterate_round_segments(read_blob, update_segment, scales):
+        add_correction(correction, [(item.farm, item.batch) for item in segment.batches], scales)
+    return correction
+
+
 async def merge_partitions(
-    read_blob: BlobReader, parts: Mapping[BlobRef, PartitionSums], layout: ModelLayout, farm_count: int
+    parts: Mapping[BlobRef, PartitionSums],
+    layout: ModelLayout,
+    farm_count: int,
+    fetch_correction: Callable[[BlobRef, FarmScales], Awaitable[Accumulator]],
 ) -> Accumulator:
     """Return the sums of a round, in which no farm exceeds its share of a block's weight.
 
-    `parts` has each partition's sums, by its last segment with updates. The batches of a farm above its
-    share are read again.
+    `parts` has each partition's sums, by its last segment with updates.
     """
     total = Accumulator(layout)
     for part in parts.values():
         total.merge(part.accumulator)
     scales = compute_farm_scales(list(parts.values()), farm_count, compute_farm_fraction) if parts else []
-
-    async def compute_correction(newest: BlobRef, farm_scales: Mapping[int, Floats]) -> Accumulator:
-        correction = Accumulator(layout)
-        async for segment in _iterate_round_segments(read_blob, newest, farm_scales):
-            for accepted in segment.batches:
-                correction.rescale_sums(decode_block_sums(accepted.batch, layout), farm_scales[accepted.farm])
-        return correction
-
     limited = [(ref, farm_scales) for ref, farm_scales in zip(parts, scales, strict=True) if farm_scales]
-    for correction in await asyncio.gather(*starmap(compute_correction, limited)):
+    for correction in await asyncio.gather(*starmap(fetch_correction, limited)):
         total.merge(correction)
     return total
 

@@ -139,9 +139,10 @@ class Partition:
             if (batch := accepted.get_inline_batch()) is None:
                 self.has_all_sums = False
             else:
-                block_sums = self.decoder.decode_sums(batch)
-                self.accumulator.add_batch(accepted.farm, block_sums, len(accepted.sensors))
-                self.update_sizes.add_batch(accepted.gateway, block_sums, len(accepted.sensors))
+                block_sums = self.decoder.take_sums(batch)  # None on a standby, which validates no batch.
+                self.accumulator.add_batch(accepted.farm, batch, block_sums)
+                if block_sums:
+                    self.update_sizes.add_batch(accepted.gateway, block_sums, len(accepted.sensors))
         self.decoder.clear()
         for sensor in sensors:
             self.registry.saved_round_ids[sensor] = segment.round_id

@@ -1,26 +1,20 @@
 """The leader's loop, which opens, closes and ends rounds. It keeps no state, so a successor can resume."""
 
-import asyncio
 import time
-from collections.abc import Awaitable, Callable
 
 import msgspec
 import structlog
 
 from joulefed.coordinator.log.publishing import Publisher
 from joulefed.coordinator.log.records import ROUND_KEY, View
-from joulefed.coordinator.log.replay import merge_partitions, sum_round_updates
 from joulefed.coordinator.state import rounds
 from joulefed.coordinator.worker.quality_monitor import QualityMonitor
+from joulefed.coordinator.worker.sums import SumsCollector
 from joulefed.coordinator.worker.views import ViewTracker
-from joulefed.errors import UnavailableError
-from joulefed.learning.farm_weights import PartitionSums
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.runtime.timeouts import wait_for_event
 from joulefed.storage.refs import BlobRef
 from joulefed.storage.replication import ReplicatedBlobStore
-
-SumsFetcher = Callable[[View, BlobRef], Awaitable[PartitionSums]]
 
 logger = structlog.get_logger()
 
@@ -30,13 +24,12 @@ class Leader:
         self,
         tracker: ViewTracker,
         blobs: ReplicatedBlobStore,
-        fetch_sums: SumsFetcher,
+        collector: SumsCollector,
         monitor: QualityMonitor,
     ) -> None:
         self._tracker = tracker
-        self._read_blob = blobs.read_blob
         self._publisher = Publisher(tracker, blobs)
-        self._fetch_sums = fetch_sums
+        self._collector = collector
         self._monitor = monitor
 
     async def run_rounds(self) -> None:
@@ -67,16 +60,5 @@ class Leader:
             logger.info("round_ended", **msgspec.to_builtins(summary))
 
     async def _store_version(self, view: View) -> BlobRef:
-        refs = view.get_update_segments()
-        sums = await asyncio.gather(*(self._collect_sums(view, ref) for ref in refs))
-        parts, layout = dict(zip(refs, sums, strict=True)), view.control.model.layout
-        total = await merge_partitions(self._read_blob, parts, layout, rounds.count_farms(view))
+        total = await self._collector.collect_sums(view.get_update_segments(), rounds.count_farms(view))
         return await self._publisher.store_successor(view, total)
-
-    async def _collect_sums(self, view: View, update_segment: BlobRef) -> PartitionSums:
-        """Take a partition's sums from its owner, or else recompute them from the frozen log."""
-        try:
-            return await self._fetch_sums(view, update_segment)
-        except UnavailableError as error:
-            logger.warning("sums_recomputed", source_partition=update_segment.partition, cause=str(error))
-            return await sum_round_updates(self._read_blob, update_segment, view.control.model.layout)

@@ -7,7 +7,7 @@ from contextlib import suppress
 
 import aiohttp
 import structlog
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from joulefed.client.calls import call_endpoint
 from joulefed.config import ReplicaConfig
@@ -21,19 +21,19 @@ from joulefed.coordinator.state.takeover import FETCH_PERIOD_S, HEARTBEAT_REQUES
 from joulefed.coordinator.worker.leader import Leader
 from joulefed.coordinator.worker.owner import PartitionOwner
 from joulefed.coordinator.worker.quality_monitor import QualityMonitor
+from joulefed.coordinator.worker.sums import SumsCollector
 from joulefed.coordinator.worker.views import RETRY_INTERVAL_S, MetadataUnavailableError, ViewTracker
 from joulefed.errors import UnavailableError
-from joulefed.learning.farm_weights import PartitionSums
-from joulefed.protocol.endpoints import PARTITION_FIGURES, PARTITION_SUMS, Endpoint, ParametersT, ResultT
+from joulefed.protocol.endpoints import PARTITION_FIGURES, Endpoint, ParametersT, ResultT
 from joulefed.protocol.membership import Membership
-from joulefed.protocol.operator import BlobQuery, Parameters
+from joulefed.protocol.operator import Parameters
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.storage.metadata import MEMBERS_KEY
-from joulefed.storage.refs import LOG_KINDS, BlobKind, BlobRef
+from joulefed.storage.refs import LOG_KINDS, BlobKind
 from joulefed.storage.replication import ReplicatedBlobStore
 
 CLAIM_ATTEMPT_COUNT = 5
-SUMS_TIMEOUT_S = 2.0
+FIGURES_TIMEOUT_S = 2.0
 
 logger = structlog.get_logger()
 
@@ -102,14 +102,6 @@ class Worker:
             raise UnavailableError(f"{self.config.name} does not own partition {self.index}")
         return self.owner.partition
 
-    def get_sums(self, update_digest: str) -> PartitionSums:
-        """Return the sums of the round's updates, if `update_digest` is the last segment that has any."""
-        partition = self.get_owned_partition()
-        ref = partition.position.update_segment
-        if partition.spec is None or not partition.has_all_sums or ref is None or ref.digest != update_digest:
-            raise UnavailableError(f"partition {self.index} does not hold the sums up to {update_digest}")
-        return partition.accumulator.summarize_sums()
-
     async def call_owner(
         self,
         partition: int,
@@ -122,14 +114,7 @@ class Worker:
         return await call_endpoint(self._session, url, endpoint, parameters, timeout_s)
 
     async def _fetch_figures(self, partition: int) -> bytes:
-        return await self.call_owner(partition, PARTITION_FIGURES, Parameters(), SUMS_TIMEOUT_S)
-
-    async def _fetch_sums(self, view: View, update_segment: BlobRef) -> PartitionSums:
-        if update_segment.partition == self.index:
-            return self.get_sums(update_segment.digest)
-        query = BlobQuery(*astuple(update_segment))
-        data = await self.call_owner(query.partition, PARTITION_SUMS, query, SUMS_TIMEOUT_S)
-        return PartitionSums.from_bytes(data, view.control.model.layout)
+        return await self.call_owner(partition, PARTITION_FIGURES, Parameters(), FIGURES_TIMEOUT_S)
 
     async def _wait_for_takeover(self) -> LogWriter:
         await self.tracker.read_view()
@@ -243,4 +228,5 @@ class Worker:
             if self.index == 0:
                 monitor = QualityMonitor(self.tracker, self._fetch_figures)
                 group.create_task(monitor.follow_rounds())
-                group.create_task(Leader(self.tracker, self.blobs, self._fetch_sums, monitor).run_rounds())
+                collector = SumsCollector(owner.partition, self.blobs.read_blob, self.call_owner)
+                group.create_task(Leader(self.tracker, self.blobs, collector, monitor).run_rounds())

@@ -47,6 +47,7 @@ PEER_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
     endpoints.PARTITION_BATTERIES: Queries.list_partition_batteries,
     endpoints.PARTITION_FIGURES: Queries.get_partition_figures,
     endpoints.PARTITION_SUMS: Queries.get_partition_sums,
+    endpoints.PARTITION_CORRECTION: Queries.get_partition_correction,
 }
 OPERATIONS = PUBLIC_OPERATIONS | PEER_OPERATIONS
 # These describe one worker, and need no majority. All others start with a linearizable read.
@@ -79,7 +80,8 @@ class OperatorApi:
             self._tracker.request_heartbeats()
             require_version(self._tracker.view, min_version)
         require_unrevoked(sender, self._tracker.view.control.revoked_serials)
-        service = self._queries if endpoint.method == "GET" else Controls(self._worker, sender)
+        is_query = endpoint.method == "GET" or endpoint in PEER_OPERATIONS
+        service = self._queries if is_query else Controls(self._worker, sender)
         result = await OPERATIONS[endpoint](service, parameters)
         if endpoint is endpoints.METRICS:
             return web.Response(body=result, headers={"Content-Type": CONTENT_TYPE_LATEST})

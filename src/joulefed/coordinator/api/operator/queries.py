@@ -15,6 +15,7 @@ from joulefed.coordinator.state.batteries import list_batteries
 from joulefed.coordinator.state.quality import collect_figures
 from joulefed.coordinator.state.rounds import build_cluster_status
 from joulefed.coordinator.worker.partition_worker import Worker
+from joulefed.coordinator.worker.sums import compute_correction, summarize_partition
 from joulefed.errors import InputError
 from joulefed.protocol import endpoints, operator
 from joulefed.protocol.codec import compute_partition
@@ -160,4 +161,7 @@ class Queries:
         return list_batteries(self._worker.get_owned_partition(), query, self._tracker.clock.get_time())
 
     async def get_partition_sums(self, query: operator.BlobQuery) -> bytes:
-        return self._worker.get_sums(query.digest).to_bytes()
+        return summarize_partition(self._worker.get_owned_partition(), query.digest).to_bytes()
+
+    async def get_partition_correction(self, query: operator.CorrectionQuery) -> bytes:
+        return compute_correction(self._worker.get_owned_partition(), query).to_bytes()
