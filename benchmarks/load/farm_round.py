@@ -39,6 +39,9 @@ class RoundRecord:
     late_update_count: int = 0
     report_count: int = 0
     batch_count: int = 0
+    offer_count: int = 0
+    early_offer_count: int = 0  # Received before the opening.
+    hand_over_count: int = 0
     is_announced: bool = False  # Whether the gateway knew of the round before its opening.
     lag_s: float = 0.0  # The longest delay of a timer.
     version_fetched_at_s: float = math.nan
@@ -182,6 +185,9 @@ class StormGateway(FarmGateway):
         reply = await self.client.send_request(report)
         now_s = self._handle_due_events()
         self._core.record_reply(reply, now_s)
+        self._record.hand_over_count += len(report.hand_overs)
+        self._record.offer_count += len(reply.offers)
+        self._record.early_offer_count += len(reply.offers) * (reply.status.opening_after_s > 0)
         self._record.check_in_times_s.extend((sent_at_s, now_s) * len(report.check_ins))
         self._send_due_requests(now_s)
 

@@ -8,6 +8,8 @@ import numpy as np
 from joulefed.protocol.operator import RoundSummary
 from load.farm_round import RoundRecord
 
+SUMMED_KEYS = ("late_update_count", "batch_count", "offer_count", "early_offer_count", "hand_over_count")
+
 
 def compute_round_figures(summary: RoundSummary, records: Sequence[RoundRecord], opening_s: float) -> dict:
     """`opening_s` is the monotonic time at which the published round of `summary` was due to open."""
@@ -38,9 +40,8 @@ def compute_round_figures(summary: RoundSummary, records: Sequence[RoundRecord],
         "wait_max_s": max(check_in["max_s"], update["max_s"]),
         "quorum": summary.quorum,
         "assigned_count": summary.assigned_count,
-        "late_update_count": sum(record.late_update_count for record in records),
         "request_count": sum(record.report_count + record.batch_count for record in records),
-        "batch_count": sum(record.batch_count for record in records),
+        **{key: sum(getattr(record, key) for record in records) for key in SUMMED_KEYS},
         "generator_lag_s": max(record.lag_s for record in records),
         "answered_check_ins_by_second": np.bincount(check_in_times_s[:, 1].clip(0).astype(int)).tolist(),
     }

@@ -18,7 +18,8 @@ from tests.faults.injection.etcd import move_etcd_leader
 PROGRESS_KEYS = (
     *("round_delay_s", "quorum_to_held_s", "version_sending_s", "wait_p99_s", "wait_max_s"),
     *("healthy_takeover_count", "round_cpu_s", "survivor_cpu_fraction", "idle_core_count", "period_cpu_s"),
-    *("peak_rss_bytes", "request_count", "batch_count", "generator_cpu_s", "generator_lag_s"),
+    *("peak_rss_bytes", "request_count", "batch_count", "check_in_count", "early_offer_count"),
+    *("hand_over_count", "generator_cpu_s", "generator_lag_s"),
 )
 LOG_EVENTS = ("ownership_acquired", "commits_interrupted")
 
