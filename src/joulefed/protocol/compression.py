@@ -1,30 +1,27 @@
 """Zstandard frames whose decompressed size the reader bounds."""
 
-import threading
-
 import zstandard
 
 COMPRESSION_LEVEL = 1
 
-
-class _Contexts(threading.local):
-    """A context serves one thread at a time, and creating one costs more than processing a small batch."""
-
-    def __init__(self) -> None:
-        self.compressor = zstandard.ZstdCompressor(COMPRESSION_LEVEL)
-        self.decompressor = zstandard.ZstdDecompressor()
-
-
-_contexts = _Contexts()
+# A context serves one thread at a time, and creating one costs more than processing a small batch.
+_idle_compressors: list[zstandard.ZstdCompressor] = []
+_idle_decompressors: list[zstandard.ZstdDecompressor] = []
 
 
 def compress_bytes(*sections: bytes) -> bytes:
     """Return one frame of the concatenated `sections`, each with its own entropy tables."""
-    compressor = _contexts.compressor.compressobj(sum(map(len, sections)))
+    try:
+        context = _idle_compressors.pop()
+    except IndexError:
+        context = zstandard.ZstdCompressor(COMPRESSION_LEVEL)
+    compressor = context.compressobj(sum(map(len, sections)))
     chunks = []
     for section in sections[:-1]:
         chunks += [compressor.compress(section), compressor.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK)]
-    return b"".join([*chunks, compressor.compress(sections[-1]), compressor.flush()])
+    chunks += [compressor.compress(sections[-1]), compressor.flush()]
+    _idle_compressors.append(context)
+    return b"".join(chunks)
 
 
 def read_content_size(data: bytes) -> int:
@@ -38,10 +35,16 @@ def read_content_size(data: bytes) -> int:
 def decompress_bytes(data: bytes, max_bytes: int) -> bytes:
     """Return the content of one frame. Raises ValueError, before allocating, if it exceeds `max_bytes`."""
     try:
+        decompressor = _idle_decompressors.pop()
+    except IndexError:
+        decompressor = zstandard.ZstdDecompressor()
+    try:
         # The library allocates the size that the header states, whatever its `max_output_size`.
         content_bytes = zstandard.frame_content_size(data)
         if not 0 <= content_bytes <= max_bytes:
             raise ValueError(f"the frame states {content_bytes} bytes of content, expected 0 to {max_bytes}")
-        return _contexts.decompressor.decompress(data, allow_extra_data=False)
+        return decompressor.decompress(data, allow_extra_data=False)
     except zstandard.ZstdError as error:
         raise ValueError(f"invalid Zstandard frame: {error}") from error
+    finally:
+        _idle_decompressors.append(decompressor)
