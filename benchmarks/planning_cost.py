@@ -17,8 +17,9 @@ import msgspec
 
 sys.path.insert(0, str(Path(__file__).absolute().parents[1]))
 
-from alternatives.planner_variants import VARIANTS
 from joulefed.planner.planner import Planner
+
+from alternatives.planner_variants import VARIANTS
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.simulation.virtual import coordinator
 from joulefed.simulation.virtual.runner import Simulation

@@ -6,8 +6,9 @@ import sys
 import time
 from contextlib import ExitStack, redirect_stdout
 
-from joulefed.cli.commands.simulate import run_command
 from joulefed.planner.planner import Planner
+
+from joulefed.cli.commands.simulate import run_command
 from joulefed.simulation.virtual import coordinator
 from planning_cost import PLANNER_METHODS, CallTimer
 

@@ -6,9 +6,9 @@ from functools import partial
 from unittest.mock import patch
 
 import numpy as np
-
 from joulefed.planner.forecast.candidates import Candidate, Candidates
 from joulefed.planner.greedy import FinishTimes
+
 from tests.support.partitioned_planner import PartitionedPlanner
 
 

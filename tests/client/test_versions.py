@@ -20,6 +20,8 @@ COPY_BYTES = len(BLOCKS) * 1024
 
 
 class Link:
+    time_scale = 1.0
+
     def __init__(self, bytes_per_s=8000.0, round_trip_s=0.5, idle_s=800.0):
         self.bytes_per_s, self.round_trip_s, self.idle_s = bytes_per_s, round_trip_s, idle_s
         self.fetcher = VersionFetcher(self.send_request, LAYOUT, self, lambda: self.idle_s)
@@ -51,10 +53,10 @@ class Link:
             self.now_s = self._free_at_s + self.round_trip_s / 2
         return decode_reply(data)
 
-    async def fetch_and_check(self, blocks=BLOCKS):
+    async def fetch_and_check(self, blocks=BLOCKS, hold_s=0.0):
         """Return the bytes received, once the gateway holds exactly the newest version."""
         self.reply_sizes, self.max_queue_delay_s = [], 0.0
-        self.model = await self.fetcher.fetch_blocks(blocks, 0, self.model)
+        self.model = await self.fetcher.fetch_blocks(blocks, 0, self.model, hold_s)
         assert self.model.version == len(self.chain.refs) - 1
         assert self.model.values.tobytes() == self.chain.weights[-1][blocks].tobytes()
         return sum(self.reply_sizes)
@@ -130,3 +132,14 @@ def test_slow_reply_reduces_the_number_of_requests_and_not_their_size():
     window.record_reply(request, request.max_bytes, now_s=5.0)
     assert window.start_request(5.0, idle_s=0.0).max_bytes == request.max_bytes > 10_000
     assert window.start_request(5.0, idle_s=0.0) is None
+
+
+async def test_held_request_gets_the_whole_step_unless_the_link_has_been_too_slow():
+    link, reply_counts = Link(), []
+    await link.fetch_and_check()
+    for link.bytes_per_s in (8000.0, 8000.0, 100.0, 100.0):
+        await link.chain.publish_versions(4)
+        await link.fetch_and_check(hold_s=60.0)
+        reply_counts.append(len(link.reply_sizes))
+    assert reply_counts[:3] == [1, 1, 1]
+    assert link.max_queue_delay_s < 70

@@ -60,6 +60,12 @@ class FetchWindow:
         self._pending.append(PendingRequest(max_bytes, now_s, self._delivered_bytes))
         return self._pending[-1]
 
+    def start_held_request(self, now_s: float, hold_s: float) -> PendingRequest:
+        """Return a request for what the link delivers in `hold_s`. Its wait will count as transfer time."""
+        max_bytes = int(min(max(self._bytes_per_s * hold_s, MIN_REQUEST_BYTES), MAX_FETCH_BYTES))
+        self._pending.append(PendingRequest(max_bytes, now_s, self._delivered_bytes))
+        return self._pending[-1]
+
     def record_reply(self, request: PendingRequest, size_bytes: int, now_s: float) -> None:
         self._pending.remove(request)
         self._delivered_bytes += size_bytes

@@ -173,6 +173,7 @@ def _describe_exchange(request: Request, size_bytes: int, now_s: float) -> Excha
         exchange.due_at_s += request.timeout_s
         exchange.watched_revision = request.revision
     elif isinstance(request, messages.FetchModel):
+        exchange.due_at_s += request.hold_s
         exchange.size_bytes += min(request.max_bytes or TLS_RECORD_BYTES, TLS_RECORD_BYTES)
     return exchange
 

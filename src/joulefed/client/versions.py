@@ -7,6 +7,7 @@ from typing import NamedTuple, cast
 
 import numpy as np
 import structlog
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from joulefed.client.fetch_window import FetchWindow, PendingRequest
@@ -21,7 +22,7 @@ from joulefed.learning.blocks import (
     parse_values,
 )
 from joulefed.learning.rounding import decode_rounded
-from joulefed.protocol.messages import FetchModel, ModelBlocks, Reply
+from joulefed.protocol.messages import MAX_WATCH_TIMEOUT_S, FetchModel, ModelBlocks, Reply
 from joulefed.protocol.settings import ModelLayout
 
 NO_VERSION_ID = 0
@@ -62,11 +63,25 @@ class VersionFetcher:
         self._copy_block_bytes = layout.block_size * VALUE_DTYPE.itemsize
         self._step_block_bytes = self._copy_block_bytes / 16  # Then as in the last reply.
 
-    async def fetch_blocks(self, blocks: Blocks, min_version: int, held: CachedModel | None) -> CachedModel:
-        """Return `blocks` of a version that was the newest during the call. Calls must not overlap."""
+    async def fetch_blocks(
+        self, blocks: Blocks, min_version: int, held: CachedModel | None, hold_s: float = 0.0
+    ) -> CachedModel:
+        """Return `blocks` of a version that was the newest during the call. Calls must not overlap.
+
+        With `hold_s`, the first request waits that long at the replica for the end of the open round. The new
+        version then arrives one round trip sooner than if the gateway asked after hearing of it.
+        """
         download = _Download(blocks, self._layout, min_version, held)
         tasks: set[asyncio.Task[None]] = set()
         self._window.start_fetch()
+        if hold_s > 0:
+            first, rows = (
+                self._window.start_held_request(self._clock.get_time(), hold_s),
+                download.find_outdated_rows(),
+            )
+            request = download.build_request(rows, first.max_bytes)
+            real_hold_s = min(hold_s / self._clock.time_scale, MAX_WATCH_TIMEOUT_S)
+            await self._fetch_part(download, rows, replace(request, hold_s=real_hold_s), first)
         try:
             while True:
                 while len(rows := download.find_outdated_rows()) and (

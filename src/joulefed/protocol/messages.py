@@ -368,6 +368,8 @@ class FetchModel(Message, frozen=True):
     # steps, and covers only as many of the first blocks as fit about `max_bytes`.
     base_id: Counter | None = None
     max_bytes: Annotated[int, Meta(ge=1, le=MAX_FETCH_BYTES)] | None = None
+    # Real seconds for which the reply may wait for the end of the open round whose base is `min_version`.
+    hold_s: Annotated[float, Meta(ge=0, le=MAX_WATCH_TIMEOUT_S)] = 0.0
 
 
 class Step(Row, frozen=True):

@@ -391,3 +391,13 @@ def test_sensor_with_a_job_stays_charged_under_lost_and_repeated_reports(seed):
         apply_report(generator.choice(reports))
         assert started_ids <= offer_sequences.keys()
     assert started_ids
+
+
+def test_version_is_requested_once_and_before_the_last_batches():
+    assert start_with_decision(JOB).core.get_fetch_time() == math.inf
+    core = start_with_offers(hold_s=35.0).core
+    assert (core.get_fetch_time(), core.take_fetch_hold(34.0), core.get_fetch_time()) == (
+        34.0,
+        60.0,
+        math.inf,
+    )

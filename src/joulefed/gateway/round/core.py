@@ -13,7 +13,8 @@ A release frees the offer's charge on the battery, so a released offer must neve
 - A sensor that has a job gets no release in that round, whatever is offered to it later.
 
 The caller passes each event to a `record_` method or to `answer_check_in`. At `get_report_time` it sends
-`take_report`, and at `get_seal_time` it sums `take_update_groups`. Any event can change those times.
+`take_report`, at `get_seal_time` it sums `take_update_groups`, and at `get_fetch_time` it asks for the
+round's version with `take_fetch_hold`. Any event can change those times.
 """
 
 import math
@@ -50,6 +51,8 @@ IDLE_REPORT_INTERVAL_S = 10.0  # Between rounds. It also keeps the last report o
 MAX_UNAFFORDABLE_COUNT = 3  # After this many offers in a row, the gateway is running out of work.
 # With terms, most sensors need no decision, so a silent coordinator is tolerated this many times longer.
 OFFER_TIMEOUT_FACTOR = 4
+FETCH_LEAD_S = 1.0  # Before the last update batches, so that the coordinator does not get both at once.
+MAX_FETCH_HOLD_S = 60.0
 
 _ROUND_NOT_OPEN = Decision(Mode.SIT_OUT, DecisionReason.ROUND_NOT_OPEN)
 
@@ -67,6 +70,7 @@ class _RoundPlan:
     hold_until_s: float = -math.inf
     unaffordable_count: int = 0  # In a row.
     needs_repair: bool = False
+    is_version_requested: bool = False
 
 
 class RoundCore:
@@ -212,6 +216,17 @@ class RoundCore:
         """Remove the waiting updates, and return the (round_id, base_version, sensor_ids) of each batch."""
         self._sealed_at_s = now_s
         return self._updates.take_groups()
+
+    def get_fetch_time(self) -> float:
+        plan = self._plan
+        if plan.terms is None or plan.is_version_requested:
+            return math.inf
+        return max(plan.hold_until_s - FETCH_LEAD_S, self.view.opens_at_s)
+
+    def take_fetch_hold(self, now_s: float) -> float:
+        """Return how long a fetch that is sent now may wait for the round's end."""
+        self._plan.is_version_requested = True
+        return min(MAX_FETCH_HOLD_S, max(self.view.next_round_at_s - now_s, 0.0) / 2)
 
     def _is_round_open(self, now_s: float) -> bool:
         return self.view.is_open(self.view.status.round_id, now_s)

@@ -1,6 +1,7 @@
 """The blocks of the newest version that a gateway's sensors use, in memory and on disk."""
 
 import asyncio
+import math
 from pathlib import Path
 
 import msgspec
@@ -82,6 +83,7 @@ class ModelCache:
         self._settings = settings
         self._fetcher = VersionFetcher(backhaul.send_request, settings.layout, clock, self._get_idle_time)
         self._rounds = rounds
+        self._clock = clock
         self._hooks = hooks
         self._required_blocks = b""
         self._fetched_blocks = b""  # Empty at start: jobs wait until the cluster confirms what the disk held.
@@ -91,7 +93,7 @@ class ModelCache:
     def require_blocks(self, blocks: Blocks) -> None:
         """Cache exactly `blocks` from now on."""
         self._required_blocks = blocks.astype(BLOCK_DTYPE).tobytes()
-        self._rounds.changes.notify_waiters()
+        self._rounds.core_changes.notify_waiters()
 
     def find_base_slice(self, blocks: Blocks) -> ModelSlice | None:
         """Return `blocks` of the base version of the newest round, or None until they have been fetched."""
@@ -106,13 +108,16 @@ class ModelCache:
         return self.find_base_slice(blocks) if rounds.is_open(round_id) else None
 
     async def fetch_versions(self) -> None:
-        """Fetch whenever the version or the required blocks change, forever."""
+        """Fetch whenever the version or the required blocks change, and shortly before a round ends."""
         while True:
-            await self._rounds.changes.wait_until(self._is_outdated)
+            await self._rounds.wait_until_due(
+                lambda: -math.inf if self._is_outdated() else self._get_fetch_time()
+            )
+            hold_s = 0.0 if self._is_outdated() else self._rounds.core.take_fetch_hold(self._clock.get_time())
             encoded_blocks = self._required_blocks
             blocks = parse_blocks(encoded_blocks, self._settings.layout)
             self.model = model = await self._fetcher.fetch_blocks(
-                blocks, self._rounds.min_version, self.model
+                blocks, self._rounds.min_version, self.model, hold_s
             )
             self._fetched_blocks = encoded_blocks
             self._rounds.record_version(model.version)
@@ -121,6 +126,9 @@ class ModelCache:
                 await asyncio.to_thread(save_cached_model, self._data_directory, self._settings, self.model)
             except OSError as error:
                 logger.warning("model_not_stored", version=model.version, error=str(error))
+
+    def _get_fetch_time(self) -> float:
+        return self._rounds.core.get_fetch_time() if self._required_blocks else math.inf
 
     def _get_idle_time(self) -> float:
         return self._rounds.get_time_to_next_round() if self._rounds.status.phase.has_ended else 0.0

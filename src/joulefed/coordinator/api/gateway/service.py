@@ -15,7 +15,7 @@ from joulefed.coordinator.api.gateway.replies import ReplyCallback, ServiceReply
 from joulefed.coordinator.api.gateway.watches import RoundWatches
 from joulefed.coordinator.log.blob_cache import BlobCache
 from joulefed.coordinator.log.formats import BlobReader, RoundReceipts
-from joulefed.coordinator.log.records import View, decode_stored
+from joulefed.coordinator.log.records import ROUND_KEY, View, decode_stored
 from joulefed.coordinator.state.batches import find_member_indexes, refuse_batch
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.worker.owner import RELEASED_REPLY
@@ -184,6 +184,13 @@ class GatewayService:
         return await asyncio.shield(reply)
 
     async def _fetch_model(self, request: FetchModel) -> ServiceReply:
+        tracker, until_s = self._tracker, time.monotonic() + request.hold_s
+        while (
+            not tracker.view.round.has_ended
+            and tracker.view.round.version == request.min_version
+            and (timeout_s := until_s - time.monotonic()) > 0
+        ):
+            await tracker.wait_for_change(tracker.view, ROUND_KEY, timeout_s=timeout_s)
         view = require_version(await self._tracker.read_view(), request.min_version)
         return await self._fetches.build_reply(view, request)
 
