@@ -22,7 +22,7 @@ _connection_slots = asyncio.Semaphore(128)
 
 
 def get_preferred_owner_url(config: ClientConfig, farm_id: str) -> str:
-    return next(iter(rank_worker_urls(config, farm_id).values()))
+    return next(iter(rank_worker_urls(config.seed_membership, farm_id).values()))
 
 
 class GeneratedGateway(ScriptedGateway):

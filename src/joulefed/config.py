@@ -43,6 +43,10 @@ class ClientConfig(Settings, frozen=True, kw_only=True):
         return Membership(partition_count=self.partition_count, members=tuple(map(Member, self.replicas)))
 
 
+class AnyConfig(ClientConfig, frozen=True, forbid_unknown_fields=False):
+    """The client's part of any configuration file, so that a replica's own file serves `--config` too."""
+
+
 class ReplicaConfig(ClientConfig, frozen=True, kw_only=True):
     """Configuration of one replica. `round`, `model` and `start_paused` only seed a new cluster."""
 

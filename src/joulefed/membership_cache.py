@@ -4,11 +4,14 @@ It is stored in the bundle, beside the certificate. So it outlives a restart, an
 data directory with an old copy. The addresses in the configuration file only serve until it exists.
 """
 
+from typing import TypeVar
+
 import msgspec
 import structlog
 from blake3 import blake3
+from msgspec.structs import replace
 
-from joulefed.config import ClientConfig
+from joulefed.config import ClientConfig, ReplicaConfig
 from joulefed.errors import InputError, translate_errors
 from joulefed.protocol.membership import Membership
 from joulefed.runtime.fsync import sync_path
@@ -16,6 +19,7 @@ from joulefed.runtime.output_files import write_output_file
 
 CACHE_FILE_NAME = "members.json"
 MAX_FILE_BYTES = 2**20
+ConfigT = TypeVar("ConfigT", bound=ClientConfig)
 logger = structlog.get_logger()
 
 
@@ -74,3 +78,11 @@ class MembershipCache:
             authority = self._authority_path.read_bytes()
         fields = (membership.generation, membership.partition_count, membership.members)
         return blake3(authority + msgspec.json.encode(fields)).hexdigest()
+
+
+def apply_cached_membership(config: ConfigT) -> ConfigT:
+    """Return `config` with the newest known replicas and partition count instead of its seeds."""
+    membership = MembershipCache(config).membership
+    own_addresses = (config.address,) if isinstance(config, ReplicaConfig) else ()
+    replicas = tuple({item.name: item for item in (*membership.addresses, *own_addresses)}.values())
+    return replace(config, replicas=replicas, partition_count=membership.partition_count)

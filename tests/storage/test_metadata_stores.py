@@ -20,7 +20,7 @@ from joulefed.storage import etcd_store, sqlite_store
 from joulefed.storage.factory import open_metadata_store
 from joulefed.storage.metadata import EPOCH_KEY, MetadataStore, Snapshot, get_revision, increment_epoch
 from joulefed.storage.sqlite_store import SqliteStore
-from joulefed.supervisor.certificate_files import read_replica_root
+from joulefed.supervisor.certificate_files import encode_revocation_list, read_replica_root
 from joulefed.supervisor.etcd.command import build_environment, build_member_command
 from joulefed.supervisor.etcd.data import EtcdData
 
@@ -31,7 +31,8 @@ def run_etcd_member(config: ReplicaConfig) -> Iterator[subprocess.Popen]:
     data.create_first_entries("token", config.replicas)
     trusted_root = config.data_directory / "root.pem"
     trusted_root.write_bytes(read_replica_root(config.tls))
-    command = build_member_command(config, data.get_executable(), trusted_root)
+    (revocation_list := config.data_directory / "revoked.crl").write_bytes(encode_revocation_list([]))
+    command = build_member_command(config, data.get_executable(), trusted_root, revocation_list)
     with subprocess.Popen(
         command, cwd=data.directory, env=build_environment(config), stderr=subprocess.DEVNULL
     ) as process:

@@ -6,23 +6,21 @@ from pathlib import Path
 from typing import TypeVar
 
 from joulefed.client.operator import OperatorClient
-from joulefed.config import ClientConfig, load_config
+from joulefed.config import AnyConfig, ClientConfig, load_config
 from joulefed.errors import UnavailableError
 
 ResultT = TypeVar("ResultT")
 
 
-class _AnyConfig(ClientConfig, frozen=True, forbid_unknown_fields=False):
-    """The client's part of any configuration file, so that a replica's own file serves `--config` too."""
-
-
 def load_client_config(path: Path) -> ClientConfig:
-    return load_config(path, _AnyConfig)
+    return load_config(path, AnyConfig)
 
 
-def call_cluster(config_path: Path, operation: Callable[[OperatorClient], Awaitable[ResultT]]) -> ResultT:
+def call_cluster(
+    config_path: Path, operation: Callable[[OperatorClient], Awaitable[ResultT]], timeout_s: float = 10.0
+) -> ResultT:
     async def run_operation() -> ResultT:
-        async with OperatorClient(config) as client:
+        async with OperatorClient(config, timeout_s) as client:
             return await operation(client)
 
     config = load_client_config(config_path)

@@ -12,6 +12,7 @@ from joulefed.cli.output import print_outcome
 from joulefed.deployment.bundles import Deployment
 from joulefed.deployment.revocation import revoke_serials
 
+CHANGE_TIMEOUT_S = 30.0  # For each call during a change of members.
 ClusterOption = Annotated[
     Path, typer.Option("--cluster", metavar="DIR", help="The directory that `cluster init` wrote.")
 ]

@@ -28,6 +28,7 @@ GROUP_HELP = {
     "model": "Export, apply and roll back the model.",
     "observations": "Manage the scouting results on a gateway.",
     "readings": "Manage the sensors' readings on a gateway.",
+    "replica": "Add and remove replicas.",
     "sensor": "Manage the sensors of a farm.",
 }
 

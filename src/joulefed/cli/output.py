@@ -30,6 +30,10 @@ def _encode_path(value: object) -> str:
     return str(value)
 
 
+def print_progress(line: str) -> None:
+    print(_format_cell(line), file=sys.stderr)
+
+
 def print_notes(notes: Iterable[str]) -> None:
     sys.stderr.writelines(f"note: {note}\n" for note in notes)
 

@@ -7,7 +7,8 @@ import msgspec
 
 from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.protocol.compatibility import convert_tolerantly
-from joulefed.protocol.endpoints import MIN_VERSION_HEADER, Endpoint, ParametersT, ResultT
+from joulefed.protocol.endpoints import GENERATION_HEADER, MIN_VERSION_HEADER, Endpoint, ParametersT, ResultT
+from joulefed.protocol.membership import Membership
 from joulefed.protocol.operator import ErrorBody
 from joulefed.runtime.http import send_http_request
 
@@ -19,6 +20,14 @@ class UndecodableReplyError(JoulefedError):
         super().__init__(f"{url}: cannot decode the reply ({cause}); install the coordinator's release")
 
 
+class OutdatedMembershipError(UnavailableError):
+    """The worker did nothing, because it has a newer member list than the client."""
+
+    def __init__(self, membership: Membership) -> None:
+        super().__init__(f"the member list has changed to generation={membership.generation}")
+        self.membership = membership
+
+
 async def call_endpoint(
     session: aiohttp.ClientSession,
     worker_url: str,
@@ -26,8 +35,11 @@ async def call_endpoint(
     parameters: ParametersT,
     timeout_s: float,
     min_version: int = 0,
+    generation: int | None = None,
 ) -> ResultT:
     url, headers = worker_url + endpoint.path, {MIN_VERSION_HEADER: str(min_version)}
+    if generation is not None:
+        headers[GENERATION_HEADER] = str(generation)
     body, query = (None, msgspec.to_builtins(parameters))
     if endpoint.method == "POST":
         body, query = msgspec.json.encode(parameters), None
@@ -40,6 +52,8 @@ async def call_endpoint(
         except msgspec.DecodeError as error:
             raise UndecodableReplyError(url, error) from error
     try:
+        if status == 409:
+            raise OutdatedMembershipError(msgspec.json.decode(content, type=Membership))
         cause = msgspec.json.decode(content, type=ErrorBody).error
     except msgspec.DecodeError:
         cause = f"HTTP status {status}"

@@ -14,8 +14,10 @@ from joulefed.client.stream import StreamObserver
 from joulefed.client.transport import POST_TIMEOUT_S, GatewayTransport, fits_stream
 from joulefed.config import ClientConfig, TlsFiles
 from joulefed.errors import JoulefedError, UnavailableError
+from joulefed.membership_cache import MembershipCache
 from joulefed.protocol import messages
 from joulefed.protocol.codec import compute_partition, encode_message, rank_replicas
+from joulefed.protocol.membership import Membership
 from joulefed.protocol.messages import Reply, Request, Retry
 from joulefed.protocol.outcomes import ErrorCode, RetryCause
 from joulefed.protocol.streams import OwnerNotice
@@ -37,11 +39,12 @@ class RequestRejectedError(JoulefedError):
         self.detail = detail
 
 
-def rank_worker_urls(config: ClientConfig, farm_id: str) -> dict[str, str]:
+def rank_worker_urls(membership: Membership, farm_id: str) -> dict[str, str]:
     """Return the URL of the farm's worker on each replica, by name, the preferred owner's first."""
-    partition = compute_partition(farm_id, config.partition_count)
-    urls = {replica.name: replica.get_worker_url(partition) for replica in config.replicas}
-    return {name: urls[name] for name in rank_replicas(list(urls), partition, config.partition_count)}
+    partition = compute_partition(farm_id, membership.partition_count)
+    urls = {replica.name: replica.get_worker_url(partition) for replica in membership.addresses}
+    ranking = rank_replicas(membership.owner_names, partition, membership.partition_count)
+    return {name: urls[name] for name in ranking} | urls
 
 
 class GatewayClient(AsyncClosable, StreamObserver):
@@ -50,7 +53,9 @@ class GatewayClient(AsyncClosable, StreamObserver):
     def __init__(self, config: ClientConfig, farm_id: str, transport: GatewayTransport | None = None) -> None:
         self.last_error: str | None = None  # Why the last attempt failed; None after a final reply.
         self.renewals: asyncio.Queue[bytes] = asyncio.Queue(MAX_QUEUED_RENEWALS)  # Unchecked certificates.
-        self._urls = rank_worker_urls(config, farm_id)
+        self._cache, self._farm_id = MembershipCache(config), farm_id
+        self.member_generation = self._cache.membership.generation
+        self._urls = rank_worker_urls(self._cache.membership, farm_id)
         self._replicas = {url: name for name, url in self._urls.items()}
         self._router = Router(list(self._urls), random.Random())
         self._transport = transport or GatewayTransport(config.tls)
@@ -90,6 +95,22 @@ class GatewayClient(AsyncClosable, StreamObserver):
             raise RequestRejectedError(reply.code, reply.detail)
         return reply
 
+    def record_membership(self, membership: Membership) -> None:
+        # Switching may close the stream that is still delivering this frame.
+        asyncio.get_running_loop().call_soon(self._adopt_membership, membership)
+
+    def _adopt_membership(self, membership: Membership) -> None:
+        if not self._cache.adopt_membership(membership):
+            return
+        previous_urls, self._urls = self._urls, rank_worker_urls(membership, self._farm_id)
+        self._replicas = {url: name for name, url in self._urls.items()}
+        self.member_generation = membership.generation
+        moved_urls = {name: url for name, url in previous_urls.items() if self._urls.get(name) != url}
+        self._router.set_ranking(list(self._urls), list(moved_urls), time.monotonic())
+        for url in moved_urls.values():
+            self._transport.close_stream(url, "the member list has changed")
+        self._run_actions()
+
     def record_data(self, url: str) -> None:
         self._router.record_data(self._replicas[url], time.monotonic())
 
@@ -105,6 +126,8 @@ class GatewayClient(AsyncClosable, StreamObserver):
         return self._transport.reload_certificate(tls)
 
     def record_close(self, url: str, cause: str) -> None:
+        if url not in self._replicas:
+            return
         if self._replicas[url] == self._router.primary:
             self.last_error = cause
         self._router.record_close(self._replicas[url], time.monotonic())

@@ -7,15 +7,17 @@ from typing import Any
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 from numpy.typing import NDArray
 
-from joulefed.client.calls import call_endpoint
-from joulefed.client.replicas import inspect_replica, mark_lost_majority
+from joulefed.client.calls import OutdatedMembershipError, call_endpoint
+from joulefed.client.replicas import inspect_replicas
 from joulefed.config import ClientConfig
 from joulefed.errors import InputError, UnavailableError
+from joulefed.membership_cache import MembershipCache
 from joulefed.protocol import endpoints, operator
 from joulefed.protocol.endpoints import Endpoint, ParametersT, ResultT
+from joulefed.protocol.membership import Membership, ReplicaAddress
 from joulefed.protocol.operator import ClusterStatus, Parameters
 from joulefed.protocol.settings import ModelLayout
 from joulefed.runtime.closing import AsyncClosable
@@ -46,11 +48,16 @@ class OperatorClient(AsyncClosable):
     """Each call tries the replicas in turn for `timeout_s`, then raises `UnavailableError`."""
 
     def __init__(self, config: ClientConfig, timeout_s: float = 10.0) -> None:
-        self._config = config
+        self._cache = MembershipCache(config)
         self._timeout_s = timeout_s
-        self._replicas = list(config.replicas)  # The one that answered last is first.
+        self._preferred_name = ""  # Of the replica that answered last.
         self._session = create_session(create_client_context(config.tls))
         self._min_version = 0
+
+    @property
+    def membership(self) -> Membership:
+        """The newest member list that this client has seen."""
+        return self._cache.membership
 
     async def close(self) -> None:
         await self._session.close()
@@ -64,17 +71,32 @@ class OperatorClient(AsyncClosable):
         partition = parameters.partition if isinstance(parameters, operator.BlobQuery) else 0
         while True:
             causes = []
-            for replica in tuple(self._replicas):
+            for replica in sorted(
+                self.membership.addresses, key=lambda item: item.name != self._preferred_name
+            ):
                 url, started_at_s = replica.get_worker_url(partition), time.monotonic()
+                if endpoint in (endpoints.ADD_REPLICA, endpoints.REMOVE_REPLICA):
+                    url = replica.supervisor_url
                 try:
                     result = await call_endpoint(
-                        self._session, url, endpoint, parameters, timeout_s, self._min_version
+                        self._session,
+                        url,
+                        endpoint,
+                        parameters,
+                        timeout_s,
+                        self._min_version,
+                        self.membership.generation,
                     )
+                except OutdatedMembershipError as error:
+                    self._cache.adopt_membership(error.membership)
+                    return await self.call_endpoint(endpoint, parameters)
                 except UnavailableError as error:
                     causes.append(str(error))
                     timeout_s = max(timeout_s, min(2 * (time.monotonic() - started_at_s), self._timeout_s))
                     continue
-                self._replicas.sort(key=replica.__ne__)
+                self._preferred_name = replica.name
+                if isinstance(result, Membership):
+                    self._cache.adopt_membership(result)
                 if isinstance(result, ClusterStatus):
                     self._min_version = max(self._min_version, result.model_version)
                 return result
@@ -84,16 +106,24 @@ class OperatorClient(AsyncClosable):
 
     async def get_status(self, include_replicas: bool = True) -> ClusterStatus:
         status = await self.call_endpoint(endpoints.STATUS, Parameters())
-        return replace(status, replicas=tuple(await self.get_replicas())) if include_replicas else status
+        return self._add_replicas(status, await self.get_replicas()) if include_replicas else status
 
     async def get_replicas(self) -> list[operator.ReplicaStatus]:
         """Ask each replica for its own state. This works without a quorum."""
-        count = self._config.partition_count
-        return mark_lost_majority(
-            await asyncio.gather(
-                *(inspect_replica(self._session, item, count) for item in self._config.replicas)
-            )
-        )
+        return await inspect_replicas(self._session, self._cache)
+
+    async def get_membership(self) -> Membership:
+        """Return the newest member list that any replica has. This works without a quorum."""
+        await self.get_replicas()
+        return self.membership
+
+    async def add_replica(self, address: ReplicaAddress) -> Membership:
+        """Register a replica. It joins by itself once it runs."""
+        return await self.call_endpoint(endpoints.ADD_REPLICA, operator.NewReplica(*astuple(address)))
+
+    async def remove_replica(self, name: str) -> Membership:
+        """Begin a removal, which the replicas finish. Unlike the command, this checks no gateway."""
+        return await self.call_endpoint(endpoints.REMOVE_REPLICA, operator.ReplicaChoice(name))
 
     async def wait_until_ready(self, timeout_s: float = 60.0) -> ClusterStatus:
         """Wait until every replica is ready and every partition has an owner."""
@@ -101,8 +131,11 @@ class OperatorClient(AsyncClosable):
         while True:
             replicas = await self.get_replicas()
             owned = {partition for replica in replicas for partition in replica.partitions}
-            if all(replica.is_ready for replica in replicas) and len(owned) == self._config.partition_count:
-                return replace(await self.get_status(include_replicas=False), replicas=tuple(replicas))
+            if (
+                all(replica.is_ready for replica in replicas)
+                and len(owned) == self.membership.partition_count
+            ):
+                return self._add_replicas(await self.get_status(include_replicas=False), replicas)
             if time.monotonic() >= deadline_s:
                 states = "; ".join(
                     f"{replica.name}: {replica.state} {replica.detail}" for replica in replicas
@@ -187,6 +220,12 @@ class OperatorClient(AsyncClosable):
 
     async def release_farm(self, farm_id: str) -> ClusterStatus:
         return await self.call_endpoint(endpoints.RELEASE, operator.FarmChoice(farm_id))
+
+    def _add_replicas(self, status: ClusterStatus, replicas: list[operator.ReplicaStatus]) -> ClusterStatus:
+        count = self.membership.count_tolerated_failures(
+            [replica.name for replica in replicas if replica.is_ready]
+        )
+        return replace(status, replicas=tuple(replicas), tolerated_failure_count=max(count, 0))
 
     async def _wait_for_round_end(self) -> ClusterStatus:
         while not (status := await self.get_status(include_replicas=False)).phase.has_ended:

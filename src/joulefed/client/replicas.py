@@ -1,4 +1,4 @@
-"""The state of one replica, from its supervisor and its workers."""
+"""The state of each replica, from its supervisor and its workers."""
 
 import asyncio
 
@@ -9,7 +9,9 @@ from msgspec.structs import replace
 from joulefed.client.calls import call_endpoint
 from joulefed.config import ReplicaAddress
 from joulefed.errors import UnavailableError
+from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.endpoints import GATE_STATUS_PATH, HEALTH
+from joulefed.protocol.membership import Member, Membership, MemberState
 from joulefed.protocol.operator import Health, Parameters, ReplicaStatus
 from joulefed.runtime.http import send_http_request
 
@@ -19,28 +21,43 @@ TIMEOUT_S = 1.5
 class _GateReply(msgspec.Struct):
     state: str
     detail: str = ""
+    membership: Membership | None = None
 
 
-async def inspect_replica(
-    session: aiohttp.ClientSession, address: ReplicaAddress, partition_count: int
+async def inspect_replicas(session: aiohttp.ClientSession, cache: MembershipCache) -> list[ReplicaStatus]:
+    """Return the state of each member of the newest list that any of them has."""
+    while True:
+        membership = cache.membership
+        replicas = await asyncio.gather(
+            *(_inspect_replica(session, item, cache) for item in membership.members)
+        )
+        if cache.membership is membership:
+            return mark_lost_majority(replicas)
+
+
+async def _inspect_replica(
+    session: aiohttp.ClientSession, member: Member, cache: MembershipCache
 ) -> ReplicaStatus:
+    address = member.address
     try:
         _, content = await send_http_request(session, address.supervisor_url + GATE_STATUS_PATH, TIMEOUT_S)
         gate = msgspec.json.decode(content, type=_GateReply)
     except (UnavailableError, msgspec.DecodeError) as error:
-        return ReplicaStatus(address.name, is_ready=False, state="unreachable", detail=str(error))
-    results = await fetch_worker_health(session, address, partition_count)
+        return ReplicaStatus(address.name, False, "unreachable", str(error), (), member.state)
+    cache.adopt_membership(gate.membership)
+    results = await fetch_worker_health(session, address, cache.membership.partition_count)
     errors = [str(result) for result in results if not isinstance(result, Health)]
     owned = tuple(result.partition for result in results if isinstance(result, Health) and result.is_owner)
-    return ReplicaStatus(address.name, not errors, gate.state, gate.detail or "".join(errors[:1]), owned)
+    return ReplicaStatus(
+        address.name, not errors, gate.state, gate.detail or "".join(errors[:1]), owned, member.state
+    )
 
 
 def mark_lost_majority(replicas: list[ReplicaStatus]) -> list[ReplicaStatus]:
     """Give the state `no_majority` to each of `replicas` that runs, but cannot serve without the others."""
-    running_count, required_count = sum(item.state == "serving" for item in replicas), len(replicas) // 2 + 1
-    detail = (
-        f"the majority is lost: {running_count} of {len(replicas)} replicas run, and {required_count} must"
-    )
+    voters = [item for item in replicas if item.member_state is not MemberState.REGISTERED]
+    running_count, required_count = sum(item.state == "serving" for item in voters), len(voters) // 2 + 1
+    detail = f"the majority is lost: {running_count} of {len(voters)} replicas run, and {required_count} must"
     return [
         replace(item, state="no_majority", detail=detail)
         if item.state == "serving" and not item.is_ready and running_count < required_count

@@ -71,6 +71,17 @@ class Router:
         self._exchanges: list[Exchange] = []
         self._check_at_s = dict.fromkeys(ranking, -math.inf)
 
+    def set_ranking(self, ranking: Sequence[str], moved_replicas: Sequence[str], now_s: float) -> None:
+        """Use a new member list. `moved_replicas` have left it, or serve the farm at another URL."""
+        self._ranking = ranking
+        for replica in moved_replicas:
+            self._streams.pop(replica, None)
+        for replica in set(ranking) - self._failed_at_s.keys():
+            self._failed_at_s[replica] = -math.inf
+            self._schedule_check(replica, now_s)
+        if self.primary not in ranking:
+            self._set_primary(min(ranking, key=self._get_preference), now_s)
+
     def start_exchange(self, exchange: Exchange, now_s: float) -> None:
         self._exchanges.append(exchange)
         self._end_outdated_holds(now_s)

@@ -12,8 +12,17 @@ import aiohappyeyeballs
 from joulefed.errors import UnavailableError
 from joulefed.protocol.codec import decode_reply, encode_message
 from joulefed.protocol.endpoints import MAX_STREAM_REPLY_BYTES, STREAM_PROTOCOL_NAME
+from joulefed.protocol.membership import Membership
 from joulefed.protocol.messages import Reply, RoundChanged, WatchRound
-from joulefed.protocol.streams import HANDSHAKE_TIMEOUT_S, NOTICE_ID, RENEWAL_ID, OwnerNotice, decode_notice
+from joulefed.protocol.streams import (
+    HANDSHAKE_TIMEOUT_S,
+    MEMBERS_ID,
+    NOTICE_ID,
+    RENEWAL_ID,
+    OwnerNotice,
+    decode_membership,
+    decode_notice,
+)
 from joulefed.runtime.frames import FRAME_HEADER, FrameProtocol
 from joulefed.runtime.timeouts import limit_wait
 
@@ -88,6 +97,11 @@ class OutgoingStream(FrameProtocol):
 class StreamObserver:
     """Receives the events of a gateway's streams. This base class ignores them."""
 
+    member_generation = 0
+
+    def record_membership(self, membership: Membership) -> None:
+        pass
+
     def record_data(self, url: str) -> None:
         pass
 
@@ -112,6 +126,8 @@ class Stream(OutgoingStream):
         self._cause = ""
         self._subscription_id: int | None = None  # None after a reply for which no caller was waiting.
         self._pushed_revision: int | None = None  # Of its last reply; None while a caller waits.
+        if generation := self._observer.member_generation:
+            self.send_frame(MEMBERS_ID, generation.to_bytes(8, "little"))
 
     async def exchange(self, request: bytes, timeout_s: float | None = None) -> memoryview:
         """Return the reply to `request`. Without `timeout_s`, wait for as long as the stream is open."""
@@ -169,6 +185,8 @@ class Stream(OutgoingStream):
     def handle_message(self, request_id: int, message: memoryview) -> None:
         if request_id == NOTICE_ID:
             self._observer.record_notice(self.url, decode_notice(message))
+        elif request_id == MEMBERS_ID:
+            self._observer.record_membership(decode_membership(message))
         elif request_id == RENEWAL_ID:
             self._observer.record_renewal(bytes(message))
         elif (reply := self._replies.get(request_id)) is not None and not reply.done():

@@ -51,7 +51,8 @@ class GatewayTransport:
         return stream
 
     def close_stream(self, worker_url: str, cause: str) -> None:
-        self._streams[worker_url].close(cause)
+        if stream := self._streams.get(worker_url):
+            stream.close(cause)
 
     def reload_certificate(self, tls: TlsFiles) -> bool:
         """If the file has changed, close the streams so that their successors present it, and return True."""

@@ -18,12 +18,14 @@ from joulefed.config import ReplicaConfig, load_config
 from joulefed.coordinator.api.server import Server
 from joulefed.coordinator.worker.bootstrap import load_first_snapshot
 from joulefed.coordinator.worker.heartbeats import HeartbeatSender
+from joulefed.coordinator.worker.members import MemberFollower
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import JoulefedError
 from joulefed.runtime.http import create_session
 from joulefed.runtime.limits import raise_open_file_limit
 from joulefed.runtime.logs import configure_logging
+from joulefed.runtime.retries import retry_until_available
 from joulefed.storage.factory import open_metadata_store
 from joulefed.storage.replication import ReplicatedBlobStore
 from joulefed.tls import create_client_context
@@ -35,18 +37,26 @@ GC_ALLOCATION_THRESHOLD = 20_000
 async def run_workers(config: ReplicaConfig, partitions: Sequence[int], is_disk_complete: bool) -> None:
     """Run one worker for each of the ascending `partitions`. They share a view of the metadata store."""
     async with create_session(create_client_context(config.tls)) as session:
-        blobs = {partition: ReplicatedBlobStore(config, partition, session) for partition in partitions}
+        members = MemberFollower(config, metadata := open_metadata_store(config))
+        await retry_until_available(members.read_membership)
+        config = replace(config, partition_count=members.get_membership().partition_count)
+        blobs = {
+            partition: ReplicatedBlobStore(config, partition, session, members.get_membership)
+            for partition in partitions
+        }
         servers = {partition: Server() for partition in partitions}
         for partition, server in servers.items():
             await server.start_listening(config, partition, blobs[partition].get_routes())
+        polling = asyncio.create_task(members.poll_membership())
         await asyncio.gather(*(store.catch_up(is_disk_complete) for store in blobs.values()))
+        polling.cancel()
         _report_copied_generation(0)
-        metadata = open_metadata_store(config)
         snapshot = await load_first_snapshot(config, partitions[0], metadata, blobs[partitions[0]])
-        tracker = ViewTracker(metadata, snapshot, config.time_scale)
+        members.tracker = tracker = ViewTracker(metadata, snapshot, config.time_scale)
         workers = [Worker(config, partition, tracker, blobs[partition], session) for partition in partitions]
         await asyncio.gather(
             tracker.follow_changes(),
+            members.follow_changes(blobs.values(), _report_copied_generation),
             HeartbeatSender(config, tracker, workers).send_heartbeats(),
             *(_run_worker(worker, servers[worker.index]) for worker in workers),
         )

@@ -14,6 +14,7 @@ from joulefed.coordinator.log.history import read_restored_key_ids
 from joulefed.coordinator.log.records import BackupView, View, decode_stored, encode_stored
 from joulefed.coordinator.log.restoration import BACKUP_VIEW_FILE_NAME
 from joulefed.errors import InputError, translate_errors
+from joulefed.membership_cache import MembershipCache
 from joulefed.runtime.fsync import replace_file
 from joulefed.storage.blobs import BlobNotFoundError, LocalBlobStore, compute_digest
 from joulefed.storage.refs import BlobRef
@@ -50,7 +51,8 @@ def restore_replica(config: ReplicaConfig, backup_directory: Path) -> View:
         raise InputError(f"the replica's {' and '.join(differences)} in the backup")
     if (skew_s := view.round.written_unix_s - time.time()) > MAX_CLOCK_SKEW_S:
         raise InputError(f"this machine's clock is {skew_s:.0f} s before the time of the backup: set it")
-    view = replace(view, control=replace(view.control, partition_count=config.partition_count))
+    partition_count = MembershipCache(config).membership.partition_count
+    view = replace(view, control=replace(view.control, partition_count=partition_count))
     source = LocalBlobStore(backup_directory, 0)
 
     async def read_blob(ref: BlobRef) -> bytes:

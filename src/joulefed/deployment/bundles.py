@@ -13,6 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from joulefed.config import (
+    AnyConfig,
     ClientConfig,
     ReplicaAddress,
     ReplicaConfig,
@@ -21,11 +22,17 @@ from joulefed.config import (
     save_config,
 )
 from joulefed.deployment.certificates import PEM, Authority, check_subject_name, get_identity, get_tls_files
-from joulefed.deployment.service_files import write_prometheus_files, write_systemd_unit
+from joulefed.deployment.service_files import (
+    update_prometheus_targets,
+    write_prometheus_files,
+    write_systemd_unit,
+)
 from joulefed.deployment.specification import ClusterSpecification, choose_commit_interval
 from joulefed.errors import InputError, translate_errors
 from joulefed.gateway.config import GatewayConfig
+from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.identity import Role
+from joulefed.protocol.membership import Membership
 from joulefed.runtime.filenames import encode_file_name
 from joulefed.runtime.output_files import write_output_file
 from joulefed.supervisor.certificate_files import load_certificates
@@ -128,6 +135,48 @@ class Deployment:
                 )
             renewed.append(directory)
         return renewed
+
+    def read_gateway_seeds(self, farm_id: str, gateway_id: str) -> tuple[str, ...]:
+        """Return the replicas' names in the gateway's bundle; none if this directory lacks it."""
+        path = self.directory.joinpath(
+            "gateways", *map(encode_file_name, (farm_id, gateway_id)), "gateway.toml"
+        )
+        return tuple(item.name for item in load_config(path, AnyConfig).replicas) if path.exists() else ()
+
+    def record_membership(self, membership: Membership) -> None:
+        """Make the bundles here, and those written later, work with the cluster's current replicas."""
+        replicas = tuple(member.address for member in membership.members)
+        self.specification = replace(
+            self.specification, replicas=replicas, partition_count=membership.partition_count
+        )
+        save_config(self.directory / SPECIFICATION_FILE_NAME, self.specification)
+        for pattern in ("replicas/*/replica.toml", "clients/*/client.toml", "gateways/*/*/gateway.toml"):
+            for path in self.directory.glob(pattern):
+                config = load_config(path, AnyConfig)
+                # There may be thousands of gateways, and each learns the list from any one of its seeds.
+                if path.stem != "gateway" or set(replicas).isdisjoint(config.replicas):
+                    MembershipCache(config).adopt_membership(membership)
+        update_prometheus_targets(self.get_client_config_path(MONITORING_NAME).parent, membership)
+
+    def write_added_replica_bundle(self, address: ReplicaAddress, membership: Membership) -> None:
+        """Write the bundle unless it exists, with the settings in the bundle of the oldest replica."""
+        path = self.get_replica_config_path(address.name)
+        if path.exists():
+            return
+        other_paths = (self.get_replica_config_path(member.name) for member in membership.members)
+        fields: dict[str, Any] = {"round": self.specification.round}
+        if other_path := next(filter(Path.exists, other_paths), None):
+            fields = msgspec.structs.asdict(load_config(other_path, ReplicaConfig))
+        fields |= self._get_client_fields(path.parent) | {
+            "name": address.name,
+            "data_directory": path.parent / "data",
+            "listen_host": None,
+            "model": replace(self.specification.model, initial_weights=None),
+        }
+        self.authority.issue_certificate(path.parent, Role.REPLICA, address.name, host=address.host)
+        write_systemd_unit(path.parent, Role.REPLICA)
+        MembershipCache(config := ReplicaConfig(**fields)).adopt_membership(membership)
+        save_config(path, config)
 
     def _write_replica_bundle(self, address: ReplicaAddress) -> None:
         path = self.get_replica_config_path(address.name)

@@ -25,6 +25,7 @@ from joulefed.gateway.certificate import COPY_BUNDLE_FIX, RENEWAL_FIX, find_cert
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.connection_faults import classify_error
 from joulefed.isolation.loading import load_trainer
+from joulefed.membership_cache import apply_cached_membership
 from joulefed.protocol.endpoints import HEALTH
 from joulefed.protocol.identity import Role
 from joulefed.protocol.operator import Parameters
@@ -51,6 +52,7 @@ def diagnose_config(path: Path) -> list[Finding]:
     config = load_config(
         path, GatewayConfig if kind.gateway_id else ReplicaConfig if kind.name else ClientConfig
     )
+    config = apply_cached_membership(config)
     findings = [_check_certificate(config)]
     if findings[0].status is not Severity.FAILED:
         findings += [_check_key_permissions(config.tls.key), *asyncio.run(_check_replicas(config))]

@@ -15,6 +15,7 @@ from joulefed.config import ClientConfig, ReplicaAddress, ReplicaConfig, save_co
 from joulefed.deployment.certificates import Authority
 from joulefed.deployment.ports import reserve_ports
 from joulefed.errors import InputError, JoulefedError
+from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.identity import Role
 from joulefed.protocol.membership import MAX_REPLICA_COUNT
 from joulefed.protocol.settings import ModelSettings, RoundSettings
@@ -69,7 +70,11 @@ class LocalCluster:
         self.client_config = self.issue_client_config(Role.OPERATOR, "operator")
         self.client_config_path = directory / "client.toml"
         save_config(self.client_config_path, self.client_config)
-        fields = {"round": round_settings, "model": model or ModelSettings(), **common_overrides}
+        self._common_fields = fields = {
+            "round": round_settings,
+            "model": model or ModelSettings(),
+            **common_overrides,
+        }
         overrides = replica_overrides or {}
         self.replica_configs = {
             address.name: self._create_replica_config(address, {**fields, **overrides.get(address.name, {})})
@@ -98,6 +103,16 @@ class LocalCluster:
 
     def issue_gateway_config(self, farm_id: str, gateway_id: str) -> ClientConfig:
         return self.issue_client_config(Role.GATEWAY, gateway_id, farm_id)
+
+    def create_replica(self, host: str = LOOPBACK_HOST, port: int | None = None, **overrides: Any) -> str:
+        """Write the configuration of a further replica, and return its name. It must still be registered."""
+        address = ReplicaAddress(
+            f"replica-{len(self.replica_configs) + 1}", host, port or self._reserve_ports()
+        )
+        seeds = (*MembershipCache(self.client_config).membership.addresses, address)
+        fields = {**self._common_fields, "replicas": seeds, **overrides}
+        self.replica_configs[address.name] = self._create_replica_config(address, fields)
+        return address.name
 
     def start(self) -> None:
         """Start every replica that is not running. `OperatorClient.wait_until_ready` waits for them."""
@@ -159,9 +174,8 @@ class LocalCluster:
         config = ReplicaConfig(
             name=address.name,
             partition_count=self._partition_count,
-            replicas=self._addresses,
             tls=self.authority.issue_certificate(directory, Role.REPLICA, address.name, host=address.host),
-            **{"data_directory": directory / "data", **fields},
+            **{"data_directory": directory / "data", "replicas": self._addresses, **fields},
         )
         save_config(self.get_config_path(address.name), config)
         return config

@@ -49,10 +49,7 @@ async def revoke_serials(authority: Authority, config: ClientConfig, serials: Se
         if serial == own_serial:
             raise InputError(f"serial={serial} is this command's own certificate: pass another in --config")
         if roles[serial] is Role.REPLICA:
-            raise InputError(
-                f"serial={serial} is a replica's, which etcd would still accept: "
-                "restore a backup into a new cluster instead"
-            )
+            raise InputError(f"serial={serial} is a replica's: `joulefed replica remove` revokes it")
     for group in authority.group_by_key():  # A renewal is no secret, so whoever has the key could use it.
         if not (group_serials := set(map(get_serial, group))).isdisjoint(serials):
             for serial in group_serials:

@@ -22,6 +22,7 @@ from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.connection_faults import FILE_NAME, ConnectionFault, read_faults
 from joulefed.gateway.wall_clock import MAX_CLOCK_OFFSET_S, WallClock, describe_offset
+from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.messages import Declared, GatewayHealth
 from joulefed.runtime.fsync import replace_file
 from joulefed.runtime.timeouts import wait_for_event
@@ -96,6 +97,7 @@ class HealthMonitor:
             free_disk_bytes,
             cpu_load,
             fault.cause if fault else None,
+            tuple(address.name for address in MembershipCache(self._config).membership.addresses),
         )
 
     def _is_declaration_due(self) -> bool:
@@ -106,8 +108,11 @@ class HealthMonitor:
             self._next_report_at_s = now_s + MIN_REPORT_INTERVAL_S
             return True
         has_learned_time = declared.clock_offset_s is None and health.clock_offset_s is not None
-        return has_learned_time or (
-            now_s >= self._refresh_at_s and self._rounds.is_open(self._rounds.status.round_id)
+        has_learned_replica = not set(health.replica_names) <= set(declared.replica_names)
+        return (
+            has_learned_time
+            or has_learned_replica
+            or (now_s >= self._refresh_at_s and self._rounds.is_open(self._rounds.status.round_id))
         )
 
     def _log_clock_step(self) -> bool:

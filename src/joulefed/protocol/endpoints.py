@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import Generic, Literal, TypeVar
 
 from joulefed.protocol import operator
+from joulefed.protocol.membership import Membership
 
 GATE_STATUS_PATH = "/v1/gate"  # Served by the supervisor.
 GATEWAY_PATH = "/v1/gateway"
@@ -11,6 +12,8 @@ STREAM_PROTOCOL_NAME = "joulefed/1"  # A connection that negotiates it through A
 MAX_STREAM_REQUEST_BYTES = 2**19  # A larger request is the body of a POST to `GATEWAY_PATH`.
 MAX_STREAM_REPLY_BYTES = 2**25  # Twice the largest model.
 MIN_VERSION_HEADER = "Joulefed-Min-Version"
+# The generation of the client's member list. A worker with a higher one answers 409 with its list.
+GENERATION_HEADER = "Joulefed-Member-Generation"
 
 ParametersT = TypeVar("ParametersT", bound=operator.Parameters)
 ResultT = TypeVar("ResultT")
@@ -45,6 +48,10 @@ REVOKE = Endpoint("POST", "/v1/revocations", operator.Revocation, operator.Clust
 RENEW = Endpoint("POST", "/v1/renewals", operator.Renewals, operator.ClusterStatus)
 QUARANTINE = Endpoint("POST", "/v1/farms/quarantine", operator.FarmChoice, operator.ClusterStatus)
 RELEASE = Endpoint("POST", "/v1/farms/release", operator.FarmChoice, operator.ClusterStatus)
+
+# Served by the supervisors. Each returns the member list after the first step.
+ADD_REPLICA = Endpoint("POST", "/v1/replicas/add", operator.NewReplica, Membership)
+REMOVE_REPLICA = Endpoint("POST", "/v1/replicas/remove", operator.ReplicaChoice, Membership)
 
 # Between replicas; the owner of a partition answers them.
 PARTITION_FLEET = Endpoint("GET", "/v1/peer/fleet", operator.Parameters, operator.Fleet)

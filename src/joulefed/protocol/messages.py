@@ -64,6 +64,7 @@ class GatewayHealth(Row, frozen=True):
     free_disk_bytes: Counter
     cpu_load: NonNegative  # The load average of 15 minutes, per core.
     broker_fault: Name | None = None  # Why its MQTT broker delivers nothing.
+    replica_names: Annotated[tuple[Name, ...], Meta(max_length=16)] = ()  # Those in its bundle.
 
 
 class LossSums(Row, frozen=True):

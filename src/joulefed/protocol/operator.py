@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Meta
 
 from joulefed.protocol.fields import Count, Counter, Name, NonNegative
+from joulefed.protocol.membership import MAX_PORT, MemberState
 from joulefed.protocol.outcomes import LabelPolicy, RoundPhase
 from joulefed.protocol.quality import Quality
 from joulefed.protocol.settings import ModelSettings, RoundSettings
@@ -101,6 +102,15 @@ class FarmChoice(Parameters, frozen=True):
     force: bool = False  # Accept a farm that has not connected since the cluster's creation or restore.
 
 
+class ReplicaChoice(Parameters, frozen=True):
+    name: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_-]{0,63}\Z")]
+
+
+class NewReplica(ReplicaChoice, frozen=True):
+    host: Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:-]{1,253}\Z")]
+    port: Annotated[int, Meta(ge=1, le=MAX_PORT)]
+
+
 class Result(msgspec.Struct, frozen=True):
     """Base of the JSON results."""
 
@@ -153,6 +163,7 @@ class ReplicaStatus(Result, frozen=True):
     state: str  # The start gate's state, or "unreachable".
     detail: str = ""
     partitions: tuple[int, ...] = ()  # The partitions that it owns.
+    member_state: MemberState = MemberState.ACTIVE
 
 
 class ClusterStatus(Result, frozen=True, kw_only=True):
@@ -175,6 +186,7 @@ class ClusterStatus(Result, frozen=True, kw_only=True):
     settings: RoundSettings  # Of the next round.
     model: ModelSettings
     replicas: tuple[ReplicaStatus, ...] = ()  # Filled by the client, which asks each replica.
+    tolerated_failure_count: int | None = None  # Likewise: how many more of them can fail.
     awaits_revocations: bool = False  # After a restore: no gateway is served until they are resent.
     quarantined_farm_ids: tuple[str, ...] = ()
     warning: str | None = None  # Why the open round is likely to be abandoned.
@@ -206,6 +218,7 @@ class GatewayLoad(Result, frozen=True):
     free_disk_bytes: int | None = None
     cpu_load: float | None = None
     broker_fault: str | None = None
+    replica_names: tuple[str, ...] = ()
 
 
 class FarmStatus(Result, frozen=True):

@@ -3,12 +3,16 @@
 import msgspec
 
 from joulefed.protocol.identity import Identity
+from joulefed.protocol.membership import Membership
 from joulefed.protocol.messages import Request
 
 PEER_PROTOCOL_NAME = "joulefed-peer/1"  # The ALPN protocol of a stream from one replica to another.
 # An empty frame with this id is a probe. A stream that has sent one receives notices with this id.
 NOTICE_ID = 2**32 - 1
 RENEWAL_ID = 2**32 - 2  # A worker sends the gateway's renewed certificate, as DER, with this id.
+# A gateway whose member list has ever changed first sends its generation with this id, as 8 bytes. A worker
+# with a higher one sends its `Membership` with this id. One with a lower generation serves no request.
+MEMBERS_ID = 2**32 - 3
 HANDSHAKE_TIMEOUT_S = 120.0  # Two concurrent TLS handshakes take about 60 s at 1 kbit/s.
 
 
@@ -29,4 +33,5 @@ class ForwardedRequest(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 decode_notice = msgspec.msgpack.Decoder(OwnerNotice).decode
+decode_membership = msgspec.msgpack.Decoder(Membership).decode
 decode_forwarded_request = msgspec.msgpack.Decoder(ForwardedRequest).decode

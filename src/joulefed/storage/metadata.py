@@ -70,10 +70,18 @@ def _decode_membership(data: bytes) -> Membership:
 async def increment_epoch(store: MetadataStore) -> None:
     """Change `EPOCH_KEY`, so that every swap that compares its earlier revision fails."""
     snapshot = await store.read_snapshot()
-    while True:
-        entry = snapshot.get(EPOCH_KEY, Entry(b"0", 0))
-        next_epoch = str(int(entry.value) + 1).encode()
-        result = await store.compare_and_swap({EPOCH_KEY: entry.revision}, {EPOCH_KEY: next_epoch})
-        if result.succeeded:
-            return
+    while not (result := await _swap_with_next_epoch(store, snapshot, {})).succeeded:
         snapshot = result.snapshot
+
+
+async def swap_membership(store: MetadataStore, snapshot: Snapshot, membership: Membership) -> bool:
+    """Replace the list of `snapshot`. The new epoch fails each commit that counted copies by that list."""
+    values = {MEMBERS_KEY: msgspec.msgpack.encode(membership)}
+    return (await _swap_with_next_epoch(store, snapshot, values)).succeeded
+
+
+async def _swap_with_next_epoch(
+    store: MetadataStore, snapshot: Snapshot, values: dict[str, bytes]
+) -> SwapResult:
+    values = values | {EPOCH_KEY: b"%d" % (int(snapshot.get(EPOCH_KEY, Entry(b"0", 0)).value) + 1)}
+    return await store.compare_and_swap({key: get_revision(snapshot, key) for key in values}, values)

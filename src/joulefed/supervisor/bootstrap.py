@@ -11,6 +11,7 @@ from joulefed.config import ReplicaConfig
 from joulefed.coordinator.log.restoration import JOINED_FILE_NAME
 from joulefed.errors import InputError
 from joulefed.membership_cache import MembershipCache
+from joulefed.runtime.fsync import sync_path
 from joulefed.storage.factory import SQLITE_FILE_NAME
 from joulefed.storage.metadata import increment_epoch
 from joulefed.storage.sqlite_store import SqliteStore
@@ -59,8 +60,13 @@ def prepare_for_rebuild(config: ReplicaConfig) -> None:
     """Discard the metadata, which a majority of the other replicas holds. The blobs stay."""
     EtcdData(config).erase_data()
     (config.data_directory / JOINED_FILE_NAME).touch()
-    for path in config.data_directory.glob(f"{SQLITE_FILE_NAME}*"):
+    delete_sqlite_store(config)
+
+
+def delete_sqlite_store(config: ReplicaConfig) -> None:
+    for path in sorted(config.data_directory.glob(f"{SQLITE_FILE_NAME}*")):  # The database file is first.
         path.unlink()
+        sync_path(config.data_directory)
 
 
 def set_aside_blobs(config: ReplicaConfig) -> None:

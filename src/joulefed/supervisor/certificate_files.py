@@ -1,8 +1,12 @@
-"""Reading PEM certificate files."""
+"""Reading PEM certificate files, and the files by which etcd trusts its peers."""
 
+from collections.abc import Iterable
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from cryptography import x509
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from joulefed.config import TlsFiles
@@ -21,3 +25,24 @@ def load_certificates(path: Path) -> list[x509.Certificate]:
 def read_replica_root(files: TlsFiles) -> bytes:
     """Return the root that signs only replicas, as PEM."""
     return load_certificates(files.authority)[0].public_bytes(Encoding.PEM)
+
+
+def encode_revocation_list(serials: Iterable[str]) -> bytes:
+    """Return a CRL as DER. etcd reads only its serial numbers, so a throwaway key signs it."""
+    now = datetime.now(UTC)
+    revoked = [
+        x509.RevokedCertificateBuilder(number, now).build()
+        for serial in serials
+        if (number := int(serial, 16))
+    ]
+    issuer = x509.Name.from_rfc4514_string("CN=joulefed")
+    builder = x509.CertificateRevocationListBuilder(issuer, now, now + timedelta(days=7300), [], revoked)
+    return builder.sign(ec.generate_private_key(ec.SECP256R1()), hashes.SHA256()).public_bytes(Encoding.DER)
+
+
+def read_revocation_list(path: Path) -> frozenset[str]:
+    """Return the serial numbers in the CRL at `path`; none if it is absent or damaged."""
+    try:
+        return frozenset(f"{item.serial_number:x}" for item in x509.load_der_x509_crl(path.read_bytes()))
+    except (OSError, ValueError):
+        return frozenset()

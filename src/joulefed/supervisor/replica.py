@@ -4,16 +4,22 @@ import asyncio
 import os
 import signal
 import sys
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from pathlib import Path
 
 from aiohttp import web
 
 from joulefed.config import ReplicaConfig
 from joulefed.errors import JoulefedError
+from joulefed.runtime.tasks import wait_for_first
 from joulefed.storage.factory import uses_etcd
 from joulefed.supervisor.directory_lock import lock_data_directory
 from joulefed.supervisor.etcd.member import EtcdMember
+from joulefed.supervisor.members.changes import MemberChanges
+from joulefed.supervisor.members.conversion import convert_to_etcd, wait_until_conversion_is_due
 from joulefed.supervisor.start_gate.api import GateApi
+from joulefed.supervisor.start_gate.driver import GateDriver
 from joulefed.supervisor.start_gate.etcd_driver import EtcdGateDriver
 from joulefed.supervisor.start_gate.sqlite_driver import SqliteGateDriver
 from joulefed.supervisor.workers import WorkerGroup
@@ -23,26 +29,39 @@ from joulefed.tls import create_server_context
 async def run_supervisor(config: ReplicaConfig, config_path: Path, stop_on_stdin_close: bool = False) -> None:
     """Run the replica until SIGTERM or SIGINT. The workers read `config` from `config_path`."""
     stop_requested = _create_stop_event(stop_on_stdin_close)
-    ssl_context = create_server_context(config.tls)
     with lock_data_directory(config.data_directory) as lock_descriptor:
-        workers = WorkerGroup(config, config_path, lock_descriptor)
-        driver = (
-            EtcdGateDriver(config, config_path, workers, EtcdMember(config, lock_descriptor))
-            if uses_etcd(config)
-            else SqliteGateDriver(config, workers)
+        workers, member = (
+            WorkerGroup(config, config_path, lock_descriptor),
+            EtcdMember(config, lock_descriptor),
         )
-        runner = web.AppRunner(GateApi(driver).build_application(), access_log=None, shutdown_timeout=0.1)
-        await runner.setup()
-        host, port = config.bind_host, config.address.port
-        try:
-            await web.TCPSite(runner, host, port, ssl_context=ssl_context).start()
-        except OSError as error:
-            await driver.close()
-            raise JoulefedError(f"cannot listen on host={host} port={port}: {error}") from error
-        try:
-            await driver.run_until_stopped(stop_requested)
-        finally:
-            await runner.cleanup()
+        while not uses_etcd(config):
+            async with _serve_api(pilot := SqliteGateDriver(config, workers)):
+                await wait_for_first(
+                    pilot.run_until_stopped(stop_requested), wait_until_conversion_is_due(pilot, member)
+                )
+            if stop_requested.is_set():
+                return
+            await convert_to_etcd(config, member)
+        async with _serve_api(driver := EtcdGateDriver(config, config_path, workers, member)) as changes:
+            await wait_for_first(driver.run_until_stopped(stop_requested), changes.run_steps())
+
+
+@asynccontextmanager
+async def _serve_api(driver: GateDriver) -> AsyncIterator[MemberChanges]:
+    api, host, port = GateApi(driver), driver.config.bind_host, driver.config.address.port
+    application, changes = api.build_application(), MemberChanges(driver, api)
+    application.add_routes(changes.get_routes())
+    runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
+    await runner.setup()
+    try:
+        await web.TCPSite(runner, host, port, ssl_context=create_server_context(driver.config.tls)).start()
+    except OSError as error:
+        await driver.close()
+        raise JoulefedError(f"cannot listen on host={host} port={port}: {error}") from error
+    try:
+        yield changes
+    finally:
+        await runner.cleanup()
 
 
 def _create_stop_event(stop_on_stdin_close: bool) -> asyncio.Event:

@@ -34,7 +34,7 @@ def assign_partitions(config: ReplicaConfig, membership: Membership) -> list[lis
     names = sorted({config.name, *membership.owner_names})
 
     def get_succession(partition: int) -> tuple[int, str]:
-        ranking = rank_replicas(names, partition, config.partition_count)
+        ranking = rank_replicas(names, partition, membership.partition_count)
         return ranking.index(config.name), ranking[0]
 
     partitions = sorted(range(membership.partition_count), key=get_succession)

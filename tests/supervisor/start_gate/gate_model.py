@@ -114,6 +114,7 @@ class GateModel:
     stops_member_before_token: bool = True
     confirms_first_position: bool = True
     has_clean_stops: bool = True
+    has_unreadable_disks: bool = False  # To the other gates, such a disk is an empty one.
     fails_on_intact_data: bool = False
 
     def __post_init__(self) -> None:
@@ -268,8 +269,7 @@ class GateModel:
             if index != COLLECTOR:
                 yield self._send_event(world, index, Signal.POSITION_REQUESTED)
             stopped = update_replica(world, index, is_running=False)
-            # To the other gates, an unreadable disk is an empty one. Leaving it out halves the largest model.
-            may_fail = self.fails_on_intact_data or (replica.has_fault and not self.has_clean_stops)
+            may_fail = self.fails_on_intact_data or (replica.has_fault and self.has_unreadable_disks)
             if replica.gate.phase is Phase.INSPECTING and may_fail:
                 yield self._send_event(stopped, index, Signal.ETCD_UNUSABLE)
             yield (crashed := self._begin_generation(stopped, index, GateState(0)))

@@ -19,8 +19,10 @@ from tests.supervisor.start_gate.gate_model import MEMBERSHIP, NAMES, VOTER_IDS,
 POSITION = RaftPosition(1, 0, VOTER_IDS, term=2, index=10)
 
 
-def test_no_interleaving_loses_a_write_or_prevents_recovery():
-    exploration = GateModel().explore_states()
+@pytest.mark.parametrize("has_clean_stops", [True, False])
+def test_no_interleaving_loses_a_write_or_prevents_recovery(has_clean_stops):
+    model = GateModel(has_clean_stops=has_clean_stops, has_unreadable_disks=not has_clean_stops)
+    exploration = model.explore_states()
     print(f"state_count={exploration.state_count}")
     assert exploration.unrecoverable_states[:1] == []
 

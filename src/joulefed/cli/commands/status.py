@@ -35,18 +35,24 @@ def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
         print("restore  no gateway is served until `joulefed certificate revoke` has resent the revocations")
     if status.quarantined_farm_ids:
         print(f"farms    in quarantine: {', '.join(map(repr, status.quarantined_farm_ids))}")
-    print(f"fleet    {status.sensor_count} sensors, {status.gateway_count} gateways\n")
+    print(f"fleet    {status.sensor_count} sensors, {status.gateway_count} gateways")
+    ready_count = sum(replica.is_ready for replica in status.replicas)
+    print(
+        f"replicas {ready_count} of {len(status.replicas)} ready; the cluster tolerates "
+        f"{status.tolerated_failure_count} more failure(s)\n"
+    )
     _print_replicas(status.replicas)
 
 
 def _print_replicas(replicas: Sequence[ReplicaStatus]) -> None:
     print_table(
-        ["replica", "ready", "state", "partitions", "detail"],
+        ["replica", "ready", "state", "member", "partitions", "detail"],
         (
             [
                 item.name,
                 "yes" if item.is_ready else "no",
                 item.state,
+                item.member_state,
                 " ".join(map(str, item.partitions)),
                 item.detail,
             ]

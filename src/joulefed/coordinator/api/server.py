@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any, cast
+from weakref import WeakSet
 
 import msgspec
 from aiohttp import web
@@ -25,10 +26,12 @@ from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.errors import InputError, JoulefedError, UnavailableError, translate_errors
 from joulefed.protocol.endpoints import GATEWAY_PATH, STREAM_PROTOCOL_NAME, Endpoint
 from joulefed.protocol.identity import Identity, Role
+from joulefed.protocol.membership import Membership
 from joulefed.protocol.messages import Rejected
 from joulefed.protocol.operator import ErrorBody
 from joulefed.protocol.outcomes import ErrorCode
 from joulefed.protocol.streams import HANDSHAKE_TIMEOUT_S, PEER_PROTOCOL_NAME
+from joulefed.storage.metadata import MEMBERS_KEY
 from joulefed.tls import VERIFY_NO_CHECK_TIME, create_server_context, has_expired
 
 LISTEN_BACKLOG = 4096
@@ -54,6 +57,8 @@ class Server:
         self._access = AccessControl()
         self._renewals = RenewalSender()
         self._pacer = LinkPacer()
+        self._gateway_streams: WeakSet[GatewayStream] = WeakSet()
+        self._membership: Membership | None = None
         self._apis: tuple[GatewayApi, OperatorApi] | None = None
 
     async def start_listening(
@@ -105,9 +110,13 @@ class Server:
             if control_revision != (control_revision := worker.tracker.view.revisions[CONTROL_KEY]):
                 self._access.set_revoked_serials(worker.tracker.view.control.revoked_serials)
                 self._renewals.has_changes.set()
+            if self._membership != worker.membership:
+                self._membership = worker.membership
+                for stream in list(self._gateway_streams):
+                    stream.send_newer_membership(worker.membership)
             service.forwarder.follow_owner()
             await worker.tracker.wait_for_change(
-                worker.tracker.view, ROUND_KEY, CONTROL_KEY, get_head_key(worker.index)
+                worker.tracker.view, ROUND_KEY, CONTROL_KEY, MEMBERS_KEY, get_head_key(worker.index)
             )
 
     def _get_apis(self) -> tuple[GatewayApi, OperatorApi]:
@@ -131,6 +140,8 @@ class Server:
             self._handle_probe,
         )
         self._renewals.add_stream(stream, sender.serial)
+        if role is Role.GATEWAY:
+            self._gateway_streams.add(stream)
         return stream
 
     def _create_expired_stream(self, transport: asyncio.Transport, role: Role | None) -> GatewayStream:
@@ -144,13 +155,19 @@ class Server:
         return stream
 
     def _handle_probe(self, stream: GatewayStream) -> None:
-        if self._apis is not None:
+        if self._membership is not None and stream in self._gateway_streams:
+            stream.send_newer_membership(self._membership)
+        if self._apis is not None and not self._is_behind(stream):
             self._apis[0].service.forwarder.handle_probe(stream)
+
+    def _is_behind(self, stream: GatewayStream) -> bool:
+        """A pilot whose whole machine was taken back in time runs alone, and only its clients can tell."""
+        return self._membership is not None and self._membership.generation < stream.member_generation
 
     def _submit_message(
         self, sender: Identity, message: memoryview, send_reply: ReplyCallback, stream: GatewayStream
     ) -> None:
-        if self._apis is None:
+        if self._apis is None or self._is_behind(stream):
             send_reply(UNAVAILABLE_REPLY)
         elif sender.role is Role.REPLICA:
             self._apis[0].service.submit_forwarded_message(message, send_reply)

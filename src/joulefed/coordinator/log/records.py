@@ -172,7 +172,8 @@ class View(Stored, frozen=True, kw_only=True):
 
     @property
     def status_revision(self) -> int:
-        return max(self.revisions[ROUND_KEY], self.revisions[CONTROL_KEY])
+        offset = self.membership.revision_offset if self.membership else 0
+        return offset + max(self.revisions[ROUND_KEY], self.revisions[CONTROL_KEY])
 
     def select_revisions(self, *keys: str) -> Mapping[str, int]:
         return {key: self.revisions.get(key, 0) for key in keys}

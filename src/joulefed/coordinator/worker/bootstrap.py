@@ -17,13 +17,20 @@ from joulefed.coordinator.log.records import (
     encode_stored,
     parse_view,
 )
-from joulefed.coordinator.log.restoration import BACKUP_VIEW_FILE_NAME, JOINED_FILE_NAME, store_restored_round
+from joulefed.coordinator.log.restoration import (
+    BACKUP_VIEW_FILE_NAME,
+    JOINED_FILE_NAME,
+    MIN_SKIPPED_COUNT,
+    store_restored_round,
+)
 from joulefed.coordinator.state.rounds import build_initial_round
 from joulefed.errors import InputError, UnavailableError
+from joulefed.membership_cache import MembershipCache
 from joulefed.modelfile import create_initial_weights, read_tensor_shapes
+from joulefed.protocol.membership import Membership
 from joulefed.protocol.operator import RoundKind, RoundSummary
 from joulefed.protocol.outcomes import RoundPhase
-from joulefed.storage.metadata import EPOCH_KEY, MetadataStore, Snapshot, get_revision
+from joulefed.storage.metadata import EPOCH_KEY, MEMBERS_KEY, MetadataStore, Snapshot, get_revision
 from joulefed.storage.refs import BlobKind
 from joulefed.storage.replication import ReplicatedBlobStore
 
@@ -56,7 +63,8 @@ async def load_first_snapshot(
 async def _store_initial_round(config: ReplicaConfig, blobs: ReplicatedBlobStore) -> dict[str, bytes]:
     if (backup_path := config.data_directory / BACKUP_VIEW_FILE_NAME).exists():
         backup_view = decode_stored(backup_path.read_bytes(), BackupView)
-        return await store_restored_round(backup_view, blobs, config.time_scale)
+        values = await store_restored_round(backup_view, blobs, config.time_scale)
+        return values | _build_first_members(config, backup_view.membership)
     weights = create_initial_weights(config.model)
     model = Model(round_id=0, version=0, layout=config.model.layout, values=weights.tobytes())
     model_ref = await blobs.write_to_majority(BlobKind.MODEL, 0, encode_stored(model))
@@ -72,4 +80,15 @@ async def _store_initial_round(config: ReplicaConfig, blobs: ReplicatedBlobStore
         settings=config.round,
         is_paused=config.start_paused,
     )
-    return {ROUND_KEY: encode_stored(entry), CONTROL_KEY: encode_stored(control)}
+    return {ROUND_KEY: encode_stored(entry), CONTROL_KEY: encode_stored(control)} | _build_first_members(
+        config, None
+    )
+
+
+def _build_first_members(config: ReplicaConfig, backed_up: Membership | None) -> dict[str, bytes]:
+    """If the list has ever changed, give it a generation above any that a client may have from before."""
+    membership = MembershipCache(config).membership
+    if not (generation := membership.generation + (backed_up.generation if backed_up else 0)):
+        return {}
+    membership = replace(membership, generation=generation + MIN_SKIPPED_COUNT, revision_offset=0)
+    return {MEMBERS_KEY: encode_stored(membership)}

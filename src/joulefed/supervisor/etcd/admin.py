@@ -100,6 +100,21 @@ async def remove_etcd_member(store: EtcdStore, replica: ReplicaAddress) -> None:
         await store.call_api("/v3/cluster/member/remove", {"ID": str(member.member_id)})
 
 
+async def take_leadership_from(
+    store: EtcdStore, replica: ReplicaAddress, ssl_context: ssl.SSLContext
+) -> None:
+    """If `replica` leads, make the member of `store` the leader. Removing a leader would cost an election."""
+    member = (await fetch_etcd_cluster(store)).find_member(replica)
+    status = await store.call_api("/v3/maintenance/status", {})
+    if member is not None and status.get("leader") == str(member.member_id):
+        leader_store = EtcdStore([replica.etcd_client_url], ssl_context)
+        try:
+            request = {"targetID": status["header"]["member_id"]}
+            await leader_store.call_api("/v3/maintenance/transfer-leadership", request)
+        finally:
+            await leader_store.close()
+
+
 class EtcdAdmin:
     """Each method makes one attempt, raises UnavailableError if it fails, and may be repeated."""
 

@@ -32,6 +32,7 @@ def build_member_command(
     config: ReplicaConfig,
     etcd: EtcdExecutable,
     trusted_root: Path,
+    revocation_list: Path,
     peer_urls: Mapping[str, str] | None = None,
 ) -> list[str]:
     """Return the command of a member that connects to its peers. It can never create a cluster.
@@ -59,6 +60,7 @@ def build_member_command(
         flags[f"{prefix}key-file"] = config.tls.key
         flags[f"{prefix}trusted-ca-file"] = trusted_root
         flags[f"{prefix}client-cert-auth"] = "true"
+        flags[f"{prefix or 'client-'}crl-file"] = revocation_list
     # Behind NAT or on a host with several addresses, a peer's source address is not in its certificate.
     prefix = "experimental-" if etcd.version < (3, 6) else ""
     flags[f"{prefix}peer-skip-client-san-verification"] = "true"

@@ -6,7 +6,12 @@ from collections.abc import Mapping
 import structlog
 
 from joulefed.config import ReplicaConfig
-from joulefed.supervisor.certificate_files import read_replica_root
+from joulefed.runtime.fsync import replace_file
+from joulefed.supervisor.certificate_files import (
+    encode_revocation_list,
+    read_replica_root,
+    read_revocation_list,
+)
 from joulefed.supervisor.etcd.command import (
     build_environment,
     build_member_command,
@@ -27,17 +32,29 @@ class EtcdMember:
         self._lock_descriptor = lock_descriptor
         self._process: asyncio.subprocess.Process | None = None
         self._log_tail = b""
+        self._revocation_list_path = config.data_directory.absolute() / "revoked.crl"
+        self._revoked_serials: frozenset[str] | None = None
+
+    def revoke_certificates(self, serials: frozenset[str]) -> None:
+        """Refuse new connections from `serials`, such as a removed replica's. etcd rereads the file."""
+        if serials != self._revoked_serials:
+            replace_file(self._revocation_list_path, encode_revocation_list(serials))
+            self._revoked_serials = serials
 
     async def start(self, peer_urls: Mapping[str, str] | None = None) -> None:
         """Start the member, unless it was started and not stopped since."""
         if self._process is not None:
             return
         self.data.delete_origin()
+        self._revoked_serials = None
+        self.revoke_certificates(read_revocation_list(self._revocation_list_path))
         trusted_root = self.data.directory / "replica-root.pem"
         trusted_root.write_bytes(read_replica_root(self._config.tls))
         self._log_tail = b""
         self._process = await asyncio.create_subprocess_exec(
-            *build_member_command(self._config, self.data.get_executable(), trusted_root, peer_urls),
+            *build_member_command(
+                self._config, self.data.get_executable(), trusted_root, self._revocation_list_path, peer_urls
+            ),
             env=build_environment(self._config),
             stdin=asyncio.subprocess.DEVNULL,
             stderr=asyncio.subprocess.PIPE,

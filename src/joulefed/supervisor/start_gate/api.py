@@ -60,23 +60,23 @@ class GateApi:
 
     def _restrict_to_replicas(self, handler: Any) -> Handler:
         async def handle_request(request: web.Request) -> web.StreamResponse:
-            self._authorize_request(request, Role.REPLICA)
+            self.authorize_request(request, Role.REPLICA)
             response: web.StreamResponse = await handler(request)
             return response
 
         return handle_request
 
     async def _handle_status(self, request: web.Request) -> web.Response:
-        self._authorize_request(request, Role.REPLICA, Role.OPERATOR, Role.READ_ONLY)
+        self.authorize_request(request, Role.REPLICA, Role.OPERATOR, Role.READ_ONLY)
         return _build_response(self._driver.build_status())
 
     async def _handle_members(self, request: web.Request) -> web.Response:
-        self._authorize_request(request, Role.REPLICA)
+        self.authorize_request(request, Role.REPLICA)
         self._driver.adopt_membership(await _read_body(request, Membership))
         return await self._handle_status(request)
 
     async def _handle_position(self, request: web.Request) -> web.Response:
-        self._authorize_request(request, Role.REPLICA)
+        self.authorize_request(request, Role.REPLICA)
         self._submit_event(Signal.POSITION_REQUESTED, self._driver.state.generation)
         state, member_generation = self._driver.state, self._driver.membership.generation
         return _build_response(
@@ -84,33 +84,33 @@ class GateApi:
         )
 
     async def _handle_grant(self, request: web.Request) -> web.Response:
-        self._authorize_request(request, Role.REPLICA)
+        self.authorize_request(request, Role.REPLICA)
         grant = await _read_body(request, Grant)
         self._submit_event(grant.formation or Signal.START_GRANTED, grant.generation)
         return await self._handle_status(request)
 
     async def _handle_token_issue(self, request: web.Request) -> web.Response:
         # The holder draws the token, so a delayed copy of this request can only store one that no disk has.
-        name = self._authorize_request(request, Role.REPLICA).name
+        name = self.authorize_request(request, Role.REPLICA).name
         self._driver.state = store_stop_token(self._driver.state, name, secrets.randbits(63))
         return _build_response(TokenReply(dict(self._driver.state.stop_tokens).get(name)))
 
     async def _handle_token_take(self, request: web.Request) -> web.Response:
-        name = self._authorize_request(request, Role.REPLICA).name
+        name = self.authorize_request(request, Role.REPLICA).name
         self._driver.state, token = take_stop_token(self._driver.state, name)
         return _build_response(TokenReply(token))
 
     async def _handle_vouch(self, request: web.Request) -> web.Response:
         # Without a quorum the revocation list is unreadable, so an operator's certificate is not enough.
         name = self._driver.config.name
-        if self._authorize_request(request, Role.REPLICA).name != name:
+        if self.authorize_request(request, Role.REPLICA).name != name:
             raise web.HTTPForbidden(text=f"only the certificate of {name} can vouch for its disk")
         if releases := self._driver.other_releases:
             raise web.HTTPConflict(text=self._driver.describe_mixed_releases(releases))
         self._submit_event(Signal.VOUCHED, self._driver.state.generation)
         return await self._handle_status(request)
 
-    def _authorize_request(self, request: web.Request, *roles: Role) -> Identity:
+    def authorize_request(self, request: web.Request, *roles: Role) -> Identity:
         identity = parse_identity(request.get_extra_info("peercert"))
         if identity.role is Role.REPLICA and identity.name in self._driver.membership.removed_names:
             if request.path != GATE_STATUS_PATH:  # The status tells it of its removal.

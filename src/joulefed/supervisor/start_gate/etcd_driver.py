@@ -19,7 +19,7 @@ from joulefed.errors import JoulefedError, UnavailableError
 from joulefed.protocol.membership import MemberState
 from joulefed.runtime.retries import RETRY_INTERVAL_S, retry_until_available
 from joulefed.runtime.tasks import wait_for_first
-from joulefed.storage.metadata import increment_epoch
+from joulefed.storage.metadata import MetadataStore, Snapshot, increment_epoch
 from joulefed.supervisor.bootstrap import prepare_for_rebuild, set_aside_blobs
 from joulefed.supervisor.etcd.admin import (
     EtcdAdmin,
@@ -106,6 +106,11 @@ class EtcdGateDriver(GateDriver):
                 await self._leave_stop_proof()
             except (OSError, JoulefedError) as error:
                 logger.warning("stop_proof_failed", error=str(error))
+
+    async def read_metadata(self, store: MetadataStore | None = None) -> Snapshot:
+        snapshot = await super().read_metadata(store)
+        self._member.revoke_certificates(self.revoked_serials)
+        return snapshot
 
     async def close(self) -> None:
         await self._admin.close()

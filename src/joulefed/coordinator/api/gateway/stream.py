@@ -7,12 +7,15 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from functools import partial
 
+import msgspec
+
 from joulefed.coordinator.api.gateway.link_pacing import ModelTransfer, has_queued_packets
 from joulefed.coordinator.api.gateway.replies import CHUNK_BYTES, ModelReply, ReplyCallback, ServiceReply
 from joulefed.coordinator.api.gateway.service import MAX_REQUESTS_PER_GATEWAY, build_size_rejection
 from joulefed.protocol.codec import encode_message
 from joulefed.protocol.endpoints import MAX_STREAM_REPLY_BYTES, MAX_STREAM_REQUEST_BYTES
-from joulefed.protocol.streams import NOTICE_ID
+from joulefed.protocol.membership import Membership
+from joulefed.protocol.streams import MEMBERS_ID, NOTICE_ID
 from joulefed.runtime.frames import FRAME_HEADER, FrameProtocol
 from joulefed.runtime.http import split_chunks
 
@@ -31,6 +34,7 @@ class GatewayStream(FrameProtocol):
         handle_probe: Callable[["GatewayStream"], None] = lambda _: None,
     ) -> None:
         super().__init__(self.max_request_bytes)
+        self.member_generation = 0  # The newest that the other end has stated, or was sent.
         self._handle_probe = handle_probe
         self._submit_message = submit_message
         self._add_transfer = add_transfer
@@ -56,11 +60,18 @@ class GatewayStream(FrameProtocol):
     def handle_message(self, request_id: int, message: memoryview) -> None:
         if request_id == NOTICE_ID and not message:
             self._handle_probe(self)
+        elif request_id == MEMBERS_ID:
+            self.member_generation = int.from_bytes(message[:8], "little")
         else:
             self._submit_message(message, partial(self._send_reply, request_id), self)
 
     def send_notice(self, message: bytes) -> None:
         self.send_frame(NOTICE_ID, message)
+
+    def send_newer_membership(self, membership: Membership) -> None:
+        if membership.generation > self.member_generation:
+            self.member_generation = membership.generation
+            self.send_frame(MEMBERS_ID, msgspec.msgpack.encode(membership))
 
     def handle_oversized_message(self, request_id: int, size_bytes: int) -> None:
         self._send_reply(request_id, build_size_rejection(size_bytes, self.max_request_bytes))

@@ -12,9 +12,9 @@ from joulefed.coordinator.api.gateway.service import require_version
 from joulefed.coordinator.api.operator.control import Controls
 from joulefed.coordinator.api.operator.queries import Queries
 from joulefed.coordinator.worker.partition_worker import Worker
-from joulefed.errors import InputError
+from joulefed.errors import InputError, UnavailableError
 from joulefed.protocol import endpoints
-from joulefed.protocol.endpoints import MIN_VERSION_HEADER, Endpoint
+from joulefed.protocol.endpoints import GENERATION_HEADER, MIN_VERSION_HEADER, Endpoint
 from joulefed.protocol.fields import Counter
 from joulefed.protocol.identity import Identity
 
@@ -65,6 +65,7 @@ class OperatorApi:
     ) -> web.Response:
         try:
             min_version = msgspec.convert(request.headers.get(MIN_VERSION_HEADER, 0), Counter, strict=False)
+            generation = msgspec.convert(request.headers.get(GENERATION_HEADER, -1), int, strict=False)
             if endpoint.method == "GET":
                 parameters = msgspec.convert(dict(request.query), endpoint.parameters_type, strict=False)
             else:
@@ -80,6 +81,13 @@ class OperatorApi:
             self._tracker.request_heartbeats()
             require_version(self._tracker.view, min_version)
         require_unrevoked(sender, self._tracker.view.control.revoked_serials)
+        membership = self._worker.membership
+        if generation > membership.generation:
+            raise UnavailableError(
+                f"the replica's member list is older than the client's generation={generation}"
+            )
+        if 0 <= generation < membership.generation:
+            return web.json_response(body=msgspec.json.encode(membership), status=409)
         is_query = endpoint.method == "GET" or endpoint in PEER_OPERATIONS
         service = self._queries if is_query else Controls(self._worker, sender)
         result = await OPERATIONS[endpoint](service, parameters)

@@ -1,0 +1,44 @@
+"""`joulefed replica add`."""
+
+from typing import Annotated
+
+import typer
+
+from joulefed.cli.connection import call_cluster
+from joulefed.cli.deployment_options import CHANGE_TIMEOUT_S, ClusterOption, OperatorConfigOption
+from joulefed.cli.output import JsonOption, print_outcome, print_progress
+from joulefed.client.operator import OperatorClient
+from joulefed.deployment.bundles import Deployment
+from joulefed.deployment.members import add_replica, follow_change
+from joulefed.deployment.specification import parse_replica_address
+from joulefed.errors import JoulefedError
+from joulefed.protocol.membership import Member, MemberState
+
+
+def run_command(
+    location: Annotated[str, typer.Argument(metavar="HOST[:PORT]", help="Or NAME=HOST:PORT. Port: 7400.")],
+    cluster_directory: ClusterOption,
+    waits: Annotated[bool, typer.Option("--wait", help="Also wait for the replica's first start.")] = False,
+    config_path: OperatorConfigOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Register a replica and write its bundle. Once it runs, repeat this to follow its progress."""
+    address, deployment = parse_replica_address(location, ""), Deployment(cluster_directory)
+
+    async def run_addition(client: OperatorClient) -> Member:
+        name = await add_replica(deployment, client, address)
+        if waits or name not in client.membership.select_names(MemberState.REGISTERED):
+            print_progress(f"{name} has the bundle {deployment.get_replica_config_path(name).parent}")
+            await follow_change(client, name, print_progress)
+        if (member := client.membership.find_member(name)) is None:
+            raise JoulefedError(f"{name} was removed meanwhile")
+        return member
+
+    member = call_cluster(config_path or deployment.get_client_config_path(), run_addition, CHANGE_TIMEOUT_S)
+    path, message = deployment.get_replica_config_path(member.name), f"Added {member.name}."
+    if member.state is MemberState.REGISTERED:
+        message = (
+            f"Registered {member.name}. Copy {path.parent} to {member.address.host}, and start "
+            "`joulefed coordinator run` there, without `cluster bootstrap`. It then joins by itself."
+        )
+    print_outcome({"name": member.name, "state": member.state, "config": path}, as_json, message)

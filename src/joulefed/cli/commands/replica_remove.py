@@ -1,0 +1,29 @@
+"""`joulefed replica remove`."""
+
+from typing import Annotated
+
+import typer
+
+from joulefed.cli.connection import call_cluster
+from joulefed.cli.deployment_options import CHANGE_TIMEOUT_S, ClusterOption, OperatorConfigOption
+from joulefed.cli.output import JsonOption, print_outcome, print_progress
+from joulefed.deployment.bundles import Deployment
+from joulefed.deployment.members import remove_replica
+
+
+def run_command(
+    name: Annotated[str, typer.Argument(help="A replica that `joulefed status` lists.")],
+    cluster_directory: ClusterOption,
+    config_path: OperatorConfigOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Remove a running or a lost replica for good, while rounds go on."""
+    deployment = Deployment(cluster_directory)
+    call_cluster(
+        config_path or deployment.get_client_config_path(),
+        lambda client: remove_replica(deployment, client, name, print_progress),
+        CHANGE_TIMEOUT_S,
+    )
+    names = [replica.name for replica in deployment.specification.replicas]
+    message = f"Removed {name}; you can switch it off. The replicas are {', '.join(names)}."
+    print_outcome({"name": name, "state": "removed", "replicas": names}, as_json, message)

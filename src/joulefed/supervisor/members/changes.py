@@ -1,0 +1,111 @@
+"""The I/O of a change of members: the operator's two requests, and the steps that follow them."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import Any, NoReturn
+
+import msgspec
+from aiohttp import web
+
+from joulefed.coordinator.log.records import ROUND_KEY
+from joulefed.errors import InputError, UnavailableError, translate_errors
+from joulefed.protocol.endpoints import ADD_REPLICA, REMOVE_REPLICA, Endpoint
+from joulefed.protocol.identity import Role
+from joulefed.protocol.membership import Membership, ReplicaAddress
+from joulefed.protocol.operator import ErrorBody, NewReplica, ReplicaChoice
+from joulefed.storage.etcd_store import EtcdStore
+from joulefed.storage.metadata import Snapshot, parse_membership, swap_membership
+from joulefed.supervisor.etcd.admin import remove_etcd_member, take_leadership_from
+from joulefed.supervisor.etcd.executable import find_etcd
+from joulefed.supervisor.members import steps
+from joulefed.supervisor.start_gate.api import GateApi
+from joulefed.supervisor.start_gate.driver import GateDriver
+from joulefed.supervisor.start_gate.gate import Phase
+from joulefed.tls import create_client_context
+
+STEP_INTERVAL_S = 0.5
+
+
+class MemberChanges:
+    def __init__(self, driver: GateDriver, api: GateApi) -> None:
+        self._driver = driver
+        self._api = api
+
+    def get_routes(self) -> list[web.RouteDef]:
+        return [
+            web.post(ADD_REPLICA.path, partial(self._handle_request, ADD_REPLICA, self._build_addition)),
+            web.post(REMOVE_REPLICA.path, partial(self._handle_request, REMOVE_REPLICA, self._build_removal)),
+        ]
+
+    async def run_steps(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(STEP_INTERVAL_S)
+            membership = self._driver.membership
+            # A pilot first moves to etcd.
+            if len(membership.owner_names) < len(membership.members) and isinstance(
+                self._driver.store, EtcdStore
+            ):
+                with contextlib.suppress(UnavailableError):
+                    await self._take_step(self._driver.store)
+
+    async def _take_step(self, store: EtcdStore) -> None:
+        snapshot, membership = await self._read_membership()
+        if following := steps.choose_next_step(membership, await self._collect_reports(membership)):
+            for address in membership.addresses:
+                if address.name in following.removed_names:
+                    await take_leadership_from(store, address, create_client_context(self._driver.config.tls))
+                    await remove_etcd_member(store, address)
+            await self._commit_membership(snapshot, following)
+
+    async def _handle_request(
+        self,
+        endpoint: Endpoint[Any, Membership],
+        build_successor: Callable[[Membership, Any], Awaitable[Membership]],
+        request: web.Request,
+    ) -> web.Response:
+        self._api.authorize_request(request, Role.OPERATOR)
+        try:
+            parameters = msgspec.json.decode(await request.read(), type=endpoint.parameters_type)
+            snapshot, membership = await self._read_membership()
+            self._api.authorize_request(
+                request, Role.OPERATOR
+            )  # Against the revocations that were just read.
+            if (following := await build_successor(membership, parameters)) is not membership:
+                await self._commit_membership(snapshot, following)
+        except (msgspec.DecodeError, RecursionError, InputError, UnavailableError) as error:
+            status = 503 if isinstance(error, UnavailableError) else 400
+            return web.json_response(body=msgspec.json.encode(ErrorBody(str(error))), status=status)
+        return web.json_response(body=msgspec.json.encode(following))
+
+    async def _build_addition(self, membership: Membership, replica: NewReplica) -> Membership:
+        with translate_errors(InputError, f"{self._driver.config.name} needs etcd before it can have a peer"):
+            await asyncio.to_thread(find_etcd, self._driver.config.etcd_executable)
+        return steps.register_member(membership, ReplicaAddress(replica.name, replica.host, replica.port))
+
+    async def _build_removal(self, membership: Membership, choice: ReplicaChoice) -> Membership:
+        return steps.begin_removal(membership, choice.name, await self._collect_reports(membership))
+
+    async def _read_membership(self) -> tuple[Snapshot, Membership]:
+        driver = self._driver
+        if driver.state.phase is not Phase.SERVING or ROUND_KEY not in (
+            snapshot := await driver.read_metadata()
+        ):
+            raise UnavailableError(f"{driver.config.name} is not ready")
+        membership = parse_membership(snapshot) or driver.config.seed_membership
+        if driver.config.name not in membership.owner_names:
+            raise UnavailableError(f"{driver.config.name} is not an active member")
+        return snapshot, membership
+
+    async def _collect_reports(self, membership: Membership) -> steps.Reports:
+        own_address = self._driver.config.address
+        peers = [member.address for member in membership.members if member.name != own_address.name]
+        statuses = await self._driver.poll_peers(peers)
+        statuses.replies[own_address] = self._driver.build_status()
+        return statuses.reports
+
+    async def _commit_membership(self, snapshot: Snapshot, membership: Membership) -> None:
+        if not await swap_membership(self._driver.store, snapshot, membership):
+            raise UnavailableError("the member list has changed meanwhile")
+        self._driver.adopt_membership(membership)

@@ -1,0 +1,207 @@
+"""`replica add` and `replica remove`, on real replicas."""
+
+import asyncio
+import contextlib
+import json
+import shutil
+import subprocess
+import sys
+
+import pytest
+from msgspec.structs import replace
+
+from joulefed.audit.auditor import audit_cluster
+from joulefed.cli.connection import load_client_config
+from joulefed.client.gateway import GatewayClient
+from joulefed.client.operator import OperatorClient
+from joulefed.config import ReplicaConfig, load_config, save_config
+from joulefed.deployment.ports import reserve_ports
+from joulefed.errors import InputError, UnavailableError
+from joulefed.protocol.messages import Declare
+from joulefed.protocol.outcomes import LabelPolicy
+from joulefed.storage.etcd_store import EtcdStore
+from joulefed.supervisor.certificate_files import read_revocation_list
+from joulefed.supervisor.directory_lock import lock_data_directory
+from joulefed.supervisor.start_gate.client import GateClient
+from joulefed.supervisor.start_gate.gate import Phase
+from joulefed.tls import create_client_context
+from tests.support.in_process_cli import run_for_json
+from tests.support.live_cluster import (
+    SENSOR_IDS,
+    connect_gateway,
+    create_cluster,
+    prepare_batch,
+    publish_round,
+)
+from tests.support.messages import CONNECT, GATEWAY_PROFILE, MODEL, build_check_ins
+from tests.support.waiting import wait_until
+
+HOST = "127.0.0.1"
+
+
+class Machines:
+    """A cluster directory, and a copy of each bundle that runs as if on a machine of its own."""
+
+    def __init__(self, directory, stack):
+        self.cluster_directory = directory / "cluster"
+        self._directory, self._stack, self._processes = directory, stack, {}
+
+    async def run_command(self, *arguments):
+        return await asyncio.to_thread(run_for_json, *arguments, "--cluster", self.cluster_directory)
+
+    def reserve_address(self):
+        return f"{HOST}:{self._stack.enter_context(reserve_ports(HOST))}"
+
+    def copy_bundle(self, config_path):
+        source = self.cluster_directory / config_path
+        if not (target := self._directory / source.parent.name).exists():
+            shutil.copytree(source.parent, target)
+        return target / source.name
+
+    def get_replica_path(self, name):
+        return self.copy_bundle(f"replicas/{name}/replica.toml")
+
+    def start_replica(self, name):
+        path = self.get_replica_path(name)
+        command = [sys.executable, "-m", "joulefed", "coordinator", "run", "--config", path]
+        with path.with_name("replica.log").open("ab") as log:
+            self._processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
+        self._stack.callback(self.kill_replica, name)
+
+    def kill_replica(self, name):
+        self._processes[name].kill()
+        self._processes[name].wait()
+        with lock_data_directory(self._directory / name / "data", timeout_s=60.0):
+            pass
+
+    async def add_replica(self):
+        address = self.reserve_address()
+        registered = await self.run_command("replica", "add", address)
+        assert registered["state"] == "registered"
+        self.start_replica(registered["name"])
+        assert await self.run_command("replica", "add", address, "--wait") == {
+            **registered,
+            "state": "active",
+        }
+        return registered["name"]
+
+
+async def wait_for_phase(config, phase):
+    async with GateClient(config.tls) as client, asyncio.timeout(60):
+        while (await client.fetch_statuses([config.address])).phases[config.address] is not phase:
+            await asyncio.sleep(0.1)
+
+
+async def check_receipt(gateway, batch, accepted):
+    assert {refusal.receipt for refusal in (await gateway.send_request(batch)).refusals} == {accepted.receipt}
+
+
+async def test_pilot_grows_to_three_and_its_first_machine_is_removed_for_good(tmp_path):
+    async with contextlib.AsyncExitStack() as stack:
+        machines = Machines(tmp_path, stack)
+        model = (f"--parameter-count={MODEL.parameter_count}", f"--block-size={MODEL.block_size}")
+        options = (
+            f"--replica={machines.reserve_address()}",
+            "--sensors=8",
+            f"--trainer={MODEL.trainer}",
+            *model,
+        )
+        await asyncio.to_thread(run_for_json, "cluster", "init", machines.cluster_directory, *options)
+        await machines.run_command("gateway", "enroll", "--farm=farm", "--gateway=g")
+        pilot = load_config(pilot_path := machines.get_replica_path("replica-1"), ReplicaConfig)
+        save_config(pilot_path, replace(pilot, start_paused=True))
+        await asyncio.to_thread(run_for_json, "cluster", "bootstrap", "--config", pilot_path)
+        machines.start_replica("replica-1")
+        operator_config = load_client_config(machines.copy_bundle("clients/operator/client.toml"))
+        gateway_config = load_client_config(machines.copy_bundle("gateways/farm/g/gateway.toml"))
+        operator = await stack.enter_async_context(OperatorClient(operator_config, timeout_s=60.0))
+        gateway = await stack.enter_async_context(GatewayClient(gateway_config, "farm"))
+        connection_number = (await gateway.send_request(CONNECT)).connection_number
+        await gateway.send_request(Declare(connection_number, 0, GATEWAY_PROFILE, LabelPolicy.RANDOMIZED))
+        await gateway.send_request(build_check_ins(SENSOR_IDS))
+        saved = await publish_round(operator, gateway)
+        shutil.copytree(pilot.data_directory, tmp_path / "pilot-disk")
+
+        assert await machines.add_replica() == "replica-2"
+        with pytest.raises(InputError, match="fewer than two"):
+            await machines.run_command("replica", "remove", "replica-2")
+        assert await machines.add_replica() == "replica-3"
+        await publish_round(operator, gateway)
+
+        machines.kill_replica("replica-1")
+        shutil.rmtree(pilot.data_directory)
+        shutil.copytree(tmp_path / "pilot-disk", pilot.data_directory)
+        machines.start_replica("replica-1")
+        status = await operator.wait_until_ready(120.0)
+        assert (status.model_version, status.tolerated_failure_count) == (2, 1)
+
+        # This gateway, like one of release 0.2.0, has not declared that it knows the other two.
+        with pytest.raises(InputError, match="would strand 1 gateway"):
+            await machines.run_command("replica", "remove", "replica-1")
+        await operator.remove_replica("replica-1")
+        await wait_for_phase(pilot, Phase.REMOVED)
+        assert (await machines.run_command("replica", "remove", "replica-1"))["replicas"] == [
+            "replica-2",
+            "replica-3",
+        ]
+        await publish_round(operator, gateway)
+
+        store = EtcdStore(
+            [operator.membership.addresses[0].etcd_client_url], create_client_context(pilot.tls)
+        )
+        stack.push_async_callback(store.close)
+        await wait_until(lambda: read_revocation_list(tmp_path / "replica-2/data/revoked.crl"))
+        with pytest.raises(UnavailableError):
+            await store.read_snapshot()
+        machines.kill_replica("replica-1")
+        async with GatewayClient(gateway_config, "farm") as restarted_gateway:
+            await check_receipt(restarted_gateway, *saved)
+        report = await audit_cluster(operator_config)
+        assert (report.round_count, report.violations) == (3, [])
+        scrape_job = json.loads(
+            (machines.cluster_directory / "clients/prometheus/prometheus.yml").read_text()
+        )
+        targets = scrape_job["scrape_configs"][0]["static_configs"]
+        assert [target["labels"]["replica"] for target in targets] == ["replica-2", "replica-3"]
+
+
+async def test_five_replicas_survive_two_lost_disks_and_an_old_disk_while_one_is_gone(tmp_path):
+    with create_cluster(tmp_path / "cluster", replica_count=5) as cluster:
+        directories = {name: config.data_directory for name, config in cluster.replica_configs.items()}
+        cluster.start()
+        async with (
+            OperatorClient(cluster.client_config, 60.0) as operator,
+            await connect_gateway(cluster) as gateway,
+        ):
+
+            async def wait_for_tolerance(count):
+                async with asyncio.timeout(120):
+                    while (await operator.get_status()).tolerated_failure_count != count:
+                        await asyncio.sleep(0.2)
+
+            await wait_for_tolerance(2)
+            cluster.kill_replica("replica-2")
+            shutil.copytree(directories["replica-2"], tmp_path / "old")
+            cluster.start()
+            await wait_for_tolerance(2)
+            first_saved = await publish_round(operator, gateway)
+
+            batch = await prepare_batch(operator, gateway)
+            for name in ("replica-1", "replica-2"):
+                cluster.kill_replica(name)
+                shutil.rmtree(directories[name])
+            second_saved = batch, await gateway.send_request(batch)
+            shutil.move(tmp_path / "old", directories["replica-2"])
+            cluster.start_replica("replica-2")
+            await wait_for_tolerance(1)
+
+            cluster.kill_replica("replica-3")
+            with pytest.raises(InputError, match="would lose the majority"):
+                await operator.remove_replica("replica-4")
+            await operator.remove_replica("replica-1")
+            while "replica-1" not in (await operator.get_membership()).removed_names:
+                await asyncio.sleep(0.2)
+            for saved in (first_saved, second_saved):
+                await check_receipt(gateway, *saved)
+            assert (await operator.get_status()).model_version == 2
+            assert (await audit_cluster(cluster.client_config)).violations == []
