@@ -17,7 +17,7 @@ from load.farms import connect_fleet, scale_reference_fleet
 from load.history import InstantGateway, generate_history, shorten_jobs
 from load.testbed import Testbed, add_testbed_options, start_testbed
 
-DASHBOARD_QUERIES = ("status", "replicas", "rounds", "fleet", "sensors?farm_id=farm-0")
+DASHBOARD_QUERIES = ("status", "replicas", "rounds", "fleet", "batteries", "sensors?farm_id=farm-0")
 
 
 def list_commands(version: int, repeat: int) -> dict[str, str]:
@@ -27,6 +27,10 @@ def list_commands(version: int, repeat: int) -> dict[str, str]:
         "rounds": "rounds",
         "rounds, all": f"rounds --limit {version}",
         "explain": "explain sensor-0",
+        "rounds, one explained": f"rounds --round {version - 1}",
+        "explain, earlier round": f"explain sensor-0 --round {version - 1}",
+        "fleet batteries": "fleet batteries",
+        "fleet export": f"fleet export export-{repeat}",
         "doctor": "doctor",
         "model export": "model export newest.npz",
         "model export, old": f"model export old.npz --version {version // 7}",

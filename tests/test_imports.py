@@ -16,7 +16,7 @@ LAYERS = [
     {"simulation"},
     {"deployment", "dashboard"},
     {"supervisor"},
-    {"gateway", "sensor", "audit"},
+    {"gateway", "sensor", "audit", "archive"},
     {"coordinator"},
     {"client"},
     {"storage", "csv_files", "modelfile"},

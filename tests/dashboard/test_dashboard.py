@@ -14,6 +14,7 @@ import pytest
 from msgspec.structs import replace
 from playwright.async_api import expect
 
+from joulefed.archive.reader import explain_round
 from joulefed.client.operator import OperatorClient
 from joulefed.client.replicas import mark_lost_majority
 from joulefed.dashboard.losses import track_losses
@@ -45,6 +46,7 @@ async def test_page_follows_the_cluster_and_shows_names_as_text(tmp_path, page, 
             tracking.cancel()
             assert losses[0] < losses[1]
             await check_drill_down(page)
+            await check_round_details(page, monkeypatch, tmp_path / "round.png")
             async with await connect_gateway(cluster, HOSTILE_FARM_ID) as gateway:
                 await check_large_farm(page, gateway)
             await check_large_fleet(page, client, monkeypatch)
@@ -77,6 +79,29 @@ async def check_drill_down(page):
     await page.get_by_label("Sensor id").fill("unknown")
     await page.get_by_role("button", name="Explain").click()
     await expect(page.locator("#sensors")).to_contain_text("No such sensor")
+
+
+async def check_round_details(page, monkeypatch, screenshot_path):
+    await page.locator("#history").get_by_role("button", name="1").click()
+    await expect(page.locator("#round-summary")).to_contain_text("Round 1 published")
+    await expect(page.locator("#round-details tbody tr")).to_contain_text([HOSTILE_FARM_ID])
+    await page.screenshot(path=screenshot_path, full_page=True)
+    await page.get_by_label("Round id").fill("9")
+    await page.get_by_label("Round id").press("Enter")
+    await expect(page.locator("#round-summary")).to_contain_text("no round with round_id=9 has ended")
+
+    async def explain_large_round(client, round_id):
+        explanation = await explain_round(client, round_id)
+        return replace(
+            explanation, farms=[replace(explanation.farms[0], farm_id=f"f{i}") for i in range(510)]
+        )
+
+    with monkeypatch.context() as patch:
+        patch.setattr("joulefed.dashboard.server.explain_round", explain_large_round)
+        await page.locator("#history").get_by_role("button", name="1").click()
+        await page.locator("#round-details").get_by_role("button", name="Next").click()
+        await expect(page.locator("#round-details tbody tr")).to_have_count(10)
+    await page.go_back()
 
 
 async def check_large_fleet(page, client, monkeypatch):

@@ -44,6 +44,13 @@ def check_parameters(parameters: Parameters) -> None:
         raise InputError(f"{parameters!r}: {error}") from error
 
 
+def select_sensor(sensor_id: str, matches: list[operator.SensorExplanation]) -> operator.SensorExplanation:
+    if len(matches) > 1:
+        farm_ids = [match.farm_id for match in matches[:5]]
+        raise InputError(f"sensor {sensor_id!r} exists on {len(matches)} farms, such as {farm_ids}; name one")
+    return matches[0]
+
+
 class OperatorClient(AsyncClosable):
     """Each call tries the replicas in turn for `timeout_s`, then raises `UnavailableError`."""
 
@@ -183,12 +190,7 @@ class OperatorClient(AsyncClosable):
         ).sensors
         if not matches:
             raise InputError(f"sensor {sensor_id!r} has never checked in")
-        if len(matches) > 1:
-            farm_ids = [match.farm_id for match in matches[:5]]
-            raise InputError(
-                f"sensor {sensor_id!r} exists on {len(matches)} farms, such as {farm_ids}; name one"
-            )
-        return matches[0]
+        return select_sensor(sensor_id, matches)
 
     async def pause(self) -> ClusterStatus:
         """Open no further round, and return when none is in progress."""

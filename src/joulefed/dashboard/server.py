@@ -9,9 +9,11 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from joulefed.archive.reader import explain_round
 from joulefed.client.operator import OperatorClient
 from joulefed.errors import InputError, JoulefedError, translate_errors
 from joulefed.protocol import endpoints
+from joulefed.protocol.fields import Counter
 from joulefed.protocol.operator import ErrorBody, SensorQuery
 
 HOST = "127.0.0.1"
@@ -56,10 +58,14 @@ def _create_application(client: OperatorClient, losses: Mapping[int, float] | No
         query = msgspec.convert(dict(request.query), SensorQuery, strict=False)
         return await client.call_endpoint(endpoints.SENSORS, query)
 
+    async def get_round(request: web.Request) -> object:
+        return await explain_round(client, msgspec.convert(request.query.get("id"), Counter, strict=False))
+
     queries: dict[str, Callable[[web.Request], Awaitable[object]]] = {
         "status": lambda _: client.get_status(include_replicas=False),
         "replicas": lambda _: client.get_replicas(),
         "rounds": lambda _: client.list_rounds(HISTORY_ROUND_COUNT),
+        "round": get_round,
         "fleet": lambda _: client.get_fleet(),
         "batteries": lambda _: client.list_batteries(),
         "losses": get_losses,

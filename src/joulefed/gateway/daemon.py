@@ -76,6 +76,7 @@ class Gateway:
         )
         self._scorer = Scorer(self.trainer, self._labels, self.readings, rounds, models, declarer)
         self._health = HealthMonitor(config, self.readings.wall_clock, rounds, declarer)
+        self._health.get_link = models.get_link
         self.metrics = GatewayMetrics(self._service, self._scorer, self._health.fault_sources)
         self._session = SessionFile(config)
         self._subscriber = (

@@ -41,6 +41,7 @@ class HealthMonitor:
         self, config: GatewayConfig, wall_clock: WallClock, rounds: RoundTracker, declarer: Declarer
     ) -> None:
         self.fault_sources: dict[str, Callable[[], ConnectionFault | None]] = {}  # By peer.
+        self.get_link: Callable[[], tuple[float, float] | None] = lambda: None
         self._stored_faults = read_faults(config.data_directory)
         self._config = config
         self._wall_clock = wall_clock
@@ -98,6 +99,7 @@ class HealthMonitor:
             cpu_load,
             fault.cause if fault else None,
             tuple(address.name for address in MembershipCache(self._config).membership.addresses),
+            *(self.get_link() or (None, None)),
         )
 
     def _is_declaration_due(self) -> bool:
@@ -107,6 +109,8 @@ class HealthMonitor:
         if _list_conditions(health) != _list_conditions(declared) and now_s >= self._next_report_at_s:
             self._next_report_at_s = now_s + MIN_REPORT_INTERVAL_S
             return True
+        if declared.backhaul_bps is None and health.backhaul_bps is not None:
+            self._refresh_at_s = now_s
         has_learned_time = declared.clock_offset_s is None and health.clock_offset_s is not None
         has_learned_replica = not set(health.replica_names) <= set(declared.replica_names)
         return (

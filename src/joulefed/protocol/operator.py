@@ -28,6 +28,15 @@ class RoundsQuery(Parameters, frozen=True):
     before_round_id: Counter | None = None
 
 
+class RoundQuery(Parameters, frozen=True):
+    round_id: Counter | None = None  # Default: the newest training round that has ended.
+
+
+class LedgerQuery(Parameters, frozen=True):
+    round_id: Counter
+    partition: Count
+
+
 class ModelQuery(Parameters, frozen=True):
     version: Counter | None = None  # Default: the newest.
 
@@ -155,6 +164,63 @@ class RoundSummary(Result, frozen=True, kw_only=True):
 
 class RoundHistory(Result, frozen=True):
     rounds: list[RoundSummary]  # Newest first.
+
+
+class ArchivedRound(Result, frozen=True):
+    summary: RoundSummary
+    settings: RoundSettings
+    model: ModelSettings
+    partition_count: int
+
+
+class RoundLimit(StrEnum):
+    """What kept a sensor's update out of a round, or delayed it."""
+
+    COORDINATOR = "coordinator"
+    SILENT = "silent"
+    BACKHAUL = "backhaul"
+    ENERGY = "energy"
+    AIRTIME = "airtime"
+    LOSSES = "losses"
+    LABELS = "labels"
+    EXCLUDED = "excluded"
+    CAPACITY = "capacity"
+    CORES = "cores"
+    TRAINING = "training"
+
+
+class Participation(Result, frozen=True, kw_only=True):
+    """What the sensors of a farm or a gateway did in a round."""
+
+    limit: RoundLimit | None  # The one that affected the most sensors,
+    limited_count: int  # and their number.
+    check_in_count: int
+    usual_check_in_count: int  # The sensors that reported within a day of the farm's last report.
+    job_count: int
+    offload_count: int
+    update_count: int
+    lost_count: int  # Jobs that a gateway reported as lost.
+    late_count: int  # The other jobs whose update had not arrived by the close.
+    sit_out_counts: dict[str, int]  # By reason.
+
+
+class GatewayRound(Participation, frozen=True):
+    gateway_id: str
+    capacity: int
+
+
+class FarmRound(Participation, frozen=True):
+    farm_id: str
+    gateways: list[GatewayRound]
+
+
+class RoundExplanation(Result, frozen=True, kw_only=True):
+    summary: str  # One sentence.
+    round: RoundSummary
+    usual_delay_s: float | None = None  # The median `close_delay_s` of the published rounds before it.
+    limit: RoundLimit | None = None  # The first cause in `summary`,
+    limiting_farm_ids: tuple[str, ...] = ()  # and its farms, the most affected first.
+    farms: tuple[FarmRound, ...] = ()
 
 
 class ReplicaStatus(Result, frozen=True):

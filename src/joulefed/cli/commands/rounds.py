@@ -5,19 +5,33 @@ from typing import Annotated
 
 import typer
 
+from joulefed.archive.reader import explain_round
 from joulefed.cli.connection import call_cluster
 from joulefed.cli.output import ConfigOption, JsonOption, print_json, print_table
-from joulefed.protocol.operator import RoundHistory, RoundSummary
+from joulefed.errors import InputError
+from joulefed.protocol.operator import RoundExplanation, RoundHistory, RoundSummary
 from joulefed.protocol.quality import Quality
+
+EXPLANATION_HEADER = "farm,gateway,limit,check-ins/usual,jobs,offloads/capacity,updates,lost,late,sat out"
 
 
 def run_command(
     config: ConfigOption,
     limit: Annotated[int, typer.Option(min=1, help="Number of rounds.")] = 20,
     before: Annotated[int | None, typer.Option(min=0, help="List only rounds with a lower id.")] = None,
+    round_id: Annotated[
+        int | None,
+        typer.Option("--round", min=0, metavar="ID", help="Explain this round by farm and gateway."),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """List ended rounds, newest first."""
+    """List ended rounds, newest first, or explain one."""
+    if round_id is not None:
+        if before is not None:
+            raise InputError("--round and --before exclude each other")
+        explanation = call_cluster(config, lambda client: explain_round(client, round_id))
+        (print_json if as_json else _print_explanation)(explanation)
+        return
     rounds = call_cluster(config, lambda client: client.list_rounds(limit, before))
     if as_json:
         print_json(RoundHistory(rounds))
@@ -37,6 +51,29 @@ def run_command(
         print_table(header, map(_format_row, rounds))
         if quality := next((summary.quality for summary in rounds if summary.quality), None):
             _print_quality(quality)
+
+
+def _print_explanation(explanation: RoundExplanation) -> None:
+    print(explanation.summary)
+    rows = [
+        [
+            farm.farm_id,
+            item.gateway_id,
+            item.limit,
+            f"{item.check_in_count}/{item.usual_check_in_count}",
+            item.job_count,
+            f"{item.offload_count}/{item.capacity}",
+            item.update_count,
+            item.lost_count,
+            item.late_count,
+            ", ".join(f"{count} {reason}" for reason, count in item.sit_out_counts.items()),
+        ]
+        for farm in explanation.farms
+        for item in farm.gateways
+    ]
+    if rows:
+        print()
+        print_table(EXPLANATION_HEADER.split(","), rows)
 
 
 def _print_quality(quality: Quality) -> None:

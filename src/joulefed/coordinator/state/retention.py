@@ -1,8 +1,15 @@
-"""Choice of the oldest round whose log a partition keeps."""
+"""The rounds whose log a partition keeps."""
 
 from collections.abc import Mapping
 
+import msgspec
+from msgspec.structs import replace
+
+from joulefed.coordinator.log.formats import Checkpoint
 from joulefed.coordinator.state.partition import Partition
+from joulefed.coordinator.state.registry import Registry
+from joulefed.errors import InputError
+from joulefed.storage.refs import BlobRef
 
 
 def choose_retained_round(
@@ -28,3 +35,22 @@ def choose_retained_round(
         total_bytes -= round_sizes.get(round_id, 0)
         retained_round_id = round_id + 1
     return retained_round_id
+
+
+def find_round_checkpoint(partition: Partition, round_id: int) -> BlobRef | None:
+    """Return the checkpoint after round `round_id`; if `partition` missed that round, the last one before."""
+    if round_id < (oldest_id := partition.position.retained_round_id):
+        raise InputError(f"round {round_id} is past retention; the oldest retained round is {oldest_id}")
+    earlier_ids = [key for key in partition.retained_rounds if key <= round_id]
+    return partition.retained_rounds[max(earlier_ids)].checkpoint if earlier_ids else None
+
+
+def remove_scores(checkpoint: Checkpoint) -> Checkpoint:
+    """Return `checkpoint` without each gateway's loss, which a read-only client may not learn."""
+    state = replace(checkpoint, planner=b"", estimates=b"").decompress_state()
+    registry = msgspec.msgpack.decode(state.registry, type=Registry)
+    for farm in registry.farms.values():
+        for gateway in farm.gateways.values():
+            gateway.entry = replace(gateway.entry, scores=None)
+    stripped = replace(state, registry=msgspec.msgpack.encode(registry))
+    return replace(stripped.compress_state(), planner=checkpoint.planner)

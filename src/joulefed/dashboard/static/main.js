@@ -1,10 +1,11 @@
-// Navigation. The URL fragment holds the selected farm and sensor, so a view can be linked.
+// Navigation. The URL fragment holds the selected round, farm and sensor, so a view can be linked.
 
 import { renderBatteries } from "./batteries.js";
 import { PAGE_ROW_COUNT, getElement } from "./dom.js";
 import { fetchJson, startFeed } from "./feeds.js";
 import { renderEnergy, renderFarms } from "./fleet.js";
 import { describeOutlier, findNewestQuality, renderFleetLoss, renderHeldOutLoss } from "./quality.js";
+import { renderRoundDetails } from "./round_details.js";
 import { renderHistory, renderReplicas, renderStatus } from "./rounds.js";
 import { clearSensors, renderExplanation, renderSensors } from "./sensors.js";
 
@@ -12,10 +13,11 @@ const FAST_INTERVAL_MS = 1000;
 const SLOW_INTERVAL_MS = 3000;
 const BATTERY_INTERVAL_MS = 15000;
 
-const offsets = { farms: 0, sensors: 0 }; // Of the page that each list shows.
+const offsets = { farms: 0, sensors: 0, "round-details": 0 }; // Of the page that each list shows.
 let farms = [];
 let quarantinedFarmIds = [];
 let outliers = [];
+let roundDetails = { roundId: undefined, explanation: null };
 
 const getSelection = () => Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
 const listWarnings = ({ farm_id }) => [
@@ -64,6 +66,24 @@ async function refreshSensors() {
   renderExplanation(matches.length === 1 ? matches[0] : null);
 }
 
+const showRoundDetails = () => renderRoundDetails(roundDetails.explanation, offsets["round-details"]);
+
+/** An ended round never changes, so it is fetched once, unless that failed. */
+async function loadRoundDetails() {
+  const { round } = getSelection();
+  if (round === roundDetails.roundId) return;
+  const details = { roundId: round, explanation: round ? { summary: `Reading round ${round}…` } : null };
+  roundDetails = details;
+  await turnPage("round-details", 0);
+  try {
+    if (round) details.explanation = await fetchJson("round", { id: round });
+  } catch (error) {
+    Object.assign(details, { roundId: null, explanation: { summary: `Round ${round} cannot be explained: ${error.message}.` } });
+  }
+  showRoundDetails();
+  getElement("round-details-panel").scrollIntoView({ block: "nearest" });
+}
+
 startFeed(["cluster", "round-panel"], FAST_INTERVAL_MS, refreshStatus);
 startFeed(["replicas"], SLOW_INTERVAL_MS, async () => renderReplicas(await fetchJson("replicas")));
 startFeed(["history", "history-chart", "fleet-loss"], SLOW_INTERVAL_MS, refreshRounds);
@@ -78,16 +98,26 @@ async function showSelection() {
   (explanation.hasChildNodes() ? explanation : getElement("sensors")).scrollIntoView({ block: "nearest" });
 }
 
-function selectView(selection) {
-  if (selection.farm !== getSelection().farm) offsets.sensors = 0;
-  const fragment = `#${new URLSearchParams(selection)}`;
+function changeSelection(changes) {
+  const entries = Object.entries({ ...getSelection(), ...changes }).filter(([, value]) => value);
+  const fragment = `#${new URLSearchParams(entries)}`;
   if (fragment !== location.hash) history.pushState(null, "", fragment);
+}
+
+function selectView({ farm, sensor }) {
+  if (farm !== getSelection().farm) offsets.sensors = 0;
+  changeSelection({ farm, sensor });
   showSelection();
+}
+
+function selectRound(round) {
+  changeSelection({ round });
+  loadRoundDetails();
 }
 
 async function turnPage(name, offset) {
   offsets[name] = offset;
-  await { farms: showFarms, sensors: refreshSensorFeed }[name]();
+  await { farms: showFarms, sensors: refreshSensorFeed, "round-details": showRoundDetails }[name]();
   getElement(name).scrollTop = 0;
 }
 
@@ -96,8 +126,15 @@ getElement("sensor-search").addEventListener("submit", (event) => {
   event.preventDefault();
   selectView({ sensor: event.target.elements.sensor_id.value.trim() });
 });
+getElement("round-search").addEventListener("submit", (event) => {
+  event.preventDefault();
+  selectRound(event.target.elements.round_id.value);
+});
 document.addEventListener("click", ({ target }) => {
+  if (target.dataset.round) selectRound(target.dataset.round);
   if (target.dataset.farm) selectView({ ...target.dataset });
   if (target.dataset.list) turnPage(target.dataset.list, Number(target.dataset.offset));
 });
 window.addEventListener("hashchange", () => turnPage("sensors", 0));
+window.addEventListener("hashchange", loadRoundDetails);
+loadRoundDetails();

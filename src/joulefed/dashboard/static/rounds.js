@@ -65,7 +65,7 @@ export function renderHistory(rounds) {
   const getStyle = (round) => (round.phase === "abandoned" ? "bad" : "");
   const getDelay = (round) => round.publish_delay_s ?? round.close_delay_s;
   const rows = rounds.map((round) => [
-    round.round_id,
+    createElement("button", { "data-round": round.round_id, title: "Explain this round" }, round.round_id),
     new Date(1000 * round.opened_unix_s).toLocaleTimeString(),
     createLabel(describeOutcome(round), `sentence ${getStyle(round)}`),
     formatCount(round.assigned_count),

@@ -106,7 +106,7 @@ class EventSchedule:
     """The effect of every event of `scenario`. `gateway_power` and `backhaul_scale` are by gateway."""
 
     def __init__(self, scenario: Scenario, farm_count: int, gateways: Gateways) -> None:
-        events = [_schedule_event(scenario, index, farm_count) for index in range(len(scenario.event))]
+        events = [schedule_event(scenario, index, farm_count) for index in range(len(scenario.event))]
 
         def select_events(*kinds: EventKind) -> list[ScheduledEvent]:
             return [event for event in events if event.kind in kinds]
@@ -137,7 +137,7 @@ class EventSchedule:
         return ready_s
 
 
-def _schedule_event(scenario: Scenario, index: int, farm_count: int) -> ScheduledEvent:
+def schedule_event(scenario: Scenario, index: int, farm_count: int) -> ScheduledEvent:
     event = scenario.event[index]
     order = np.argsort(Sampler(scenario.seed, np.arange(farm_count)).draw_uniform(f"event/{index}"))
     is_affected = np.zeros(farm_count, dtype=np.bool_)

@@ -8,15 +8,16 @@ from msgspec.structs import replace
 
 from joulefed.coordinator.api import metrics
 from joulefed.coordinator.log import history
-from joulefed.coordinator.log.formats import RoundRecord
-from joulefed.coordinator.log.records import encode_stored
+from joulefed.coordinator.log.formats import Checkpoint, RoundRecord
+from joulefed.coordinator.log.records import decode_stored, encode_stored
 from joulefed.coordinator.state import inspection
 from joulefed.coordinator.state.batteries import list_batteries
 from joulefed.coordinator.state.quality import collect_figures
+from joulefed.coordinator.state.retention import find_round_checkpoint, remove_scores
 from joulefed.coordinator.state.rounds import build_cluster_status
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.coordinator.worker.sums import compute_correction, summarize_partition
-from joulefed.errors import InputError
+from joulefed.errors import InputError, UnavailableError
 from joulefed.protocol import endpoints, operator
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.endpoints import Endpoint, ParametersT, ResultT
@@ -134,6 +135,26 @@ class Queries:
         """Return every metadata value as MessagePack, for audits and backups."""
         return encode_stored(self._tracker.view)
 
+    async def find_round(self, query: operator.RoundQuery) -> operator.ArchivedRound:
+        """Return an ended round's summary and settings."""
+        view, round_id = self._tracker.view, query.round_id
+        if round_id is None:
+            round_id = max(head.position.round_id for head in view.heads)
+        record = await history.find_record(
+            self._read_blob, view.round.record, lambda item: item.round_id > round_id
+        )
+        if record is None or query.round_id not in (None, record.summary.round_id):
+            raise InputError(f"no round with round_id={round_id} has ended")
+        return operator.ArchivedRound(record.summary, record.settings, view.control.model, len(view.heads))
+
+    async def get_round_ledger(self, query: operator.LedgerQuery) -> bytes:
+        """Return a partition's devices and ledger at the end of a round, in the format of a checkpoint."""
+        if query.partition >= (count := len(self._tracker.view.heads)):
+            raise InputError(f"partition={query.partition} is not below partition_count={count}")
+        return await self._worker.call_owner(
+            query.partition, endpoints.PARTITION_LEDGER, query, OWNER_TIMEOUT_S
+        )
+
     async def get_blob(self, query: operator.BlobQuery) -> bytes:
         """Return a stored blob, for audits and backups."""
         if query.kind not in set(BlobKind) or query.partition >= self._worker.config.partition_count:
@@ -156,6 +177,18 @@ class Queries:
     async def explain_partition_sensors(self, query: operator.SensorQuery) -> operator.SensorList:
         settings, now_s = self._tracker.view.round.settings, self._tracker.clock.get_time()
         return inspection.explain_sensors(self._worker.get_owned_partition(), query, settings, now_s)
+
+    async def get_partition_ledger(self, query: operator.LedgerQuery) -> bytes:
+        partition = self._worker.get_owned_partition()
+        if partition.spec is not None and partition.spec.round_id <= query.round_id:
+            if partition.is_round_active:
+                raise UnavailableError(f"partition {partition.index} has yet to end round {query.round_id}")
+            checkpoint = partition.build_checkpoint(None, 0)  # The round ended moments ago.
+        elif ref := find_round_checkpoint(partition, query.round_id):
+            checkpoint = decode_stored(await self._read_blob(ref), Checkpoint)
+        else:
+            return b""
+        return encode_stored(remove_scores(checkpoint))
 
     async def list_partition_batteries(self, query: operator.BatteryQuery) -> operator.BatteryList:
         return list_batteries(self._worker.get_owned_partition(), query, self._tracker.clock.get_time())

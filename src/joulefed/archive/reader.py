@@ -1,0 +1,106 @@
+"""Reads an ended round from a cluster.
+
+Each partition writes a checkpoint when a round ends, with every sensor's report, decision and job. One blob
+per partition therefore describes the round, without a replay. The replicas only send those blobs: decoding
+them here keeps the work away from an open round.
+"""
+
+import asyncio
+import statistics
+from contextlib import suppress
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from joulefed.archive.rounds import RoundFacts, collect_facts, explain_facts
+from joulefed.client.operator import OperatorClient, select_sensor
+from joulefed.coordinator.log.formats import Checkpoint
+from joulefed.coordinator.log.records import decode_stored
+from joulefed.coordinator.state.inspection import explain_sensors
+from joulefed.coordinator.state.partition import Partition
+from joulefed.errors import InputError
+from joulefed.protocol import endpoints
+from joulefed.protocol.operator import (
+    ArchivedRound,
+    LedgerQuery,
+    RoundExplanation,
+    RoundKind,
+    RoundQuery,
+    SensorExplanation,
+    SensorQuery,
+)
+from joulefed.storage.refs import BlobKind, BlobRef
+
+USUAL_ROUND_COUNT = 96
+
+
+class LoadedRound(NamedTuple):
+    archived: ArchivedRound
+    partitions: list[Partition]  # One that took no part in the round is as it was before.
+    opened_at_s: float
+
+    def collect_facts(self) -> RoundFacts:
+        return collect_facts(self.partitions, self.archived.summary, self.opened_at_s)
+
+
+async def load_round(client: OperatorClient, round_id: int | None = None) -> LoadedRound:
+    """Return the round with `round_id`; by default, the newest training round that has ended."""
+    archived = await client.call_endpoint(endpoints.ARCHIVED_ROUND, RoundQuery(round_id))
+
+    summary = archived.summary
+
+    async def load_partition(index: int) -> Partition | None:
+        if not (
+            data := await client.call_endpoint(endpoints.ROUND_LEDGER, LedgerQuery(summary.round_id, index))
+        ):
+            return None
+        checkpoint, ref = (
+            decode_stored(data, Checkpoint),
+            BlobRef(index, BlobKind.CHECKPOINT, summary.round_id, ""),
+        )
+        return Partition.load_checkpoint(checkpoint, ref, archived.model.layout)
+
+    if summary.kind is not RoundKind.TRAINING:
+        return LoadedRound(archived, [], 0.0)
+    partitions = list(
+        filter(None, await asyncio.gather(*map(load_partition, range(archived.partition_count))))
+    )
+    for partition in partitions:
+        if retained := partition.retained_rounds.get(summary.round_id):
+            return LoadedRound(archived, partitions, retained.opened_at_s)
+    raise InputError(f"no partition has a log of round {summary.round_id}, as after a restore or an upgrade")
+
+
+async def explain_round(client: OperatorClient, round_id: int) -> RoundExplanation:
+    """Explain a round by comparing it with the last one before it that was no slower than usual."""
+    loaded, earlier = await asyncio.gather(
+        load_round(client, round_id), client.list_rounds(USUAL_ROUND_COUNT, round_id)
+    )
+    summary = loaded.archived.summary
+    if summary.kind is not RoundKind.TRAINING:
+        sentence = f"Round {round_id} published version {summary.version} without training ({summary.kind})."
+        return RoundExplanation(summary=sentence, round=summary)
+    delays_s = {item.round_id: item.close_delay_s for item in earlier if item.publish_delay_s and item.quorum}
+    usual_delay_s, baseline = None, None
+    if delays_s:
+        usual_delay_s = statistics.median_low(delays_s.values())
+        baseline_id = max(key for key, delay_s in delays_s.items() if delay_s <= usual_delay_s)
+        with suppress(InputError):  # It is past retention.
+            baseline = (await load_round(client, baseline_id)).collect_facts()
+    return explain_facts(loaded.collect_facts(), baseline, usual_delay_s)
+
+
+async def explain_sensor_in_round(
+    client: OperatorClient, round_id: int, sensor_id: str, farm_id: str | None = None
+) -> SensorExplanation:
+    """Return what `explain` would have said when the round ended."""
+    archived, partitions, opened_at_s = await load_round(client, round_id)
+    query, now_s = SensorQuery(sensor_id, farm_id), opened_at_s + archived.summary.close_delay_s
+    parts = (explain_sensors(partition, query, archived.settings, now_s) for partition in partitions)
+    if not (matches := [match for part in parts for match in part.sensors]):
+        raise InputError(f"round {round_id} has no record of sensor {sensor_id!r}")
+    sensor = select_sensor(sensor_id, matches)
+    if sensor.round_id == round_id:
+        return sensor
+    summary = f"Round {round_id}: no check-in of it arrived before the round ended."
+    return replace(sensor, summary=summary, notes=(sensor.summary, *sensor.notes))

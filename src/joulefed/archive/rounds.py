@@ -1,0 +1,369 @@
+"""Finds what held a round back, and on which farms. No I/O.
+
+Every sensor that was expected, and had no update by the time at which rounds usually close, gets one limit:
+it was not heard, it sat out for a reason, its job was lost, or its job was slow. The ledger has only a job's
+start and arrival, so the time between is divided by running the jobs through each gateway's radio channel and
+cores. What those do not explain is the backhaul.
+
+The largest count is often not the cause. Large farms have more sensors than slots in every round, and when
+one farm fails, the others fill up. So the cause is a limit that has grown since a usual round, and a limit
+of load counts only if no fault accounts for the missing updates.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from joulefed.coordinator.state.partition import Partition
+from joulefed.planner.fifo import FifoQueues
+from joulefed.planner.ledger.ledger import Ledger
+from joulefed.planner.ledger.tables import JobPhase
+from joulefed.planner.types import Floats, Indexes, Mask, Records
+from joulefed.protocol.operator import FarmRound, GatewayRound, RoundExplanation, RoundLimit, RoundSummary
+from joulefed.protocol.ordering import compute_natural_key
+from joulefed.protocol.outcomes import DecisionReason, Mode
+from joulefed.protocol.sensor_energy import DAY_S
+
+SLOW_ROUND_RATIO = 1.25  # To the usual delay.
+MIN_BACKHAUL_DELAY_S = 5.0  # A shorter one may be batching, a commit or noise in the job's duration.
+MIN_ABSENT_COUNT = 5  # Fewer sensors may all just wake late, unless the rest of the fleet has woken.
+FULL_FRACTION = 0.8  # Of the capacity. Offers that were released after the close held the other slots.
+MAX_NAMED_FARM_COUNT = 3
+
+_LIMITS = list(RoundLimit)
+_CODES = {limit: code for code, limit in enumerate(_LIMITS)}
+_LOAD_CODES = [_CODES[limit] for limit in (RoundLimit.CAPACITY, RoundLimit.CORES, RoundLimit.TRAINING)]
+_REASON_LIMITS = {
+    DecisionReason.LOW_ENERGY: RoundLimit.ENERGY,
+    DecisionReason.LAST_RESORT: RoundLimit.ENERGY,
+    DecisionReason.NO_CAPACITY: RoundLimit.CAPACITY,
+    DecisionReason.NO_LINK: RoundLimit.AIRTIME,
+    DecisionReason.DEADLINE: RoundLimit.TRAINING,
+    DecisionReason.NO_LABELS: RoundLimit.LABELS,
+    DecisionReason.QUARANTINED: RoundLimit.EXCLUDED,
+    DecisionReason.STALE_REPORT: RoundLimit.EXCLUDED,
+}
+_CLAUSES = {
+    RoundLimit.COORDINATOR: "no replica served {farms}",
+    RoundLimit.SILENT: "{farms} went dark ({sensors} not heard)",
+    RoundLimit.BACKHAUL: "the backhaul of {farms} was slow or cut ({sensors} held up)",
+    RoundLimit.ENERGY: "energy was too low on {farms} ({sensors})",
+    RoundLimit.AIRTIME: "radio airtime was the limit on {farms} ({sensors})",
+    RoundLimit.LOSSES: "jobs were lost on {farms} ({sensors})",
+    RoundLimit.LABELS: "there was nothing to train on at {farms} ({sensors})",
+    RoundLimit.EXCLUDED: "a quarantine or stale reports excluded {farms} ({sensors})",
+    RoundLimit.CAPACITY: "gateway capacity was full on {farms} ({sensors} without a slot)",
+    RoundLimit.CORES: "jobs waited for the gateway cores of {farms} ({sensors})",
+    RoundLimit.TRAINING: "local training was too slow on {farms} ({sensors})",
+}
+# Times count from the opening.
+_SENSOR_DTYPE = np.dtype(
+    [
+        ("gateway", "i8"),  # Of its job, or else of its last check-in. It indexes `RoundFacts.gateways`.
+        ("has_checked_in", "?"),
+        ("woke_s", "f8"),  # Of its first request; infinite without one.
+        ("reason", "i1"),  # Of a sit-out; otherwise -1.
+        ("phase", "i1"),  # JobPhase; NONE also for an offer that was not handed over.
+        ("is_offload", "?"),
+        ("goodput_bps", "f8"),
+        ("airtime_s", "f8"),  # With the wait for the channel.
+        ("compute_s", "f8"),  # With the wait for a core.
+        ("finished_s", "f8"),  # When the gateway should have had the update.
+        ("arrived_s", "f8"),
+    ]
+)
+
+
+class GatewayFacts(NamedTuple):
+    farm_id: str
+    gateway_id: str
+    capacity: int
+    is_full: bool
+    is_served: bool  # Its partition took part in the round.
+
+
+class RoundFacts(NamedTuple):
+    summary: RoundSummary
+    gateways: list[GatewayFacts]
+    sensors: Records  # _SENSOR_DTYPE: those that were expected.
+
+    def sum_by_gateway(self, values: Mask | Floats) -> Floats:
+        sums: Floats = np.bincount(self.sensors["gateway"], values, len(self.gateways)).astype(float)
+        return sums
+
+    def sum_over_farms(self, values: Mask | Floats) -> Floats:
+        """Return, for each gateway, the sum of `values` over the sensors of its whole farm."""
+        farms = np.unique([gateway.farm_id for gateway in self.gateways], return_inverse=True)[1]
+        sums: Floats = np.bincount(farms, self.sum_by_gateway(values)).astype(float)[farms]
+        return sums
+
+    def estimate_goodput(self) -> Floats:
+        """Return the geometric mean of the links to each gateway."""
+        counts = self.sum_by_gateway(np.ones(len(self.sensors)))
+        log_means: Floats = self.sum_by_gateway(np.log1p(self.sensors["goodput_bps"])) / counts.clip(1)
+        return np.exp(log_means)
+
+
+def find_expected_sensors(ledger: Ledger) -> Indexes:
+    """Return the sensors that reported within a day of their farm's last report, however old that is."""
+    measured_at_s, farms = ledger.reports.measured_at_s, ledger.sensors.farm
+    newest_s = np.full(ledger.farms.row_count, -np.inf)
+    np.fmax.at(newest_s, farms, measured_at_s)
+    has_checked_in = (ledger.reports.decided_round_id == ledger.round_id) & (ledger.reports.relay >= 0)
+    return np.flatnonzero((measured_at_s >= newest_s[farms] - DAY_S) | has_checked_in)
+
+
+def collect_facts(partitions: Sequence[Partition], summary: RoundSummary, opened_at_s: float) -> RoundFacts:
+    gateways: list[GatewayFacts] = []
+    parts = [np.empty(0, _SENSOR_DTYPE)]
+    for partition in partitions:
+        ledger, table = partition.ledger, partition.ledger.gateways
+        parts.append(_collect_sensors(ledger, summary.round_id, opened_at_s))
+        parts[-1]["gateway"] += len(gateways)
+        registered = (item for farm in partition.registry.farms.values() for item in farm.gateways.values())
+        gateways += [
+            GatewayFacts(
+                item.entry.farm_id,
+                item.entry.gateway_id,
+                capacity=table.capacity.item(item.index),
+                is_full=table.job_count.item(item.index) >= FULL_FRACTION * table.capacity.item(item.index),
+                is_served=ledger.round_id == summary.round_id,
+            )
+            for item in sorted(registered, key=lambda item: item.index)
+        ]
+    return RoundFacts(summary, gateways, np.concatenate(parts))
+
+
+def _collect_sensors(ledger: Ledger, round_id: int, opened_at_s: float) -> Records:
+    reports, jobs, sensors = ledger.reports, ledger.jobs, find_expected_sensors(ledger)
+    has_job = (jobs.phase[sensors] >= JobPhase.RUNNING) & (ledger.round_id == round_id)
+    rows = np.zeros(len(sensors), _SENSOR_DTYPE)
+    rows["gateway"] = np.where(has_job, jobs.gateway[sensors], reports.relay[sensors])
+    rows["has_checked_in"] = reports.decided_round_id[sensors] == round_id
+    rows["woke_s"] = np.where(rows["has_checked_in"], reports.woke_at_s[sensors] - opened_at_s, np.inf)
+    rows["reason"] = np.where(rows["has_checked_in"] & ~has_job, reports.reason[sensors], -1)
+    rows["phase"] = jobs.phase[sensors] * has_job
+    rows["is_offload"] = has_job & (jobs.mode[sensors] == Mode.OFFLOAD)
+    rows["goodput_bps"] = reports.goodput_bps[sensors, ledger.gateways.slot[rows["gateway"]]]
+    rows["arrived_s"] = jobs.ended_at_s[sensors] - opened_at_s
+
+    byte_s, started_s = 8 / rows["goodput_bps"].clip(1), jobs.wake_at_s[sensors] - opened_at_s
+    rows["airtime_s"] = 2 * ledger.sensors.slice_bytes[sensors] * byte_s
+    rows["compute_s"] = ledger.sensors.train_s[sensors]
+    order = np.lexsort((started_s, rows["gateway"]))
+    if len(offloads := order[rows["is_offload"][order]]):
+        gateways, table, limits = rows["gateway"][offloads], ledger.gateways, jobs.upload_limit_bytes[sensors]
+        upload_s = (np.where(limits, limits, ledger.sensors.raw_bytes[sensors]) * byte_s)[offloads]
+        channels = FifoQueues(np.ones_like(table.core_count))
+        cores = FifoQueues(np.minimum(table.core_count, table.job_count + 1))
+        sent_s = channels.schedule_jobs(gateways, started_s[offloads], upload_s)[1]
+        done_s = cores.schedule_jobs(gateways, sent_s, table.job_cpu_s[gateways])[1]
+        rows["airtime_s"][offloads], rows["compute_s"][offloads] = (
+            sent_s - started_s[offloads],
+            done_s - sent_s,
+        )
+    rows["finished_s"] = np.where(has_job, started_s + rows["airtime_s"] + rows["compute_s"], 0.0)
+    return rows
+
+
+def explain_facts(
+    facts: RoundFacts, baseline: RoundFacts | None, usual_delay_s: float | None
+) -> RoundExplanation:
+    """`baseline` is a usual round, if there is one."""
+    summary, due_s = facts.summary, facts.summary.close_delay_s
+    opening = f"published, closing after {due_s:.3g} s"
+    if summary.publish_delay_s is None:
+        opening = f"was abandoned with {summary.update_count:,} of {summary.quorum:,} updates"
+    elif usual_delay_s is not None and due_s > SLOW_ROUND_RATIO * usual_delay_s:
+        opening = f"took {due_s:.3g} s instead of the usual {usual_delay_s:.3g} s"
+        due_s = usual_delay_s
+    counts = excess = _count_limits(facts, due_s)
+    if baseline is not None:
+        counts, excess = _compare_limits(facts, counts, baseline)
+    farms = _build_farms(facts, counts)
+
+    if is_held_back := summary.publish_delay_s is None or due_s < summary.close_delay_s:
+        is_accepted = facts.sensors["phase"] == JobPhase.ACCEPTED
+        missing_count = summary.quorum - np.count_nonzero(
+            is_accepted & (facts.sensors["finished_s"] <= due_s)
+        )
+        codes = _choose_causes(excess, int(missing_count))
+    else:  # Name only a fault that took most of a farm out of the round.
+        excess = counts * (2 * counts > facts.sum_over_farms(np.ones(len(facts.sensors)))[:, None])
+        excess[:, [*_LOAD_CODES, _CODES[RoundLimit.AIRTIME]]] = 0
+        codes = [int(excess.sum(axis=0).argmax())] * bool(excess.any())
+    causes = [(_LIMITS[code], _sum_by_farm(facts, excess[:, code])) for code in codes]
+    clauses = ", and ".join(_describe_cause(*cause) for cause in causes)
+    if is_held_back:
+        ending = f", because {clauses or 'too few sensors woke in time'}"
+    else:
+        ending = f", although {clauses}" if clauses else ", and no farm held it back"
+    limit, farm_counts = causes[0] if causes else (None, Counter())
+    farms.sort(
+        key=lambda farm: (-farm_counts[farm.farm_id], -farm.limited_count, compute_natural_key(farm.farm_id))
+    )
+    return RoundExplanation(
+        summary=f"Round {summary.round_id} {opening}{ending}.",
+        round=summary,
+        usual_delay_s=usual_delay_s,
+        limit=limit,
+        limiting_farm_ids=tuple(farm_counts),
+        farms=tuple(farms),
+    )
+
+
+def _count_limits(facts: RoundFacts, due_s: float) -> Floats:
+    """Return the sensors without an update by `due_s`, as (gateway_count, len(RoundLimit))."""
+    rows, gateways = facts.sensors, facts.sensors["gateway"]
+    is_full = np.array([gateway.is_full for gateway in facts.gateways], bool)[gateways]
+    is_served = np.array([gateway.is_served for gateway in facts.gateways], bool)[gateways]
+    is_running, is_accepted = rows["phase"] == JobPhase.RUNNING, rows["phase"] == JobPhase.ACCEPTED
+    is_slow = is_running | (is_accepted & (np.minimum(rows["finished_s"], rows["arrived_s"]) > due_s))
+    is_overdue = is_running & (facts.summary.close_delay_s > _add_tolerance(rows["finished_s"]))
+    is_silent = _find_silent_sensors(facts)
+    # A frost browns some sensors out, and leaves the others with too little.
+    low_counts = facts.sum_over_farms(rows["reason"] == DecisionReason.LOW_ENERGY)
+    is_drained = (2 * low_counts > facts.sum_over_farms(rows["has_checked_in"]))[gateways]
+    is_held_up = _find_slow_backhauls(facts, is_overdue)[gateways] & ~(
+        is_accepted & (rows["arrived_s"] <= due_s)
+    )
+    # The first condition that holds gives a sensor its limit.
+    conditions = [
+        (RoundLimit.COORDINATOR, ~is_served),
+        *((limit, rows["reason"] == reason) for reason, limit in _REASON_LIMITS.items()),
+        (RoundLimit.ENERGY, is_silent & is_drained),
+        (RoundLimit.LOSSES, rows["phase"] == JobPhase.LOST),
+        (RoundLimit.BACKHAUL, is_held_up),
+        (RoundLimit.SILENT, is_silent),
+        (RoundLimit.LOSSES, is_overdue),
+        (RoundLimit.AIRTIME, is_slow & (rows["airtime_s"] > rows["compute_s"])),
+        (RoundLimit.CORES, is_slow & rows["is_offload"]),
+        (RoundLimit.CAPACITY, is_slow & is_full),
+        (RoundLimit.TRAINING, is_slow),
+    ]
+    codes = np.select([mask for _, mask in conditions], [_CODES[limit] for limit, _ in conditions], -1)
+    return np.stack([facts.sum_by_gateway(codes == code) for code in range(len(_LIMITS))], axis=1)
+
+
+def _add_tolerance(finished_s: Floats) -> Floats:
+    return SLOW_ROUND_RATIO * finished_s + MIN_BACKHAUL_DELAY_S
+
+
+def _find_silent_sensors(facts: RoundFacts) -> Mask:
+    """Return the sensors that were not heard, except those that an early close explains."""
+    rows = facts.sensors
+    expected_counts = facts.sum_over_farms(np.ones(len(rows)))[rows["gateway"]]
+    is_absent: Mask = (rows["woke_s"] > facts.summary.close_delay_s) & (rows["phase"] == JobPhase.NONE)
+    attendance = facts.sum_over_farms(~is_absent)[rows["gateway"]] / expected_counts
+    if facts.summary.publish_delay_s is None or is_absent.all():
+        return is_absent
+    typical = float(np.median(attendance[~is_absent]))
+    is_significant = (typical * expected_counts >= MIN_ABSENT_COUNT) | (typical == 1)
+    is_absent &= (attendance < typical / 2) & is_significant
+    return is_absent
+
+
+def _find_slow_backhauls(facts: RoundFacts, is_overdue: Mask) -> Mask:
+    """Return, by gateway, whether a quarter of its jobs were finished long before their updates arrived."""
+    rows = facts.sensors
+    is_accepted = rows["phase"] == JobPhase.ACCEPTED
+    # Gateways hold updates on purpose, for as long as the round waits for other jobs.
+    busy_until_s = np.minimum(rows["finished_s"], rows["arrived_s"]).max(
+        where=is_accepted, initial=0, keepdims=True
+    )
+    # An overdue local job may have dropped out, but a gateway reports each offload that does.
+    is_delayed = (is_overdue & rows["is_offload"]) | (
+        is_accepted & (rows["arrived_s"] > _add_tolerance(busy_until_s))
+    )
+    is_slow: Mask = 4 * facts.sum_by_gateway(is_delayed) > facts.sum_by_gateway(is_delayed | is_accepted)
+    return is_slow
+
+
+def _compare_limits(facts: RoundFacts, counts: Floats, baseline: RoundFacts) -> tuple[Floats, Floats]:
+    """Return `counts` with known effects moved to their causes, and their growth since `baseline`."""
+    indexes = {gateway[:2]: index for index, gateway in enumerate(baseline.gateways)}
+    rows = np.array([indexes.get(gateway[:2], -1) for gateway in facts.gateways], int)  # -1 is the padding.
+    usual_counts = np.pad(_count_limits(baseline, baseline.summary.close_delay_s), ((0, 1), (0, 0)))[rows]
+    has_slowed = 2 * facts.estimate_goodput() < np.append(baseline.estimate_goodput(), 0)[rows]
+    usual_capacities = np.array([*(gateway.capacity for gateway in baseline.gateways), 0])[rows]
+    has_shrunk = np.array([gateway.capacity for gateway in facts.gateways]) < FULL_FRACTION * usual_capacities
+    counts = counts.copy()
+    for is_changed, cause, effects in (
+        (has_slowed, RoundLimit.AIRTIME, (RoundLimit.TRAINING, RoundLimit.ENERGY)),
+        (has_shrunk, RoundLimit.CAPACITY, (RoundLimit.TRAINING,)),
+    ):
+        if is_changed.any():
+            cells, code = np.ix_(is_changed, [_CODES[effect] for effect in effects]), _CODES[cause]
+            counts[is_changed, code] += counts[cells].sum(axis=1)
+            counts[cells] = 0
+            usual_counts[~is_changed, code] = counts[~is_changed, code]  # They only took the others' load.
+    return counts, counts - usual_counts
+
+
+def _choose_causes(excess: Floats, missing_count: int) -> list[int]:
+    """Return the codes of the one or two limits that account for `missing_count` updates."""
+    totals = excess.sum(axis=0).clip(0)
+    faults = totals.copy()
+    faults[_LOAD_CODES] = 0
+    if 2 * faults.max() >= max(min(missing_count, totals.sum()), 1):
+        totals = faults
+    codes = np.argsort(-totals, kind="stable")[:2].tolist()
+    return [code for code in codes if 2 * totals[code] > totals.max()]
+
+
+def _sum_by_farm(facts: RoundFacts, counts: Floats) -> Counter[str]:
+    """Return the farms with a substantial part of `counts`, which is by gateway, largest first."""
+    totals: Counter[str] = Counter()
+    for gateway, count in zip(facts.gateways, counts.tolist(), strict=True):
+        totals[gateway.farm_id] += int(count)
+    largest_count = max(totals.values())
+    return Counter({farm_id: count for farm_id, count in totals.most_common() if 10 * count > largest_count})
+
+
+def _describe_cause(limit: RoundLimit, farm_counts: Counter[str]) -> str:
+    names = [repr(farm_id) for farm_id, _ in farm_counts.most_common(MAX_NAMED_FARM_COUNT)]
+    if other_count := len(farm_counts) - len(names):
+        names.append(f"{other_count:,} more")
+    farms = f"farms {', '.join(names[:-1])} and {names[-1]}" if len(names) > 1 else f"farm {names[0]}"
+    sensor_count = farm_counts.total()
+    return _CLAUSES[limit].format(farms=farms, sensors=f"{sensor_count:,} sensor{'s' * (sensor_count != 1)}")
+
+
+def _build_farms(facts: RoundFacts, limit_counts: Floats) -> list[FarmRound]:
+    rows = facts.sensors
+    masks = {
+        "check_in_count": rows["has_checked_in"],
+        "usual_check_in_count": np.ones(len(rows), bool),
+        "job_count": rows["phase"] != JobPhase.NONE,
+        "offload_count": rows["is_offload"],
+        "update_count": rows["phase"] == JobPhase.ACCEPTED,
+        "lost_count": rows["phase"] == JobPhase.LOST,
+        "late_count": rows["phase"] == JobPhase.RUNNING,
+    }
+    reasons = [DecisionReason(value) for value in np.unique(rows["reason"]).tolist() if value >= 0]
+    columns = map(facts.sum_by_gateway, [*masks.values(), *(rows["reason"] == reason for reason in reasons)])
+    table = np.column_stack([*columns, limit_counts]).astype(int)
+
+    def sum_fields(indexes: list[int]) -> dict[str, Any]:
+        values = table[indexes].sum(axis=0).tolist()
+        sit_outs, limits = zip(reasons, values[len(masks) :], strict=False), values[-len(_LIMITS) :]
+        return dict(
+            zip(masks, values, strict=False),
+            sit_out_counts={reason.name.lower(): count for reason, count in sit_outs if count},
+            limit=_LIMITS[limits.index(max(limits))] if any(limits) else None,
+            limited_count=max(limits),
+        )
+
+    by_farm: defaultdict[str, list[int]] = defaultdict(list)
+    for index, gateway in enumerate(facts.gateways):
+        by_farm[gateway.farm_id].append(index)
+    gateways = [
+        GatewayRound(gateway.gateway_id, gateway.capacity, **sum_fields([index]))
+        for index, gateway in enumerate(facts.gateways)
+    ]
+    return [
+        FarmRound(farm_id, [gateways[index] for index in indexes], **sum_fields(indexes))
+        for farm_id, indexes in by_farm.items()
+    ]

@@ -1,0 +1,155 @@
+"""Rounds of three farms, one of which has a fault, as their checkpoints explain them."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from joulefed.archive.rounds import collect_facts, explain_facts
+from joulefed.coordinator.log.formats import GatewayEntry, SensorEntry
+from joulefed.coordinator.state.partition import Partition
+from joulefed.planner.ledger.tables import JobPhase
+from joulefed.protocol.messages import GatewayProfile
+from joulefed.protocol.operator import RoundKind, RoundSummary
+from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
+from tests.support.messages import MODEL, SENSOR_PROFILE
+
+FARM_IDS, FARM_SIZE, QUORUM = ("east", "north", "west"), 20, 45
+NORTH = np.arange(FARM_SIZE, 2 * FARM_SIZE)
+
+
+def build_partition():
+    """Return a round in which each farm's sensors start an offload a second apart, and each takes 2 s."""
+    partition, profile = Partition(0, MODEL.layout), replace(SENSOR_PROFILE, train_s=60.0, raw_bytes=12_500)
+    ledger, registry = partition.ledger, partition.registry
+    gateways = [GatewayEntry(farm_id, "g", 1, 1, GatewayProfile(60, 4, 1.5)) for farm_id in FARM_IDS]
+    sensors = [
+        SensorEntry(farm_id, f"s{index}", 0, profile) for farm_id in FARM_IDS for index in range(FARM_SIZE)
+    ]
+    ledger.declare_gateways(registry.register_gateways(gateways))
+    ledger.declare_sensors(registry.register_sensors(sensors))
+    reports, jobs = ledger.reports, ledger.jobs
+    ledger.round_id = reports.decided_round_id[:] = 7
+    reports.relay[:] = jobs.gateway[:] = ledger.sensors.farm
+    reports.measured_at_s[:], reports.goodput_bps[:], ledger.gateways.job_count[:] = 0.0, 1e6, FARM_SIZE
+    jobs.phase[:], jobs.mode[:] = JobPhase.ACCEPTED, Mode.OFFLOAD
+    reports.woke_at_s[:] = jobs.wake_at_s[:] = np.tile(np.arange(FARM_SIZE), len(FARM_IDS))
+    jobs.ended_at_s[:] = jobs.wake_at_s + 2
+    return partition
+
+
+def close_round(partition, quorum=QUORUM):
+    jobs = partition.ledger.jobs
+    arrivals_s = np.sort(np.where(jobs.phase == JobPhase.ACCEPTED, jobs.ended_at_s, np.inf))
+    close_s = min(arrivals_s.item(quorum - 1), 570.0)
+    jobs.phase[(jobs.phase == JobPhase.ACCEPTED) & (jobs.ended_at_s > close_s)] = JobPhase.RUNNING
+    summary = RoundSummary(
+        round_id=7,
+        kind=RoundKind.TRAINING,
+        phase=RoundPhase.PUBLISHED if close_s < 570 else RoundPhase.ABANDONED,
+        version=1,
+        opened_unix_s=0.0,
+        quorum=quorum,
+        update_count=int(np.sum(arrivals_s <= close_s)),
+        close_delay_s=close_s,
+        publish_delay_s=close_s if close_s < 570 else None,
+    )
+    return collect_facts([partition], summary, 0.0)
+
+
+def explain_partition(partition, usual_partition, quorum=QUORUM):
+    baseline = close_round(usual_partition, quorum)
+    return explain_facts(close_round(partition, quorum), baseline, baseline.summary.close_delay_s)
+
+
+def cut_power(ledger):
+    ledger.jobs.phase[NORTH], ledger.reports.decided_round_id[NORTH] = JobPhase.NONE, 1
+    ledger.reports.measured_at_s[NORTH] = -5 * 86400
+
+
+def drain_batteries(ledger):
+    ledger.jobs.phase[NORTH], ledger.reports.reason[NORTH] = JobPhase.NONE, DecisionReason.LOW_ENERGY
+    ledger.reports.decided_round_id[NORTH[5:]] = 6  # These have browned out.
+
+
+def slow_backhaul(ledger):
+    ledger.jobs.ended_at_s[NORTH] += 60
+
+
+def cut_backhaul(ledger):
+    ledger.jobs.ended_at_s[NORTH] = np.inf
+
+
+def lower_capacity(ledger):
+    ledger.gateways.capacity[1] = ledger.gateways.job_count[1] = 2
+    ledger.jobs.mode[NORTH[2:]] = Mode.LOCAL
+    ledger.jobs.ended_at_s[NORTH[2:]] += 59
+
+
+def slow_cores(ledger):
+    ledger.gateways.core_count[1], ledger.gateways.job_cpu_s[1] = 1, 10
+    ledger.jobs.ended_at_s[NORTH] = 10.5 + 10 * np.arange(FARM_SIZE)
+
+
+def slow_links(ledger):
+    ledger.reports.goodput_bps[NORTH] = 1e4
+    ledger.jobs.ended_at_s[NORTH] = 12 + 10 * np.arange(FARM_SIZE)
+    ledger.jobs.phase[NORTH[6:]], ledger.reports.reason[NORTH[6:]] = JobPhase.NONE, DecisionReason.LOW_ENERGY
+
+
+def lose_jobs(ledger):
+    ledger.jobs.phase[NORTH] = JobPhase.LOST
+
+
+@pytest.mark.parametrize(
+    ("add_fault", "expected_limit"),
+    [
+        (cut_power, "silent"),
+        (drain_batteries, "energy"),
+        (slow_backhaul, "backhaul"),
+        (cut_backhaul, "backhaul"),
+        (lower_capacity, "capacity"),
+        (slow_cores, "cores"),
+        (slow_links, "airtime"),
+        (lose_jobs, "losses"),
+    ],
+)
+def test_fault_and_its_farm_are_named(add_fault, expected_limit):
+    add_fault((partition := build_partition()).ledger)
+    explanation = explain_partition(partition, build_partition())
+    assert (explanation.limit, explanation.limiting_farm_ids) == (expected_limit, ("north",))
+    assert "because" in explanation.summary and "farm 'north'" in explanation.summary
+    assert (explanation.farms[0].farm_id, explanation.farms[0].gateways[0].limit) == ("north", expected_limit)
+
+
+def test_limit_of_every_round_does_not_hide_a_smaller_new_one():
+    partition, usual_partition = build_partition(), build_partition()
+    for ledger in (partition.ledger, usual_partition.ledger):
+        sensors = np.r_[5:20, 45:60]
+        ledger.jobs.phase[sensors], ledger.reports.reason[sensors] = JobPhase.NONE, DecisionReason.NO_LABELS
+    cut_power(partition.ledger)
+    explanation = explain_partition(partition, usual_partition, quorum=25)
+    assert explanation.summary == (
+        "Round 7 was abandoned with 10 of 25 updates, because farm 'north' went dark (20 sensors not heard)."
+    )
+    north, east, _ = explanation.farms
+    assert (north.check_in_count, north.usual_check_in_count) == (0, 20)
+    assert (east.job_count, east.sit_out_counts) == (5, {"no_labels": 15})
+
+
+def test_usual_round_names_only_a_farm_that_was_out():
+    assert explain_partition(build_partition(), build_partition()).limit is None
+    cut_power((partition := build_partition()).ledger)
+    assert "although farm 'north' went dark" in explain_partition(partition, build_partition(), 2).summary
+
+
+def test_partition_that_missed_the_round_is_not_blamed_on_its_farms():
+    partition = build_partition()
+    partition.ledger.round_id = partition.ledger.reports.decided_round_id[:] = 6
+    partition.ledger.jobs.ended_at_s[:] = np.inf
+    assert explain_partition(partition, build_partition()).limit == "coordinator"
+
+
+def test_round_without_any_gateway_is_explained():
+    summary = replace(close_round(build_partition()).summary, publish_delay_s=None, update_count=0)
+    explanation = explain_facts(collect_facts([Partition(0, MODEL.layout)], summary, 0.0), None, None)
+    assert (explanation.limit, explanation.farms) == (None, ())
