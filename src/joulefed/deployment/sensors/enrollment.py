@@ -66,8 +66,7 @@ class Enrollment:
         configs = [
             self._assign_slice(config, row, trainer) for config, row in zip(configs, rows, strict=True)
         ]
-        for config in configs:
-            self.files.store_config(config)
+        self.files.store_configs(configs)
         self._store.add_sensors(
             self._build_record(config, key_generation, row.storage, is_mqtt)
             for config, row in zip(configs, rows, strict=True)

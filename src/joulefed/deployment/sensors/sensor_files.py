@@ -1,5 +1,7 @@
 """The operator's directory of sensor configurations, which hold the sensors' secrets."""
 
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -8,6 +10,8 @@ from joulefed.errors import InputError, JoulefedError, translate_errors
 from joulefed.runtime.filenames import encode_file_name
 from joulefed.runtime.fsync import replace_file, sync_path
 from joulefed.sensor.config import FileSensorConfig
+
+WRITER_COUNT = 32
 
 
 class SensorFiles:
@@ -41,6 +45,12 @@ class SensorFiles:
         with translate_errors(OSError, self.directory, JoulefedError):
             self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             replace_file(path, encode_config(config, path))
+
+    def store_configs(self, configs: Sequence[FileSensorConfig]) -> None:
+        """Write concurrently, so that the fsync calls share commits, unless two ids may be one file."""
+        is_distinct = len({config.sensor_id.casefold() for config in configs}) == len(configs)
+        with ThreadPoolExecutor(WRITER_COUNT if is_distinct else 1) as executor:
+            list(executor.map(self.store_config, configs))
 
     def retire_config(self, sensor_id: str) -> None:
         """Rename the sensor's file, if it has one, so that no later import enrolls its secret again."""
