@@ -9,6 +9,7 @@ from joulefed.config import TlsFiles
 from joulefed.errors import InputError
 from joulefed.protocol.identity import Identity, Role
 
+MAX_FILE_BYTES = 2**20
 VERIFY_NO_CHECK_TIME = 0x200000  # OpenSSL's X509_V_FLAG_NO_CHECK_TIME.
 
 
@@ -48,6 +49,10 @@ def _create_context(
     if alpn_protocols:
         context.set_alpn_protocols(alpn_protocols)
     try:
+        if any(
+            path.stat().st_size > MAX_FILE_BYTES for path in (files.authority, files.certificate, files.key)
+        ):
+            raise OSError(f"a file exceeds {MAX_FILE_BYTES} bytes")
         context.load_verify_locations(files.authority)
         context.load_cert_chain(files.certificate, files.key)
     except OSError as error:

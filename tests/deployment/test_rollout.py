@@ -84,6 +84,15 @@ def test_repeated_installation_takes_new_credentials_and_keeps_the_farms_data():
         assert store.read_observations("plot").values == [1]
 
 
+@pytest.mark.parametrize("name", ["key.pem", "data/farm.sqlite"])
+def test_damaged_bundle_installs_nothing(name):
+    import_sensors("farm_id,sensor_id\nsouth,s")
+    Path("cluster/gateways/south/barn", name).write_bytes(b"x" * 2**21)
+    with pytest.raises(JoulefedError, match=r"exceeds|not a database"):
+        install_bundle("south/barn")
+    assert not INSTALLED.exists()
+
+
 def test_service_that_does_not_start_is_reported(monkeypatch):
     def run_process(command, **_):
         return subprocess.CompletedProcess(command, int("restart" in command), "", "the job failed\n")

@@ -74,3 +74,10 @@ async def test_time_moves_only_if_a_majority_of_the_replicas_agrees(
     wall_clock = gateway.readings.wall_clock
     await wall_clock.adopt_time(time.time() + DAY_S, replace(gateway._config, replicas=replicas, tls=tls))
     assert wall_clock.get_unix_time() == pytest.approx(time.time() + expected_offset_s, abs=600)
+
+
+async def test_gateway_starts_with_damaged_state_files(farm):
+    farm.enroll_sensors("s")
+    for name in ("clock.json", "faults.json", "mqtt.json"):
+        (farm.directory / "gateway" / name).write_text('{"x":' + "[" * 200_000)
+    assert (await farm.start_gateway()).readings.wall_clock.get_offset() is None

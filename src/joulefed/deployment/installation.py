@@ -11,7 +11,7 @@ from joulefed.deployment.service_files import write_systemd_unit
 from joulefed.errors import InputError, JoulefedError
 from joulefed.gateway.certificate import find_certificate_fault, is_renewal
 from joulefed.gateway.config import GatewayConfig
-from joulefed.gateway.store.farm_store import FarmStore
+from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
 from joulefed.protocol.identity import Role
 from joulefed.runtime.fsync import sync_path
 from joulefed.runtime.output_files import write_output_file
@@ -44,16 +44,18 @@ def install_bundle(bundle_directory: Path, root: Path, replace_sensors: bool, no
     create_client_context(bundle.tls)  # Refuses a missing file, and a key of another certificate.
     if fault := find_certificate_fault(bundle.tls):
         notes.append(f"the bundle's {fault.error}: {fault.fix}")
+    with FarmStore(
+        bundle.data_directory
+    ) as store:  # Also creates the file, which an import under sudo would own.
+        sensors = store.list_sensors()
     if directory.exists():
-        _update_installation(bundle, directory / CONFIG_FILE_NAME, replace_sensors, notes)
+        _update_installation(bundle, sensors, directory / CONFIG_FILE_NAME, replace_sensors, notes)
         if (bundle_directory / CONFIG_FILE_NAME).read_bytes() != (directory / CONFIG_FILE_NAME).read_bytes():
             notes.append(f"kept {directory / CONFIG_FILE_NAME}, which differs from the bundle's")
     elif directory.resolve().is_relative_to(bundle_directory):
         raise InputError(f"{directory} would be inside the bundle {bundle_directory}")
     else:
         _copy_directory(bundle_directory, directory)
-    with FarmStore(load_config(directory / CONFIG_FILE_NAME, GatewayConfig).data_directory):
-        pass  # Otherwise an import under sudo could create it first, and own it.
     (unit_directory := root / "etc/systemd/system").mkdir(parents=True, exist_ok=True)
     write_systemd_unit(unit_directory, Role.GATEWAY)
     return directory
@@ -82,7 +84,11 @@ def _copy_directory(source: Path, target: Path) -> None:
 
 
 def _update_installation(
-    bundle: GatewayConfig, config_path: Path, replace_sensors: bool, notes: list[str]
+    bundle: GatewayConfig,
+    sensors: list[SensorRecord],
+    config_path: Path,
+    replace_sensors: bool,
+    notes: list[str],
 ) -> None:
     """Take the bundle's credentials. The farm's own data and settings exist only here, so they stay."""
     installed = load_config(config_path, GatewayConfig)
@@ -91,11 +97,13 @@ def _update_installation(
             f"{config_path.parent} holds gateway {installed.gateway_id!r} of farm {installed.farm_id!r}: "
             "stop its service and move that directory away first"
         )
-    if not is_renewal(*(load_certificates(config.tls.certificate)[0] for config in (installed, bundle))):
+    if find_certificate_fault(installed.tls) or not is_renewal(
+        *(load_certificates(config.tls.certificate)[0] for config in (installed, bundle))
+    ):
         for name in ("authority", "key", "certificate"):
             write_output_file(getattr(installed.tls, name), getattr(bundle.tls, name).read_bytes(), True)
-    with FarmStore(bundle.data_directory) as source, FarmStore(installed.data_directory) as target:
-        sensors, installed_sensors = source.list_sensors(), target.list_sensors()
+    with FarmStore(installed.data_directory) as target:
+        installed_sensors = target.list_sensors()
         if replace_sensors:
             if not sensors:
                 raise InputError("the bundle has no sensors: run `joulefed sensor import` for it first")

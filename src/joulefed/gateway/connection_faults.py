@@ -2,7 +2,6 @@
 
 import asyncio
 import re
-from contextlib import suppress
 from enum import StrEnum
 from pathlib import Path
 
@@ -12,6 +11,7 @@ import structlog
 from joulefed.client.gateway import GatewayClient
 from joulefed.config import TlsFiles
 from joulefed.gateway.certificate import find_certificate_fault
+from joulefed.runtime.state_files import read_state_file
 
 FILE_NAME = "faults.json"  # The running gateway's faults by peer, for `doctor`.
 CHECK_INTERVAL_S = 5.0
@@ -71,9 +71,7 @@ def classify_error(peer: str, error: str) -> ConnectionFault:
 
 
 def read_faults(data_directory: Path) -> dict[str, ConnectionFault]:
-    with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
-        return msgspec.json.decode((data_directory / FILE_NAME).read_bytes(), type=dict[str, ConnectionFault])
-    return {}
+    return read_state_file(data_directory / FILE_NAME, dict[str, ConnectionFault]) or {}
 
 
 def find_backhaul_fault(client: GatewayClient, tls: TlsFiles) -> ConnectionFault | None:

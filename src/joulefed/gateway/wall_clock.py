@@ -28,6 +28,7 @@ from joulefed.protocol.endpoints import HEALTH
 from joulefed.protocol.operator import Parameters
 from joulefed.runtime.fsync import replace_file
 from joulefed.runtime.http import create_session
+from joulefed.runtime.state_files import read_state_file
 from joulefed.tls import create_client_context
 
 FILE_NAME = "clock.json"
@@ -46,9 +47,10 @@ class WallClock:
     def __init__(self, data_directory: Path) -> None:
         self._path = data_directory / FILE_NAME
         self._boot_unix_s: float | None = None  # The cluster's time when the boot clock read 0.
-        with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
-            stored = msgspec.json.decode(self._path.read_bytes(), type=_ClockFile)
-            if stored.boot_id == BOOT_ID_PATH.read_text():
+        with suppress(OSError):
+            if (
+                stored := read_state_file(self._path, _ClockFile)
+            ) and stored.boot_id == BOOT_ID_PATH.read_text():
                 self._boot_unix_s = stored.boot_unix_s
         self._stored_unix_s = self._boot_unix_s or 0.0
 

@@ -16,7 +16,6 @@ import secrets
 import time
 from collections.abc import Iterable
 from contextlib import suppress
-from pathlib import Path
 from typing import Annotated, Any
 
 import msgspec
@@ -33,6 +32,7 @@ from joulefed.gateway.mqtt.mapping import ChannelMapper
 from joulefed.gateway.mqtt.uplinks import parse_uplink
 from joulefed.gateway.store.readings import MAX_CLOCK_SKEW_S, ReadingsStore
 from joulefed.runtime.fsync import replace_file
+from joulefed.runtime.state_files import read_state_file
 from joulefed.runtime.timeouts import wait_for_event
 
 FILE_NAME = "mqtt.json"
@@ -59,18 +59,12 @@ def create_client_id() -> str:
     return f"joulefed{secrets.token_hex(7)}"
 
 
-def read_session_state(data_directory: Path) -> SessionState | None:
-    with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
-        return msgspec.json.decode((data_directory / FILE_NAME).read_bytes(), type=SessionState)
-    return None
-
-
 class SessionFile:
     """`mqtt.json`. Every start writes it, so a gateway that has run but lacks it is being upgraded."""
 
     def __init__(self, config: GatewayConfig) -> None:
         self._path = config.data_directory / FILE_NAME
-        stored = read_session_state(config.data_directory)
+        stored = read_state_file(self._path, SessionState)
         self._content = msgspec.json.encode(stored)
         self.state = stored or SessionState(self._derive_client_id(config))
 
