@@ -11,9 +11,10 @@ from joulefed.planner.estimates.arrivals import Arrivals
 from joulefed.planner.estimates.history import History
 from joulefed.planner.ledger.ledger import Balances, Ledger
 from joulefed.planner.types import Floats, Indexes, RoundSpec
+from joulefed.protocol.outcomes import Mode
 
 LINK_GAIN = 0.25  # The weight of a round's goodput in the usual one.
-RECENCY_FRACTION = 0.15  # Of the wake window: an earlier check-in says 1/e as much about a change.
+RECENCY_FRACTION = 0.05  # Of the wake window: an earlier check-in says 1/e as much about a change.
 SIGNIFICANT_SIGMA_COUNT = 3.0
 MAX_SAMPLE_COUNT_PER_FARM = 40
 MAX_STEADY_CHANGE = 0.2  # In a farm whose links changed by more, a sensor's own change says little.
@@ -45,19 +46,37 @@ class SensorPredictor:
         errors_j = budget_j - self._budget_j[sensors]
         self._budget_changes_j = _estimate_changes(farms, farm_count, errors_j, weights)
 
-    def predict_balances(self, balances: Balances, rows: Indexes | slice) -> None:
-        """Replace the recorded links and budgets in `rows` of `balances` with the expected ones."""
-        sensors = balances.sensors[rows]
-        farms = self._ledger.sensors.farm[sensors]
-        log_goodput = self._history.sensors.log_goodput.take(sensors, axis=0)
-        goodput_bps = np.exp(log_goodput) * np.exp(self._link_changes)[farms, None]
-        balances.goodput_bps[rows] = goodput_bps * (balances.goodput_bps[rows] > 0)
-        balances.budget_j[rows] = self._budget_j[sensors] + self._budget_changes_j[farms]
+    def predict_balances(self, balances: Balances, arrived_count: int, now_s: float) -> None:
+        """Replace the recorded values of the missing sensors, which follow `arrived_count` others."""
+        ledger, rows = self._ledger, slice(arrived_count, None)
+        sensors, changes = balances.sensors, self._link_changes
+        farms = ledger.sensors.farm[sensors]
+        balances.budget_j[rows] = self._budget_j[sensors[rows]] + self._budget_changes_j[farms[rows]]
+        if reading_bytes := self._history.statistics.reading_bytes:
+            reports, missing, recorded_bytes = ledger.reports, sensors[rows], balances.missing_bytes[rows]
+            has_uploaded = reports.served_round_number[missing] == reports.seen_round_number[missing]
+            has_uploaded &= reports.mode[missing] == Mode.OFFLOAD.value
+            predicted_bytes = np.minimum(recorded_bytes * ~has_uploaded + np.int64(reading_bytes), 2**31 - 1)
+            balances.missing_bytes[rows] = predicted_bytes * (recorded_bytes > 0)
+        is_changed, indexes = np.abs(changes) > MAX_STEADY_CHANGE, np.arange(arrived_count, len(sensors))
+        if is_changed.any():  # A sleeping sensor may have checked in before the change.
+            arrived = sensors[:arrived_count]
+            is_stale = is_changed[farms[:arrived_count]] & (ledger.reports.poll_at_s[arrived] != now_s)
+            errors = self._measure_links(arrived)
+            is_stale &= np.abs(errors) < np.abs(errors - changes[farms[:arrived_count]])
+            indexes = np.append(is_stale.nonzero()[0], indexes)
+        goodput_bps = np.exp(self._history.sensors.log_goodput.take(sensors[indexes], axis=0))
+        has_link = balances.goodput_bps.take(indexes, axis=0) > 0
+        balances.goodput_bps[indexes] = goodput_bps * np.exp(changes)[farms[indexes], None] * has_link
 
     def learn_links(self) -> None:
         """Move the usual links towards those of this round."""
         self.measure_changes()
         ledger, statistics = self._ledger, self._history.statistics
+        reports = ledger.reports
+        was_served = (reports.served_round_number == ledger.round_number - 1) & (reports.woke_at_s < np.inf)
+        if len(sizes := reports.missing_bytes[was_served & (reports.previous_mode == Mode.OFFLOAD.value)]):
+            statistics.reading_bytes = int(np.median(sizes))
         log_goodput, farms = self._history.sensors.log_goodput, ledger.sensors.farm
         log_goodput += self._link_changes[farms, None]
         is_steady = (np.abs(self._link_changes) < MAX_STEADY_CHANGE)[farms]
@@ -98,7 +117,7 @@ def _estimate_changes(farms: Indexes, farm_count: int, errors: Floats, weights: 
     sums = np.bincount(farms, weights * errors, farm_count)
     counts = totals**2 / (np.bincount(farms, weights**2, farm_count) + 1e-30)
     mean = sums.sum() / totals.sum() if farm_count else 0.0
-    noise = SIGNIFICANT_SIGMA_COUNT**2 * (weights @ (errors - mean) ** 2) / (totals.sum() + 1e-30) + 1e-12
+    noise = SIGNIFICANT_SIGMA_COUNT**2 * (weights * (errors - mean) ** 2).sum() / (totals.sum() + 1e-30) + 1e-12
 
     def discount(change: Floats, count: Floats) -> Floats:
         # One check-in shows no noise, so it counts half.

@@ -54,7 +54,7 @@ def gather_candidates(
     sensors = sensors & (ledger.jobs.phase <= JobPhase.OFFERED.value) & (ledger.reports.relay >= 0)
     arrived, missing = (sensors & has_arrived).nonzero()[0], (sensors & ~has_arrived).nonzero()[0]
     balances = ledger.get_balances(np.concatenate((arrived, missing)), now_s)
-    state.predictor.predict_balances(balances, slice(len(arrived), None))
+    state.predictor.predict_balances(balances, len(arrived), now_s)
     options = build_options(state, balances, availability)
     return Candidates(options, len(arrived))
 

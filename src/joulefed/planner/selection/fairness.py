@@ -42,7 +42,7 @@ def choose_overdue_sensors(state: RoundState, options: Options) -> Indexes:
     rows = rows[(-priorities - CYCLE_ROUND_COUNT * is_new[rows]).argsort()]
     # A round that closes within the wake window reaches only the sensors that wake early enough.
     probabilities = np.minimum(slack_s[rows] / max(state.arrivals.window_s, 1e-9), 1.0)
-    new_count = min(probabilities @ is_new[rows], 1 + MAX_OBSERVATION_FRACTION * len(options.sensors))
+    new_count = min((probabilities * is_new[rows]).sum(), 1 + MAX_OBSERVATION_FRACTION * len(options.sensors))
     dither = hash_to_unit_interval(np.zeros(1, np.int64), state.salt + 4)[0]
     count = np.count_nonzero(probabilities.cumsum() - dither * probabilities < max(job_count, new_count))
 

@@ -186,7 +186,7 @@ class Forecast:
             state.limit_at_s,
         )
         if tally.is_energy_scarce and self.target.end_at_s + state.arrivals.window_s < state.limit_at_s:
-            predicted_count = supply.probabilities @ supply.is_missing
+            predicted_count = (supply.probabilities * supply.is_missing).sum()
             count = min(count, tally.lossless_count + int(SCARCE_PREDICTION_WEIGHT * predicted_count))
         return math.ceil(count - 1e-6) + tally.last_resort_count
 

@@ -190,7 +190,7 @@ class OfferBuilder:
             self._find_poll_airtimes(),
         )
         offload_s = forecast.ranking.offload_tail_s + chosen_airtime_s
-        slack_s = np.maximum(target.end_at_s - offload_s - latency_s - start_at_s, 0.0)
+        slack_s = np.maximum(target.earliest_end_at_s - offload_s - latency_s - start_at_s, 0.0)
         first_poll_s = np.maximum(
             (1 - POLL_LEAD_FRACTIONS[0]) * slack_s - UNCOVERED_WORK_FACTOR * uncovered_s, 0.0
         )

@@ -120,7 +120,7 @@ class Ranking:
     ) -> float:
         """Count the sensors of the ranked `pool` that finish in time, or could move to a sibling."""
         is_in_time = np.minimum(*self.finish_times) <= limit_at_s
-        count = float(probabilities @ is_in_time)
+        count = float((probabilities * is_in_time).sum())
         if np.bincount(farms + 1)[1:].max(initial=0) <= 1:
             return count
         used_counts, excess_counts = (

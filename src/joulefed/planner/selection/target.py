@@ -114,13 +114,17 @@ def find_target(tally: Tally, grid: TimeGrid, own: Curves, loss_rate: float, min
     index = min(max(index, quota_index), share_index)
     limit_at_s = float(grid.times_s[index])
     end_at_s = min(float(grid.times_s[end_index]), limit_at_s)
+    earliest_end_at_s = min(earliest_at_s + tolerance_s, end_at_s)
+    # Slow jobs that cover the margin must not displace those that can end the round without them.
+    early_index = int(grid.times_s.searchsorted(earliest_end_at_s, "right")) - 1
+    early_count = min(total[early_index], spec.quorum) - committed[early_index]
     return Target(
         end_at_s=end_at_s,
         earliest_quorum_at_s=earliest_at_s,
-        earliest_end_at_s=min(earliest_at_s + tolerance_s, end_at_s),
+        earliest_end_at_s=earliest_end_at_s,
         limit_at_s=limit_at_s,
         grid_index=index,
-        quota=quota,
+        quota=max(quota, float(fraction * early_count)),
         margin_count=float(fraction * margin_count),
     )
 
