@@ -25,7 +25,7 @@ from joulefed.planner.policies.parameters import POLICIES, Policy
 from joulefed.planner.selection.admission import Admission
 from joulefed.planner.selection.candidates import build_availability, gather_candidates
 from joulefed.planner.selection.fairness import choose_overdue_sensors
-from joulefed.planner.selection.offers import OfferBuilder
+from joulefed.planner.selection.offers import renew_offers
 from joulefed.planner.selection.options import Availability, build_options
 from joulefed.planner.selection.snapshot import Snapshot
 from joulefed.planner.types import DECISION_DTYPE, Floats, Indexes, PartitionForecast, Plan, Records, Reports
@@ -34,6 +34,7 @@ from joulefed.protocol.outcomes import DecisionReason
 OVERDUE_SCALE = 1e-3  # The priority scale of a sensor that goes first for fairness.
 # With a smaller quorum, one job more or less matters, so gateways report each hand-over at once.
 MIN_DEFERRING_QUORUM = 100
+MAX_IDLE_SLOT_COUNT = 2  # A full gateway with more cancelled offers reports at once.
 # A quorum that past losses put out of reach is tried once in this many rounds, in case they have ended.
 PROBE_ROUND_COUNT = 16
 # Energy is scarce if most stores would be empty within this many cycles. Several, because the first estimate
@@ -54,6 +55,7 @@ class Selector:
         self._history = History.decode(estimates) if estimates else History()
         self._state: RoundState | None = None  # It outlasts the round, to learn from sensors that wake later.
         self._policy = Policy()
+        self._peers: Sequence[PartitionForecast] = ()  # At the last plan.
         self._snapshot: Snapshot | None = None
 
     def build_plan(
@@ -64,6 +66,7 @@ class Selector:
         `peers` holds the other partitions' latest forecasts. `is_open=False` assigns nothing.
         """
         ledger, sensors, state = self.ledger, reports.rows["sensor"].copy(), self.follow_ledger(now_s)
+        self._peers = peers
         senders = np.union1d(reports.senders, np.bincount(reports.rows["gateway"]).nonzero()[0])
         record_relays(self._history, sensors, reports.rows["gateway"], now_s - reports.rows["waited_s"])
         decisions = build_records(
@@ -100,9 +103,7 @@ class Selector:
             rows, job_rows = match_keys(sensors, jobs["sensor"])
             overwrite_records(decisions, rows, jobs.take(job_rows))
         if len(holders) and state.arrivals.known_count:
-            plan = self._add_offers(
-                state, snapshot, admission, plan, holders, sensors[asked_at_s <= now_s], now_s
-            )
+            plan = self._add_offers(state, snapshot, admission, plan, holders, now_s)
         if len(rows := ledger.find_repeated_jobs(sensors).nonzero()[0]):
             overwrite_records(decisions, rows, ledger.get_jobs(sensors[rows]))
         return plan
@@ -110,7 +111,7 @@ class Selector:
     def get_partition_forecast(self, now_s: float) -> PartitionForecast:
         ledger, statistics, state = self.ledger, self._history.statistics, self.follow_ledger(now_s)
         if state and ledger.spec:
-            snapshot = self._get_snapshot(state, self._snapshot.tally.peers if self._snapshot else (), now_s)
+            snapshot = self._get_snapshot(state, self._peers, now_s)
             forecast = snapshot.build_partition_forecast(now_s)
             if self._policy.awaits_window:
                 return replace(forecast, reachable_count=quotas.count_reachable_jobs(snapshot.tally)[0])
@@ -130,8 +131,7 @@ class Selector:
         ledger, statistics, state = self.ledger, self._history.statistics, self.follow_ledger(now_s)
         if not (state and ledger.spec):
             return
-        peers = self._snapshot.tally.peers if self._snapshot else ()
-        snapshot, self._snapshot = Snapshot(state, peers, self._policy.allows_offload, 0.0, now_s), None
+        snapshot, self._snapshot = Snapshot(state, self._peers, self._policy.allows_offload, 0.0, now_s), None
         tally, settings = snapshot.tally, state.spec.settings
         is_probe_due = not tally.farm_job_counts.any() and ledger.round_number % PROBE_ROUND_COUNT == 0
         statistics.success_rate = 1.0 if is_probe_due else tally.success_rate
@@ -248,31 +248,52 @@ class Selector:
         admission: Admission,
         plan: Plan,
         holders: Indexes,
-        answered: Indexes,
         now_s: float,
     ) -> Plan:
-        forecast, tally = snapshot.forecast, snapshot.tally
-        if forecast is None:
-            held = (self.ledger.jobs.phase == JobPhase.OFFERED.value) & np.isin(
-                self.ledger.jobs.holder, holders
-            )
-            return Plan(plan.assignments, plan.decisions, cancelled=held.nonzero()[0])
-        builder = OfferBuilder(state, snapshot.progress, forecast, holders, now_s)
-        offers, cancelled = plan.offers, builder.find_held_offers()
-        is_unknown = tally.expects_unknown_sensors
+        """Add the offers, cancellations and terms of `holders`."""
+        ledger, forecast, builder, tally = (
+            self.ledger,
+            snapshot.forecast,
+            snapshot.terms_builder,
+            snapshot.tally,
+        )
+        is_holder = np.bincount(holders, minlength=ledger.gateways.row_count + 1) > 0
+        held = (ledger.jobs.phase == JobPhase.OFFERED.value).nonzero()[0]
+        held = held[is_holder[ledger.jobs.holder[held]]]
+        if not (forecast and builder):
+            return plan._replace(cancelled=held)
+        offers, is_new, queues = plan.offers, np.empty(0, bool), admission.queues.copy()
         if forecast.is_reachable and forecast.target.quota > snapshot.added_update_count:
-            reported = plan.decisions["sensor"][: len(plan.decisions) * (tally.now_s != now_s)]
-            offers, cancelled = builder.build_offers(snapshot.availability, admission, reported, answered)
-        terms = builder.build_terms(
-            snapshot.next_report_at_s, is_unknown or tally.compute_last_resort_quota() > 0, cancelled
-        )
-        terms["hold_until_s"] = snapshot.compute_holds(can_shorten=True)[holders]
-        if state.spec.quorum < MIN_DEFERRING_QUORUM:
-            terms["report_at_s"] = now_s
+            sensors = builder.promising_sensors
+            if tally.now_s != now_s:  # The forecast has not seen these reports.
+                sensors = np.append(sensors, plan.decisions["sensor"])
+            sensors = sensors[is_holder[ledger.reports.relay[sensors]]]
+            # Before a poll at the coordinator's time, the gateway resends the check-in and gets a decision.
+            poll_at_s, is_candidate = (
+                ledger.reports.poll_at_s[sensors],
+                np.zeros(ledger.sensors.row_count, bool),
+            )
+            is_candidate[sensors] = (poll_at_s > now_s) & (
+                poll_at_s != state.sensors.second_poll_at_s[sensors]
+            )
+            admission = Admission(queues, ledger.sensors.farm, admission.farm_allowances, now_s)
+            offers, is_new = renew_offers(forecast, snapshot.availability, admission, is_candidate, now_s)
+            is_exhausted = (queues.free_slot_counts == 0) | (admission.farm_allowances < 1)[
+                ledger.gateways.farm
+            ]
+            is_useful = ~builder.find_blocking_offers(offers, is_exhausted)
+            offers, is_new = offers.compress(is_useful), is_new[is_useful]
+        cancelled = np.delete(held, match_keys(held, offers["sensor"])[0])
+        is_unknown = tally.expects_unknown_sensors and 4 * state.arrivals.unknown_count > state.arrivals.arrived_count
+        is_relaying = is_unknown or tally.compute_last_resort_quota() > 0
+        terms = builder.build_terms(holders, offers, is_relaying, now_s)
+        # Only a release frees the slot of a cancelled offer.
+        counts = np.bincount(ledger.jobs.holder[cancelled], minlength=len(is_holder))[holders]
+        is_urgent = (queues.free_slot_counts[holders] == 0) & (counts > MAX_IDLE_SLOT_COUNT)
+        terms["report_at_s"][is_urgent | (state.spec.quorum < MIN_DEFERRING_QUORUM)] = now_s
         state.contacts.table.write_records(holders, terms)
-        return Plan(
-            plan.assignments, plan.decisions, self._label_jobs(state, offers, now_s), cancelled, terms
-        )
+        offers = self._label_jobs(state, offers.compress(is_new), now_s)
+        return plan._replace(offers=offers, cancelled=cancelled, terms=terms)
 
     def _label_jobs(self, state: RoundState, jobs: Records, now_s: float) -> Records:
         """Set the reason of each of the jobs or offers."""

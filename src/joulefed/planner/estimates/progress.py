@@ -87,7 +87,7 @@ def estimate_progress(state: RoundState, now_s: float) -> Progress:
 
     is_counted, prior = is_live[gateways], statistics.offload_success_rate
     is_uploaded = ~is_local & (
-        sent_at_s - airtime_s + compute_upload_timeout(airtime_s) < heard_at_s[gateways]
+        sent_at_s - airtime_s + compute_upload_timeout(airtime_s) + 0.5 < heard_at_s[gateways]
     )
     offload_rate = update_rate(prior, ~is_lost[is_uploaded & is_counted])
     # A lost local job stays unnoticed for minutes, so a change in upload loss is applied to local jobs too.

@@ -117,7 +117,9 @@ def _estimate_changes(farms: Indexes, farm_count: int, errors: Floats, weights: 
     sums = np.bincount(farms, weights * errors, farm_count)
     counts = totals**2 / (np.bincount(farms, weights**2, farm_count) + 1e-30)
     mean = sums.sum() / totals.sum() if farm_count else 0.0
-    noise = SIGNIFICANT_SIGMA_COUNT**2 * (weights * (errors - mean) ** 2).sum() / (totals.sum() + 1e-30) + 1e-12
+    noise = (
+        SIGNIFICANT_SIGMA_COUNT**2 * (weights * (errors - mean) ** 2).sum() / (totals.sum() + 1e-30) + 1e-12
+    )
 
     def discount(change: Floats, count: Floats) -> Floats:
         # One check-in shows no noise, so it counts half.

@@ -22,7 +22,6 @@ from joulefed.planner.policies.parameters import Policy
 from joulefed.planner.policies.priorities import prefer_least_wear
 from joulefed.planner.selection.admission import Admission
 from joulefed.planner.selection.candidates import gather_candidates
-from joulefed.planner.selection.offers import compute_deferred_limits
 from joulefed.planner.selection.options import Options
 from joulefed.planner.selection.polls import estimate_waits, schedule_polls
 from joulefed.planner.selection.snapshot import Snapshot
@@ -80,9 +79,7 @@ def fill_forecast_quota(
             poll_at_s[rows] = np.fmin(
                 poll_at_s[rows], now_s + estimate_waits(forecast, verdict, offload_s, now_s)
             )
-            choice = forecast.choose_jobs(
-                asking, verdict, compute_deferred_limits(forecast, offload_s, now_s)
-            )
+            choice = forecast.choose_jobs(asking, verdict, forecast.compute_deferred_limits(offload_s, now_s))
             snapshot.added_update_count += admission.fill_quota(
                 choice,
                 forecast.target.limit_at_s,

@@ -36,6 +36,11 @@ SAVING_WINDOW_FRACTION, SAVING_JOB_COUNT = 0.5, 3.5
 # While energy is short, a failed round spends what the next one needs. A sensor that has yet to check in then
 # counts this much towards reaching the quorum.
 SCARCE_PREDICTION_WEIGHT = 0.6
+# A job cannot be undone, so an offload that ranks within this fraction of its slack before the target waits
+# until the target is better known.
+DEFERRAL_FRACTION, DEFERRAL_LEAD_S = 0.2, 5.0
+# An offload is a spare if it ranks within this time, plus this fraction of the round, past the target.
+SPARE_S, SPARE_FRACTION = 2.0, 0.08
 
 
 class Supply(NamedTuple):
@@ -67,7 +72,7 @@ class Forecast:
         previous_end_at_s: float | None,
     ) -> None:
         state, now_s, opened_at_s = tally.state, tally.now_s, tally.state.spec.opened_at_s
-        self._tally, self._progress = tally, progress
+        self.state, self.progress, self._tally = state, progress, tally
         pool, supply = _gather_supply(tally, progress, availability, candidates)
         grid, queues = TimeGrid(opened_at_s, state.limit_at_s), progress.queues.copy()
         queues.free_slot_counts = availability.slot_counts
@@ -99,6 +104,8 @@ class Forecast:
         self.encoded_curve = (
             encode_curve(curve, target.grid_index) if curve[-1] or state.arrivals.arrived_count else b""
         )
+        spare_s = SPARE_S + SPARE_FRACTION * state.get_elapsed_time(target.limit_at_s)
+        self.spare_limit_at_s = min(target.limit_at_s + spare_s, state.limit_at_s)
         self.committed_count = float(committed[target.grid_index])
         self.variance = max(float(variance[target.grid_index]), 0.0)
         self.is_limited_by_farms = bool(excess_at_s <= target.limit_at_s)
@@ -117,7 +124,7 @@ class Forecast:
             priority_scales=np.broadcast_to(options.priority_scales[:, None] * discounts, shape).ravel(),
         )
         local_at_s, offload_at_s = self.ranking.estimate_finish_times(pool)
-        max_prices = self.max_prices[self._tally.state.ledger.sensors.farm[options.sensors]]
+        max_prices = self.max_prices[self.state.ledger.sensors.farm[options.sensors]]
         return Verdict(
             find_row_minimums(local_at_s.reshape(shape)),
             offload_at_s.reshape(shape),
@@ -142,8 +149,15 @@ class Forecast:
         )
         return Choice(options.restrict_options(can_offload, can_train), priorities, prefers_local)
 
+    def compute_deferred_limits(self, offload_s: Floats, now_s: float) -> Floats:
+        """Return the time by which an offload of `offload_s`, without queueing, must rank to start now."""
+        limit_at_s = self.target.limit_at_s
+        return limit_at_s - DEFERRAL_FRACTION * np.maximum(
+            limit_at_s - now_s - DEFERRAL_LEAD_S - offload_s, 0.0
+        )
+
     def _get_min_delay(self) -> float:
-        state, queues = self._tally.state, self._progress.queues
+        state, queues = self.state, self.progress.queues
         if not (self._tally.is_energy_scarce or state.has_drains):
             return 0.0
         window_s, job_s = state.arrivals.window_s, float((queues.job_cpu_s + queues.latency_s).mean())
@@ -157,7 +171,7 @@ class Forecast:
         times = FinishTimes(times.local_at_s[rows], times.offload_at_s[rows])
         is_local = choose_modes(times, local_prices < prices, target.earliest_end_at_s)
         np.copyto(prices, local_prices, where=is_local)
-        yields = supply.probabilities[rows] * self._progress.estimate_yields(is_local)
+        yields = supply.probabilities[rows] * self.progress.estimate_yields(is_local)
         max_prices = np.full(len(allowances), np.inf)
         if self.is_limited_by_farms:
             excess = _find_excess_rows(farms, prices, supply.probabilities[rows], allowances)
@@ -175,9 +189,9 @@ class Forecast:
 
     def _count_lossless_updates(self, availability: Availability) -> int:
         """Count the jobs, and the candidates that finish by the close or could move to a sibling."""
-        tally, state, supply = self._tally, self._tally.state, self.supply
+        tally, state, supply = self._tally, self.state, self.supply
         count: float = np.count_nonzero(
-            self._progress.phases != JobPhase.LOST.value
+            self.progress.phases != JobPhase.LOST.value
         ) + self.ranking.count_jobs(
             self.pool,
             supply.probabilities,
@@ -196,7 +210,7 @@ class Forecast:
         peer_counts = [(peer.reachable_count, peer.lossless_count) for peer in tally.current_peers]
         return (
             (tally.expects_unknown_sensors and not tally.is_energy_scarce)
-            or (tally.state.contacts.is_recovering(tally.now_s) and len(self._progress.phases) > 0)
+            or (tally.state.contacts.is_recovering(tally.now_s) and len(self.progress.phases) > 0)
             or len(peer_counts) < len(tally.peers)
             or tally.is_quorum_reachable(self.lossless_count, peer_counts)
         )

@@ -1,6 +1,7 @@
 """What the owner last computed over the whole partition, and when that is too old to decide by."""
 
 from collections.abc import Callable, Sequence
+from functools import cached_property
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from joulefed.planner.selection.forecast import Forecast
 from joulefed.planner.selection.ranking import compute_tolerance
 from joulefed.planner.selection.tally import Tally
 from joulefed.planner.selection.target import has_unknown_peers
+from joulefed.planner.selection.terms import TermsBuilder
 from joulefed.planner.types import Floats, PartitionForecast
 
 # A snapshot serves for this fraction of the elapsed time, or of the time until the target if that is less,
@@ -22,7 +24,7 @@ REFRESH_FRACTION, MAX_REPORTED_FRACTION = 0.5, 1 / 12
 TALLY_INTERVAL_S = 1e-4
 # Reports start at the first of these intervals, which grows with the elapsed time. It is then the second
 # times the time until the target, and at least the third times the whole round.
-FIRST_REPORT_S, REPORT_FRACTION, MIN_REPORT_FRACTION = 1.5, 0.4, 0.12
+FIRST_REPORT_S, REPORT_FRACTION, MIN_REPORT_FRACTION = 4.5, 0.4, 0.12
 REPORT_GROWTH = 3.0
 # Gateways hold updates for this part of the expected round, if a reply could not shorten the hold in time.
 HOLD_FRACTION = 0.8
@@ -78,6 +80,8 @@ class Snapshot:
         delay_s, window_s = state.get_elapsed_time(end_at_s), state.arrivals.window_s
         interval_s = max(REPORT_FRACTION * (end_at_s - now_s), MIN_REPORT_FRACTION * delay_s)
         interval_s = min(interval_s, FIRST_REPORT_S + REPORT_GROWTH * elapsed_s)
+        if now_s + interval_s > end_at_s - forecast.ranking.offload_tail_s.min():  # No job could follow.
+            interval_s = max(interval_s, end_at_s + state.step_s - now_s)
         lifetime_s = REFRESH_FRACTION * min(end_at_s - now_s, elapsed_s)
         if elapsed_s < window_s and not forecast.is_reachable:
             lifetime_s = min(lifetime_s, window_s - elapsed_s)
@@ -98,15 +102,22 @@ class Snapshot:
             is_close = self.next_report_at_s - now_s > (previous.next_report_at_s - now_s) / 2
             self.next_report_at_s = previous.next_report_at_s if is_close else self.next_report_at_s
 
+    @cached_property
+    def terms_builder(self) -> TermsBuilder | None:
+        return self.forecast and TermsBuilder(
+            self.forecast, self.next_report_at_s, self.compute_holds(can_shorten=True)
+        )
+
     def is_current(self, peers: Sequence[PartitionForecast], now_s: float) -> bool:
         state, self.tally.peers = self._state, peers
         age_s = abs(state.get_elapsed_time(now_s) - state.get_elapsed_time(self.tally.now_s))
+        sensor_count = max(state.sensors.row_count, len(self.forecast.pool.gateways) if self.forecast else 0)
         has_floor = self.forecast is None or state.get_elapsed_time(now_s) > state.floor_start_s
         return (
             age_s < self._lifetime_s
             and now_s < self.next_report_at_s - state.step_s / 2
             and not (has_floor and age_s > TALLY_INTERVAL_S * state.sensors.row_count)
-            and self.reported_count <= MAX_REPORTED_FRACTION * state.sensors.row_count
+            and self.reported_count <= MAX_REPORTED_FRACTION * sensor_count
             and self._conditions == self._get_conditions(now_s)
         )
 
@@ -175,6 +186,8 @@ class Snapshot:
             state.arrivals.has_window_ended(state.get_elapsed_time(state.contacts.get_heard_time(now_s))),
             (state.arrivals.arrived_count.bit_length() + 2) // 3,
             has_unknown_peers(self.tally, now_s),
+            [bool(peer.supply_curve) for peer in self.tally.current_peers],
+            len(self.tally.peers),
             state.ledger.farms.gateways.shape,
             *(
                 column.tobytes()

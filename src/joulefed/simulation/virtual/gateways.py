@@ -12,6 +12,8 @@ from joulefed.simulation.virtual.outboxes import Outboxes
 from joulefed.simulation.virtual.report_forwarder import LOSS, ReportForwarder
 from joulefed.simulation.world.model import World
 
+HELD_BATCH_INTERVAL_S = 2.0  # While every gateway holds updates, the full batches leave this often.
+
 
 class VirtualGateways:
     def __init__(
@@ -36,12 +38,18 @@ class VirtualGateways:
         self.job_gateways: Indexes = np.zeros(sensor_count, dtype=np.int64)  # By sensor.
         # By sensor: unless the gateway learns of the close before this time, it stores the update.
         self._irrevocable_s = np.full(sensor_count, np.inf)
+        self._stored_count, self._sent_s = 0, 0.0
         self.model_ready_s = backhaul.model_ready_s
 
     def get_next_time(self) -> float:
         if self._round.closed_s < np.inf:
             return np.inf
-        return min(self._finished.next_due_s, self.outboxes.next_due_s)
+        due_s = min(self._finished.next_due_s, self.outboxes.next_due_s)
+        if (
+            self._stored_count < self._round.entry.quorum
+        ):  # No batch can complete it, so its time hardly matters.
+            due_s = max(due_s, min(self.outboxes.first_hold_end_s, self._sent_s + HELD_BATCH_INTERVAL_S))
+        return due_s
 
     def count_offloads(self, gateways: Indexes, capacities: Indexes) -> None:
         """Count newly assigned offloads, which slow a gateway's jobs once they exceed its capacity."""
@@ -77,6 +85,7 @@ class VirtualGateways:
         self, sensors: Indexes, stored_s: Floats, irrevocable_s: Floats | float = -np.inf
     ) -> None:
         self._irrevocable_s[sensors] = irrevocable_s
+        self._stored_count += len(sensors)
         self._finished.push_events(sensors, stored_s)
 
     def find_stored_updates(self) -> Mask:
@@ -91,6 +100,7 @@ class VirtualGateways:
         """Send the batches that are due."""
         if self.get_next_time() > now_s:
             return
+        self._sent_s = now_s
         if self._finished.next_due_s <= now_s:
             sensors = self._finished.pop_due(now_s)
             self.outboxes.add_updates(sensors, self.job_gateways[sensors])

@@ -32,7 +32,7 @@ class Outboxes:
         # Ring buffers of each gateway's last batches: when it is answered, and `_sent_bytes` before it.
         self._answered_s = np.zeros((MAX_BATCHES_IN_FLIGHT, gateway_count))
         self._offset_bytes = np.zeros(self._answered_s.shape)
-        self.next_due_s = np.inf
+        self.next_due_s, self.first_hold_end_s = np.inf, 0.0
 
     def add_updates(self, sensors: Indexes, gateways: Indexes) -> None:
         self._sensors = np.concatenate((self._sensors, sensors))
@@ -43,6 +43,7 @@ class Outboxes:
         """Of several holds for one gateway, the shortest counts."""
         self._hold_until_s[gateways] = np.inf
         np.minimum.at(self._hold_until_s, gateways, hold_until_s)
+        self.first_hold_end_s = float(self._hold_until_s.min())
         self._update_due_times()
 
     def send_batches(self, now_s: float) -> tuple[Indexes, Floats]:

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from joulefed.coordinator.state.rounds import ANNOUNCEMENT_LEAD_S
 from joulefed.planner.types import Records
 from joulefed.protocol.outcomes import Mode, PolicyName
 from joulefed.simulation.reporting.measures import (
@@ -27,7 +28,6 @@ from joulefed.simulation.world.model import World
 
 # Once a round has ended and the fleet has woken, no decision depends on timing, so batches can be longer.
 IDLE_BATCH_INTERVAL_S = 10.0
-ANNOUNCEMENT_LEAD_S = 10.0
 # Jobs and polls stop this fraction of a period before the next opening, so no rounding carries them past it.
 PERIOD_MARGIN = 1e-6
 
@@ -104,7 +104,7 @@ class RoundRunner:
     def run_to_end(self) -> RoundResult:
         simulation, round_, forwarder = self._simulation, self._round, self._forwarder
         now_s, end_s = self._intervals.opened_s, self._intervals.end_s
-        if (lead_s := min(ANNOUNCEMENT_LEAD_S, now_s - simulation.ended_s)) > 0:
+        if (lead_s := min(ANNOUNCEMENT_LEAD_S, (now_s - simulation.ended_s) / 2)) > 0:
             forwarder.send_reports(now_s - lead_s)
             if forwarder.get_arrival_time() <= now_s - lead_s / 2:
                 batch = forwarder.collect_reports(now_s - lead_s / 2)
