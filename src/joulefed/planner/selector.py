@@ -30,6 +30,7 @@ from joulefed.planner.selection.options import Availability, build_options
 from joulefed.planner.selection.snapshot import Snapshot
 from joulefed.planner.types import DECISION_DTYPE, Floats, Indexes, PartitionForecast, Plan, Records, Reports
 from joulefed.protocol.outcomes import DecisionReason
+from joulefed.protocol.sensor_timing import MAX_RETRY_DELAY_S
 
 OVERDUE_SCALE = 1e-3  # The priority scale of a sensor that goes first for fairness.
 # With a smaller quorum, one job more or less matters, so gateways report each hand-over at once.
@@ -189,6 +190,9 @@ class Selector:
         missed_count = previous.count_expected_messages(contacts.contact_at_s, now_s) if previous else np.inf
         contacts.record_messages(missed_count, now_s)
         if senders is not None:
+            if contacts.has_returning_gateway(senders, now_s):  # A sensor's retry delay doubles.
+                elapsed_s = state.get_elapsed_time(now_s)
+                state.arrivals.retry_end_s = elapsed_s + min(elapsed_s, MAX_RETRY_DELAY_S) / 2
             contacts.record_reports(senders, now_s)
         if previous:
             previous.reported_count += reported_count
@@ -259,11 +263,13 @@ class Selector:
         )
         is_holder = np.bincount(holders, minlength=ledger.gateways.row_count + 1) > 0
         held = (ledger.jobs.phase == JobPhase.OFFERED.value).nonzero()[0]
-        held = held[is_holder[ledger.jobs.holder[held]]]
+        # Without a resolver, as after the holder's restart, a release would not free the slot.
+        held = held[is_holder[ledger.charges.resolver[held]]]
         if not (forecast and builder):
             return plan._replace(cancelled=held)
         offers, is_new, queues = plan.offers, np.empty(0, bool), admission.queues.copy()
-        if forecast.is_reachable and forecast.target.quota > snapshot.added_update_count:
+        has_quota = forecast.target.quota > snapshot.added_update_count
+        if forecast.is_reachable and has_quota:
             sensors = builder.promising_sensors
             if tally.now_s != now_s:  # The forecast has not seen these reports.
                 sensors = np.append(sensors, plan.decisions["sensor"])
@@ -284,13 +290,16 @@ class Selector:
             is_useful = ~builder.find_blocking_offers(offers, is_exhausted)
             offers, is_new = offers.compress(is_useful), is_new[is_useful]
         cancelled = np.delete(held, match_keys(held, offers["sensor"])[0])
-        is_unknown = tally.expects_unknown_sensors and 4 * state.arrivals.unknown_count > state.arrivals.arrived_count
+        is_unknown = (
+            tally.expects_unknown_sensors and 4 * state.arrivals.unknown_count > state.arrivals.arrived_count
+        )
         is_relaying = is_unknown or tally.compute_last_resort_quota() > 0
         terms = builder.build_terms(holders, offers, is_relaying, now_s)
         # Only a release frees the slot of a cancelled offer.
         counts = np.bincount(ledger.jobs.holder[cancelled], minlength=len(is_holder))[holders]
         is_urgent = (queues.free_slot_counts[holders] == 0) & (counts > MAX_IDLE_SLOT_COUNT)
         terms["report_at_s"][is_urgent | (state.spec.quorum < MIN_DEFERRING_QUORUM)] = now_s
+        terms["finish_by_s"] *= has_quota
         state.contacts.table.write_records(holders, terms)
         offers = self._label_jobs(state, offers.compress(is_new), now_s)
         return plan._replace(offers=offers, cancelled=cancelled, terms=terms)

@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from itertools import islice
+from itertools import islice, repeat
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -163,6 +163,10 @@ def _build_offers(partition: Partition, rows: Records) -> Iterable[Offer]:
     if not len(rows):
         return ()
     round_ids, pending_j = ledger.find_earlier_charges(sensors)
+    pending = zip(round_ids.tolist(), pending_j.tolist(), strict=True)
+    # A later report can hold an older measurement, which lacks jobs that are settled here. It affords
+    # nothing.
+    settled = zip(ledger.reports.last_job_round_id[sensors].tolist(), repeat(math.inf))
     return map(
         Offer,
         map(registry.sensor_ids.__getitem__, sensors.tolist()),
@@ -175,10 +179,7 @@ def _build_offers(partition: Partition, rows: Records) -> Iterable[Offer]:
         rows["headroom_j"].tolist(),
         ledger.sensors.profile_tag[sensors].tolist(),
         ledger.reports.boot_count[sensors].tolist(),
-        [
-            (pair,) if pair[1] > MIN_PENDING_J else ()
-            for pair in zip(round_ids.tolist(), pending_j.tolist(), strict=True)
-        ],
+        [(old, new) if new[1] > MIN_PENDING_J else (old,) for old, new in zip(settled, pending, strict=True)],
     )
 
 

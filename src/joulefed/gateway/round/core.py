@@ -316,16 +316,18 @@ class RoundCore:
         if not is_open and self.view.next_round_at_s > now_s + IDLE_REPORT_INTERVAL_S:
             relay.queue_exchange(Exchange(report, now_s))
             return _ROUND_NOT_OPEN
-        if not is_open or timed is None or report.sensor_id in self._plan.assigned_ids:
-            return self._queue_urgently(
-                Exchange(report, now_s, due_s=max(now_s, self.view.opens_at_s)), now_s
+        poll_at_s = due_s = max(now_s, self.view.opens_at_s)
+        if is_open and timed and report.sensor_id not in self._plan.assigned_ids:
+            airtime_s = self._compute_price(Mode.OFFLOAD, self._gateway_id, report).airtime_s
+            poll_at_s = timed.choose_first_poll_time(
+                airtime_s, relay.profiles[report.sensor_id].profile.train_s, now_s
             )
+        if poll_at_s <= due_s:
+            return self._queue_urgently(Exchange(report, now_s, due_s=due_s), now_s)
         exchange = Exchange(report, now_s, self.view.status)
         exchange.send_by_s = self._predict_send_time(self._report_at_s, now_s)
         relay.queue_exchange(exchange)
-        airtime_s = self._compute_price(Mode.OFFLOAD, self._gateway_id, report).airtime_s
-        train_s = relay.profiles[report.sensor_id].profile.train_s
-        return relay.schedule_poll(exchange, now_s, timed.choose_first_poll_time(airtime_s, train_s, now_s))
+        return relay.schedule_poll(exchange, now_s, poll_at_s)
 
     def _queue_urgently(self, exchange: Exchange, now_s: float) -> Decision:
         exchange.send_by_s = self._predict_send_time(exchange.due_s, now_s)

@@ -51,6 +51,7 @@ class Arrivals:
         self.known_count = self.missing_count = int(np.count_nonzero(table.is_known))
         self._absent_count = self.known_count - self._attendance[table.attendance_class[table.is_known]].sum()
         self.unknown_count = 0
+        self.retry_end_s = 0.0  # Until then, sensors may come back that a gateway's outage turned away.
         self.has_history = bool(statistics.wake_quantiles_s)
         past_s = np.sort(statistics.wake_quantiles_s or [list(DEFAULT_WINDOW_S * FRACTIONS)], axis=0)
         self._quantiles_s: Floats = past_s[(len(past_s) - 1) // 2]
@@ -99,9 +100,10 @@ class Arrivals:
         if self.expects_unknown_sensors(elapsed_s) or (self.missing_count and elapsed_s < learned_s):
             return False
         usual_count = self.has_history * (self._absent_count + NEGLIGIBLE_FRACTION * self.known_count)
-        return self.missing_count <= usual_count or _is_silent(
+        is_silent = elapsed_s >= self.retry_end_s and _is_silent(
             self._last_arrival_s, self.arrived_count, elapsed_s
         )
+        return self.missing_count <= usual_count or is_silent
 
     def predict_check_ins(self, sensors: Indexes, relays: Indexes, heard_s: Floats) -> tuple[Floats, Floats]:
         """Return the probability that each of the missing `sensors` will check in, and a time drawn for it.
@@ -109,7 +111,7 @@ class Arrivals:
         `relays` has every sensor's gateway. Each gateway has reported its check-ins until its `heard_s`.
         """
         draws, elapsed_s = hash_to_unit_interval(sensors, self._salt + 1), float(heard_s.max())
-        is_late = elapsed_s > self.window_s and self._last_arrival_s > self.window_s
+        is_late = elapsed_s > self.window_s and max(self._last_arrival_s, self.retry_end_s) > self.window_s
         if (is_late or not self.has_history) and self.arrived_count and not self.has_window_ended(elapsed_s):
             remaining_s = min(elapsed_s - self.window_s, self.window_s)
             if not self.has_history:
@@ -161,7 +163,7 @@ class Arrivals:
         self, relays: Indexes, missing_relays: Indexes, attendance: Floats, heard_s: Floats
     ) -> Floats:
         """Return, by gateway, the factor on the attendance that a significant lack of check-ins shows."""
-        arrived_counts = np.bincount(relays[self.table.wake_s < np.inf], minlength=len(heard_s))
+        arrived_counts = np.bincount(relays[self.table.wake_s < np.inf] + 1, None, len(heard_s) + 1)[1:]
         expected_counts = np.bincount(missing_relays, attendance, len(heard_s))
         expected_counts = expected_counts + arrived_counts * self._attendance[0]
         expected_counts *= np.interp(heard_s - MAX_START_LAG_S, self._quantiles_s + 1e-9, FRACTIONS)

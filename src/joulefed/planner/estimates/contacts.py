@@ -65,6 +65,14 @@ class Contacts:
     def record_stall(self, stalled_at_s: float, now_s: float) -> None:
         self._stalled_at_s, self._recovered_at_s = stalled_at_s, now_s + self._recovery_s
 
+    def has_returning_gateway(self, senders: Indexes, now_s: float) -> bool:
+        """Return whether one of `senders` has missed a report, or the announcement."""
+        is_unheard = (self.table.reported_at_s[senders] == -np.inf) & self._ledger.gateways.takes_offers[
+            senders
+        ]
+        due_at_s = np.where(is_unheard, self._opened_at_s, self.table.report_by_s[senders])
+        return bool((due_at_s < now_s - self._recovery_s).any())
+
     def record_reports(self, senders: Indexes, now_s: float) -> None:
         """The reply to `senders` sets their next report's times again, if it has terms."""
         table = self.table

@@ -344,6 +344,7 @@ class Ledger:
         self.batteries.apply_update(update)
         table.energy_j[sensors], table.pending_j[sensors] = update.usable_j, pending_j
         table.measured_at_s[sensors], table.recorded_round_id[sensors] = measured_at_s, self.round_id
+        table.last_job_round_id[sensors] = rows["last_job_round_id"]
         table.boot_count[sensors], table.sequence[sensors] = rows["boot_count"], rows["sequence"]
 
     # Jobs and offers

@@ -56,6 +56,7 @@ class ReportTable(Table):
 
     boot_count: Indexes = add_column("i4", -1)
     sequence: Indexes = add_column("i4", -1)
+    last_job_round_id: Indexes = add_column("i8", 0)
     recorded_round_id: Indexes = add_column("i8", 0)
     energy_j: Floats = add_column("f8", np.nan)  # The reported charge, or the allowance of a cell.
     measured_at_s: Floats = add_column("f8", np.nan)

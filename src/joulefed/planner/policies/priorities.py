@@ -26,7 +26,7 @@ def prefer_fastest(
     state: RoundState, options: Options, queues: Queues, job_count: float, now_s: float
 ) -> Choice:
     """The cheapest of the jobs that finish by the round's expected end, and then the earliest."""
-    pool = build_pool(options, now_s)._replace(train_s=options.train_s)
+    pool = build_pool(options, now_s)._replace(train_s=options.train_s, offload_delay_s=np.zeros(1))
     needed_count = min(math.ceil(job_count * NEEDED_FRACTION), len(options.sensors))
 
     def rank_sensors(duration_s: float) -> FinishTimes:

@@ -1,9 +1,9 @@
 """Offers: jobs that are committed before their sensors ask for them.
 
-A sensor may turn out absent, poorer or on a worse link, so the offers exceed the need. They cover every sensor
-that the forecast would choose, and as *spares* those just behind. The terms (terms.py) then select among them at
-the gateway. Each reply renews a gateway's offers: it keeps those that still qualify, cancels the others, and
-fills the free slots.
+A sensor may turn out absent, poorer or on a worse link, so the offers exceed the need. They cover every
+sensor that the forecast would choose, and as *spares* those just behind. The terms (terms.py) then select
+among them at the gateway. Each reply renews a gateway's offers: it keeps those that still qualify, cancels
+the others, and fills the free slots.
 """
 
 import numpy as np
@@ -49,7 +49,8 @@ def renew_offers(
     state, ledger = forecast.state, forecast.state.ledger
     options, arrived_count = gather_candidates(state, is_candidate, availability, now_s)
     sensors, reserve_j = options.sensors, state.spec.settings.reserve_j
-    # The promise holds for the recorded report, whatever the prediction says. A silent gateway gets no offers.
+    # The promise holds for the recorded report, whatever the prediction says. A silent gateway gets no
+    # offers.
     recorded = ledger.get_balances(sensors, now_s)
     costs = compute_costs(
         ledger,

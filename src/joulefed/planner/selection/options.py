@@ -29,8 +29,10 @@ NEW_OBSERVATION_SCALE = 0.9
 # While energy is scarce, it is cheap in a full store, which turns its harvest away.
 FULL_STORE_SCALE = 0.2
 BROWNOUT_PRICE = 10.0  # In multiples of the sensor's `storage_j`.
-# A local job counts as longer by this multiple of its risk of a brown-out, so the round waits for safer ones.
-RISK_DELAY_FACTOR = 10.0
+# A job ranks later by its risk of a brown-out times this multiple of the round, which thus waits for safer
+# ones.
+OFFLOAD_DELAY = 3.0
+RISK_DELAY_FACTOR = 30.0
 
 
 class Options(NamedTuple):
@@ -51,7 +53,8 @@ class Options(NamedTuple):
     local_prices: Floats
     local_airtime_s: Floats
     train_s: Floats
-    ranked_train_s: Floats  # With the delay for its risk.
+    local_delay_s: Floats  # These two are only for the ranking; see RISK_DELAY_FACTOR.
+    offload_delay_s: Floats
     priority_scales: Floats  # Multiplies the airtime in the order of service.
     duration_s: Floats  # Of the shortest feasible option on an idle gateway.
 
@@ -133,7 +136,8 @@ def build_options(state: RoundState, balances: Balances, availability: Availabil
         local_prices=local_j,
         local_airtime_s=np.where(local_s <= remaining_s, local_airtime_s, np.inf),
         train_s=train_s,
-        ranked_train_s=train_s,
+        local_delay_s=np.zeros(len(sensors)),
+        offload_delay_s=np.zeros(len(sensors)),
         priority_scales=compute_priority_scales(state, sensors),
         duration_s=duration_s,
     )
@@ -157,22 +161,28 @@ def _add_prices(state: RoundState, options: Options, remaining_s: float) -> Opti
         # The age at the first check-in counts, so that a sensor's price does not rise while it waits.
         age_s = ledger.reports.woke_at_s[sensors] - ledger.reports.measured_at_s[sensors]
         age_s = np.where(age_s < np.inf, np.maximum(age_s, 0.0), state.statistics.report_age_s)
-        empty_rates = estimate_drain_risks(state.drain_rates, options.budget_j, 1.0)
-
-        def estimate_risks(cost_j: Floats, duration_s: Floats | float) -> Floats:
-            # A drain that emptied the store by itself would have kept the sensor from checking in.
-            risks = estimate_drain_risks(state.drain_rates, options.budget_j - cost_j, age_s + duration_s)
-            return risks - EMPTY_WEIGHT * empty_rates * age_s
-
-        loss_j, offload_j = BROWNOUT_PRICE * ledger.sensors.storage_j[sensors], options.offload_j
-        local_risks = estimate_risks(options.local_j, options.train_s)
-        risk_j = loss_j * estimate_risks(options.select_home(offload_j), 0.0)
-        delayed_s = options.train_s * (1 + RISK_DELAY_FACTOR * local_risks)
+        rates, budget_j, offload_j = (
+            state.drain_rates,
+            options.budget_j,
+            options.select_home(options.offload_j),
+        )
+        offload_risks = estimate_drain_risks(rates, budget_j - offload_j, age_s)
+        local_risks = estimate_drain_risks(rates, budget_j - options.local_j, age_s + options.train_s)
+        # A drain that empties the store by itself keeps the sensor from checking in, so no wait avoids it.
+        empty_risks, loss_j = (
+            estimate_drain_risks(rates, budget_j, age_s),
+            BROWNOUT_PRICE * ledger.sensors.storage_j[sensors],
+        )
+        delay_s, max_delay_s = (
+            RISK_DELAY_FACTOR * (state.statistics.close_delay_s or 0.0),
+            max(remaining_s, 0.0) / 8,
+        )
         options = options._replace(
-            offload_prices=offload_j + risk_j[:, None],
+            offload_prices=options.offload_j + (loss_j * offload_risks)[:, None],
             local_prices=options.local_j + loss_j * local_risks,
-            ranked_train_s=np.maximum(np.minimum(delayed_s, remaining_s / 2), options.train_s),
-            priority_scales=scales * (1 + risk_j / (options.select_home(offload_j) + 1e-9)),
+            local_delay_s=np.minimum(delay_s * (local_risks - empty_risks), max_delay_s),
+            offload_delay_s=np.minimum(delay_s * (offload_risks - empty_risks), max_delay_s * OFFLOAD_DELAY),
+            priority_scales=scales * (1 + loss_j * offload_risks / (offload_j + 1e-9)),
         )
     elif state.was_energy_scarce:  # The price of a drain already favors full stores.
         is_full = options.budget_j >= compute_full_level(ledger.sensors.storage_j[sensors])
@@ -180,9 +190,6 @@ def _add_prices(state: RoundState, options: Options, remaining_s: float) -> Opti
     return options._replace(
         offload_prices=options.offload_prices * scales[:, None], local_prices=options.local_prices * scales
     )
-
-
-EMPTY_WEIGHT = 0.0
 
 
 def _choose_home_slots(

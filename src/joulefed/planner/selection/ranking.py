@@ -31,6 +31,7 @@ class Pool(NamedTuple):
     offload_airtime_s: Floats
     local_airtime_s: Floats
     train_s: Floats
+    offload_delay_s: Floats
     ready_at_s: Floats
     priority_scales: Floats
 
@@ -56,7 +57,8 @@ def build_pool(options: Options, ready_at_s: Floats | float) -> Pool:
         np.maximum(options.select_home(options.gateways), 0),
         options.select_home(options.offload_airtime_s),
         options.local_airtime_s,
-        options.ranked_train_s,
+        options.train_s + options.local_delay_s,
+        options.offload_delay_s,
         np.broadcast_to(ready_at_s, len(options.sensors)),
         options.priority_scales,
     )
@@ -148,6 +150,7 @@ class Ranking:
         gateways, target_at_s = pool.gateways, self._target_at_s
         local_at_s = pool.ready_at_s + pool.local_airtime_s + pool.train_s + self._local_overhead_s[gateways]
         offload_at_s = pool.ready_at_s + pool.offload_airtime_s + self.offload_tail_s[gateways]
+        offload_at_s += pool.offload_delay_s
         is_late, rows = offload_at_s > target_at_s, (local_at_s <= target_at_s).nonzero()[0]
         rows = rows[is_late[rows] | (pool.local_airtime_s[rows] < pool.offload_airtime_s[rows])]
         offsets = LATE_OFFSET * is_late

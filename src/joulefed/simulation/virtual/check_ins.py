@@ -126,12 +126,14 @@ class CheckInRelay:
                 initial=np.inf
             )
             if is_open:
-                has_offer = self._holders.held_from_s < np.inf
-                effect_s = np.where(has_offer, self._request_s + self._job_lookahead_s, np.inf)
+                offered = (self._holders.held_from_s < np.inf).nonzero()[0]
+                report_at_s = self._forwarder.report_at_s[self._holders.offers["holder"][offered]]
+                offered_s = self._request_s[offered]
+                effect_s = np.clip(report_at_s, offered_s, offered_s + self._job_lookahead_s)
                 decided_s = np.maximum(self._wake_s, self._request_s) + self._job_lookahead_s * (
                     self._modes != 0
                 )
-                self._effect_s = min(self._effect_s, effect_s.min(), decided_s.min())
+                self._effect_s = min(self._effect_s, effect_s.min(initial=np.inf), decided_s.min())
         return max(request_s, self._effect_s)
 
     def answer_requests(self, now_s: float, closed_s: Floats) -> Iterator[StartedJobs]:
@@ -183,15 +185,20 @@ class CheckInRelay:
             yield from self._answer_polls(requests.select_rows(rows))
 
     def _answer_check_ins(self, requests: Requests, is_open: Mask) -> None:
-        forwarder = self._forwarder
-        forwarder.add_events(CHECK_IN, requests)
-        forwarder.poll_s[requests.sensors] = self._decided_s[requests.sensors] = self._wake_s[
-            requests.sensors
-        ] = np.inf
-        sensors, gateways, _ = requests = requests.select_rows(is_open.nonzero()[0])
-        earliest_s = self._holders.choose_first_poll_times(requests) if self._holders.has_terms else 0.0
-        self._predict_send_times(requests, forwarder.report_at_s[gateways])
-        forwarder.poll_s[sensors] = self._schedule_polls(requests, earliest_s)
+        forwarder, sensors = self._forwarder, requests.sensors
+        forwarder.poll_s[sensors] = self._decided_s[sensors] = self._wake_s[sensors] = np.inf
+        earliest_s = (
+            self._holders.choose_first_poll_times(requests) if self._holders.has_terms else requests.asked_s
+        )
+        is_urgent = is_open & (earliest_s <= requests.asked_s)
+        forwarder.add_events(CHECK_IN, requests.select_rows((~is_urgent).nonzero()[0]))
+        forwarder.add_urgent_check_ins(requests.select_rows(is_urgent.nonzero()[0]))
+        due_s = np.where(is_urgent, -np.inf, forwarder.report_at_s[requests.gateways])
+        requests = requests.select_rows(rows := is_open.nonzero()[0])
+        self._predict_send_times(requests, due_s[rows])
+        forwarder.poll_s[requests.sensors] = (
+            self._schedule_polls(requests, earliest_s[rows]) * ~is_urgent[rows]
+        )
 
     def _answer_polls(self, requests: Requests) -> Iterator[StartedJobs]:
         sensors, _, asked_s = requests

@@ -95,12 +95,10 @@ class VirtualRound:
 
     def _complete_offers(self, rows: Records, last_job_round_ids: Indexes) -> Offers:
         ledger, sensors = self._planner.ledger, rows["sensor"].copy()
-        round_ids = ledger.charges.job_round_ids.take(sensors, axis=0)[:, :-1]
-        is_pending = round_ids > last_job_round_ids[self._registry.world_indexes[sensors], None]
-        pending_j = np.einsum(
-            "ij,ij->i", ledger.charges.job_costs_j.take(sensors, axis=0)[:, :-1], is_pending
-        )
-        pending_j = np.minimum(pending_j, ledger.reports.pending_j[sensors] - ledger.jobs.charge_j[sensors])
+        reported_ids = last_job_round_ids[self._registry.world_indexes[sensors]]
+        round_ids, pending_j = ledger.find_earlier_charges(sensors)
+        pending_j *= round_ids > reported_ids
+        pending_j[ledger.reports.last_job_round_id[sensors] > reported_ids] = np.inf
         return Offers(rows, ledger.get_cost_scales(sensors), ledger.reports.boot_count[sensors], pending_j)
 
     def _find_end_time(self) -> float:
