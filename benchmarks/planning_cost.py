@@ -17,23 +17,15 @@ import msgspec
 
 sys.path.insert(0, str(Path(__file__).absolute().parents[1]))
 
-from joulefed.planner.planner import Planner
-
 from alternatives.planner_variants import VARIANTS
+from joulefed.planner.ledger.checkpoint import encode_ledger
 from joulefed.protocol.outcomes import PolicyName
-from joulefed.simulation.virtual import coordinator
+from joulefed.simulation.virtual.partition import VirtualPartition
 from joulefed.simulation.virtual.runner import Simulation
 from joulefed.simulation.world.model import World
 from joulefed.simulation.world.scenario import FleetTable, Scenario
 
-PLANNER_METHODS = (
-    "open_round",
-    "build_plan",
-    "apply_plan",
-    "record_updates",
-    "record_lost_jobs",
-    "end_round",
-)
+PLANNER_METHODS = ("open_round", "commit_reports", "record_updates", "end_round")
 
 
 class CallTimer:
@@ -51,7 +43,7 @@ class CallTimer:
             duration_s = time.process_time() - started_s
             self.cpu_s[name] += duration_s
             self.longest_call_s = max(self.longest_call_s, duration_s)
-            if name == "build_plan":
+            if name == "commit_reports":
                 self.check_in_count += len(result.decisions)
             return result
 
@@ -64,12 +56,11 @@ def measure_cost(sensor_count: int, round_count: int, variant: str) -> dict[str,
     simulation, timer = Simulation(World(scenario), PolicyName.INCREMENTAL), CallTimer()
     with ExitStack() as stack:
         stack.enter_context(VARIANTS[variant]())
-        stack.enter_context(timer.patch_function(coordinator, "check_plan"))
         for name in PLANNER_METHODS:
-            stack.enter_context(timer.patch_function(Planner, name))
+            stack.enter_context(timer.patch_function(VirtualPartition, name))
         delays_s = [simulation.run_round().publish_delay_s for _ in range(round_count)]
     started_s = time.process_time()
-    checkpoint = simulation.planner.export_state()
+    checkpoint = encode_ledger(simulation.planner.ledger) + simulation.planner.selector.export_estimates()
     return {
         "sensor_count": sensor_count,
         "variant": variant,

@@ -5,6 +5,7 @@ Run it at each commit with `--output`, and then with `--compare OLD NEW`.
 
 import argparse
 import json
+import sys
 import time
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
@@ -13,6 +14,9 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+sys.path.insert(0, str(Path(__file__).parents[1]))  # The variants use the tests' support code.
+
+from alternatives import planner_variants
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.simulation.experiment import run_policy
 from joulefed.simulation.world.model import World
@@ -58,7 +62,8 @@ def build_scenario(name: str, seed: int, round_count: int | None) -> Scenario:
 
 def run_scenario(name: str, seed: int, options: argparse.Namespace) -> dict:
     started_s = time.process_time()
-    run = run_policy(World(build_scenario(name, seed, options.rounds)), options.policy)
+    with planner_variants.VARIANTS[options.variant]():
+        run = run_policy(World(build_scenario(name, seed, options.rounds)), options.policy)
     measures = run.measures
     return msgspec.to_builtins(measures) | {
         "name": name,
@@ -96,6 +101,7 @@ def main() -> None:
     parser.add_argument("--random-seeds", type=int, nargs=2, default=[0, 0], metavar=("FIRST", "END"))
     parser.add_argument("--rounds", type=int, help="at most this many rounds of a built-in scenario")
     parser.add_argument("--policy", type=PolicyName, default=PolicyName.INCREMENTAL)
+    parser.add_argument("--variant", choices=planner_variants.VARIANTS, default="product")
     parser.add_argument("--processes", type=int, help="default: one per core")
     parser.add_argument("--output", type=Path, default=Path("/dev/stdout"))
     parser.add_argument("--compare", type=Path, nargs=2, metavar=("OLD", "NEW"))

@@ -6,10 +6,8 @@ import sys
 import time
 from contextlib import ExitStack, redirect_stdout
 
-from joulefed.planner.planner import Planner
-
 from joulefed.cli.commands.simulate import run_command
-from joulefed.simulation.virtual import coordinator
+from joulefed.simulation.virtual.partition import VirtualPartition
 from planning_cost import PLANNER_METHODS, CallTimer
 
 
@@ -20,9 +18,8 @@ def main() -> None:
     options = parser.parse_args()
     timer = CallTimer()
     with ExitStack() as stack, redirect_stdout(sys.stderr):
-        stack.enter_context(timer.patch_function(coordinator, "check_plan"))
         for name in PLANNER_METHODS:
-            stack.enter_context(timer.patch_function(Planner, name))
+            stack.enter_context(timer.patch_function(VirtualPartition, name))
         run_command(options.scenario, rounds=options.rounds)
     total_s, planner_s = time.process_time(), timer.cpu_s.total()
     print(json.dumps({"total_s": total_s, "planner_s": planner_s, "other_s": total_s - planner_s}))

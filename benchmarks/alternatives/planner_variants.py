@@ -1,15 +1,19 @@
 """`incremental` with one mechanism removed or replaced. journal/planner-ablations.md has the results."""
 
 from collections.abc import Callable
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from functools import partial
 from unittest.mock import patch
 
 import numpy as np
-from joulefed.planner.forecast.candidates import Candidate, Candidates
-from joulefed.planner.greedy import FinishTimes
 
+from joulefed.planner.selection.ranking import FinishTimes
+from joulefed.planner.selection.terms import TermsBuilder
+from joulefed.planner.types import OFFER_DTYPE
+from joulefed.simulation.virtual.backhaul import VirtualBackhaul
 from tests.support.partitioned_planner import PartitionedPlanner
+
+QUEUE_FRACTION = 1 / 3
 
 
 def rank_without_competition(ranking, pool):
@@ -18,20 +22,41 @@ def rank_without_competition(ranking, pool):
     return FinishTimes(pool.ready_at_s + local_s, pool.ready_at_s + pool.offload_airtime_s)
 
 
-def price_by_charge(candidates, sensors, values, ready_at_s, price_sensors=Candidates.price_sensors):
-    """While a fleet that was short of energy recharges, a joule from a full store costs least."""
-    priced, state = price_sensors(candidates, sensors, values, ready_at_s), candidates._state
-    if not state.was_energy_scarce or state.ledger.energy.income_w.sum() <= 0:
-        return priced
-    scales = (
-        np.maximum(1 - Candidate._make(values).budget_j / state.fleet.sensors.storage_j[sensors], 0.05) ** 2
-    )
-    return priced._replace(
-        local_prices=priced.local_prices * scales, offload_prices=priced.offload_prices * scales
-    )
+def defer_by_backlog(builder, holders, offers, is_relaying, now_s, build_terms=TermsBuilder.build_terms):
+    """The alternative to offers: every sensor waits for a decision, and a busy gateway reports less often.
+
+    A gateway sends its check-ins after a third of the work in its queues. Each sensor polls for the reply.
+    """
+    terms, queues = build_terms(builder, holders, offers, False, now_s), builder._forecast.progress.queues
+    cores_free_at_s = np.minimum.reduceat(queues.cores.free_at_s, queues.cores.first_servers)
+    backlog_s = np.maximum(np.maximum(queues.channel_free_at_s, cores_free_at_s)[holders] - now_s, 0.0)
+    terms["report_at_s"] = np.minimum(now_s + QUEUE_FRACTION * backlog_s, terms["report_by_s"])
+    terms["poll_at_s"] = terms["report_at_s"][:, None]
+    return terms
 
 
-def choose_nearest_slots(table, sensors, gateways, airtime_s):
+@contextmanager
+def grow_batch_intervals():
+    no_offers = np.empty(0, OFFER_DTYPE), np.empty(0, bool)
+    with (
+        patch("joulefed.planner.selector.renew_offers", lambda *_: no_offers),
+        patch.object(TermsBuilder, "build_terms", defer_by_backlog),
+    ):
+        yield
+
+
+def limit_offers_to(period):
+    """Return a backhaul on which only every `period`-th gateway takes offers, and the others are of 0.2.0."""
+
+    def create_backhaul(world):
+        backhaul = VirtualBackhaul(world)
+        backhaul.takes_offers[:] = np.arange(len(backhaul.takes_offers)) % period == period - 1
+        return backhaul
+
+    return partial(patch, "joulefed.simulation.virtual.runner.VirtualBackhaul", create_backhaul)
+
+
+def choose_nearest_slots(state, balances, gateways, airtime_s):
     return np.argmin(airtime_s, axis=1)
 
 
@@ -41,32 +66,32 @@ def replace_attribute(name: str, value: object) -> Callable[[], AbstractContextM
 
 VARIANTS = {
     "product": nullcontext,
+    "growing_batch_interval": grow_batch_intervals,
+    "no_offers": limit_offers_to(2**31),
+    "mixed_releases": limit_offers_to(2),
     "first_come_first_served": replace_attribute(
-        "greedy.Ranking.estimate_finish_times", rank_without_competition
+        "selection.ranking.Ranking.estimate_finish_times", rank_without_competition
     ),
-    "replan_every_batch": replace_attribute(
-        "forecast.round_forecast.RoundForecast.is_current", lambda *_: False
-    ),
-    "no_forecast": replace_attribute("policies.incremental.Candidates", lambda _: None),
-    "price_by_charge": replace_attribute("forecast.candidates.Candidates.price_sensors", price_by_charge),
-    "no_full_store_discount": replace_attribute("forecast.candidates.FULL_STORE_SCALE", 1.0),
-    "no_idle_bonus": replace_attribute("forecast.admission.IDLE_PRIORITY_SCALE", 1.0),
-    "no_deferral": replace_attribute("forecast.admission.DEFERRAL_FRACTION", 0.0),
-    "no_latency_estimate": replace_attribute("round_end.store_latencies", lambda _: None),
-    "no_fairness": replace_attribute("forecast.candidates.choose_overdue_sensors", lambda *_: []),
-    "no_quorum_margin": replace_attribute("forecast.target.MARGIN_SIGMA_COUNT", 0.0),
-    "no_saving_tolerance": replace_attribute("forecast.target.SAVING_WINDOW_FRACTION", 0.0),
-    "no_straggler_margin": replace_attribute("forecast.progress.LOCAL_ON_TIME_PROBABILITY", 1.0),
-    "fixed_success_rates": replace_attribute("forecast.progress.update_rate", lambda prior, _: prior),
-    "no_outage_detection": replace_attribute("forecast.progress.OUTAGE_EVIDENCE", np.inf),
-    "no_drain_model": replace_attribute("forecast.candidates.BROWNOUT_PRICE", 0.0),
-    "no_learned_costs": replace_attribute("energy.MAX_COST_RATIO", 1.0),
-    "immediate_uploads": replace_attribute("queues.REQUEST_LEAD_FRACTION", 1.0),
-    "nearest_gateway": replace_attribute("options._choose_home_slots", choose_nearest_slots),
+    "replan_every_batch": replace_attribute("selection.snapshot.Snapshot.is_current", lambda *_: False),
+    "no_forecast": replace_attribute("selection.snapshot.Snapshot.add_forecast", lambda *_: None),
+    "no_full_store_discount": replace_attribute("selection.options.FULL_STORE_SCALE", 1.0),
+    "no_idle_bonus": replace_attribute("policies.quotas.IDLE_PRIORITY_SCALE", 1.0),
+    "no_deferral": replace_attribute("selection.forecast.DEFERRAL_FRACTION", 0.0),
+    "no_latency_estimate": replace_attribute("estimates.progress._learn_latencies", lambda *_: None),
+    "no_fairness": replace_attribute("selector.choose_overdue_sensors", lambda *_: []),
+    "no_quorum_margin": replace_attribute("selection.target.MARGIN_SIGMA_COUNT", 0.0),
+    "no_saving_tolerance": replace_attribute("selection.forecast.SAVING_WINDOW_FRACTION", 0.0),
+    "no_straggler_margin": replace_attribute("estimates.progress.LOCAL_ON_TIME_PROBABILITY", 1.0),
+    "fixed_success_rates": replace_attribute("estimates.progress.update_rate", lambda prior, _: prior),
+    "no_outage_detection": replace_attribute("estimates.progress.OUTAGE_EVIDENCE", np.inf),
+    "no_drain_model": replace_attribute("estimates.round_state.MIN_DRAIN_PROBABILITY", np.inf),
+    "no_learned_costs": replace_attribute("ledger.energy.MAX_COST_RATIO", 1.0),
+    "immediate_uploads": replace_attribute("estimates.queues.REQUEST_LEAD_FRACTION", 1.0),
+    "nearest_gateway": replace_attribute("selection.options._choose_home_slots", choose_nearest_slots),
     "four_partitions": partial(
-        patch, "joulefed.simulation.virtual.runner.Planner", partial(PartitionedPlanner, 4)
+        patch, "joulefed.simulation.virtual.runner.VirtualPartition", partial(PartitionedPlanner, 4)
     ),
     "sixteen_partitions": partial(
-        patch, "joulefed.simulation.virtual.runner.Planner", partial(PartitionedPlanner, 16)
+        patch, "joulefed.simulation.virtual.runner.VirtualPartition", partial(PartitionedPlanner, 16)
     ),
 }

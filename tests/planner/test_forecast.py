@@ -42,9 +42,9 @@ def test_reported_losses_raise_the_number_of_jobs_per_missing_update():
     planner, reports = create_planner(600, capacity=600), build_reports(np.arange(600), 1e9)
     open_round(planner, 60, "incremental")
     sensors = commit_reports(planner, reports, 0.0).assignments["sensor"]
-    planner.record_lost_jobs(sensors[30:], 0.5)
+    planner.record_lost_jobs(sensors[30:], 5.0)
     top_up_count = sum(
-        len(commit_reports(planner, reports, float(now_s)).assignments) for now_s in range(1, 30)
+        len(commit_reports(planner, reports, float(now_s)).assignments) for now_s in range(5, 30)
     )
     assert len(sensors) / 60 < 1.3 < top_up_count / 30
 

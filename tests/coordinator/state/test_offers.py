@@ -13,6 +13,7 @@ from joulefed.coordinator.state import rounds
 from joulefed.coordinator.state.partition import Partition
 from joulefed.errors import UnavailableError
 from joulefed.gateway.round.core import RoundCore
+from joulefed.gateway.round.hand_over import compute_budget
 from joulefed.planner.ledger.checkpoint import encode_ledger
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.protocol.codec import decode_reply, encode_message
@@ -70,7 +71,15 @@ def test_check_in_before_the_opening_gets_a_poll_time(log):
 def test_offer_names_the_profile_and_the_unsettled_job(log):
     offer = send_report(log, 1).offers[0]
     assert offer.profile_tag == SENSOR_PROFILE.compute_tag()
-    assert offer.pending_charges == ((1, pytest.approx(0.00528)),)
+    assert offer.pending_charges[-1] == (1, pytest.approx(0.00528))
+
+
+def test_measurement_older_than_the_recorded_one_affords_no_offer(log):
+    request = build_check_ins("abc", sequence=2)
+    check_ins = [replace(item, last_job_round_id=1, poll_after_s=25.0) for item in request.check_ins]
+    offer = log.send_request(CheckIns(0, check_ins, (), 1, 1)).offers[0]
+    assert compute_budget(offer, check_ins[0], SENSOR_PROFILE) > 0
+    assert compute_budget(offer, replace(check_ins[0], last_job_round_id=0), SENSOR_PROFILE) < 0
 
 
 async def test_retry_gets_the_offers_of_the_lost_reply_from_a_successor(log):

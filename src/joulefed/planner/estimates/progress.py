@@ -127,7 +127,12 @@ def learn_progress(state: RoundState, progress: Progress, is_published: bool, no
         statistics.offload_success_rate = statistics.local_success_rate = DEFAULT_SUCCESS_RATE
     is_silent = state.ledger.gateways.contact_at_s < now_s
     table.failed_at_s[~progress.is_live & is_silent] = now_s
+    _learn_latencies(state, progress)
 
+
+def _learn_latencies(state: RoundState, progress: Progress) -> None:
+    """Learn each gateway's latency from the mean lateness of the offloads that it did not hold."""
+    table, is_local = state.history.gateways, progress.is_local
     is_sample = progress.ended_at_s >= state.contacts.table.hold_until_s[progress.gateways]
     rows = (is_sample & (progress.phases == JobPhase.ACCEPTED.value) & ~is_local).nonzero()[0]
     counts = np.bincount(progress.gateways[rows], minlength=table.row_count)

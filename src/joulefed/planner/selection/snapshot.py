@@ -104,9 +104,9 @@ class Snapshot:
 
     @cached_property
     def terms_builder(self) -> TermsBuilder | None:
-        return self.forecast and TermsBuilder(
-            self.forecast, self.next_report_at_s, self.compute_holds(can_shorten=True)
-        )
+        if self.forecast is None:
+            return None
+        return TermsBuilder(self.forecast, self.next_report_at_s, self.compute_holds(can_shorten=True))
 
     def is_current(self, peers: Sequence[PartitionForecast], now_s: float) -> bool:
         state, self.tally.peers = self._state, peers

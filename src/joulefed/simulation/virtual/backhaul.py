@@ -62,15 +62,17 @@ class VirtualBackhaul:
         """Drop the check-ins, decisions and batches of the last round that are still queued."""
         self._uplink_free_s[:] = self._downlink_free_s[:] = self.request_count = 0
 
-    def fetch_version(self, published_s: float) -> None:
+    def fetch_version(self, published_s: float, early_s: Floats) -> None:
         """Set `model_ready_s` for a new version: a notification, a request, then the farm's blocks.
 
+        A gateway sends the request at its `early_s` if that is sooner, and the coordinator holds it.
         A gateway that is behind fetches the step after the earlier ones, or a full copy if that is faster.
         """
         world = self._world
         block_counts = self.count_blocks(world.farms.sensor_count[world.gateways.farm])
         gateways = np.arange(len(block_counts))
-        requested_s = np.maximum(published_s + 2 * self.latency_s, self._downlink_free_s)
+        requested_s = (early_s + self.latency_s).clip(published_s, published_s + 2 * self.latency_s)
+        requested_s = np.maximum(requested_s, self._downlink_free_s)
         requested_s = world.events.find_coordinator_time(requested_s)
         self.request_count += int(world.events.gateway_power.get_values(gateways, published_s).sum())
         step_s = self._send_messages(

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from joulefed.gateway.round import hand_over
-from joulefed.gateway.round.core import MAX_UNAFFORDABLE_COUNT
+from joulefed.gateway.round.core import FETCH_LEAD_S, MAX_UNAFFORDABLE_COUNT
 from joulefed.planner.arrays import build_records, overwrite_records, rank_within_groups
 from joulefed.planner.types import OFFER_DTYPE, TERMS_DTYPE, Floats, Indexes, Mask, Records
 from joulefed.protocol.outcomes import Mode
@@ -119,6 +119,11 @@ class OfferHolders:
         is_newest = requests.asked_s >= self._received_s[requests.gateways]
         values: Floats = self._terms[name].take(requests.gateways + len(self._received_s) * is_newest, axis=0)
         return values
+
+    def get_fetch_times(self) -> Floats:
+        """Return, by gateway, when its newest terms have it ask for the round's version."""
+        terms = self._terms[len(self._received_s) :]
+        return np.where(terms["report_by_s"] < np.inf, terms["hold_until_s"] - FETCH_LEAD_S, np.inf)
 
     def find_offered_rows(self, requests: Requests) -> Indexes:
         rows = (self.held_from_s[requests.sensors] <= requests.asked_s).nonzero()[0]

@@ -226,5 +226,5 @@ class RoundRunner:
     def _distribute_version(self, published_s: float) -> float:
         """Have the gateways fetch the new version, and return the round delay."""
         backhaul = self._simulation.backhaul
-        backhaul.fetch_version(published_s)
+        backhaul.fetch_version(published_s, self._forwarder.holders.get_fetch_times())
         return compute_round_delay(self._world, self._round.opened_s, published_s, backhaul.model_ready_s)
