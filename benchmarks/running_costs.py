@@ -1,6 +1,6 @@
 """Bytes that one round stores on a replica and moves over the farms' backhauls, on real processes.
 
-The figures are those of the last round. The status polls between rounds are measured for `IDLE_S`, and
+The figures are those of the last round. The keepalives between rounds are measured for `IDLE_S`, and
 extrapolated to the rest of the period.
 """
 
@@ -13,8 +13,8 @@ from functools import cache
 import numpy as np
 from msgspec.structs import replace
 
+from joulefed.client.stream import KEEPALIVE_OPTIONS
 from joulefed.deployment.specification import choose_batch_interval, choose_partition_count
-from joulefed.protocol.messages import WatchRound
 from load.command_line import parse_count, run_benchmark
 from load.farm_round import StormGateway
 from load.farms import connect_fleet, scale_reference_fleet
@@ -22,7 +22,7 @@ from load.storm import measure_round
 from load.testbed import Testbed, add_testbed_options, start_testbed
 from load.traffic import read_tcp_counters
 
-IDLE_S = WatchRound(0).timeout_s
+IDLE_S = 2 * KEEPALIVE_OPTIONS["TCP_KEEPIDLE"] + 2  # Two per stream.
 DAY_S = 86400
 HEADER_BYTES = 52  # IPv4, and TCP with timestamps.
 SEGMENT_BYTES = 1448  # Loopback sends larger packets, so their number is raised by one per this many bytes.

@@ -9,6 +9,7 @@ against the library's source. "Tried" means that it was also observed by running
 | --- | --- | --- |
 | A task is unaffected once it has caught the error of its `TaskGroup` | CPython 3.11.7 `asyncio/taskgroups.py`; `timeouts.py` of 3.11.2 and 3.11.7; aiohttp 3.14.5 `client_reqrep.py` | **False, tried.** `task.cancelling()` stayed 1 after a worker lost its partition. On 3.11.2, Debian 12's Python, the next timeout then raises `CancelledError`, which ends the worker. aiohttp reads the same counter. Each ownership now has its own task |
 | An etcd range request is linearizable | etcd `CHANGELOG-3.4.md` to `-3.6.md`; `etcdserver/v3_server.go` of 3.4.23 | **False after a process pause**, until 3.4.42, 3.5.28 and 3.6.9: a retried ReadIndex reuses its request id. Not reproduced here. See below |
+| A watch delivers every event, once | etcd `CHANGELOG-3.4.md` to `-3.6.md` | **False in older releases**, which can lose events after a compaction (pull request 17610) and repeat old ones (20291). Workers ignore old revisions, and their reads and swaps never build on the watch |
 | Every etcd from 3.4 to 3.6 survives a kill | etcd `CHANGELOG/README.md`, `CHANGELOG-3.5.md` | **False.** 3.5.0 to 3.5.2 can drop committed transactions on a member, and until 3.5.6 a crash in a defragmentation can change revisions. 3.5.0 to 3.5.5 are refused. conda-forge's 3.4.16 is still accepted, though etcd recommends 3.4.22 or later |
 | Several processes may write one SQLite file in WAL mode | SQLite `src/wal.c`: commit fe57e14b49, and the tags 3.40.1, 3.51.2 and 3.51.3 | **False before 3.51.3.** A checkpoint can race with a writer that restarts the log. Not reproduced here. The writers of `metadata.sqlite` now hold a `flock` through the commit and its checkpoint. The outbox has one writer. For the gateway's other files, see `sensor-input-limits.md` |
 | A `metadata.sqlite` that exists holds a cluster | Tried | **False.** SQLite opens an empty file as a new database, so the gate let a truncated file start again from version 0. It now requires the `epoch` key |
@@ -39,6 +40,8 @@ version than the first.
 | Defragmentation outlives the request's 1 s timeout | etcd 3.4.23 `Defragment` | Holds |
 | The gate's log lines, `--pre-vote` and the flag that skips SAN verification exist | etcd 3.4.23, 3.5.37, 3.6.18 | Holds in the source. 3.6 has `newRaft` in another repository, which was not opened. 3.5 and 3.6 were not run |
 | The JSON API keeps its field names and omits zero values | etcd 3.6.18 `server/embed` | Holds |
+| A watch through the JSON API outlives its request body; a response has whole revisions; a compacted start cancels it; `min_mod_revision` filters a range | etcd 3.4.23, 3.5.37, 3.6.18, 3.7.5: `v3rpc/watch.go`, `watcher_group.go`, the range filter | Holds. Tried on 3.4.23 and 3.5.30 |
+| With `hasleader`, a watch ends after three election timeouts without a leader | etcd 3.4.23 `monitorLeader`; its constant in 3.6.18 and 3.7.5 | Holds in the source |
 | aiohttp never repeats a POST | aiohttp 3.14.5 `client.py` | Holds. It may repeat GET and PUT, and a blob's PUT is idempotent |
 | A disconnect does not cancel a handler; TCP keepalive ends dead connections | aiohttp `web_server.py`, `web_protocol.py` | Holds |
 | A write to a closed TLS connection raises no unexpected error | aiohttp `http_writer.py`; uvloop 0.24.0 `sslproto.pyx` | Holds |

@@ -1,4 +1,5 @@
 import asyncio
+import socket
 
 import pytest
 
@@ -73,3 +74,11 @@ async def test_connection_loss_within_a_reply_fails_the_request(connection):
 async def test_server_without_the_stream_protocol_is_reported(connection):
     with pytest.raises(UnavailableError, match="does not support protocol joulefed/1"):
         await connection[0].exchange(b"request", 60.0)
+
+
+async def test_idle_stream_sends_keepalives_within_a_mobile_nat_timeout(connection):
+    stream = connection[0]
+    await stream.connection_task
+    tcp_socket = stream.transport.get_extra_info("socket")
+    assert tcp_socket.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+    assert tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) < 30

@@ -149,7 +149,7 @@ async def test_staged_batch_gets_its_third_copy_from_repair(replicas):
     assert [replica.has_blob(ref) for replica in replicas] == [True, False, True]
     assert replicas[1].request_count == 0
     repair_task = asyncio.create_task(replicas[1].store.run_repair())
-    await wait_until(lambda: replicas[2].has_blob(ref))
+    await wait_until(lambda: replicas[1].has_blob(ref))
     repair_task.cancel()
 
 

@@ -2,15 +2,19 @@
 
 import asyncio
 import signal
+from contextlib import suppress
 
 import numpy as np
 import pytest
 
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.operator import OperatorClient
+from joulefed.coordinator.log.records import parse_view
+from joulefed.errors import UnavailableError
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.messages import Accepted, Expired
 from joulefed.protocol.outcomes import RefusalReason, RoundPhase
+from joulefed.storage.factory import open_metadata_store
 from tests.support.live_cluster import (
     connect_gateway,
     create_cluster,
@@ -60,3 +64,21 @@ async def test_frozen_owner_is_replaced_and_gets_its_partition_back(cluster, mon
     monkeypatch.setattr("joulefed.audit.auditor.MIN_PARALLEL_CHECK_IN_COUNT", 0)
     parallel_report = await audit_cluster(cluster.client_config, round_limit=1)
     assert (parallel_report.round_count, parallel_report.violations) == (1, [])
+
+
+async def test_leader_that_dies_between_rounds_is_replaced_without_any_request(cluster):
+    """The test reads etcd directly, since a request to a worker would ask the owners for heartbeats."""
+    store = open_metadata_store(cluster.replica_configs["replica-3"])
+
+    async def wait_for_view(predicate):
+        async with asyncio.timeout(60):
+            while True:
+                with suppress(UnavailableError, KeyError):
+                    if predicate(parse_view(await store.read_snapshot())):
+                        return
+                await asyncio.sleep(0.2)
+
+    await wait_for_view(lambda view: [head.owner for head in view.heads] == list(cluster.replica_configs))
+    await asyncio.to_thread(cluster.kill_replica, "replica-1")
+    await wait_for_view(lambda view: view.heads[0].owner != "replica-1")
+    await store.close()

@@ -1,4 +1,5 @@
 import asyncio
+import math
 
 import pytest
 
@@ -49,3 +50,12 @@ async def test_repeated_resume_writes_no_key_that_the_due_opening_compares(runni
     status = await Controls(worker, GATEWAY).resume_rounds(Resumption(open_after_s))
     assert not status.is_paused
     assert (await worker.tracker.read_view()).status_revision == revision
+
+
+async def test_owner_is_busy_only_while_a_request_waits_for_a_swap(running):
+    owner, reply = running[0].owner, asyncio.Future()
+    await wait_until(lambda: owner.busy_since_s == math.inf)
+    owner.submit_request(GATEWAY, CONNECT, reply.set_result)
+    assert owner.busy_since_s < math.inf
+    await reply
+    await wait_until(lambda: owner.busy_since_s == math.inf)

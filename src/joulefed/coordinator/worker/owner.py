@@ -1,4 +1,10 @@
-"""The loop of a partition's owner: follow the round, and commit waiting requests in groups."""
+"""The loop of a partition's owner: follow the round, and commit waiting requests in groups.
+
+A commit costs two synchronous writes on a majority, whatever its size, so the owner keeps one in flight and
+queues the requests that arrive meanwhile. It decides on a group from its current view, which may be outdated.
+The commit's swap compares that view, and no reply is sent before the swap has succeeded. If the view has
+changed, the group returns to the queue and is decided again. So a stalled or deposed owner answers nothing.
+"""
 
 import asyncio
 import math
@@ -65,8 +71,8 @@ class PartitionOwner:
 
     @property
     def busy_since_s(self) -> float:
-        """The monotonic time since which the loop has worked without a swap; infinity while it waits."""
-        return max(self._step_started_at_s, self.log.swapped_at_s)
+        """The monotonic time since which work has been pending without a swap; infinity without work."""
+        return max(min(self._step_started_at_s, self._queue.oldest_queued_at_s), self.log.swapped_at_s)
 
     def submit_request(
         self, sender: Identity, request: LoggedRequest, send_reply: Callable[[Reply], None]
@@ -201,10 +207,9 @@ class PartitionOwner:
         except BaseException:
             self._queue.restore_requests(taken)
             raise
-        if segment.planner_error:
-            structlog.get_logger().error("plan_rejected", cause=segment.planner_error)
         if error := self.partition.planner.pop_error():
-            structlog.get_logger().error("forecast_failed", exc_info=error)
+            event = "plan_rejected" if segment.planner_error else "forecast_failed"
+            structlog.get_logger().error(event, exc_info=error)
         for queued, reply in zip(taken, replies, strict=True):
             queued.send_reply(reply)
             if segment.plan is None and isinstance(reply, Decisions) and reply.decisions:

@@ -1,4 +1,13 @@
-"""One partition on one replica: a standby until it takes over, then the owner until it loses the head."""
+"""One partition on one replica: a standby until it takes over, then the owner until it loses the head.
+
+A standby follows the log and waits for the time that `state/takeover.py` gives. It then replays the rest of
+the log, and names its replica in the partition's head with a swap. That swap makes every later swap of the
+former owner fail, so the two need not communicate.
+
+An owner becomes a standby again when its own swap fails in that way, or when it cannot write to a majority of
+the disks. A failure of the metadata store is different, because an etcd election affects every replica. The
+owner then keeps its queue, and claims the head again to learn whether its last swap took effect.
+"""
 
 import asyncio
 import time

@@ -1,5 +1,6 @@
 """The bounded queue of requests that wait for a group commit."""
 
+import math
 import random
 import time
 from collections import deque
@@ -46,6 +47,7 @@ class RequestQueue:
         self._gateway_item_counts: dict[str, int] = {}  # By certificate serial; no count is zero.
         self.item_count = 0
         self.update_count = 0
+        self.oldest_queued_at_s = math.inf
 
     @property
     def fills_segment(self) -> bool:
@@ -96,7 +98,7 @@ class RequestQueue:
                 queued.send_reply(reply)
 
     def _measure_wait(self) -> float:
-        return time.monotonic() - self._requests[0].queued_at_s if self._requests else 0.0
+        return max(time.monotonic() - self.oldest_queued_at_s, 0.0)
 
     def _choose_item_limit(self, sender: Identity, request: LoggedRequest) -> int:
         if not isinstance(request, CheckIns):
@@ -108,6 +110,7 @@ class RequestQueue:
         return MAX_ITEMS_FOR_CHECK_INS if is_within_share else SHARED_ITEM_COUNT
 
     def _adjust_totals(self, queued: QueuedRequest, sign: int) -> None:
+        self.oldest_queued_at_s = self._requests[0].queued_at_s if self._requests else math.inf
         self.item_count += sign * queued.item_count
         self.update_count += sign * queued.update_count
         self._size_bytes += sign * queued.size_bytes

@@ -1,4 +1,8 @@
-"""Notices that tell streams who owns the partition."""
+"""Notices that tell streams who owns the partition.
+
+A gateway cannot tell a silent primary replica from an idle one. It therefore keeps a stream to a second
+replica, whose notices show it that the owner or the round has changed. `client/routing.py` acts on them.
+"""
 
 import math
 import time
@@ -41,7 +45,7 @@ class Notifier:
             del self.probe_times_s[stream]
 
     def announce_changes(self) -> None:
-        """A standby also announces a new status, which shows a gateway that its long poll is overdue."""
+        """A standby also announces a new status, which shows a gateway that its `WatchRound` is overdue."""
         notice, worker = self._build_notice(), self._worker
         announces_status = worker.owner is None and worker.tracker.view.round.phase is not RoundPhase.CLOSED
         if notice.owner != self._announced.owner or (
