@@ -147,6 +147,7 @@ async def start_testbed(
         LocalCluster(
             options.data_dir or Path(temporary_directory),
             replace(settings, precision_bits=options.precision_bits or settings.precision_bits),
+            replica_count=options.replicas,
             partition_count=partition_count,
             model=model,
             hosts={name: link.host for name, link in links.items()},

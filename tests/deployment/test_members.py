@@ -4,28 +4,22 @@ import asyncio
 import contextlib
 import json
 import shutil
-import subprocess
-import sys
 
 import pytest
-from msgspec.structs import replace
 
 from joulefed.audit.auditor import audit_cluster
 from joulefed.cli.connection import load_client_config
 from joulefed.client.gateway import GatewayClient
 from joulefed.client.operator import OperatorClient
-from joulefed.config import ReplicaConfig, load_config, save_config
-from joulefed.deployment.ports import reserve_ports
+from joulefed.config import ReplicaConfig, load_config
 from joulefed.errors import InputError, UnavailableError
 from joulefed.protocol.messages import Declare
 from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.supervisor.certificate_files import read_revocation_list
-from joulefed.supervisor.directory_lock import lock_data_directory
 from joulefed.supervisor.start_gate.client import GateClient
 from joulefed.supervisor.start_gate.gate import Phase
 from joulefed.tls import create_client_context
-from tests.support.in_process_cli import run_for_json
 from tests.support.live_cluster import (
     SENSOR_IDS,
     connect_gateway,
@@ -33,57 +27,9 @@ from tests.support.live_cluster import (
     prepare_batch,
     publish_round,
 )
+from tests.support.machines import Machines
 from tests.support.messages import CONNECT, GATEWAY_PROFILE, MODEL, build_check_ins
 from tests.support.waiting import wait_until
-
-HOST = "127.0.0.1"
-
-
-class Machines:
-    """A cluster directory, and a copy of each bundle that runs as if on a machine of its own."""
-
-    def __init__(self, directory, stack):
-        self.cluster_directory = directory / "cluster"
-        self._directory, self._stack, self._processes = directory, stack, {}
-
-    async def run_command(self, *arguments):
-        return await asyncio.to_thread(run_for_json, *arguments, "--cluster", self.cluster_directory)
-
-    def reserve_address(self):
-        return f"{HOST}:{self._stack.enter_context(reserve_ports(HOST))}"
-
-    def copy_bundle(self, config_path):
-        source = self.cluster_directory / config_path
-        if not (target := self._directory / source.parent.name).exists():
-            shutil.copytree(source.parent, target)
-        return target / source.name
-
-    def get_replica_path(self, name):
-        return self.copy_bundle(f"replicas/{name}/replica.toml")
-
-    def start_replica(self, name):
-        path = self.get_replica_path(name)
-        command = [sys.executable, "-m", "joulefed", "coordinator", "run", "--config", path]
-        with path.with_name("replica.log").open("ab") as log:
-            self._processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
-        self._stack.callback(self.kill_replica, name)
-
-    def kill_replica(self, name):
-        self._processes[name].kill()
-        self._processes[name].wait()
-        with lock_data_directory(self._directory / name / "data", timeout_s=60.0):
-            pass
-
-    async def add_replica(self):
-        address = self.reserve_address()
-        registered = await self.run_command("replica", "add", address)
-        assert registered["state"] == "registered"
-        self.start_replica(registered["name"])
-        assert await self.run_command("replica", "add", address, "--wait") == {
-            **registered,
-            "state": "active",
-        }
-        return registered["name"]
 
 
 async def wait_for_phase(config, phase):
@@ -99,19 +45,9 @@ async def check_receipt(gateway, batch, accepted):
 async def test_pilot_grows_to_three_and_its_first_machine_is_removed_for_good(tmp_path):
     async with contextlib.AsyncExitStack() as stack:
         machines = Machines(tmp_path, stack)
-        model = (f"--parameter-count={MODEL.parameter_count}", f"--block-size={MODEL.block_size}")
-        options = (
-            f"--replica={machines.reserve_address()}",
-            "--sensors=8",
-            f"--trainer={MODEL.trainer}",
-            *model,
-        )
-        await asyncio.to_thread(run_for_json, "cluster", "init", machines.cluster_directory, *options)
+        await machines.start_pilot("--sensors=8", f"--parameter-count={MODEL.parameter_count}")
         await machines.run_command("gateway", "enroll", "--farm=farm", "--gateway=g")
-        pilot = load_config(pilot_path := machines.get_replica_path("replica-1"), ReplicaConfig)
-        save_config(pilot_path, replace(pilot, start_paused=True))
-        await asyncio.to_thread(run_for_json, "cluster", "bootstrap", "--config", pilot_path)
-        machines.start_replica("replica-1")
+        pilot = load_config(machines.get_replica_path("replica-1"), ReplicaConfig)
         operator_config = load_client_config(machines.copy_bundle("clients/operator/client.toml"))
         gateway_config = load_client_config(machines.copy_bundle("gateways/farm/g/gateway.toml"))
         operator = await stack.enter_async_context(OperatorClient(operator_config, timeout_s=60.0))

@@ -5,6 +5,7 @@ Deleting the SQLite file is the commit point. Until then, a failure leaves a pil
 
 import asyncio
 import secrets
+import time
 from contextlib import AsyncExitStack, suppress
 
 import structlog
@@ -24,6 +25,7 @@ from joulefed.tls import create_client_context
 MEMBERS_POLL_INTERVAL_S = 1.0
 ROUND_POLL_INTERVAL_S = 0.1
 RETRY_INTERVAL_S = 10.0
+FETCH_PERIOD_S = 15.0  # After a round, the gateways first fetch its version.
 COPY_TIMEOUT_S = 60.0
 logger = structlog.get_logger()
 
@@ -45,7 +47,9 @@ async def wait_until_conversion_is_due(driver: GateDriver, member: EtcdMember) -
     driver.set_detail("moves to etcd when the round has ended")
     while True:
         with suppress(UnavailableError):
-            if decode_stored((await driver.read_metadata())[ROUND_KEY].value, RoundEntry).has_ended:
+            entry = decode_stored((await driver.read_metadata())[ROUND_KEY].value, RoundEntry)
+            gap_s = (entry.next_open_at_s - entry.written_at_s) / driver.config.time_scale
+            if entry.has_ended and abs(time.time() - entry.written_unix_s) >= min(FETCH_PERIOD_S, gap_s / 4):
                 return
         await asyncio.sleep(ROUND_POLL_INTERVAL_S)
 
