@@ -24,6 +24,7 @@ GUIDE_HOSTS = {
     "replica-2": "192.0.2.2",
     "replica-3": "192.0.2.3",
     GATEWAY: "198.51.100.1",
+    "replica-4": "192.0.2.4",
 }
 
 

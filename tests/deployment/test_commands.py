@@ -125,7 +125,7 @@ def test_revoke_refuses_unknown_own_and_replica_serials(deployment):
     for serial, cause in (
         ("../x", "is not in"),
         (serials["operator"], "own"),
-        (serials["replica-1"], "etcd"),
+        (serials["replica-1"], "replica remove"),
     ):
         with pytest.raises(InputError, match=cause):
             run_on_deployment(deployment, "certificate", "revoke", serials["prometheus"], serial)

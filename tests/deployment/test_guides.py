@@ -1,5 +1,6 @@
 """The deployment, access and recovery guides, followed on real processes."""
 
+import asyncio
 from base64 import b64encode
 from pathlib import Path
 
@@ -59,6 +60,15 @@ async def restore_backup(guide, operator):
     return summary
 
 
+async def move_third_replica(guide, operator):
+    guide.run_blocks(*read_blocks("change-replicas.md", "Add a replica"))
+    while "replica-4" not in (await operator.get_fleet()).farms[0].gateways[0].replica_names:
+        await asyncio.sleep(0.2)
+    guide.run_blocks(*read_blocks("change-replicas.md", "Remove a replica"))
+    await wait_for_new_version(operator)
+    assert operator.membership.owner_names == ["replica-1", "replica-2", "replica-4"]
+
+
 @pytest.mark.timeout(600)
 async def test_operator_deploys_revokes_rolls_back_and_restores(guide):
     guide.run_blocks(*read_blocks("deploy.md", "Create the bundles"))
@@ -92,3 +102,4 @@ async def test_operator_deploys_revokes_rolls_back_and_restores(guide):
         check_bundle_is_refused(guide)  # It was revoked after the backup.
         await wait_for_new_version(operator)
         guide.run_blocks(*read_blocks("deploy.md", "Check the result"), *read_blocks("recover.md", "Back up"))
+        await move_third_replica(guide, operator)

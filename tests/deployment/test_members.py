@@ -11,15 +11,20 @@ from joulefed.audit.auditor import audit_cluster
 from joulefed.cli.connection import load_client_config
 from joulefed.client.gateway import GatewayClient
 from joulefed.client.operator import OperatorClient
+from joulefed.client.transport import GatewayTransport
 from joulefed.config import ReplicaConfig, load_config
+from joulefed.deployment.backup import write_backup
 from joulefed.errors import InputError, UnavailableError
-from joulefed.protocol.messages import Declare
+from joulefed.membership_cache import MembershipCache
+from joulefed.protocol.messages import Declare, Expired, Retry
 from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.supervisor.certificate_files import read_revocation_list
+from joulefed.supervisor.etcd.admin import fetch_member_versions
 from joulefed.supervisor.start_gate.client import GateClient
 from joulefed.supervisor.start_gate.gate import Phase
 from joulefed.tls import create_client_context
+from tests.support.in_process_cli import run_for_json
 from tests.support.live_cluster import (
     SENSOR_IDS,
     connect_gateway,
@@ -89,6 +94,8 @@ async def test_pilot_grows_to_three_and_its_first_machine_is_removed_for_good(tm
         await wait_until(lambda: read_revocation_list(tmp_path / "replica-2/data/revoked.crl"))
         with pytest.raises(UnavailableError):
             await store.read_snapshot()
+        async with GateClient(pilot.tls) as client:
+            assert await fetch_member_versions(client.session, operator.membership.addresses) == {}
         machines.kill_replica("replica-1")
         async with GatewayClient(gateway_config, "farm") as restarted_gateway:
             await check_receipt(restarted_gateway, *saved)
@@ -99,6 +106,28 @@ async def test_pilot_grows_to_three_and_its_first_machine_is_removed_for_good(tm
         )
         targets = scrape_job["scrape_configs"][0]["static_configs"]
         assert [target["labels"]["replica"] for target in targets] == ["replica-2", "replica-3"]
+
+        # With its bundle from that time too, the pilot runs alone, but serves no client that knows better.
+        shutil.rmtree(pilot.data_directory)
+        shutil.move(tmp_path / "pilot-disk", pilot.data_directory)
+        MembershipCache(pilot).path.unlink()
+        machines.start_replica("replica-1")
+        async with OperatorClient(pilot, timeout_s=60.0) as outdated_client:
+            assert (await outdated_client.get_status()).model_version == 1
+        stack.push_async_callback((transport := GatewayTransport(gateway_config.tls)).close)
+        transport.observer.member_generation = gateway.member_generation
+        assert isinstance(await transport.exchange(pilot.address.get_worker_url(0), CONNECT, 30.0), Retry)
+
+        await write_backup(operator, tmp_path / "backup")
+        for name in ("replica-1", "replica-2", "replica-3"):
+            machines.kill_replica(name)
+        shutil.rmtree(machines.get_data_directory("replica-2"))
+        options = (tmp_path / "backup", "--alone", "--config", machines.get_replica_path("replica-2"))
+        await asyncio.to_thread(run_for_json, "cluster", "restore", *options)
+        machines.start_replica("replica-2")
+        await operator.revoke_certificates([], is_complete=True)
+        assert operator.membership.owner_names == ["replica-2"]
+        assert await gateway.send_request(saved[0]) == Expired()
 
 
 async def test_five_replicas_survive_two_lost_disks_and_an_old_disk_while_one_is_gone(tmp_path):

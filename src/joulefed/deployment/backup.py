@@ -44,8 +44,11 @@ async def write_backup(client: OperatorClient, directory: Path) -> View:
     return view
 
 
-def restore_replica(config: ReplicaConfig, backup_directory: Path) -> View:
-    """Fill the empty `config.data_directory` from a backup. The workers republish its newest version."""
+def restore_replica(config: ReplicaConfig, backup_directory: Path, is_alone: bool = False) -> View:
+    """Fill the empty `config.data_directory` from a backup. The workers republish its newest version.
+
+    With `is_alone`, every other replica is removed from the member list.
+    """
     view = read_manifest(backup_directory)
     if differences := config.model.list_differences(view.control.model):
         raise InputError(f"the replica's {' and '.join(differences)} in the backup")
@@ -59,7 +62,7 @@ def restore_replica(config: ReplicaConfig, backup_directory: Path) -> View:
         with translate_errors(BlobNotFoundError, "the backup is damaged"):
             return source.read_blob(ref)
 
-    with initialize_data_directory(config, origin=view.round.record.digest):
+    with initialize_data_directory(config, view.round.record.digest, is_alone):
         asyncio.run(_copy_history(read_blob, view, config.data_directory))
         replace_file(config.data_directory / BACKUP_VIEW_FILE_NAME, encode_stored(view))
     return view

@@ -11,6 +11,7 @@ from joulefed.config import ReplicaConfig
 from joulefed.coordinator.log.restoration import JOINED_FILE_NAME
 from joulefed.errors import InputError
 from joulefed.membership_cache import MembershipCache
+from joulefed.protocol.membership import Member
 from joulefed.runtime.fsync import sync_path
 from joulefed.storage.factory import SQLITE_FILE_NAME
 from joulefed.storage.metadata import increment_epoch
@@ -33,13 +34,14 @@ def bootstrap_replica(config: ReplicaConfig) -> None:
 
 
 @contextlib.contextmanager
-def initialize_data_directory(config: ReplicaConfig, origin: str) -> Iterator[None]:
+def initialize_data_directory(config: ReplicaConfig, origin: str, is_alone: bool = False) -> Iterator[None]:
     """Let the caller add files, then create the metadata store. A failure leaves the directory empty.
 
     Only replicas with the same `origin` form an etcd cluster.
     """
     directory = config.data_directory
-    is_single = MembershipCache(config).membership.addresses == (config.address,)
+    cache = MembershipCache(config)
+    is_single = is_alone or cache.membership.addresses == (config.address,)
     if not is_single:
         find_etcd(config.etcd_executable)
     with lock_data_directory(directory, timeout_s=0):
@@ -51,6 +53,8 @@ def initialize_data_directory(config: ReplicaConfig, origin: str) -> Iterator[No
                 asyncio.run(_create_sqlite_store(config))
             else:
                 EtcdData(config).write_origin(origin)
+            if is_alone:
+                _remove_peers(config, cache)
         except BaseException:
             _delete_data_files(directory)
             raise
@@ -77,6 +81,16 @@ def set_aside_blobs(config: ReplicaConfig) -> None:
 
 def list_data_files(data_directory: Path) -> list[Path]:
     return sorted(path for path in data_directory.glob("*") if path.name not in IGNORED_FILE_NAMES)
+
+
+def _remove_peers(config: ReplicaConfig, cache: MembershipCache) -> None:
+    known = cache.membership
+    removed_names = (known.removed_names | {member.name for member in known.members}) - {config.name}
+    cache.adopt_membership(
+        known.build_successor(members=(Member(config.address),), removed_names=removed_names)
+    )
+    if cache.stored_generation == known.generation:
+        raise InputError(f"cannot write {cache.path}")
 
 
 def _delete_data_files(data_directory: Path) -> None:

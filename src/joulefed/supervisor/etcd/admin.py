@@ -162,7 +162,7 @@ class EtcdAdmin:
         if member is None:
             raise UnavailableError(f"no etcd member has the peer URL {self._address.etcd_peer_url}")
         if member.is_learner:
-            # A learner that knows its own entry can vote after a restart, which a majority may then need.
+            # With a short log, etcd's test can pass for a learner that has not even started.
             await self.own_store.call_api("/v3/maintenance/status", {})
             await store.call_api("/v3/cluster/member/promote", {"ID": str(member.member_id)})
 

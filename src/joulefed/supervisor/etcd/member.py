@@ -45,6 +45,13 @@ class EtcdMember:
         """Start the member, unless it was started and not stopped since."""
         if self._process is not None:
             return
+        try:
+            await self._start_process(peer_urls)
+        except OSError as error:
+            self.exit_cause = str(error)
+            raise
+
+    async def _start_process(self, peer_urls: Mapping[str, str] | None) -> None:
         self.data.delete_origin()
         self._revoked_serials = None
         self.revoke_certificates(read_revocation_list(self._revocation_list_path))

@@ -109,7 +109,8 @@ class EtcdGateDriver(GateDriver):
 
     async def read_metadata(self, store: MetadataStore | None = None) -> Snapshot:
         snapshot = await super().read_metadata(store)
-        self._member.revoke_certificates(self.revoked_serials)
+        with contextlib.suppress(OSError):  # The next read tries again.
+            self._member.revoke_certificates(self.revoked_serials)
         return snapshot
 
     async def close(self) -> None:

@@ -1,0 +1,62 @@
+# Changing the members
+
+## Problem
+
+A cluster was fixed at its creation. Moving one dead machine to a new address needed a restore and a new enrollment of every gateway, and with one
+machine gone, a crash of a second needed an operator. Three things depended on the fixed list: etcd's voters, the majority that stores a blob, and the start gate.
+
+## Decisions
+
+| question | rejected | chosen |
+| --- | --- | --- |
+| Where is the first list? | Written at the first start: a migration, and a race between replicas. | Generation 0 is the TOML files' list. The key `members` exists only after a change. |
+| How do commits compare the generation? | One more compared key in every commit, in publishing and in staging. | A swap of `members` also increments `epoch`, which all three compare already. |
+| Which comes first, etcd or the blobs? | The blobs: from one to two replicas, or with one of three dead, every commit would wait for the new replica's start. | etcd. The two lists for blobs begin when its workers are ready. A removal is the reverse. |
+| Who takes the steps? | The command: an interrupted one would leave two lists for ever. | Every serving supervisor, with a swap. |
+| How are the blobs copied? | A transfer of everything before the change ends. | The catch-up of a restart: fetch what lacks a majority without this replica. Repair brings the rest later. |
+| How does a restarted replica learn the list? | From etcd only: after a power cut nobody can read it. | From `members.json` and its peers. A step waits until a majority has stored the previous one. |
+| An old disk with an old list of voters | Start it after rule 1, as before. A pilot's disk then elects itself. | It is rebuilt. The etcd data is a few kilobytes. |
+| Which gateways would be stranded? | Each worker remembers what it has sent: lost at a restart. | The gateway declares the names in its file, so the log has them. |
+| Rule 2 for five | `--force-new-cluster` on the newest log: etcd discards the entries beyond its stored commit index, which may be acknowledged. | A bare majority that can only elect a newest log. |
+
+A restarted replica used to wait for the blob listings of all peers. With five, it needs all of them, or enough *caught-up* peers to meet every majority. That is what lets
+an old disk return while another machine is gone.
+
+## The model
+
+`tests/supervisor/start_gate/cluster_model.py` came before the steps' I/O. It runs the product's rules on a Raft with real logs and learners, through additions, removals,
+restores, partitions, power cuts and disks from any earlier moment. Exhaustive search is out of reach here: three fixed replicas already have over 200,000 states. So it runs seeded
+schedules of 600 actions, and six planted bugs show that it can find a loss.
+
+What it found in our design:
+
+| finding | change |
+| --- | --- |
+| 14 of the first 150 schedules never recovered. Two interrupted rebuilds leave three etcd voters of five replicas; rule 2 starts two, and rule 1 waited for three running peers. | Rule 1 needs a majority that is reachable, and a commit. |
+| From two members to one: the leaving member learns that its removal committed, the other does not, and can never be elected. | A removal must leave two. |
+| An unstarted disk and a started one from an earlier restore kept the restored majority from forming. | A formation counts only if a majority has its cluster id. |
+| The first test for a safe starting group was too strict, and left five replicas down. | A candidate's log is at least as new as its voters', so fewer lists must be considered. |
+
+Our wrong guess: the first schedules found none of the four planted bugs in the gate, in 100 seeds each. Disks were copied at random moments, and a
+healthy leader always reached a stale member before it campaigned. Now disks are copied whenever the voters change, several return to one moment together, and the oldest
+log campaigns first. Each bug then appeared within 50 seeds.
+
+One hazard came from reading: a sole voter elects itself whenever it is inspected, so an old copy of a converted pilot's disk gains a term at every look. Rule 2 ignores such a disk once the cluster has grown.
+
+## What we assume of etcd
+
+| assumption | 3.4.23, 3.5.16, 3.5.30 | 3.6.18, 3.7.5 |
+| --- | --- | --- |
+| With `--strict-reconfig-check=false`, a learner is added and promoted while a voter is down | run | source |
+| A promotion is refused until the learner has caught up | source of 3.4.23 | source |
+| One learner at a time, by default | not tested | source |
+| A joining member is matched to the list by peer URL, not by name | run | source |
+| The revocation list is read at each handshake, as DER, and its signature is not checked | run | source |
+| The log lines with the position, the voters and the cluster id | run | source |
+
+We had no binary of 3.6 or 3.7: Debian's newest is 3.5.30, and conda-forge's 3.4.16.
+
+## Limits
+
+- After a power cut during a change, with a damaged disk too, the logs' lists of voters can differ too much for any safe group. An operator must then vouch: 2 of 100 schedules.
+- Two replicas tolerate no failure, and a pilot passes through two.
