@@ -63,3 +63,23 @@ because the sample otherwise grows with the reading rate. One arena was not meas
 
 At 98d09e7, three runs of six rounds on a 32-core machine peaked at 141, 142 and 142 MB, with 3.3 to 5.8 s of CPU per round and 514 MB on disk.
 Every round published, and no reading was lost. 200 days at 5 minutes took 143 MB.
+
+## A mapping belongs to a device type
+
+With one list of mappings per gateway, a soil probe's `temperature` and `humidity` were stored as air readings, and `messages.0.value` stored a wind direction as a temperature.
+`mqtt.device_types` and selection by key fix that for whoever writes them, but existing files had to become safe too. Refusing `mqtt.fields` outright would stop every farm with one
+device type. Refusing both types on a conflict would stop the right one too. So a path is bound to the first type, or kind of element, that sends it. The first could be the probe, so a device that
+looks like one never binds `temperature` or `humidity`. Another wrong first type is possible; `doctor` then names both.
+
+JMESPath has the selectors, but its projections drop missing elements, which separates samples from their times, and it rejects the existing `probes.0.value`. The paths gained two forms instead.
+
+## The client id
+
+| id | outcome |
+| --- | --- |
+| from the farm's and gateway's names | Two clusters with the same names shared a session, and each lost half of the uplinks. |
+| random, kept on disk (c4a27a6) | 40 of 40 on both. We assumed that a gateway without its disk had nothing left to lose, but the fault schedules showed 24 to 69 queued uplinks lost after each disk replacement (seeds 9, 29 and 20101). |
+| **from the names, the authority and the data directory's path** | Those seeds pass. |
+
+A clone on another machine cannot be told from a replacement until both run. Then the broker closes each connection as the other opens, and after three such closures the gateway takes a random id.
+A bad link would cause that too, and cost the queue, so a control connection with a random id must have stayed up meanwhile.

@@ -60,3 +60,14 @@ is a false statement, which only the values can expose. There the daily mean rem
 quarter of a sensor's rows, so that a heat wave does not stop `sensor run`.
 
 A zone abbreviation such as `PDT` in a heading, a title or a `time_zone` column was ignored in the same way. It must now be one of the local zone's.
+
+## Dotted dates, standard time and empty rows
+
+Dots were taken to mean the day first, which put a month between 23:45 and midnight of a month-first logger. Refusing every dotted file without a day above 12 would refuse each European file of a month's first
+days. So such a file is refused only if its dates lie closer together with the month first, and otherwise a note states the order.
+
+A logger on standard time shows itself only by a time in the skipped hour of spring. That is refused, except for the instant of the change alone, which a logger that follows summer time may write in the old time.
+A summer's file shows nothing, so the note names the standard zone, and `gateway readings delete` undoes an import. It compares values as well as times: by time alone, it would also delete the
+rows of a correct import that came after the wrong one.
+
+Skipping rows without values was not enough. A row with one value, or a final run of `-9999`, also overwrote good readings, so an import now merges cell by cell.
