@@ -80,6 +80,7 @@ def test_cell_gets_the_allowance_of_plan_on_every_simulated_day(cell_fleet, writ
     assert sum(spent_j.values()) <= sum(expected_j.values())
     assert min(spent_j.values()) > 0.9 * daily_j
     assert measures["shortened_life_count"] == 0
+    assert [item["sensor_id"] for item in measures["untrainable_sensors"]] == ["weak"]
     assert measures["daily_coverage"] is None  # It counts only sensors that harvest.
 
 

@@ -30,6 +30,7 @@ SLOW_ROUND_RATIO = 1.25  # To the usual delay.
 MIN_BACKHAUL_DELAY_S = 5.0  # A shorter one may be batching, a commit or noise in the job's duration.
 MIN_ABSENT_COUNT = 5  # Fewer sensors may all just wake late, unless the rest of the fleet has woken.
 FULL_FRACTION = 0.8  # Of the capacity. Offers that were released after the close held the other slots.
+SPARE_JOB_FRACTION = 0.2  # So many are lost or unfinished in any round, which makes no limit of a gateway.
 MAX_NAMED_FARM_COUNT = 3
 
 _LIMITS = list(RoundLimit)
@@ -349,10 +350,13 @@ def _build_farms(facts: RoundFacts, limit_counts: Floats) -> list[FarmRound]:
     def sum_fields(indexes: list[int]) -> dict[str, Any]:
         values = table[indexes].sum(axis=0).tolist()
         sit_outs, limits = zip(reasons, values[len(masks) :], strict=False), values[-len(_LIMITS) :]
+        counts = dict(zip(masks, values, strict=False))
         return dict(
-            zip(masks, values, strict=False),
+            counts,
             sit_out_counts={reason.name.lower(): count for reason, count in sit_outs if count},
-            limit=_LIMITS[limits.index(max(limits))] if any(limits) else None,
+            limit=_LIMITS[limits.index(max(limits))]
+            if max(limits) > SPARE_JOB_FRACTION * counts["job_count"]
+            else None,
             limited_count=max(limits),
         )
 

@@ -192,7 +192,7 @@ class RoundLimit(StrEnum):
 class Participation(Result, frozen=True, kw_only=True):
     """What the sensors of a farm or a gateway did in a round."""
 
-    limit: RoundLimit | None  # The one that affected the most sensors,
+    limit: RoundLimit | None  # The one that affected the most sensors, unless they are few,
     limited_count: int  # and their number.
     check_in_count: int
     usual_check_in_count: int  # The sensors that reported within a day of the farm's last report.

@@ -24,11 +24,10 @@ class ReportingSensor:
         """Return the usable joules."""
         self.time_s += elapsed_s
         self.rows["energy_j"], self.rows["remaining_life_s"] = reading_j, max(self.life_s - self.time_s, 0)
-        update = self.table.build_update(
+        usable_j = self.table.record_reports(
             self.rows, np.array([elapsed_s]), np.array([job_j]), self.standing_w, np.zeros(1)
         )
-        self.table.apply_update(update)
-        return update.usable_j.item()
+        return usable_j.item()
 
     def is_last_resort(self):
         return self.table.find_last_resorts(SENSORS, self.standing_w).item()

@@ -14,13 +14,11 @@ lately regained in a day. That tells a solar sensor at dawn from a battery that 
 
 from collections.abc import Sequence
 from enum import IntEnum
-from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec.structs import astuple
-from numpy.typing import NDArray
 
-from joulefed.planner.table import Table, add_column
+from joulefed.planner.table import Columns, Table, add_column
 from joulefed.planner.types import Floats, Indexes, Mask, Records
 from joulefed.protocol.messages import Battery
 from joulefed.protocol.sensor_energy import DAY_S
@@ -39,14 +37,6 @@ class BatteryKind(IntEnum):
     UNSTATED = 0  # The report leaves the recorded declaration in force.
     ORDINARY = 1
     CELL = 2  # A primary cell with a service life.
-
-
-class BatteryUpdate(NamedTuple):
-    """The effect of new reports, one row each."""
-
-    sensors: Indexes
-    usable_j: Floats  # What jobs and the reserve may use, as of the measurement.
-    columns: dict[str, NDArray[Any]]  # The new rows of BatteryTable.
 
 
 class BatteryTable(Table):
@@ -69,10 +59,10 @@ class BatteryTable(Table):
     lowest_reading_j: Floats = add_column("f8", 0.0)
     counted_j: Floats = add_column("f8", 0.0)  # Used since the gauge first read `lowest_reading_j`.
 
-    def build_update(
+    def record_reports(
         self, reports: Records, elapsed_s: Floats, job_j: Floats, standing_w: Floats, storage_j: Floats
-    ) -> BatteryUpdate:
-        """Return the effect of `reports` (REPORT_DTYPE), each newer than its sensor's recorded one.
+    ) -> Floats:
+        """Record new `reports` (REPORT_DTYPE), and return the joules that jobs and the reserve may use.
 
         `elapsed_s` is the time between the two measurements, NaN at first. `job_j` is the estimated cost of
         the jobs that ended between them. `standing_w` is the power that the sensor needs without jobs, and
@@ -84,7 +74,7 @@ class BatteryTable(Table):
             reports["battery_kind"],
         )
         elapsed_s = np.fmax(elapsed_s, 0.0)
-        new: dict[str, NDArray[Any]] = {
+        new: Columns = {
             "is_cell": kinds == BatteryKind.CELL.value,
             "capacity_j": np.where(reports["capacity_j"] > 0, reports["capacity_j"], storage_j),
             "gauge_step_j": reports["gauge_step_j"].copy(),
@@ -100,11 +90,8 @@ class BatteryTable(Table):
             cell_columns, usable_j = self._compute_allowances(sensors, new, elapsed_s, job_j, standing_w)
             new |= {name: np.where(new["is_cell"], values, 0.0) for name, values in cell_columns.items()}
             np.minimum(reading_j, usable_j, out=reading_j, where=new["is_cell"])
-        return BatteryUpdate(sensors, reading_j, new)
-
-    def apply_update(self, update: BatteryUpdate) -> None:
-        for name, values in update.columns.items():
-            getattr(self, name)[update.sensors] = values
+        self.write_rows(sensors, new)
+        return reading_j
 
     def find_last_resorts(self, sensors: Indexes, idle_power_w: Floats) -> Mask:
         """Return whether each of `sensors` is below LOW_CHARGE, and its harvest will not end that in a day.
@@ -138,7 +125,7 @@ class BatteryTable(Table):
         return limited_w
 
     def _compute_trends(
-        self, sensors: Indexes, new: dict[str, NDArray[Any]], elapsed_s: Floats, job_j: Floats
+        self, sensors: Indexes, new: Columns, elapsed_s: Floats, job_j: Floats
     ) -> dict[str, Floats]:
         change_j = new["reading_j"].astype(np.float32) - self.reading_j[sensors]
         is_same_battery = change_j <= REPLACEMENT_FRACTION * new["capacity_j"]  # False at the first report.
@@ -159,7 +146,7 @@ class BatteryTable(Table):
     def _compute_allowances(
         self,
         sensors: Indexes,
-        new: dict[str, NDArray[Any]],
+        new: Columns,
         elapsed_s: Floats,
         job_j: Floats,
         standing_w: Floats,

@@ -334,15 +334,14 @@ class Ledger:
             ),
             self.expiries.find_ended_rounds(measured_at_s - rows["max_delay_s"]),
         )
-        update = self.batteries.build_update(
+        table.energy_j[sensors] = self.batteries.record_reports(
             rows,
             elapsed_s=measured_at_s - table.measured_at_s[sensors],
             job_j=table.pending_j[sensors] - pending_j,
             standing_w=self.compute_standing_power(sensors),
             storage_j=self.sensors.storage_j[sensors],
         )
-        self.batteries.apply_update(update)
-        table.energy_j[sensors], table.pending_j[sensors] = update.usable_j, pending_j
+        table.pending_j[sensors] = pending_j
         table.measured_at_s[sensors], table.recorded_round_id[sensors] = measured_at_s, self.round_id
         table.last_job_round_id[sensors] = rows["last_job_round_id"]
         table.boot_count[sensors], table.sequence[sensors] = rows["boot_count"], rows["sequence"]

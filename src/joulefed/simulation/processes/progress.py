@@ -62,5 +62,5 @@ class DemoProgress:
         self.print_line(
             f"round {summary.round_id}: {outcome}; {summary.update_count:,}/{summary.quorum:,} updates; "
             f"{summary.assigned_count - summary.offload_count:,} local, {summary.offload_count:,} offloaded, "
-            f"{summary.check_in_count - summary.assigned_count:,} sat out"
+            f"{max(summary.check_in_count - summary.assigned_count, 0):,} sat out"
         )

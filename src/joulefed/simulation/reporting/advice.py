@@ -5,6 +5,7 @@ from enum import StrEnum
 import msgspec
 import numpy as np
 
+from joulefed.planner.ledger.batteries import compute_standing_power
 from joulefed.planner.types import Floats, Indexes, Mask
 from joulefed.protocol.outcomes import Mode
 from joulefed.simulation.reporting.measures import Outcome, RoundResult
@@ -116,7 +117,11 @@ class AdviceRecorder:
             job_s, job_j = world.compute_job_costs(is_local, goodput_bps)
             is_possible = (job_s < settings.close_after_s) & (is_local | (self._capacity[columns.farm] > 0))
             np.minimum(required_j, job_j + settings.reserve_j, out=required_j, where=is_possible)
-        is_short = columns.initial_charge * columns.storage_j < required_j
+        standing_w = compute_standing_power(world.idle_power_w, columns.message_j, world.period_s)
+        set_aside_j = columns.gauge_step_j + standing_w * (columns.installed_s + columns.service_life_s).clip(
+            0
+        )
+        is_short = columns.initial_charge * columns.storage_j - set_aside_j < required_j
         return np.array(
             [
                 goodput_bps == 0,
