@@ -285,6 +285,8 @@ class GatewayLoad(Result, frozen=True):
     cpu_load: float | None = None
     broker_fault: str | None = None
     replica_names: tuple[str, ...] = ()
+    backhaul_bps: float | None = None
+    backhaul_rtt_s: float | None = None
 
 
 class FarmStatus(Result, frozen=True):
