@@ -28,6 +28,9 @@ COMPARED_KEYS = (
     "round_delay_p50_s",
     "round_delay_p99_s",
     "energy_per_update_j",
+    "first_reply_job_fraction",
+    "sensor_messages_per_round",
+    "backhaul_requests_per_round",
     "assigned_count",
     "offload_count",
     "applied_count",
@@ -72,6 +75,21 @@ async def run_demo(options: list[str], kill_round_id: int | None, kill_after_s: 
     return {**json.loads(output.result()[0]), "memory_bytes": available_bytes[0] - min(available_bytes)}
 
 
+def print_rounds(rounds: list[dict]) -> None:
+    """The planner learns in the first rounds, and the demo stops before the last round's late requests."""
+    rows = [
+        [
+            entry["round_index"] + 1,
+            entry["round_delay_s"] and round(entry["round_delay_s"], 1),
+            round(entry["first_reply_job_count"] / max(entry["assigned_count"], 1), 3),
+            round(entry["sensor_message_count"] / max(entry["wake_count"], 1), 2),
+            entry["backhaul_request_count"],
+        ]
+        for entry in rounds
+    ]
+    print_table(["round", "delay (s)", "jobs in a first reply", "messages per sensor", "requests"], rows)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("scenario")
@@ -96,6 +114,7 @@ def main() -> None:
     columns = (real, simulated, ratios)
     rows = [[key, *(column.get(key) and round(column[key], 3) for column in columns)] for key in keys]
     print_table(["measure", "real", "simulated", "ratio"], rows)
+    print_rounds(real["round_measures"])
 
 
 if __name__ == "__main__":

@@ -174,7 +174,6 @@ class Gateway:
                     version=service.rounds.min_version,
                     fix="if this is a new cluster, stop the gateway and delete model*.bin and outbox.sqlite*",
                 )
-            tasks.create_task(service.reports.send_heartbeats())
             tasks.create_task(service.rounds.watch_rounds())
             tasks.create_task(service.models.fetch_versions())
             tasks.create_task(service.delivery.deliver_batches(outbox))

@@ -141,12 +141,10 @@ async def test_observation_tag_follows_the_times_and_not_the_labels(farm):
     assert first == relabelled != extended
 
 
-async def test_idle_gateway_declares_itself_when_a_round_opens(farm):
+async def test_idle_gateway_reports_when_a_round_opens(farm):
     await farm.start_gateway()
-    await wait_until(lambda: farm.coordinator.list_requests(FetchModel))
-    declaration_count = len(farm.coordinator.list_requests(Declare))
     farm.coordinator.update_status(round_id=2)
-    await wait_until(lambda: len(farm.coordinator.list_requests(Declare)) > declaration_count)
+    await wait_until(lambda: [item.sequence for item in farm.coordinator.list_requests(CheckIns)] == [1, 2])
 
 
 async def test_gauge_is_converted_with_the_enrolled_storage(farm):

@@ -28,7 +28,6 @@ class ReportSender:
         self._clock = clock
         self._logged_round_id = 0  # Of the last `farm_quarantined`.
         self._was_backhaul_down = False
-        self._has_relayed = False  # Since the newest round opened.
 
     def answer_check_in(self, check_in: CheckIn) -> Decision:
         """Return a job, a sit-out or a time to poll, or raise UnavailableError."""
@@ -48,16 +47,7 @@ class ReportSender:
                 await self._send_report(report)
                 self._log_backhaul_state()
 
-    async def send_heartbeats(self) -> None:
-        """Declare again after a round without check-ins, since the planner gives a silent gateway no jobs."""
-        while True:
-            await self._rounds.wait_for_round_after(self._rounds.status.round_id)
-            if not self._has_relayed:
-                self._declarer.repeat_declaration()
-            self._has_relayed = False
-
     async def _send_report(self, report: CheckIns) -> None:
-        self._has_relayed |= bool(report.check_ins)
         try:
             async with asyncio.timeout(REQUEST_TIMEOUT_S):
                 reply = cast(Decisions, await self._backhaul.send_request(report))
