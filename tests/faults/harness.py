@@ -37,7 +37,8 @@ from tests.faults.workload.core_bugs import CORE_BUGS
 from tests.faults.workload.fleet import FleetShape, ScriptedFleet
 
 ResultT = TypeVar("ResultT")
-ANNOUNCEMENT_S = 20.0
+_OPENING_DELAYS_S = (0.0, 10.0, 20.0)  # From the end of a round. Half of it follows the announcement.
+_LONG_OPENING_DELAY_S = 50.0
 _POLL_INTERVAL_S = 0.2
 _RESTART_DELAY_S = 1.0
 
@@ -155,9 +156,9 @@ class Harness:
     async def _open_rounds(self) -> None:
         while self.opens_rounds_early:
             delay_s = (
-                ANNOUNCEMENT_S
+                _LONG_OPENING_DELAY_S
                 if self.needs_announcement
-                else self._generator.choice((0.0, ANNOUNCEMENT_S / 2, ANNOUNCEMENT_S / 2))
+                else self._generator.choice(_OPENING_DELAYS_S)
             )
             async with self.operator_lock:
                 await retry_until_available(partial(self.operator.resume, delay_s))

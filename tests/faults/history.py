@@ -146,6 +146,8 @@ class History(msgspec.Struct):
     layout: ModelLayout
     time_scale: float
     replica_count: int
+    started_unix_s: float = msgspec.field(default_factory=time.time)
+    clock_jump_s: float = 0.0  # A bound on the scaled seconds that faults have added to the cluster's clock.
     exchanges: list[Exchange] = []
     rounds: list[RoundOutcome] = []
     models: dict[int, bytes] = {}  # By version: float32 (block_count, block_size).

@@ -35,7 +35,7 @@ async def wait_for_trigger(harness: Harness, trigger: Trigger, generator: random
         async with asyncio.timeout(_TRIGGER_TIMEOUT_S):
             match trigger:
                 case Trigger.ANNOUNCED:
-                    await _wait_for_offers(harness)
+                    await wait_for_offers(harness)
                     await asyncio.sleep(generator.uniform(0, 0.05))
                 case Trigger.WAKE_STORM:
                     await harness.wait_for_status(RoundPhase.OPEN)
@@ -51,14 +51,17 @@ async def wait_for_trigger(harness: Harness, trigger: Trigger, generator: random
     return None
 
 
-async def _wait_for_offers(harness: Harness) -> None:
+async def wait_for_offers(harness: Harness) -> None:
+    """Policy `batch` makes no offers, so wait for its opening instead."""
+    if harness.history.settings.policy == PolicyName.BATCH:
+        await harness.wait_for_status(RoundPhase.OPEN)
+        return
     harness.needs_announcement = True
     try:
         await harness.fleet.wait_for_exchange(
             lambda item: (
                 isinstance(item.reply, Decisions)
-                and item.reply.status.opening_after_s > 0
-                and (bool(item.reply.offers) or harness.history.settings.policy == PolicyName.BATCH)
+                and bool(item.reply.offers and item.reply.status.opening_after_s)
             )
         )
     finally:

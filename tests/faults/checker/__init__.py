@@ -9,6 +9,7 @@ from tests.faults.checker.access import (
 from tests.faults.checker.budget import (
     check_budgets,
     check_capacities,
+    check_cell_allowances,
     check_offer_budgets,
     check_profiles,
     check_single_jobs,
@@ -52,6 +53,7 @@ _CHECKS = (
     check_openings,
     check_profiles,
     check_capacities,
+    check_cell_allowances,
     check_majority_sync,
     check_receipts,
     check_versions,

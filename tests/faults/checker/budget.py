@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from joulefed.protocol.messages import CheckIn, CheckIns, Decision, Decisions, Offer
+from joulefed.protocol.messages import NO_POLL_S, CheckIn, CheckIns, Decision, Decisions, Offer
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 from tests.faults.checker.evidence import (
     TOLERANCE_J,
@@ -53,7 +53,7 @@ def check_single_jobs(evidence: Evidence) -> Iterator[Violation]:
             if decision.mode != Mode.SIT_OUT:
                 yield Violation("budget.second_job", detail)
             elif (
-                status.phase == RoundPhase.OPEN
+                _is_unassigned(report)
                 and exchange.sent_at_s > job.exchange.received_at_s
                 and not _has_sent_two_profiles(evidence, check_in.sensor_id, status.round_id)
             ):
@@ -170,6 +170,28 @@ def check_capacities(evidence: Evidence) -> Iterator[Violation]:
             yield Violation("budget.capacity_exceeded", detail)
 
 
+def check_cell_allowances(evidence: Evidence) -> Iterator[Violation]:
+    """Between two restores, a cell's jobs sum to at most its share for one day plus the elapsed time."""
+    history = evidence.history
+    for sensor_id, reports in evidence.reports.items():
+        battery = reports[0].check_in.battery
+        if not (battery and battery.service_end_unix_s):
+            continue
+        costs_j = defaultdict(dict)
+        for claim in sorted(_list_claims(evidence, sensor_id), key=lambda item: item.cost_j):
+            if isinstance(claim.job, Decision):
+                costs_j[evidence.find_restore(claim.round_id)][claim.round_id] = claim.cost_j
+        times_s = [report.exchange.sent_at_s for report in reports]
+        released_s = 86400 + (max(times_s) - min(times_s)) * history.time_scale + history.clock_jump_s
+        surplus_j = max(report.check_in.energy_j for report in reports) - battery.gauge_step_j
+        allowance_j = surplus_j * released_s / (battery.service_end_unix_s - history.started_unix_s)
+        for spent_j in (sum(costs.values()) for costs in costs_j.values()):
+            if spent_j > allowance_j - history.settings.reserve_j:
+                yield Violation(
+                    "budget.cell_overspent", f"{sensor_id} has {spent_j=:.3f} of {allowance_j=:.3f}"
+                )
+
+
 def _list_claims(evidence: Evidence, sensor_id: str) -> Iterator[Claim]:
     for round_id, (_, job, exchange) in evidence.firm_jobs[sensor_id].items():
         yield Claim(round_id, job, job.estimated_j, exchange.received_at_s, float("inf"))
@@ -214,8 +236,13 @@ def precedes_assignment(report: Report, round_id: int) -> bool:
     if report.decision is None or report.decision.reason == DecisionReason.UNREGISTERED:
         return False
     status = report.exchange.reply.status
-    is_unassigned = status.phase == RoundPhase.OPEN and report.decision.mode == Mode.SIT_OUT
-    return status.round_id < round_id or (status.round_id == round_id and is_unassigned)
+    return status.round_id < round_id or (status.round_id == round_id and _is_unassigned(report))
+
+
+def _is_unassigned(report: Report) -> bool:
+    """Whether the reply says that the sensor has no job. One that will not poll gets only a placeholder."""
+    is_open = report.exchange.reply.status.phase == RoundPhase.OPEN
+    return is_open and report.decision.mode == Mode.SIT_OUT and report.check_in.poll_after_s < NO_POLL_S
 
 
 def _list_possible_reports(

@@ -7,7 +7,7 @@ import signal
 from pathlib import Path
 
 DIRECTORY_VARIABLE = "JOULEFED_FAULT_DIRECTORY"
-BLOCKING_SIGNAL = signal.SIGWINCH  # Processes without the hook ignore it.
+CONTROL_SIGNAL = signal.SIGWINCH  # Processes without the hook ignore it.
 SYNC_LOG_NAME = "syncs.jsonl"
 COUNTER_LOG_NAME = "counters.log"
 REPOSITORY_DIRECTORY = Path(__file__).absolute().parents[3]
@@ -23,14 +23,15 @@ class Control(ctypes.Structure):
         ("monotonic_drift", ctypes.c_double),  # The clock's rate minus 1.
         ("breakpoint", ctypes.c_char * 16),  # A worker waits after writing a blob of this kind to a majority.
         ("is_at_breakpoint", ctypes.c_bool),
-        ("is_loop_blocked", ctypes.c_bool),  # Read by a worker's main thread on `BLOCKING_SIGNAL`.
+        ("is_loop_blocked", ctypes.c_bool),  # Read by a worker's main thread on `CONTROL_SIGNAL`.
         ("is_partition_blocked", ctypes.c_bool * 16),  # Its commits wait.
         (
             "committed_at_s",
             ctypes.c_double * 16,
         ),  # By partition: the real time of the last commit or takeover.
         ("snapshots_early", ctypes.c_bool),  # Read when the supervisor starts.
-        ("planted_bug", ctypes.c_char * 32),
+        ("announcement_lead_s", ctypes.c_double),  # 0: the product's. Read on `CONTROL_SIGNAL`.
+        ("planted_bug", ctypes.c_char * 64),
         ("max_inline_sums_bytes", ctypes.c_int),  # 0: the product's thresholds apply.
     )
 

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from tests.faults.injection.control import (
-    BLOCKING_SIGNAL,
+    CONTROL_SIGNAL,
     COUNTER_LOG_NAME,
     DIRECTORY_VARIABLE,
     SYNC_LOG_NAME,
@@ -40,7 +40,7 @@ def install_hooks() -> None:
             lower_thresholds(control.max_inline_sums_bytes)
         _install_breakpoint(control)
         _record_ownership(control)
-        signal.signal(BLOCKING_SIGNAL, lambda *_: _block_loop(control))
+        _handle_control_signal(control)
     elif control.snapshots_early:
         _snapshot_etcd_early()
     if control.planted_bug:
@@ -112,6 +112,18 @@ def _record_ownership(control: Control) -> None:
             await asyncio.sleep(0.005)
         await original(writer, *arguments)
         control.committed_at_s[writer.partition.index] = _get_real_time()
+
+
+def _handle_control_signal(control: Control) -> None:
+    from joulefed.coordinator.state import rounds
+
+    default_lead_s = rounds.ANNOUNCEMENT_LEAD_S
+
+    def apply_control(*_: object) -> None:
+        rounds.ANNOUNCEMENT_LEAD_S = control.announcement_lead_s or default_lead_s
+        _block_loop(control)
+
+    signal.signal(CONTROL_SIGNAL, apply_control)
 
 
 def _block_loop(control: Control) -> None:

@@ -8,6 +8,8 @@ from joulefed.coordinator.log.writer import LogWriter
 from joulefed.coordinator.state import check_ins
 from joulefed.coordinator.state.batches import BatchValidator
 from joulefed.coordinator.worker.views import ViewTracker
+from joulefed.planner.batteries import BatteryTable
+from joulefed.planner.ledger.ledger import Ledger
 from joulefed.protocol.outcomes import RefusalReason, RoundPhase
 from joulefed.storage.blobs import compute_digest
 from joulefed.storage.refs import BlobKind, BlobRef
@@ -77,6 +79,26 @@ def leave_lost_jobs_unreplaced() -> None:
         return original(partition, view, reports, now_s)
 
 
+def release_offers_of_any_connection() -> None:
+    @wrap_method(Ledger)
+    def _record_senders(original, ledger, reports, now_s):
+        resolvers = ledger.charges.resolver.copy()
+        original(ledger, reports, now_s)
+        ledger.charges.resolver[:] = resolvers
+
+
+def release_handed_over_charges() -> None:
+    @wrap_method(Ledger)
+    def _record_hand_overs(original, ledger, rows):
+        ledger._release_offers(rows["sensor"].copy())
+
+
+def forget_jobs_of_cells() -> None:
+    @wrap_method(BatteryTable)
+    def build_update(original, table, reports, **values):
+        return original(table, reports, **values | {"job_j": 0 * values["job_j"]})
+
+
 PLANTED_BUGS = {
     function.__name__: function
     for function in (
@@ -87,5 +109,8 @@ PLANTED_BUGS = {
         remove_start_gate,
         accept_any_stop_proof,
         leave_lost_jobs_unreplaced,
+        release_offers_of_any_connection,
+        release_handed_over_charges,
+        forget_jobs_of_cells,
     )
 }

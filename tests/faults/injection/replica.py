@@ -15,7 +15,7 @@ import psutil
 
 from joulefed.deployment.local import LocalCluster
 from joulefed.errors import InputError
-from tests.faults.injection.control import BLOCKING_SIGNAL, COUNTER_LOG_NAME, create_environment, map_control
+from tests.faults.injection.control import CONTROL_SIGNAL, COUNTER_LOG_NAME, create_environment, map_control
 from tests.faults.injection.disk import Disk
 
 _FULL_DISK_FILE_BYTES = 100
@@ -98,7 +98,7 @@ class Replica:
     @contextlib.contextmanager
     def keep_loops_blocked(self) -> Iterator[None]:
         self.control.is_loop_blocked = True
-        self.send_signal(BLOCKING_SIGNAL)
+        self.send_signal(CONTROL_SIGNAL)
         try:
             yield
         finally:

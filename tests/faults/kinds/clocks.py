@@ -28,19 +28,27 @@ async def restart_with_wrong_clock(fault: Fault) -> None:
 
 async def change_clock_rate(fault: Fault) -> None:
     fault.target.control.monotonic_drift = fault.generator.choice((-0.9, -0.5, 1.0, 19.0))
+    _record_jump(fault, fault.target.control.monotonic_drift * fault.duration_s)
     await fault.sleep_for_duration()
     fault.target.control.monotonic_drift = 0.0
 
 
 async def advance_monotonic_clock(fault: Fault) -> None:
     """Make every timeout expire at once, as after the migration of a virtual machine."""
-    fault.target.control.monotonic_offset_s += fault.generator.choice(_OFFSETS_S[:2])
+    offset_s = fault.generator.choice(_OFFSETS_S[:2])
+    _record_jump(fault, offset_s)
+    fault.target.control.monotonic_offset_s += offset_s
+
+
+def _record_jump(fault: Fault, offset_s: float) -> None:
+    fault.harness.history.clock_jump_s += abs(offset_s) * fault.harness.history.time_scale
 
 
 @contextlib.contextmanager
 def _step_wall_clock(fault: Fault) -> Iterator[None]:
     offset_s = fault.generator.choice((-1, 1)) * fault.generator.choice(_OFFSETS_S)
     fault.harness.log_event(f"wall clock {offset_s=}")
+    _record_jump(fault, offset_s)
     fault.target.control.wall_clock_offset_s += offset_s
     yield
     fault.target.control.wall_clock_offset_s -= offset_s

@@ -16,7 +16,7 @@ from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.messages import CheckIns, Decisions
 from joulefed.protocol.operator import Parameters
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
-from tests.faults.harness import record_outcomes, retry_until_available
+from tests.faults.harness import Harness, record_outcomes, retry_until_available
 from tests.faults.history import Pause, RaisedReserve
 from tests.faults.injection.network import OPERATOR_GROUP, Flow, Rule, Service
 from tests.faults.kinds.access import keep_quarantined, replay_with_second_certificate
@@ -101,47 +101,30 @@ async def quarantine_during_stall(fault: Fault) -> None:
 async def pause_during_stall(fault: Fault) -> None:
     """The next round falls due while the leader is stalled."""
     harness, operator = fault.harness, fault.harness.operator
-    async with harness.operator_lock:
+    async with harness.operator_lock, contextlib.AsyncExitStack() as stack:
         await retry_until_available(operator.pause)
         await retry_until_available(lambda: operator.resume(open_after_s=harness.history.time_scale))
         async with _stall_owner(fault):
-            status = await retry_until_available(
-                lambda: operator.call_endpoint(endpoints.PAUSE, Parameters())
-            )
-            harness.history.pauses.append(pause := Pause(status.round_id))
+            await stack.enter_async_context(keep_rounds_paused(harness))
             await asyncio.sleep(1.0)
         await asyncio.sleep(1.0)
-        pause.end_s = time.monotonic()
         async with _stall_owner(fault):
-            await retry_until_available(lambda: operator.resume(open_after_s=0.0))
+            await stack.aclose()
 
 
 async def change_settings_during_stall(fault: Fault) -> None:
-    harness, operator, history = fault.harness, fault.harness.operator, fault.harness.history
-    reserve_j = history.settings.reserve_j + 1.0
-    async with harness.restore_lock:
-        with history.exclude_farm(None):
-            async with _stall_owner(fault):
-                status = await retry_until_available(
-                    lambda: operator.update_settings({"reserve_j": reserve_j})
-                )
-                history.raised_reserves.append(change := RaisedReserve(reserve_j, status.round_id))
-            await fault.wait_for_progress()
-            change.end_s = time.monotonic()
-            await retry_until_available(
-                lambda: operator.update_settings({"reserve_j": history.settings.reserve_j})
-            )
+    async with fault.harness.restore_lock, contextlib.AsyncExitStack() as stack:
+        async with _stall_owner(fault):
+            await stack.enter_async_context(keep_reserve_raised(fault.harness))
+        await fault.wait_for_progress()
 
 
 async def roll_back_during_stall(fault: Fault) -> None:
     harness, operator = fault.harness, fault.harness.operator
     async with harness.operator_lock:
         version = (await retry_until_available(operator.pause)).model_version
-        harness.history.requested_rollbacks.append(version)
         async with _stall_owner(fault):
-            with contextlib.suppress(JoulefedError):
-                await operator.roll_back_model(version)
-                harness.history.confirmed_rollbacks.append(version)
+            await request_rollback(harness, version)
             await retry_until_available(lambda: operator.resume(open_after_s=0.0))
 
 
@@ -160,6 +143,39 @@ async def prune_during_stall(fault: Fault) -> None:
         ):
             await retry_until_available(lambda: operator.fetch_model(version - 1))
             raise JoulefedError(f"{fault.target.name} served the pruned version {version - 1}")
+
+
+async def request_rollback(harness: Harness, version: int) -> None:
+    harness.history.requested_rollbacks.append(version)
+    with contextlib.suppress(JoulefedError):
+        await harness.operator.roll_back_model(version)
+        harness.history.confirmed_rollbacks.append(version)
+
+
+@contextlib.asynccontextmanager
+async def keep_rounds_paused(harness: Harness) -> AsyncIterator[None]:
+    """The caller holds `operator_lock`."""
+    status = await retry_until_available(
+        lambda: harness.operator.call_endpoint(endpoints.PAUSE, Parameters())
+    )
+    harness.history.pauses.append(pause := Pause(status.round_id))
+    yield
+    pause.end_s = time.monotonic()
+    await retry_until_available(lambda: harness.operator.resume(open_after_s=0.0))
+
+
+@contextlib.asynccontextmanager
+async def keep_reserve_raised(harness: Harness) -> AsyncIterator[None]:
+    """The caller holds `restore_lock`."""
+    history, reserve_j = harness.history, harness.history.settings.reserve_j
+    with history.exclude_farm(None):
+        status = await retry_until_available(
+            lambda: harness.operator.update_settings({"reserve_j": reserve_j + 1})
+        )
+        history.raised_reserves.append(change := RaisedReserve(reserve_j + 1, status.round_id))
+        yield
+        change.end_s = time.monotonic()
+        await retry_until_available(lambda: harness.operator.update_settings({"reserve_j": reserve_j}))
 
 
 @contextlib.asynccontextmanager

@@ -1,12 +1,21 @@
-"""Faults of scripted gateways that hold offers."""
+"""Faults while gateways hold offers."""
 
 import asyncio
 import contextlib
+from collections.abc import AsyncIterator
 
+from joulefed.errors import JoulefedError
+from joulefed.protocol.outcomes import PolicyName
+from tests.faults.harness import retry_until_available
+from tests.faults.injection.control import CONTROL_SIGNAL
+from tests.faults.kinds.access import keep_quarantined, replay_with_second_certificate
+from tests.faults.kinds.commands import keep_reserve_raised, keep_rounds_paused, request_rollback
 from tests.faults.kinds.fault import Fault
+from tests.faults.triggers import wait_for_offers
 from tests.faults.workload.gateway import WorkloadGateway
 from tests.faults.workload.relays import CoreRelay
 
+_LONG_LEAD_S = 5.0  # Real seconds, which a failover fits into.
 _QUICK_RESTART_S = 0.2  # Real seconds: the round is still open afterwards.
 
 
@@ -35,6 +44,58 @@ async def lower_capacity_of_offer_holders(fault: Fault) -> None:
     await asyncio.gather(*(gateway.declare_capacity(gateway.context.capacity) for gateway in gateways))
 
 
+async def fail_over_before_opening(fault: Fault) -> None:
+    """The successor knows the offers only from the log, and must repeat them to restarted gateways."""
+    async with _announce_early(fault):
+        fault.target = fault.harness.find_leader()
+        async with fault.target.lock:
+            with fault.generator.choice((fault.target.keep_stopped, fault.target.keep_paused))():
+                await restart_offer_holders(fault)
+                await asyncio.sleep(_LONG_LEAD_S)
+
+
+async def send_commands_before_opening(fault: Fault) -> None:
+    """Every command leaves the announced round and its offers in force, and applies to what follows."""
+    harness = fault.harness
+    async with (
+        harness.restore_lock,
+        replay_with_second_certificate(fault) as second,
+        contextlib.AsyncExitStack() as stack,
+    ):
+        async with _announce_early(fault) as version:
+            await stack.enter_async_context(keep_reserve_raised(harness))
+            await stack.enter_async_context(
+                keep_quarantined(harness, fault.generator.choice(harness.fleet.farm_ids), force=True)
+            )
+            await second.revoke_certificate()
+            async with keep_rounds_paused(harness):
+                await request_rollback(harness, version)
+        await fault.wait_for_progress()
+
+
+@contextlib.asynccontextmanager
+async def _announce_early(fault: Fault) -> AsyncIterator[int]:
+    """Yield the newest version once gateways hold offers, several real seconds before the opening."""
+    harness, lead_s = fault.harness, _LONG_LEAD_S * fault.harness.history.time_scale
+
+    def set_lead(value_s: float) -> None:
+        for replica in harness.replicas.values():
+            replica.control.announcement_lead_s = value_s
+            replica.send_signal(CONTROL_SIGNAL)
+
+    async with harness.operator_lock:
+        status = await retry_until_available(harness.operator.pause)
+        set_lead(lead_s)
+        await retry_until_available(lambda: harness.operator.resume(2 * lead_s))
+        try:
+            await asyncio.wait_for(wait_for_offers(harness), 2 * _LONG_LEAD_S)
+        except TimeoutError as error:
+            if fault.is_alone and harness.history.settings.policy == PolicyName.INCREMENTAL:
+                raise JoulefedError("no gateway got an offer before the opening") from error
+        set_lead(0.0)
+        yield status.model_version
+
+
 def _choose_holders(fault: Fault) -> list[WorkloadGateway]:
     """Return about half of the gateways that take offers, always in the same order."""
     gateways = fault.harness.fleet.context.gateways.values()
@@ -45,4 +106,11 @@ def _choose_holders(fault: Fault) -> list[WorkloadGateway]:
     ]
 
 
-FAULT_KINDS = (restart_offer_holders, crash_offer_holder_with_sibling, lower_capacity_of_offer_holders)
+REPLICATED_KINDS = (fail_over_before_opening,)
+FAULT_KINDS = (
+    restart_offer_holders,
+    crash_offer_holder_with_sibling,
+    lower_capacity_of_offer_holders,
+    send_commands_before_opening,
+    *REPLICATED_KINDS,
+)

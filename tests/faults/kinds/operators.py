@@ -1,11 +1,9 @@
 """An operator's commands during a fault."""
 
-import contextlib
-
-from joulefed.errors import JoulefedError
 from joulefed.supervisor.start_gate.client import GateClient
 from tests.faults.harness import retry_until_available
 from tests.faults.injection.network import CLIENT, Rule, route_as_client
+from tests.faults.kinds.commands import request_rollback
 from tests.faults.kinds.fault import Fault
 from tests.faults.kinds.processes import kill_at_once
 
@@ -19,10 +17,8 @@ async def roll_back_with_lost_replies(fault: Fault) -> None:
         summaries = await retry_until_available(lambda: harness.operator.list_rounds(limit=1000))
         versions = [0, *(summary.version for summary in summaries)]
         version = max(fault.generator.choice(versions), harness.history.oldest_version)
-        harness.history.requested_rollbacks.append(version)
-        with harness.network.apply_rule(rule), contextlib.suppress(JoulefedError):
-            await harness.operator.roll_back_model(version)
-            harness.history.confirmed_rollbacks.append(version)
+        with harness.network.apply_rule(rule):
+            await request_rollback(harness, version)
         await retry_until_available(lambda: harness.operator.resume(open_after_s=0.0))
 
 

@@ -14,9 +14,10 @@ from tests.faults.workload.batches import BatchFactory
 from tests.faults.workload.client import ProbingClient, ProductClient, Recorder
 from tests.faults.workload.erratic_gateway import ErraticGateway
 from tests.faults.workload.gateway import FleetContext, WorkloadGateway
-from tests.faults.workload.sensor import ScriptedSensor
+from tests.faults.workload.sensor import CellSensor, ScriptedSensor
 
 _FARM_SIZE_SIGMA = 0.7
+_CELL_COUNT = 3  # Per gateway, on top of `sensor_count`.
 _READ_INTERVAL_S = 0.15
 
 
@@ -50,6 +51,10 @@ class ScriptedFleet:
                 sensor_ids = [f"sensor-{number}@{gateway_id}" for number in range(sensor_count)]
                 sensors = [
                     ScriptedSensor(sensor_id, gateway_ids, generator, history) for sensor_id in sensor_ids
+                ]
+                sensors += [
+                    CellSensor(f"cell-{number}@{gateway_id}", gateway_ids, generator, history)
+                    for number in range(_CELL_COUNT if shape.is_erratic else 0)
                 ]
                 self.sensors += sensors
                 self._add_gateway(self.farm_ids[index], gateway_id, sensors)

@@ -1,14 +1,18 @@
 """The energy and the reports of a scripted sensor."""
 
 import random
+import time
 
-from joulefed.protocol.messages import CheckIn, Decision, SensorProfile
+from msgspec.structs import replace
+
+from joulefed.protocol.messages import Battery, CheckIn, Decision, SensorProfile
 from joulefed.protocol.outcomes import Mode
 from tests.faults.history import History, Measurement
 
 JOB_CPU_S = 2.0
 FIRST_BOOT_COUNT = 7
 _OLD_MEASUREMENT_PROBABILITY = 0.3
+_CELL_CAPACITY_J = 30000.0
 _FADING_SIGMA = 0.35  # Per wake, so that some offers cost more than their limit.
 _NEW_FIRMWARE_PROBABILITY = 0.5  # Per reboot.
 
@@ -53,6 +57,11 @@ class ScriptedSensor:
             slice_bytes=4096,
         )
 
+    def update_energy(self) -> None:
+        self._energy_j = min(self._energy_j + self._harvest_j, self._profile.storage_j)
+        if self._generator.random() < self.drain_probability:
+            self._energy_j *= self._generator.random()
+
     def wake_up(self, now_s: float) -> None:
         if self.next_boot_count is not None:
             self._reboot(self.next_boot_count, self.create_profile())
@@ -60,9 +69,7 @@ class ScriptedSensor:
         elif self._generator.random() < self.reboot_probability:
             has_new_firmware = self._generator.random() < _NEW_FIRMWARE_PROBABILITY
             self._reboot(self._boot_count + 1, self.create_profile() if has_new_firmware else self._profile)
-        self._energy_j = min(self._energy_j + self._harvest_j, self._profile.storage_j)
-        if self._generator.random() < self.drain_probability:
-            self._energy_j *= self._generator.random()
+        self.update_energy()
         self._sequence += 1
         self._goodput_bps = {
             gateway_id: median_bps * self._generator.lognormvariate(0, _FADING_SIGMA)
@@ -100,3 +107,24 @@ class ScriptedSensor:
         self._boot_count, self._sequence, self._profile = boot_count, 0, profile
         self._measurement = None
         self.is_registered = False
+
+
+class CellSensor(ScriptedSensor):
+    """A primary cell whose gauge never moves, and whose first allowance covers only a few jobs."""
+
+    def __init__(
+        self, sensor_id: str, gateway_ids: list[str], generator: random.Random, history: History
+    ) -> None:
+        super().__init__(sensor_id, gateway_ids, generator, history)
+        service_days = _CELL_CAPACITY_J / (history.settings.reserve_j + generator.uniform(0.7, 3.0))
+        self._battery = Battery(_CELL_CAPACITY_J, _CELL_CAPACITY_J / 100, time.time() + service_days * 86400)
+
+    def create_profile(self) -> SensorProfile:
+        storage_j = _CELL_CAPACITY_J - self._generator.random()
+        return replace(super().create_profile(), idle_power_w=0.0, message_j=0.0, storage_j=storage_j)
+
+    def update_energy(self) -> None:
+        self._energy_j = self._profile.storage_j
+
+    def create_check_in(self, now_s: float) -> CheckIn:
+        return replace(super().create_check_in(now_s), battery=self._battery)
