@@ -47,6 +47,15 @@ SCHEDULES = {
             Step("quarantine_during_stall", Trigger.UPLOAD_PEAK),
         ],
     ),
+    "held_offers": (
+        replace(QUICK_SETUP, partition_count=1),
+        [
+            Step("lower_capacity_of_offer_holders", Trigger.ANNOUNCED, next_after_s=0.0),
+            Step("restart_offer_holders", Trigger.WAKE_STORM, next_after_s=0.0),
+            Step("crash_offer_holder_with_sibling", Trigger.WAKE_STORM, next_after_s=0.0),
+            Step("pause_replica_for_a_round", Trigger.ANNOUNCED),
+        ],
+    ),
     "one_replica_and_real_devices": (
         replace(QUICK_SETUP, replica_count=1, partition_count=1, device_transports=("tcp",)),
         [
@@ -68,6 +77,7 @@ def test_promises_hold_and_rounds_resume(name, tmp_path):
     assert result.has_passed, f"{result.format_report()}\nThe logs are in {tmp_path}"
     assert result.counts["rounds.published"] >= 2
     assert result.counts["updates.duplicate"] > 0
+    assert result.counts["offers.handed_over"] > 0 and result.counts["offers.released"] > 0
     if schedule.setup.max_inline_sums_bytes:
         assert result.counts["batches.committed_staged"] > 0
         assert result.counts["plans.compressed"] > 0

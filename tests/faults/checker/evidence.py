@@ -5,8 +5,10 @@ from typing import NamedTuple
 
 import msgspec
 from blake3 import blake3
+from msgspec.structs import replace
 
 from joulefed.protocol.messages import (
+    NO_POLL_S,
     Accepted,
     Batch,
     CheckIn,
@@ -92,7 +94,7 @@ class Evidence:
         self._restore_ids = [item.round_id for item in history.rounds if item.kind == RoundKind.RESTORE]
         # By round and sensor: the reports that were answered while the round was open.
         self.open_round_reports: dict[int, dict[str, list[Report]]] = defaultdict(lambda: defaultdict(list))
-        # By sensor and round: the first reply that named the job.
+        # By sensor and round: the first reply that named the job, or else its first hand-over.
         self.jobs: dict[str, dict[int, Report]] = defaultdict(dict)
         for exchange in sorted(history.select_exchanges(CheckIns), key=lambda item: item.received_at_s):
             self._add_reports(exchange)
@@ -101,8 +103,8 @@ class Evidence:
         self.hand_overs: dict[str, dict[int, list[ToldJob]]] = defaultdict(dict)
         for job in sorted(history.told_jobs, key=lambda item: item.sent_at_s):
             if not self._repeats_decision(job):
-                self.hand_overs[job.check_in.sensor_id].setdefault(job.round_id, []).append(job)
-        # The first reply with a job that the coordinator assigned by itself. `jobs` also repeats hand-overs.
+                self._add_hand_over(job)
+        # The first reply with a job that the coordinator assigned by itself.
         self.firm_jobs: dict[str, dict[int, Report]] = defaultdict(dict)
         for sensor_id, reports in self.reports.items():
             for report in reports:
@@ -167,7 +169,7 @@ class Evidence:
 
     def list_assigned_gateways(self, sensor_id: str, round_id: int) -> set[str]:
         """Return the gateway of the sensor's job, and of each of its offers."""
-        job, offers = self.jobs[sensor_id].get(round_id), self.offers[sensor_id].get(round_id, ())
+        job, offers = self.firm_jobs[sensor_id].get(round_id), self.offers[sensor_id].get(round_id, ())
         return {held.offer.gateway_id for held in offers} | ({job.decision.gateway_id} if job else set())
 
     def list_jobs(self, gateway_id: str, round_id: int) -> list[Report]:
@@ -221,12 +223,36 @@ class Evidence:
             for _, decision, exchange in self.reports[job.check_in.sensor_id]
         )
 
+    def _add_hand_over(self, job: ToldJob) -> None:
+        """For the rules about the planner, a hand-over is a check-in that was answered in no time."""
+        sensor_id = job.check_in.sensor_id
+        self.hand_overs[sensor_id].setdefault(job.round_id, []).append(job)
+        for held in self.offers[sensor_id].get(job.round_id, ())[:1]:
+            status, elapsed_s = held.exchange.reply.status, job.sent_at_s - held.exchange.received_at_s
+            status = replace(
+                status, deadline_after_s=status.deadline_after_s - elapsed_s * self.history.time_scale
+            )
+            exchange = replace(
+                held.exchange,
+                reply=Decisions([], status),
+                sent_at_s=job.sent_at_s,
+                received_at_s=job.sent_at_s,
+            )
+            self.jobs[sensor_id].setdefault(
+                job.round_id, report := Report(job.check_in, job.decision, exchange)
+            )
+            self.open_round_reports[job.round_id][sensor_id].append(report)
+
     def _add_reports(self, exchange: Exchange) -> None:
         for index, check_in in enumerate(exchange.request.check_ins):
             decision = exchange.reply.decisions[index] if isinstance(exchange.reply, Decisions) else None
             report = Report(check_in, decision, exchange)
             self.reports[check_in.sensor_id].append(report)
-            if decision and exchange.reply.status.phase == RoundPhase.OPEN:
+            if (
+                decision
+                and exchange.reply.status.phase == RoundPhase.OPEN
+                and check_in.poll_after_s < NO_POLL_S
+            ):
                 self.open_round_reports[exchange.reply.status.round_id][check_in.sensor_id].append(report)
             if decision and decision.mode != Mode.SIT_OUT:
                 self.jobs[check_in.sensor_id].setdefault(exchange.reply.status.round_id, report)

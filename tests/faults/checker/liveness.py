@@ -33,7 +33,6 @@ def check_liveness(evidence: Evidence) -> Iterator[Violation]:
         idle_count = sum(
             exchange.gateway_id in gateway_ids
             and outcome.round_id not in evidence.jobs[check_in.sensor_id]
-            and outcome.round_id not in evidence.hand_overs[check_in.sensor_id]
             and not history.is_excluded(exchange.farm_id, opened_at_s, closed_at_s)
             for check_in, _, exchange in list_eligible_reports(evidence, outcome.round_id)
         )

@@ -33,7 +33,7 @@ def find_usable_sensors(evidence: Evidence, round_id: int) -> set[str]:
         report
         for sensor_id, reports in evidence.open_round_reports[round_id].items()
         for report in reports
-        if round_id not in evidence.jobs[sensor_id] | evidence.hand_overs[sensor_id]
+        if round_id not in evidence.jobs[sensor_id]
         and not report.check_in.poll_after_s
         and report.exchange.reply.status.deadline_after_s < history.settings.deadline_s / 3
     ]
