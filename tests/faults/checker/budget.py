@@ -226,7 +226,11 @@ def compute_cost(evidence: Evidence, check_in: CheckIn, decision: Decision | Off
     if goodput_bps == 0:
         return float("inf")
     if decision.mode == Mode.OFFLOAD:
-        upload_bytes = check_in.missing_bytes if isinstance(decision, Offer) else decision.upload_limit_bytes
+        upload_bytes = (
+            min(check_in.missing_bytes, profile.raw_bytes)
+            if isinstance(decision, Offer)
+            else decision.upload_limit_bytes
+        )
         return profile.tx_power_w * (upload_bytes or profile.raw_bytes) * 8 / goodput_bps
     return profile.train_j + (profile.tx_power_w + profile.rx_power_w) * profile.slice_bytes * 8 / goodput_bps
 

@@ -22,7 +22,6 @@ from joulefed.protocol.messages import (
     Receipt,
     Refused,
     Rejected,
-    Release,
     Retry,
     SensorProfile,
 )
@@ -52,7 +51,7 @@ class HeldOffer(NamedTuple):
     offer: Offer
     exchange: Exchange
     released_at_s: float  # When its connection first sent a release that covers it; infinite if never.
-    resolved_at_s: float  # The same for a release or a hand-over.
+    resolved_at_s: float  # That, or when its gateway first reported a hand-over.
 
 
 class Upload:
@@ -259,25 +258,29 @@ class Evidence:
 
 
 def _index_offers(history: History) -> dict[str, dict[int, list[HeldOffer]]]:
-    resolutions = defaultdict(list)
+    releases, hand_overs = defaultdict(list), defaultdict(list)
     for exchange in history.select_exchanges(CheckIns):
-        request = exchange.request
-        for row in (*request.releases, *request.hand_overs):
-            key = (exchange.gateway_id, request.connection_number, row.round_id, row.sensor_id)
-            resolutions[key].append((request.sequence, exchange.sent_at_s, isinstance(row, Release)))
+        for index, rows in ((releases, exchange.request.releases), (hand_overs, exchange.request.hand_overs)):
+            for row in rows:
+                index[exchange.gateway_id, row.round_id, row.sensor_id].append(exchange)
     offers = defaultdict(dict)
     for exchange in sorted(
         history.select_exchanges(CheckIns, Decisions), key=lambda item: item.received_at_s
     ):
         request, round_id = exchange.request, exchange.reply.status.round_id
         for offer in exchange.reply.offers:
-            rows = resolutions[exchange.gateway_id, request.connection_number, round_id, offer.sensor_id]
-            later = [
-                (time_s, is_release) for sequence, time_s, is_release in rows if sequence > request.sequence
+            key = (exchange.gateway_id, round_id, offer.sensor_id)
+            times_s = [
+                item.sent_at_s
+                for item in releases[key]
+                if item.request.connection_number == request.connection_number
+                and item.request.sequence > request.sequence
             ]
-            released_at_s = min((time_s for time_s, is_release in later if is_release), default=float("inf"))
-            held = HeldOffer(offer, exchange, released_at_s, min(later, default=(float("inf"),))[0])
-            offers[offer.sensor_id].setdefault(round_id, []).append(held)
+            released_at_s = min(times_s, default=float("inf"))
+            resolved_at_s = min([released_at_s, *(item.sent_at_s for item in hand_overs[key])])
+            offers[offer.sensor_id].setdefault(round_id, []).append(
+                HeldOffer(offer, exchange, released_at_s, resolved_at_s)
+            )
     return offers
 
 
