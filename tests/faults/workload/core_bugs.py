@@ -1,4 +1,7 @@
-"""Bugs in hand-over and release, planted in the round core of the scripted gateways."""
+"""Bugs in hand-over and release, planted in the round core of the scripted gateways.
+
+Some also disable a heuristic that would hide the bug in most rounds: the headroom, or the price in the terms.
+"""
 
 from msgspec.structs import replace
 
@@ -8,13 +11,13 @@ from joulefed.protocol.messages import Release
 
 class IgnoresPendingCharges(RoundCore):
     def record_reply(self, reply, now_s):
-        offers = tuple(replace(offer, pending_charges=()) for offer in reply.offers)
+        offers = tuple(replace(offer, pending_charges=(), headroom_j=0.0) for offer in reply.offers)
         super().record_reply(replace(reply, offers=offers), now_s)
 
 
 class IgnoresLimit(RoundCore):
     def record_reply(self, reply, now_s):
-        offers = tuple(replace(offer, limit_j=float("inf")) for offer in reply.offers)
+        offers = tuple(replace(offer, limit_j=float("inf"), priority_scale=0.0) for offer in reply.offers)
         super().record_reply(replace(reply, offers=offers), now_s)
 
 

@@ -13,6 +13,7 @@ JOB_CPU_S = 2.0
 FIRST_BOOT_COUNT = 7
 _OLD_MEASUREMENT_PROBABILITY = 0.3
 _CELL_CAPACITY_J = 30000.0
+_DRAIN_BEFORE_JOB_FACTOR = 4
 _FADING_SIGMA = 0.35  # Per wake, so that some offers cost more than their limit.
 _NEW_FIRMWARE_PROBABILITY = 0.5  # Per reboot.
 
@@ -42,6 +43,8 @@ class ScriptedSensor:
         self._harvest_j = generator.uniform(0.2, 1.6)
         self._boot_count = FIRST_BOOT_COUNT
         self._sequence = 0
+        self._woke_at_s = 0.0
+        self._reserve_j = history.settings.reserve_j
         self._measurement: tuple[float, float, int] | None = None
 
     def create_profile(self) -> SensorProfile:
@@ -63,6 +66,7 @@ class ScriptedSensor:
             self._energy_j *= self._generator.random()
 
     def wake_up(self, now_s: float) -> None:
+        self._woke_at_s = now_s
         if self.next_boot_count is not None:
             self._reboot(self.next_boot_count, self.create_profile())
             self.next_boot_count, self.last_job_round_id = None, 0
@@ -96,7 +100,12 @@ class ScriptedSensor:
 
     def run_job(self, round_id: int, decision: Decision) -> float:
         """Spend the job's energy, and return the scaled seconds until its update is at the gateway."""
-        self._energy_j = max(self._energy_j - decision.estimated_j, 0.0)
+        if self._generator.random() < _DRAIN_BEFORE_JOB_FACTOR * self.drain_probability:
+            # The next report may then be lower than the recorded one, and still omit this job.
+            self._energy_j = min(
+                self._energy_j, self._reserve_j + self._generator.uniform(1, 2) * decision.estimated_j
+            )
+            self._measurement = (self._energy_j, self._woke_at_s, self.last_job_round_id)
         self.last_job_round_id = round_id
         offload_s = self._profile.raw_bytes * 8 / self._goodput_bps[decision.gateway_id] + JOB_CPU_S
         return (decision.wait_s or 0.0) + (
@@ -111,6 +120,8 @@ class ScriptedSensor:
 
 class CellSensor(ScriptedSensor):
     """A primary cell whose gauge never moves, and whose first allowance covers only a few jobs."""
+
+    drain_probability = 0.0
 
     def __init__(
         self, sensor_id: str, gateway_ids: list[str], generator: random.Random, history: History
