@@ -16,6 +16,7 @@ from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig
 from joulefed.deployment.local import LocalCluster
 from joulefed.errors import UnavailableError
+from joulefed.gateway.round.core import RoundCore
 from joulefed.protocol.identity import Role
 from joulefed.protocol.messages import RoundChanged, RoundStatus
 from joulefed.protocol.outcomes import PolicyName, RoundPhase
@@ -61,7 +62,7 @@ class Setup(msgspec.Struct, frozen=True):
     uses_proxies: bool = True
     uses_disk_images: bool = False
     planted_bug: str = ""
-    # Unless 0, a batch with larger sums is staged, and small commits use compression and read coalescing.
+    # Unless 0, a batch with larger sums is staged.
     max_inline_sums_bytes: int = 0
 
     @property
@@ -81,8 +82,9 @@ class Harness:
         self.history = history
         self.replicas: dict[str, Replica] = {}
         self.network = Network(self._find_socket_owner)
-        self.fleet = ScriptedFleet(cluster, history, setup.fleet, setup.seed)
-        self.fleet.context.core_type = CORE_BUGS.get(setup.planted_bug, self.fleet.context.core_type)
+        self.fleet = ScriptedFleet(
+            cluster, history, setup.fleet, setup.seed, CORE_BUGS.get(setup.planted_bug, RoundCore)
+        )
         self.device_farm = DeviceFarm(cluster, history, self.fleet, setup.disk_type)
         self.operator = OperatorClient(cluster.client_config)
         self.disk_loss_lock = asyncio.Lock()

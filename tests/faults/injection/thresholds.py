@@ -1,4 +1,4 @@
-"""Hooks that make a small fleet reach staging and compression, and count their uses."""
+"""Hooks that make a small fleet reach staging, and count its uses."""
 
 import contextlib
 import os

@@ -8,6 +8,7 @@ import msgspec
 
 from joulefed.clock import Clock
 from joulefed.deployment.local import LocalCluster
+from joulefed.gateway.round.core import RoundCore
 from joulefed.protocol.messages import Batch, Decisions
 from tests.faults.history import Exchange, History
 from tests.faults.workload.batches import BatchFactory
@@ -30,11 +31,18 @@ class FleetShape(msgspec.Struct, frozen=True):
 
 
 class ScriptedFleet:
-    def __init__(self, cluster: LocalCluster, history: History, shape: FleetShape, seed: int) -> None:
+    def __init__(
+        self,
+        cluster: LocalCluster,
+        history: History,
+        shape: FleetShape,
+        seed: int,
+        core_type: type[RoundCore],
+    ) -> None:
         generator = random.Random(seed)
         batches = BatchFactory(history.layout, seed, history.settings.precision_bits)
         self.context = FleetContext(
-            history.layout, Clock(history.time_scale), generator, batches, shape.capacity, history
+            history.layout, Clock(history.time_scale), generator, batches, shape.capacity, history, core_type
         )
         self._cluster = cluster
         self._history = history

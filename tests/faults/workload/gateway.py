@@ -57,7 +57,7 @@ class FleetContext:
     batches: BatchFactory
     capacity: int
     history: History
-    core_type: type[RoundCore] = RoundCore
+    core_type: type[RoundCore]
     gateways: dict[str, "WorkloadGateway"] = field(default_factory=dict)
     tasks: set[asyncio.Task] = field(default_factory=set)
     errors: list[BaseException] = field(default_factory=list)
