@@ -8,7 +8,7 @@ from joulefed.coordinator.log.writer import LogWriter
 from joulefed.coordinator.state import check_ins
 from joulefed.coordinator.state.batches import BatchValidator
 from joulefed.coordinator.worker.views import ViewTracker
-from joulefed.planner.batteries import BatteryTable
+from joulefed.planner.ledger.batteries import BatteryTable
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.protocol.outcomes import RefusalReason, RoundPhase
 from joulefed.storage.blobs import compute_digest
