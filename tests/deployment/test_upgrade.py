@@ -96,7 +96,9 @@ async def upgrade_replicas(guide, operator, release):
 
 async def wait_for_sit_out(guide, operator, log_path):
     """Wait until the quarantined sensor s1 has decoded a decision, and its gateway holds a new version."""
+    await operator.pause()
     version = (await operator.roll_back_model(1)).model_version
+    await operator.resume()
     offset, line = (
         log_path.stat().st_size,
         f"joulefed model predict {READINGS} --config {GATEWAY_CONFIG} --json",

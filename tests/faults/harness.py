@@ -34,6 +34,7 @@ from tests.faults.injection.network import (
 )
 from tests.faults.injection.replica import Replica
 from tests.faults.injection.sockets import has_socket
+from tests.faults.workload.client import scale_report_ages
 from tests.faults.workload.core_bugs import CORE_BUGS
 from tests.faults.workload.fleet import FleetShape, ScriptedFleet
 
@@ -244,6 +245,7 @@ async def open_harness(directory: Path, setup: Setup) -> AsyncIterator[Harness]:
             # Separate machines have unrelated monotonic clocks.
             replica.control.monotonic_offset_s = random.Random(f"{setup.seed}/{name}").uniform(0, 1e5)
         stack.enter_context(cluster)
+        stack.enter_context(scale_report_ages(setup.time_scale))
         stack.push_async_callback(harness.network.close)
         for replica in harness.replicas.values():
             stack.callback(replica.kill)

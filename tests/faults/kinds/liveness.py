@@ -34,6 +34,7 @@ async def freeze_metadata_connections(fault: Fault) -> None:
 
 async def freeze_gateway_streams(fault: Fault) -> None:
     """As when a mobile network forgets its address mappings, so that no notice of a round arrives."""
+    asyncio.get_running_loop().call_later(fault.duration_s, fault.harness.fleet.reconnect_probing_clients)
     await _freeze_connections(fault, lambda flow: CLIENT in (flow.sender, flow.receiver))
 
 

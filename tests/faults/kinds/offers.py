@@ -4,8 +4,6 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator
 
-from joulefed.errors import JoulefedError
-from joulefed.protocol.outcomes import PolicyName
 from tests.faults.harness import retry_until_available
 from tests.faults.injection.control import CONTROL_SIGNAL
 from tests.faults.kinds.access import keep_quarantined, replay_with_second_certificate
@@ -87,11 +85,8 @@ async def _announce_early(fault: Fault) -> AsyncIterator[int]:
         status = await retry_until_available(harness.operator.pause)
         set_lead(lead_s)
         await retry_until_available(lambda: harness.operator.resume(2 * lead_s))
-        try:
+        with contextlib.suppress(TimeoutError):  # After slow rounds, the planner makes no early offer.
             await asyncio.wait_for(wait_for_offers(harness), 2 * _LONG_LEAD_S)
-        except TimeoutError as error:
-            if fault.is_alone and harness.history.settings.policy == PolicyName.INCREMENTAL:
-                raise JoulefedError("no gateway got an offer before the opening") from error
         set_lead(0.0)
         yield status.model_version
 

@@ -5,9 +5,11 @@ import contextlib
 import random
 import time
 from collections.abc import Awaitable, Callable
+from unittest import mock
 
 from msgspec.structs import replace
 
+from joulefed.client import gateway
 from joulefed.client.gateway import GatewayClient, RequestRejectedError
 from joulefed.client.transport import GatewayTransport
 from joulefed.config import ClientConfig
@@ -19,6 +21,14 @@ from tests.faults.history import ANY_REPLICA, Exchange, History
 _ATTEMPT_TIMEOUT_S = 1.5
 _LATE_REPLY_TIMEOUT_S = 10.0
 _MISROUTE_PROBABILITY = 0.03
+
+
+def scale_report_ages(time_scale: float) -> contextlib.AbstractContextManager:
+    """Make the product's client add scaled seconds to the age of a report that it resends."""
+    add_age = gateway._add_report_age
+    return mock.patch.object(
+        gateway, "_add_report_age", lambda request, elapsed_s: add_age(request, elapsed_s * time_scale)
+    )
 
 
 class Recorder:
@@ -55,10 +65,12 @@ class ProbingClient:
         self._recorder = recorder
         self._generator = generator
         self._owner = config.replicas[0].name
+        self._used_urls: set[str] = set()
         self._attempts: set[asyncio.Task] = set()
 
     async def send_attempt(self, replica: str, request: Request) -> Reply | None:
-        call = self._transport.exchange(self._urls[replica], request, _LATE_REPLY_TIMEOUT_S)
+        self._used_urls.add(url := self._urls[replica])
+        call = self._transport.exchange(url, request, _LATE_REPLY_TIMEOUT_S)
         return await self._recorder.record_exchange(replica, request, call)
 
     async def send_request(self, request: Request) -> Reply:
@@ -85,6 +97,10 @@ class ProbingClient:
                 delay_s = (time.monotonic() - sent_at_s) * self._recorder.history.time_scale
                 check_ins = [replace(item, age_s=item.age_s + delay_s) for item in request.check_ins]
                 request = replace(request, check_ins=check_ins)
+
+    def close_streams(self) -> None:
+        for url in self._used_urls:
+            self._transport.close_stream(url, "the stream is silent")
 
     async def close(self) -> None:
         for attempt in self._attempts:

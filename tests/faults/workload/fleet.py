@@ -119,6 +119,12 @@ class ScriptedFleet:
 
         await self.wait_for_exchange(is_last_gateway)
 
+    def reconnect_probing_clients(self) -> None:
+        """Unlike the product's client, they never replace a silent stream by themselves."""
+        for client in self._clients.values():
+            if isinstance(client, ProbingClient):
+                client.close_streams()
+
     def add_client(
         self, farm_id: str, gateway_id: str, is_probing: bool = True
     ) -> ProbingClient | ProductClient:

@@ -56,11 +56,10 @@ class DirectRelay:
     async def _relay_check_ins(
         self, answers: dict[ScriptedSensor, asyncio.Future], lost_jobs: tuple[LostJob, ...]
     ) -> None:
-        gateway = self._gateway
-        check_ins = [sensor.create_check_in(gateway.context.clock.get_time()) for sensor in answers]
-        request = CheckIns(gateway.version, check_ins, lost_jobs)
-        while not isinstance(reply := await gateway.send_check_ins(request), Decisions):
-            pass
+        gateway, reply = self._gateway, None
+        while not isinstance(reply, Decisions):
+            check_ins = [sensor.create_check_in(gateway.context.clock.get_time()) for sensor in answers]
+            reply = await gateway.send_check_ins(CheckIns(gateway.version, check_ins, lost_jobs))
         for answer, decision in zip(answers.values(), reply.decisions, strict=True):
             if not answer.cancelled():
                 answer.set_result((decision, reply.status))
