@@ -5,12 +5,14 @@ import contextlib
 import random
 import sys
 import time
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig
@@ -28,9 +30,11 @@ from tests.faults.injection.image_disk import ImageDisk
 from tests.faults.injection.network import (
     BACKEND_HOST,
     GATEWAY_GROUPS,
+    GROUP_FILE_NAME,
     OPERATOR_GROUP,
     Network,
     route_as_client,
+    route_learned_addresses,
 )
 from tests.faults.injection.replica import Replica
 from tests.faults.injection.sockets import has_socket
@@ -74,14 +78,26 @@ class Setup(msgspec.Struct, frozen=True):
 class ProxiedCluster(LocalCluster):
     def issue_client_config(self, role: Role, name: str, farm_id: str = "") -> ClientConfig:
         group = GATEWAY_GROUPS[sum(name.encode()) % 2] if role == Role.GATEWAY else OPERATOR_GROUP
-        return route_as_client(super().issue_client_config(role, name, farm_id), group)
+        config = super().issue_client_config(role, name, farm_id)
+        config.tls.certificate.with_name(GROUP_FILE_NAME).write_text(str(group))
+        return route_as_client(config, group)
+
+    def create_replica(self) -> str:
+        """Its seeds come from the operator's configuration, which has the ports for clients."""
+        name, configs = super().create_replica(), self.replica_configs
+        seeds = tuple(configs[item.name].address for item in configs[name].replicas)
+        configs[name] = replace(configs[name], replicas=seeds)
+        return name
 
 
 class Harness:
     def __init__(self, cluster: LocalCluster, history: History, setup: Setup) -> None:
         self.cluster = cluster
         self.history = history
-        self.replicas: dict[str, Replica] = {}
+        self.counts = Counter()
+        self.replicas: dict[str, Replica] = {}  # The members.
+        self.machines: dict[str, Replica] = {}  # Also the removed replicas.
+        self._setup = setup
         self.network = Network(self._find_socket_owner)
         self.fleet = ScriptedFleet(
             cluster, history, setup.fleet, setup.seed, CORE_BUGS.get(setup.planted_bug, RoundCore)
@@ -97,6 +113,21 @@ class Harness:
         self.needs_announcement = False  # Otherwise a third of the rounds open without one.
         self._generator = random.Random(f"{setup.seed}/openings")
         self.operator_lock = asyncio.Lock()  # Keeps a `resume` from taking effect after a `pause`.
+
+    async def attach_replica(self, name: str) -> Replica:
+        """Install the hooks and the proxies of a replica that has not started yet."""
+        setup = self._setup
+        replica = self.machines[name] = Replica(self.cluster, name, setup.disk_type)
+        replica.control.planted_bug = b"" if setup.planted_bug in CORE_BUGS else setup.planted_bug.encode()
+        replica.control.max_inline_sums_bytes = setup.max_inline_sums_bytes
+        # Separate machines have unrelated monotonic clocks.
+        replica.control.monotonic_offset_s = random.Random(f"{setup.seed}/{name}").uniform(0, 1e5)
+        if setup.uses_proxies:
+            await self.network.add_replica(self.cluster.replica_configs[name].address)
+        return replica
+
+    async def create_replica(self) -> Replica:
+        return await self.attach_replica(self.cluster.create_replica())
 
     def log_event(self, text: str) -> None:
         with (self.cluster.directory / "events.log").open("a") as file:
@@ -153,7 +184,7 @@ class Harness:
         await record_outcomes(self.operator, self.history)
 
     def record_sync_times(self) -> None:
-        for name, replica in self.replicas.items():
+        for name, replica in self.machines.items():
             self.history.sync_times_s[name] = replica.disk.read_sync_times()
 
     async def _open_rounds(self) -> None:
@@ -183,7 +214,7 @@ class Harness:
                     return owner
             self._owners_by_pid = {
                 process.pid: name
-                for name, replica in self.replicas.items()
+                for name, replica in self.machines.items()
                 for process in replica.list_processes()
             }
         return None
@@ -235,25 +266,16 @@ async def open_harness(directory: Path, setup: Setup) -> AsyncIterator[Harness]:
     )
     harness = Harness(cluster, history, setup)
     async with contextlib.AsyncExitStack() as stack:
-        for name in cluster.replica_configs:
-            replica = harness.replicas[name] = Replica(cluster, name, setup.disk_type)
-            stack.callback(replica.disk.close)
-            replica.control.planted_bug = (
-                b"" if setup.planted_bug in CORE_BUGS else setup.planted_bug.encode()
-            )
-            replica.control.max_inline_sums_bytes = setup.max_inline_sums_bytes
-            # Separate machines have unrelated monotonic clocks.
-            replica.control.monotonic_offset_s = random.Random(f"{setup.seed}/{name}").uniform(0, 1e5)
+        stack.callback(lambda: [replica.disk.close() for replica in harness.machines.values()])
         stack.enter_context(cluster)
+        stack.enter_context(route_learned_addresses())
         stack.enter_context(scale_report_ages(setup.time_scale))
         stack.push_async_callback(harness.network.close)
-        for replica in harness.replicas.values():
-            stack.callback(replica.kill)
+        stack.callback(lambda: [replica.kill() for replica in harness.machines.values()])
         await stack.enter_async_context(harness.operator)
         stack.push_async_callback(harness.device_farm.close)
         stack.push_async_callback(harness.fleet.close)
-        if setup.uses_proxies:
-            for config in cluster.replica_configs.values():
-                await harness.network.add_replica(config.address, setup.partition_count)
+        for name in cluster.replica_configs:
+            harness.replicas[name] = await harness.attach_replica(name)
         yield harness
     harness.record_sync_times()

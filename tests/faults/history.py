@@ -67,6 +67,14 @@ class Quarantine(msgspec.Struct):
     end_s: float = float("inf")
 
 
+class MemberList(msgspec.Struct):
+    """The members after a change, from the operator's request until a client saw it complete."""
+
+    names: list[str]
+    requested_at_s: float = 0.0
+    completed_at_s: float = float("inf")
+
+
 class Pause(msgspec.Struct):
     """No round after `round_id`, which the operator's call returned, opens before `end_s`."""
 
@@ -153,6 +161,7 @@ class History(msgspec.Struct):
     models: dict[int, bytes] = {}  # By version: float32 (block_count, block_size).
     # By replica and batch marker: when an fsync of a file that contains the marker first returned.
     sync_times_s: dict[str, dict[bytes, float]] = {}
+    member_lists: list[MemberList] = []  # After each change. The first members are `replica_count` replicas.
     may_expire: bool = False  # Whether retention can delete a round during the run.
     requested_rollbacks: list[int] = []  # The source version of each.
     confirmed_rollbacks: list[int] = []

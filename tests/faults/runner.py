@@ -18,7 +18,7 @@ from tests.faults.checker import check_history
 from tests.faults.checker.evidence import Violation
 from tests.faults.harness import Harness, open_harness
 from tests.faults.history import History, load_history, save_history
-from tests.faults.kinds import CLUSTER_KINDS, FAULT_KINDS
+from tests.faults.kinds import CLUSTER_KINDS, FAULT_KINDS, MEMBER_KINDS
 from tests.faults.kinds.fault import Fault
 from tests.faults.schedules import Schedule
 from tests.faults.triggers import wait_for_trigger
@@ -63,7 +63,7 @@ async def run_schedule(schedule: Schedule, directory: Path) -> Result:
         harness.fleet.context.start_task(record_client_lags(lags_s))
         try:
             await run_stage(harness, "start", publish_first_round(harness, schedule.setup.device_transports))
-            await _inject_faults(harness, schedule, result.counts)
+            await _inject_faults(harness, schedule)
             healed_at_s = time.monotonic()
             harness.opens_rounds_early = not schedule.recovers_without_operator
             await run_stage(harness, "publish after healing", harness.wait_for_new_versions())
@@ -79,7 +79,8 @@ async def run_schedule(schedule: Schedule, directory: Path) -> Result:
         result.errors += [f"client: {error!r}" for error in harness.fleet.context.errors]
     save_history(directory / "history.msgpack", harness.history)
     result.violations = check_history(load_history(directory / "history.msgpack"))
-    for replica in harness.replicas.values():
+    result.counts += harness.counts
+    for replica in harness.machines.values():
         result.counts += replica.read_counters()
     result.counts["schedules.with_staged_batches"] = int("batches.committed_staged" in result.counts)
     result.counts = dict(result.counts + count_outcomes(harness.history))
@@ -96,10 +97,10 @@ async def record_client_lags(lags_s: list[float]) -> None:
         lags_s.append(time.monotonic() - due_s)
 
 
-async def run_stage(harness: Harness, name: str, stage: Awaitable):
+async def run_stage(harness: Harness, name: str, stage: Awaitable, timeout_s: float = STAGE_TIMEOUT_S):
     harness.log_event(f"stage: {name}")
     try:
-        return await asyncio.wait_for(stage, STAGE_TIMEOUT_S)
+        return await asyncio.wait_for(stage, timeout_s)
     except (TimeoutError, JoulefedError) as error:
         raise StageError(f"{name}: {error!r}") from error
 
@@ -149,12 +150,14 @@ async def publish_first_round(harness: Harness, device_transports: Sequence[str]
             await asyncio.to_thread(replica.disk.save_copy)
 
 
-async def _inject_faults(harness: Harness, schedule: Schedule, counts: Counter) -> None:
+async def _inject_faults(harness: Harness, schedule: Schedule) -> None:
     async def inject_fault(kind: str, fault: Fault) -> None:
         await FAULT_KINDS[kind](fault)
         harness.log_event(f"healed: {kind} on {fault.target.name}")
 
     tasks = []
+    # A change of the members includes several faults, one after another.
+    heal_timeout_s = STAGE_TIMEOUT_S * (2 if any(step.kind in MEMBER_KINDS for step in schedule.steps) else 1)
     is_sequential = all(step.next_after_s is None for step in schedule.steps if step.kind in CLUSTER_KINDS)
     try:
         steps = [*schedule.staging_steps, *schedule.steps]
@@ -167,7 +170,7 @@ async def _inject_faults(harness: Harness, schedule: Schedule, counts: Counter) 
             if step.targets_peer:
                 fault.target = next(iter(fault.shuffle_peers()), fault.target)
             trigger = step.trigger if replica else "outage"
-            counts.update((f"faults.{step.kind}", f"triggers.{trigger}"))
+            harness.counts.update((f"faults.{step.kind}", f"triggers.{trigger}"))
             harness.log_event(
                 f"fault: {step.kind} on {fault.target.name} at {trigger}, {step.duration_s:.1f} s {is_alone=}"
             )
@@ -175,9 +178,9 @@ async def _inject_faults(harness: Harness, schedule: Schedule, counts: Counter) 
             if step.next_after_s is not None:
                 await asyncio.sleep(step.next_after_s)
             elif index + 1 < len(schedule.steps):
-                await run_stage(harness, f"heal {step.kind}", tasks[-1])
+                await run_stage(harness, f"heal {step.kind}", tasks[-1], heal_timeout_s)
                 await run_stage(harness, f"publish after {step.kind}", harness.wait_for_new_versions())
-        await run_stage(harness, "heal", asyncio.gather(*tasks))
+        await run_stage(harness, "heal", asyncio.gather(*tasks), heal_timeout_s)
     finally:
         for task in tasks:
             task.cancel()

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from joulefed.protocol.outcomes import PolicyName
 from tests.faults.harness import Setup
-from tests.faults.kinds import CLUSTER_KINDS, GATEWAY_KINDS, REPLICATED_KINDS
+from tests.faults.kinds import CLUSTER_KINDS, GATEWAY_KINDS, MEMBER_KINDS, REPLICATED_KINDS
 from tests.faults.triggers import Trigger
 from tests.faults.workload.fleet import FleetShape
 
@@ -55,6 +55,7 @@ def create_schedule(seed: int, chosen_kinds: list[str] | None = None, replica_co
 
     Every fourth seed adds real gateway daemons and sensors, and their faults.
     Half of the seeds stage batches, and start with a fault between a staged write and its commit.
+    Every eighth seed changes the members instead.
     With `chosen_kinds`, every seed repeats one of those alone.
     """
     generator = random.Random(seed)
@@ -77,6 +78,12 @@ def create_schedule(seed: int, chosen_kinds: list[str] | None = None, replica_co
     kinds = [kind for kind in CLUSTER_KINDS if setup.replica_count > 1 or kind not in REPLICATED_KINDS]
     single_kind = chosen_kinds[seed % len(chosen_kinds)] if chosen_kinds else kinds[seed // 3 % len(kinds)]
     step_kinds = generator.sample(kinds, 5) if is_mix else [single_kind] * 3
+    if (seed % 8 == 2 and not chosen_kinds) or set(step_kinds) <= set(MEMBER_KINDS):
+        setup, step_kinds = _choose_member_changes(replace(setup, replica_count=replica_count), generator)
+        is_mix, kinds = (
+            False,
+            [kind for kind in kinds if setup.replica_count > 1 or kind not in REPLICATED_KINDS],
+        )
     steps = [
         Step(
             kind=kind,
@@ -100,6 +107,18 @@ def create_schedule(seed: int, chosen_kinds: list[str] | None = None, replica_co
             replace(setup, deadline_s=QUICK_SETUP.deadline_s), steps, recovers_without_operator=False
         )
     return _add_staging(schedule, kinds) if seed // 3 % 2 else schedule
+
+
+def _choose_member_changes(setup: Setup, generator: random.Random) -> tuple[Setup, list[str]]:
+    """A pilot grows, a cluster grows and shrinks, or it moves to new machines. Old disks then return."""
+    replica_count, kinds = generator.choice(
+        (
+            (1, ["add_replica", "add_replica", "replace_replica"]),
+            (setup.replica_count, ["add_replica", "add_replica", "remove_replica", "remove_replica"]),
+            (setup.replica_count, ["replace_replica", "replace_replica"]),
+        )
+    )
+    return replace(setup, replica_count=replica_count), [*kinds, "return_former_members"]
 
 
 def _add_staging(schedule: Schedule, allowed_kinds: list[str]) -> Schedule:

@@ -18,6 +18,7 @@ from tests.faults.history import (
     Exclusion,
     History,
     Measurement,
+    MemberList,
     Pause,
     Quarantine,
     RaisedReserve,
@@ -146,6 +147,11 @@ def store_revoked_batch_without_reply(history):
     add_exchange(history, BATCH, messages.Refused([refusal]))
 
 
+def replace_member(history, *times_s):
+    history.sync_times_s["d"] = {MARKER: 41.0}
+    history.member_lists.append(MemberList(["b", "c", "d"], *times_s))
+
+
 @pytest.fixture
 def history():
     """One round with one offloaded job, which keeps every promise."""
@@ -184,6 +190,8 @@ BREACHES = [
     ("access.quarantined_job", lambda history: history.quarantines.append(Quarantine("farm", 1, 5.0))),
     ("budget.capacity_exceeded", lambda history: add_check_in(history, 1, JOB, sensor_id="other")),
     ("saved.no_majority", lambda history: history.sync_times_s.update(b={MARKER: 21.5})),
+    ("saved.no_majority", lambda history: replace_member(history, 1.0, 2.0)),
+    ("saved.no_majority_after_change", lambda history: replace_member(history, 30.0, 40.0)),
     ("saved.stored_twice", lambda history: add_acceptance(history, sequence=2)),
     ("saved.stored_twice", lambda history: add_acceptance(history, sums=bytes(8))),
     ("saved.lost_update", lambda history: add_refusal(history, RefusalReason.LATE)),

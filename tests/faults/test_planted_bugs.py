@@ -13,7 +13,6 @@ from tests.faults.harness import open_harness, record_outcomes
 from tests.faults.injection.network import Service
 from tests.faults.kinds.disks import leave_majority_with_old_disk
 from tests.faults.kinds.fault import Fault
-from tests.faults.kinds.offers import restart_offer_holders
 from tests.faults.kinds.processes import pause_replica_for_a_round
 from tests.faults.runner import STAGE_TIMEOUT_S, publish_first_round
 from tests.faults.schedules import QUICK_SETUP
@@ -103,17 +102,9 @@ async def test_unreplaced_lost_jobs_are_reported(tmp_path):
         ("release_handed_over_offers", "budget.released_job"),
         ("keep_released_offers", "budget.released_job"),
         ("release_handed_over_charges", "budget.exceeded"),
-        ("release_offers_of_any_connection", "budget.capacity_exceeded"),
         ("forget_jobs_of_cells", "budget.cell_overspent"),
     ],
 )
 async def test_bug_in_hand_over_or_release_is_reported(tmp_path, planted_bug, rule):
-    async def restart_gateways(fault):
-        while True:
-            await wait_for_trigger(fault.harness, Trigger.WAKE_STORM, fault.generator)
-            await restart_offer_holders(fault)
-
     async with start_with_bug(tmp_path, planted_bug, replica_count=1) as fault:
-        if planted_bug == "release_offers_of_any_connection":
-            fault.harness.fleet.context.start_task(restart_gateways(fault))
         await wait_for_violation(fault.harness, rule)

@@ -99,7 +99,11 @@ def check_offer_budgets(evidence: Evidence) -> Iterator[Violation]:
         )
 
     for sensor_id, offers_by_round in evidence.offers.items():
-        for held in chain.from_iterable(offers_by_round.values()):
+        distinct_offers = {}  # A later reply may repeat an offer.
+        for round_id, offers in offers_by_round.items():
+            for held in offers:
+                distinct_offers.setdefault((round_id, held.offer.limit_j), held)
+        for held in distinct_offers.values():
             reports = _list_possible_reports(
                 evidence, sensor_id, held.exchange, partial(precedes_offer, held=held)
             )

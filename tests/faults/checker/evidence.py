@@ -91,6 +91,15 @@ class Evidence:
             for index, item in enumerate(measurements)
         }
         self._restore_ids = [item.round_id for item in history.rounds if item.kind == RoundKind.RESTORE]
+        # A restore takes effect when the cluster first runs, at the latest with its first reply.
+        replies = [item for item in history.exchanges if hasattr(item.reply, "status")]
+        self._restore_times_s = history.restored_at_s + [
+            min(
+                (item.received_at_s for item in replies if item.reply.status.round_id >= round_id),
+                default=0.0,
+            )
+            for round_id in self._restore_ids
+        ]
         # By round and sensor: the reports that were answered while the round was open.
         self.open_round_reports: dict[int, dict[str, list[Report]]] = defaultdict(lambda: defaultdict(list))
         # By sensor and round: the first reply that named the job, or else its first hand-over.
@@ -200,7 +209,7 @@ class Evidence:
         measured_at_s = exchange.sent_at_s - check_in.age_s / self.history.time_scale
         earlier = self.history.measurements.get(check_in.sensor_id, [])[: self.get_true_order(check_in)]
         return any(get_counters(item) > get_counters(check_in) for item in earlier) or any(
-            measured_at_s < time_s < exchange.received_at_s for time_s in self.history.restored_at_s
+            measured_at_s < time_s < exchange.received_at_s for time_s in self._restore_times_s
         )
 
     def is_lost_by_restore(self, round_id: int) -> bool:

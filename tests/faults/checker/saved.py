@@ -12,23 +12,49 @@ from joulefed.protocol.settings import ModelLayout
 from tests.faults.checker.batches import decode_batch
 from tests.faults.checker.evidence import Evidence, Violation
 from tests.faults.checker.steps import round_step
+from tests.faults.history import MemberList
 from tests.faults.markers import find_markers
 
 _TOLERANCE = 1e-6  # float32 rounding. One missing update changes its blocks by about 1e-2.
 
 
 def check_majority_sync(evidence: Evidence) -> Iterator[Violation]:
-    """An fsync of a marked batch's payload returned on a majority before its acknowledgement arrived."""
+    """An fsync of a marked batch's payload returned on a majority of the members of the time.
+
+    That holds when its acknowledgement arrives, and again whenever a change of the members completes.
+    """
     history = evidence.history
+    lists = [MemberList(list(history.sync_times_s)[: history.replica_count], 0.0, 0.0), *history.member_lists]
+    ends_s = [*(item.completed_at_s for item in lists[1:]), float("inf")]
     for upload in evidence.acknowledged:
         for marker in find_markers(upload.batch.sums)[:1]:
-            replicas = [
-                replica
-                for replica, times_s in history.sync_times_s.items()
-                if times_s.get(marker, float("inf")) < upload.acknowledged_at_s
+            times_s = {
+                name: times_s.get(marker, float("inf")) for name, times_s in history.sync_times_s.items()
+            }
+            possible = [
+                item
+                for item, end_s in zip(lists, ends_s, strict=True)
+                if item.requested_at_s < upload.acknowledged_at_s and upload.attempts[0].sent_at_s < end_s
             ]
-            if 2 * len(replicas) <= history.replica_count:
-                yield Violation("saved.no_majority", f"{upload} was acknowledged when synced on {replicas}")
+            if not any(_is_on_majority(item, times_s, upload.acknowledged_at_s) for item in possible):
+                detail = (
+                    f"{upload} was acknowledged at {upload.acknowledged_at_s:.3f}, and synced at {times_s}"
+                )
+                yield Violation("saved.no_majority", detail)
+            for item in lists:
+                is_due = upload.acknowledged_at_s < item.completed_at_s < float("inf")
+                if (
+                    is_due
+                    and not evidence.may_expire(upload.batch, item.completed_at_s)
+                    and not _is_on_majority(item, times_s, item.completed_at_s)
+                ):
+                    yield Violation(
+                        "saved.no_majority_after_change", f"{upload} is synced at {times_s}, in {item}"
+                    )
+
+
+def _is_on_majority(members: MemberList, sync_times_s: dict[str, float], time_s: float) -> bool:
+    return 2 * sum(sync_times_s[name] < time_s for name in members.names) > len(members.names)
 
 
 def check_receipts(evidence: Evidence) -> Iterator[Violation]:

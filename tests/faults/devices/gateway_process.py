@@ -116,7 +116,7 @@ class GatewayProcess:
             match parse_event(line):
                 case RequestSent(number, time_s, url, request):
                     exchanges[number] = Exchange(
-                        config.farm_id, config.gateway_id, replicas[url], request, time_s
+                        config.farm_id, config.gateway_id, replicas.get(url, url), request, time_s
                     )
                     self._history.exchanges.append(exchanges[number])
                     self._requested_at_s = time_s

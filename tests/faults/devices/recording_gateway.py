@@ -18,6 +18,7 @@ from joulefed.protocol.messages import Reply, Request
 from joulefed.protocol.outcomes import Mode
 from joulefed.protocol.sensor_messages import ReadingsUpload
 from tests.faults.history import ToldJob
+from tests.faults.injection.network import route_learned_addresses
 from tests.faults.injection.patching import wrap_method
 
 
@@ -111,5 +112,5 @@ if __name__ == "__main__":
     _record_jobs()
     _record_exchanges()
     _record_uploads()
-    with observe_nonces(lambda digest: _write_event(NonceUsed(digest))):
+    with route_learned_addresses(), observe_nonces(lambda digest: _write_event(NonceUsed(digest))):
         main()

@@ -22,6 +22,7 @@ class Disk:
 
     def __init__(self, data_directory: Path, control_directory: Path, control: Control) -> None:
         self.directory = data_directory
+        data_directory.mkdir(parents=True, exist_ok=True)
         self._control = control
         self._sync_log = control_directory / SYNC_LOG_NAME
         self._copies_directory = control_directory / "old_disks"

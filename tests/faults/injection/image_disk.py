@@ -5,6 +5,7 @@ import contextlib
 import fcntl
 import os
 import random
+import shutil
 import struct
 import subprocess
 import time
@@ -26,11 +27,11 @@ class ImageDisk(Disk):
     def __init__(self, data_directory: Path, control_directory: Path, control: Control) -> None:
         super().__init__(data_directory, control_directory, control)
         self._image = control_directory / "disk.img"
-        data_directory.mkdir(parents=True, exist_ok=True)
         self.save_copy()
         subprocess.run(["mkfs.ext4", "-q", self._image, _IMAGE_SIZE], check=True, stdout=subprocess.DEVNULL)
         self._mount_image()
         self.restore_copy()
+        shutil.rmtree(self.copies.pop())
 
     def close(self) -> None:
         super().close()

@@ -11,10 +11,13 @@ import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from enum import StrEnum
+from unittest import mock
 
 from msgspec.structs import replace
 
 from joulefed.config import ClientConfig, ReplicaAddress
+from joulefed.membership_cache import MembershipCache
+from joulefed.protocol.membership import Membership
 from tests.faults.injection.sockets import find_socket_inode
 
 BACKEND_HOST = "127.0.0.2"
@@ -23,6 +26,8 @@ _CHUNK_BYTES = 2**18
 # Each group of clients has its own proxy ports. Group 0 is the replicas.
 OPERATOR_GROUP = 1
 GATEWAY_GROUPS = (2, 3)
+GROUP_FILE_NAME = "port-group"  # Beside a client's certificate.
+MAX_PARTITION_COUNT = 12
 _GROUP_PORT_COUNT = 16  # All are within the block of ports that `LocalCluster` reserves for a replica.
 
 
@@ -55,8 +60,27 @@ class Rule:
 
 def route_as_client(config: ClientConfig, group: int = OPERATOR_GROUP) -> ClientConfig:
     """Return `config` with the proxies' ports for clients, which need no search for the sending process."""
-    replicas = tuple(replace(item, port=item.port + group * _GROUP_PORT_COUNT) for item in config.replicas)
-    return replace(config, replicas=replicas)
+    return replace(config, replicas=tuple(_shift_ports(address, group) for address in config.replicas))
+
+
+def route_learned_addresses() -> contextlib.AbstractContextManager:
+    """Keep each client of this process on its group's ports when it learns a member list."""
+    original = MembershipCache.adopt_membership
+
+    def adopt_membership(cache: MembershipCache, membership: Membership | None) -> bool:
+        if membership and (path := cache.path.with_name(GROUP_FILE_NAME)).exists():
+            group = int(path.read_text())
+            members = (
+                replace(item, address=_shift_ports(item.address, group)) for item in membership.members
+            )
+            membership = replace(membership, members=tuple(members))
+        return original(cache, membership)
+
+    return mock.patch.object(MembershipCache, "adopt_membership", adopt_membership)
+
+
+def _shift_ports(address: ReplicaAddress, group: int) -> ReplicaAddress:
+    return replace(address, port=address.port + group * _GROUP_PORT_COUNT)
 
 
 class Network:
@@ -67,8 +91,8 @@ class Network:
         self._servers: list[asyncio.Server] = []
         self._connections: set[asyncio.Task] = set()
 
-    async def add_replica(self, address: ReplicaAddress, partition_count: int) -> None:
-        for offset, service in enumerate([*Service, *[Service.WORKER] * (partition_count - 1)]):
+    async def add_replica(self, address: ReplicaAddress) -> None:
+        for offset, service in enumerate([*Service, *[Service.WORKER] * (MAX_PARTITION_COUNT - 1)]):
             await self._add_proxy(address.name, service, address.host, address.port + offset)
 
     async def _add_proxy(self, replica: str, service: Service, host: str, port: int) -> None:

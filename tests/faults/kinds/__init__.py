@@ -8,6 +8,7 @@ from tests.faults.kinds import (
     disks,
     gateways,
     liveness,
+    members,
     networks,
     offers,
     operators,
@@ -31,10 +32,13 @@ _MODULES = (
     liveness,
 )
 FAULT_KINDS = {
-    function.__name__: function for module in (*_MODULES, gateways) for function in module.FAULT_KINDS
+    function.__name__: function
+    for module in (*_MODULES, gateways, members)
+    for function in module.FAULT_KINDS
 }
 CLUSTER_KINDS = [function.__name__ for module in _MODULES for function in module.FAULT_KINDS]
 GATEWAY_KINDS = [function.__name__ for function in gateways.FAULT_KINDS]
+MEMBER_KINDS = [function.__name__ for function in members.FAULT_KINDS]
 # These need peers, or lose data that a single replica has nowhere else.
 REPLICATED_KINDS = {
     function.__name__ for module in _MODULES for function in getattr(module, "REPLICATED_KINDS", ())

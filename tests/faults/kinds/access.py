@@ -92,7 +92,9 @@ class SecondCertificate:
         self._recorder = Recorder(
             replace(self._history, exchanges=[]), farm_id, self._gateway_id, self._record_reply
         )
-        self.client = ProbingClient(config, self._recorder, fault.generator)
+        self.client = ProbingClient(
+            config, self._recorder, fault.generator, fault.harness.cluster.replica_configs
+        )
 
     async def revoke_certificate(self) -> None:
         await send_revocations(self._harness, self._serial)

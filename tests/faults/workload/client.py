@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import random
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from unittest import mock
 
 from msgspec.structs import replace
@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from joulefed.client import gateway
 from joulefed.client.gateway import GatewayClient, RequestRejectedError
 from joulefed.client.transport import GatewayTransport
-from joulefed.config import ClientConfig
+from joulefed.config import ClientConfig, ReplicaConfig
 from joulefed.errors import UnavailableError
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.messages import CheckIns, Rejected, Reply, Request, Retry
@@ -58,9 +58,17 @@ class ProbingClient:
     Those are the replies that a deposed owner sends.
     """
 
-    def __init__(self, config: ClientConfig, recorder: Recorder, generator: random.Random) -> None:
-        partition = compute_partition(recorder.farm_id, config.partition_count)
-        self._urls = {replica.name: replica.get_worker_url(partition) for replica in config.replicas}
+    def __init__(
+        self,
+        config: ClientConfig,
+        recorder: Recorder,
+        generator: random.Random,
+        replica_configs: Mapping[str, ReplicaConfig],
+    ) -> None:
+        """It keeps its first partition, and asks every replica of `replica_configs`, even a removed one."""
+        self._partition = compute_partition(recorder.farm_id, config.partition_count)
+        self._port_offset = config.replicas[0].port - replica_configs[config.replicas[0].name].address.port
+        self._replica_configs = replica_configs
         self._transport = GatewayTransport(config.tls)
         self._recorder = recorder
         self._generator = generator
@@ -69,7 +77,9 @@ class ProbingClient:
         self._attempts: set[asyncio.Task] = set()
 
     async def send_attempt(self, replica: str, request: Request) -> Reply | None:
-        self._used_urls.add(url := self._urls[replica])
+        address = self._replica_configs[replica].address
+        address = replace(address, port=address.port + self._port_offset)
+        self._used_urls.add(url := address.get_worker_url(self._partition))
         call = self._transport.exchange(url, request, _LATE_REPLY_TIMEOUT_S)
         return await self._recorder.record_exchange(replica, request, call)
 
@@ -87,7 +97,7 @@ class ProbingClient:
             reply = attempt.result() if attempt.done() else None
             if reply is not None and not isinstance(reply, Retry):
                 return reply
-            if reply and reply.owner in self._urls.keys() - {replica}:
+            if reply and reply.owner in self._replica_configs.keys() - {replica}:
                 self._owner = reply.owner
             elif self._owner == replica:
                 self._owner = self._choose_replica()
@@ -109,7 +119,7 @@ class ProbingClient:
         await self._transport.close()
 
     def _choose_replica(self) -> str:
-        return self._generator.choice(list(self._urls))
+        return self._generator.choice(list(self._replica_configs))
 
 
 class ProductClient:

@@ -73,8 +73,7 @@ class ScriptedFleet:
         for gateway in gateways:
             self.context.start_task(gateway.watch_rounds(gateway.watch_timeout_s))
         if self._shape.is_erratic:
-            for replica in self._cluster.replica_configs:
-                self.context.start_task(self._read_versions(replica))
+            self.context.start_task(self._read_versions())
 
     async def stop(self) -> None:
         while self.context.tasks:
@@ -131,7 +130,9 @@ class ScriptedFleet:
         config = self._cluster.issue_gateway_config(farm_id, gateway_id)
         recorder = Recorder(self._history, farm_id, gateway_id, self._notify_waiters)
         if is_probing:
-            self._clients[gateway_id] = ProbingClient(config, recorder, self.context.generator)
+            self._clients[gateway_id] = ProbingClient(
+                config, recorder, self.context.generator, self._cluster.replica_configs
+            )
         else:
             self._clients[gateway_id] = ProductClient(config, recorder)
         return self._clients[gateway_id]
@@ -152,14 +153,15 @@ class ScriptedFleet:
             if not future.done() and matches(exchange):
                 future.set_result(exchange)
 
-    async def _read_versions(self, replica: str) -> None:
-        """Fetch from `replica` like a gateway with a new disk, which `min_version` does not protect."""
+    async def _read_versions(self) -> None:
+        """Fetch from each replica like a gateway with a new disk, which `min_version` does not protect."""
         readers = [
             (gateway, self._clients[gateway_id])
             for gateway_id, gateway in self.context.gateways.items()
             if isinstance(self._clients[gateway_id], ProbingClient)
         ]
         while True:
-            gateway, client = self.context.generator.choice(readers)
-            self.context.start_task(client.send_attempt(replica, gateway.create_fetch(min_version=0)))
+            for replica in self._cluster.replica_configs:
+                gateway, client = self.context.generator.choice(readers)
+                self.context.start_task(client.send_attempt(replica, gateway.create_fetch(min_version=0)))
             await asyncio.sleep(_READ_INTERVAL_S)

@@ -1,0 +1,109 @@
+"""Changes of the members and of the partitions, with a kill, a pause or a partition at each of their steps.
+
+These kinds change `harness.replicas`, so no other step of a schedule overlaps them.
+"""
+
+import asyncio
+import contextlib
+import time
+
+from joulefed.errors import InputError
+from joulefed.protocol.membership import MemberState
+from tests.faults.harness import retry_until_available
+from tests.faults.history import MemberList
+from tests.faults.injection.replica import Replica
+from tests.faults.kinds import disks, networks, processes
+from tests.faults.kinds.fault import Fault
+
+_POLL_INTERVAL_S = 0.05
+_INTERRUPTIONS = (
+    processes.kill_replica,
+    processes.kill_process,
+    processes.pause_replica,
+    networks.isolate_replica,
+    disks.cut_all_power,
+)
+
+
+async def add_replica(fault: Fault) -> None:
+    harness = fault.harness
+    names = list(harness.replicas)
+    replica = await harness.create_replica()
+    harness.history.member_lists.append(change := MemberList([*names, replica.name], time.monotonic()))
+    address = harness.cluster.replica_configs[replica.name].address
+    await retry_until_available(lambda: harness.operator.add_replica(address))
+    harness.replicas[replica.name] = replica
+    replica.start()
+    await _interrupt_each_step(fault, replica, MemberState.ACTIVE)
+    change.completed_at_s = time.monotonic()
+    await harness.wait_until_ready(*harness.replicas)
+    with replica.keep_paused():
+        await asyncio.to_thread(replica.disk.save_copy)
+
+
+async def remove_replica(fault: Fault) -> None:
+    """Half of the time, the target is dead first. Otherwise it goes on running after its removal."""
+    harness, replica = fault.harness, fault.target
+    await harness.wait_until_ready(*harness.replicas)
+    names = [name for name in harness.replicas if name != replica.name]
+    if fault.generator.random() < 0.5:
+        harness.log_event(f"{replica.name} is dead")
+        harness.replicas.pop(replica.name).kill()
+    harness.history.member_lists.append(change := MemberList(names, time.monotonic()))
+    await retry_until_available(lambda: harness.operator.remove_replica(replica.name))
+    await _interrupt_each_step(fault, replica, None)
+    harness.replicas.pop(replica.name, None)
+    change.completed_at_s = time.monotonic()
+    await harness.wait_until_ready(*harness.replicas)
+
+
+async def replace_replica(fault: Fault) -> None:
+    """The oldest member leaves, so that a few replacements remove a majority of the first list."""
+    await add_replica(fault)
+    fault.target = next(iter(fault.harness.replicas.values()))
+    await remove_replica(fault)
+
+
+async def return_former_members(fault: Fault) -> None:
+    """All removed replicas and one member boot with their first disks, while the other members are off."""
+    harness = fault.harness
+    removed = [replica for name, replica in harness.machines.items() if name not in harness.replicas]
+    fault.target = next(iter(harness.replicas.values()))
+    async with disks.allow_disk_loss(fault), fault.lock_all_replicas() as members:
+        processes.kill_at_once([*members, *removed])
+        for replica in (*removed, fault.target):
+            await asyncio.to_thread(replica.disk.restore_copy, replica.disk.copies[0])
+            replica.start()
+        await asyncio.sleep(disks.STALE_MAJORITY_S + fault.duration_s)
+        await processes.start_in_random_order(fault, fault.shuffle_peers())
+
+
+async def _interrupt_each_step(fault: Fault, replica: Replica, last_state: MemberState | None) -> None:
+    """Inject a fault whenever `replica` is seen in a new state, until that is `last_state`."""
+    harness, seen_states = fault.harness, set()
+    while last_state not in seen_states:
+        member = (await harness.operator.get_membership()).find_member(replica.name)
+        if (state := member and member.state) is MemberState.ACTIVE and last_state is None:
+            # The replicas have undone the removal, because the others lacked a majority.
+            with contextlib.suppress(InputError):
+                await retry_until_available(lambda: harness.operator.remove_replica(replica.name))
+        elif state not in seen_states:
+            seen_states.add(state)
+            await _interrupt_change(fault, state or "removed", replica)
+        await asyncio.sleep(_POLL_INTERVAL_S)
+
+
+async def _interrupt_change(fault: Fault, step: str, *candidates: Replica) -> None:
+    """The change may pass its next steps during this fault, so some steps get none."""
+    harness, generator = fault.harness, fault.generator
+    if generator.random() < 0.3:
+        return
+    members = list(harness.replicas.values())
+    targets = [item for item in (*candidates, harness.find_leader()) if item in members]
+    kind, target = generator.choice(_INTERRUPTIONS), generator.choice([*targets, generator.choice(members)])
+    harness.log_event(f"interruption: {kind.__name__} on {target.name} at {step}")
+    harness.counts[f"changes.{step}.{kind.__name__}"] += 1
+    await kind(Fault(harness, target, generator.uniform(0.1, 4.0), generator))
+
+
+FAULT_KINDS = (add_replica, remove_replica, replace_replica, return_former_members)
