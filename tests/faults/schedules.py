@@ -71,7 +71,7 @@ def create_schedule(seed: int, chosen_kinds: list[str] | None = None, replica_co
             "commit_interval_s": generator.choice((0.15, 1.5)),
             "worker_process_count": generator.choice((1, 1, 2, 3)),
         },
-        fleet=FleetShape(has_old_gateways=generator.random() < 0.7),
+        fleet=FleetShape(old_gateway_interval=4 if generator.random() < 0.7 else 1000),
         retention_s=600.0 if generator.random() < 0.2 else None,
         device_transports=("tcp", "udp") if seed % 4 == 1 else (),
     )

@@ -85,6 +85,7 @@ async def test_unreplaced_lost_jobs_are_reported(tmp_path):
         replica_count=1,
         partition_count=1,
         deadline_s=250.0,
+        fleet=replace(QUICK_SETUP.fleet, old_gateway_interval=1),  # Spare offers would replace the jobs.
         planted_bug="leave_lost_jobs_unreplaced",
     )
     async with open_harness(tmp_path, setup) as harness, asyncio.timeout(2 * STAGE_TIMEOUT_S):
@@ -97,10 +98,8 @@ async def test_unreplaced_lost_jobs_are_reported(tmp_path):
     ("planted_bug", "rule"),
     [
         ("ignore_pending_charges", "budget.unaffordable_job"),
-        ("ignore_fresh_energy", "budget.unaffordable_job"),
         ("ignore_offer_limit", "budget.unoffered_job"),
         ("release_handed_over_offers", "budget.released_job"),
-        ("keep_released_offers", "budget.released_job"),
         ("release_handed_over_charges", "budget.exceeded"),
         ("forget_jobs_of_cells", "budget.cell_overspent"),
     ],

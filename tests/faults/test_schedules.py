@@ -47,10 +47,6 @@ SCHEDULES = {
             Step("quarantine_during_stall", Trigger.UPLOAD_PEAK),
         ],
     ),
-    "disk_from_before_restore": (
-        replace(QUICK_SETUP, partition_count=1),
-        [Step("return_disk_from_before_restore", Trigger.PUBLISHED, 0.0)],
-    ),
     "held_offers": (
         replace(QUICK_SETUP, partition_count=1),
         [

@@ -26,7 +26,7 @@ class FleetShape(msgspec.Struct, frozen=True):
     sensor_count: int = 400
     farm_count: int = 7  # Every fourth farm has two gateways.
     capacity: int = 20
-    has_old_gateways: bool = True  # Every fourth takes no offers, as release 0.2.0.
+    old_gateway_interval: int = 4  # One in so many takes no offers, as release 0.2.0.
     is_erratic: bool = True  # False: gateways send only valid requests, and use the product's client.
 
 
@@ -140,7 +140,7 @@ class ScriptedFleet:
     def _add_gateway(self, farm_id: str, gateway_id: str, sensors: list[ScriptedSensor]) -> None:
         """Of erratic gateways, every third uses the product's client, and every third fetches copies."""
         variant = len(self.context.gateways) % 3 if self._shape.is_erratic else 2
-        takes_offers = not self._shape.has_old_gateways or len(self.context.gateways) % 4 != 2
+        takes_offers = (len(self.context.gateways) + 2) % self._shape.old_gateway_interval != 0
         gateway_type = ErraticGateway if self._shape.is_erratic else WorkloadGateway
         client = self.add_client(farm_id, gateway_id, is_probing=variant != 2)
         self.context.gateways[gateway_id] = gateway_type(
