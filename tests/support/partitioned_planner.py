@@ -75,6 +75,7 @@ class PartitionedPlanner(VirtualPartition):
             self._forecasts[index] = partition.get_partition_forecast(now_s)
         plan = Plan._make(map(np.concatenate, zip(*plans, strict=True)))._replace(decisions=decisions)
         self.ledger.record_reports(reports, now_s)
+        self.ledger.energy.cost_scale[:] = 1.0  # Each partition learns its own, and its guard checks them.
         check_plan(self.ledger, plan, now_s)
         self.ledger.record_plan(plan, now_s)
         return plan

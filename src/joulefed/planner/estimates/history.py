@@ -35,7 +35,7 @@ class Statistics(msgspec.Struct):
 
     wake_quantiles_s: list[list[float]] = []  # Of the newest rounds; see arrivals.py.
     attendance: list[float] = []  # The probability of a check-in, by the class of arrivals.py.
-    fading_sigma: float = 0.0  # Of the logarithm of a link's goodput, between rounds.
+    fading_sigma: float = 0.5  # Of the logarithm of a link's goodput, between rounds.
     reading_bytes: int = 0  # What a sensor adds per period to the readings that its gateway lacks.
     report_age_s: float = 0.0  # The mean at a check-in.
     close_delay_s: float | None = None  # Of the last published round.

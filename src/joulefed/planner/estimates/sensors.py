@@ -17,6 +17,7 @@ LINK_GAIN = 0.25  # The weight of a round's goodput in the usual one.
 RECENCY_FRACTION = 0.05  # Of the wake window: an earlier check-in says 1/e as much about a change.
 SIGNIFICANT_SIGMA_COUNT = 3.0
 MAX_SAMPLE_COUNT_PER_FARM = 40
+MIN_FADING_SAMPLE_COUNT = 8
 MAX_STEADY_CHANGE = 0.2  # In a farm whose links changed by more, a sensor's own change says little.
 
 
@@ -25,6 +26,7 @@ class SensorPredictor:
 
     def __init__(self, ledger: Ledger, history: History, arrivals: Arrivals, spec: RoundSpec) -> None:
         self._ledger, self._history, self._arrivals = ledger, history, arrivals
+        self._opened_at_s = spec.opened_at_s
         table, log_goodput = ledger.sensors, history.sensors.log_goodput
         if len(new := np.isnan(log_goodput[:, -1]).nonzero()[0]):
             log_goodput[new] = _get_logarithms(ledger.reports.goodput_bps[new])
@@ -37,11 +39,14 @@ class SensorPredictor:
         ledger = self._ledger
         sensors, weights = self._sample_check_ins()
         farms, farm_count = ledger.sensors.farm[sensors], ledger.farms.row_count
-        self._link_changes = _estimate_changes(farms, farm_count, self._measure_links(sensors), weights)
+        errors, statistics = self._measure_links(sensors), self._history.statistics
+        self._link_changes = _estimate_changes(farms, farm_count, errors, weights)
+        if len(errors) >= MIN_FADING_SAMPLE_COUNT:  # 1.48 median deviations are one standard deviation.
+            statistics.fading_sigma = 1.48 * float(np.median(np.abs(errors - self._link_changes[farms])))
         reports, jobs = ledger.reports, ledger.jobs
         # The prediction is of the budget before this round's job.
         pending_j = np.maximum(reports.pending_j[sensors] - jobs.charge_j[sensors], 0.0)
-        idle_s = reports.woke_at_s[sensors] - reports.measured_at_s[sensors]
+        idle_s = self._opened_at_s - reports.measured_at_s[sensors]
         budget_j = reports.energy_j[sensors] - pending_j - ledger.sensors.idle_power_w[sensors] * idle_s
         errors_j = budget_j - self._budget_j[sensors]
         self._budget_changes_j = _estimate_changes(farms, farm_count, errors_j, weights)
@@ -89,12 +94,11 @@ class SensorPredictor:
         if is_comparable.any():
             ages_s = ledger.reports.woke_at_s[sensors] - ledger.reports.measured_at_s[sensors]
             statistics.report_age_s = float(np.clip(ages_s, 0.0, 1e6).mean())
-            statistics.fading_sigma = 1.25 * float(np.abs(errors[is_comparable]).mean())
 
     def _sample_check_ins(self) -> tuple[Indexes, Floats]:
         """Return the recent check-ins of the sensors that had a prediction, and their weights."""
         wake_s = self._arrivals.table.wake_s[: len(self._budget_j)]
-        sensors = (wake_s + self._budget_j < np.inf).nonzero()[0]
+        sensors = ((wake_s < np.inf) & np.isfinite(self._budget_j)).nonzero()[0]
         wake_s, recency_s = wake_s[sensors], RECENCY_FRACTION * self._arrivals.window_s + 1.0
         exponents = (wake_s - wake_s.max(initial=0.0)) / recency_s
         if len(sensors) > MAX_SAMPLE_COUNT_PER_FARM * self._ledger.farms.row_count:

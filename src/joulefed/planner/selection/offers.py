@@ -19,7 +19,7 @@ from joulefed.planner.selection.options import ROUNDING_MARGIN_J, Availability, 
 from joulefed.planner.types import OFFER_DTYPE, Indexes, Mask, Records
 from joulefed.protocol.outcomes import Mode
 
-SPARE_SIGMA_COUNT = 0.5  # An offload is also a spare if its link must fade up by this many deviations.
+SPARE_SIGMA_COUNT = 1.0  # An offload is also a spare if its link must fade up by this many deviations.
 MIN_LIMIT_RATIO = 1.3  # An offer is replaced once its limit is less than this multiple of the expected cost.
 # While drains recur, a job needs this part of the spare energy that its price assumed.
 HEADROOM_FRACTION = 0.7

@@ -29,10 +29,9 @@ NEW_OBSERVATION_SCALE = 0.9
 # While energy is scarce, it is cheap in a full store, which turns its harvest away.
 FULL_STORE_SCALE = 0.2
 BROWNOUT_PRICE = 10.0  # In multiples of the sensor's `storage_j`.
-# A job ranks later by its risk of a brown-out times this multiple of the round, which thus waits for safer
-# ones.
-OFFLOAD_DELAY = 3.0
-RISK_DELAY_FACTOR = 30.0
+# A round waits for safer jobs: each ranks later by its risk of a brown-out, times this multiple of the time by
+# which the last round outlasted the wake window, up to this fraction of the time left.
+RISK_DELAY_FACTOR, MAX_RISK_DELAY_FRACTION = 50.0, 0.3
 
 
 class Options(NamedTuple):
@@ -173,15 +172,13 @@ def _add_prices(state: RoundState, options: Options, remaining_s: float) -> Opti
             estimate_drain_risks(rates, budget_j, age_s),
             BROWNOUT_PRICE * ledger.sensors.storage_j[sensors],
         )
-        delay_s, max_delay_s = (
-            RISK_DELAY_FACTOR * (state.statistics.close_delay_s or 0.0),
-            max(remaining_s, 0.0) / 8,
-        )
+        delay_s = RISK_DELAY_FACTOR * max((state.statistics.close_delay_s or 0) - state.arrivals.window_s, 0)
+        max_delay_s = MAX_RISK_DELAY_FRACTION * max(remaining_s, 0.0)
         options = options._replace(
             offload_prices=options.offload_j + (loss_j * offload_risks)[:, None],
             local_prices=options.local_j + loss_j * local_risks,
             local_delay_s=np.minimum(delay_s * (local_risks - empty_risks), max_delay_s),
-            offload_delay_s=np.minimum(delay_s * (offload_risks - empty_risks), max_delay_s * OFFLOAD_DELAY),
+            offload_delay_s=np.minimum(delay_s * (offload_risks - empty_risks), max_delay_s),
             priority_scales=scales * (1 + loss_j * offload_risks / (offload_j + 1e-9)),
         )
     elif state.was_energy_scarce:  # The price of a drain already favors full stores.

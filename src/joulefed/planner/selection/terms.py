@@ -23,9 +23,8 @@ MAX_UNCOVERED_LOCAL_FRACTION = 0.05  # Of the jobs. A local job must start at th
 # would choose, and the second for the last spare.
 POLL_LEAD_FRACTIONS = (0.15, 0.05)
 LATE_POLL_FRACTION = 0.25  # Of the round: the other sensors poll within this time after the target.
-MAX_SLEEP_RATIO = 2.0
-SPARE_PRICE_RATIO = 1.25
-TERMS_DEFERRAL = 0.5
+MAX_SLEEP_RATIO = 2.0  # Every sensor polls within this multiple of the last round's delay.
+SPARE_PRICE_RATIO = 1.25  # A sensor polls in time if the price must rise by at most this factor for it.
 
 
 class TermsBuilder:
@@ -61,9 +60,8 @@ class TermsBuilder:
         self._last_start_at_s = target.earliest_end_at_s - offload_s - latency_s
 
         # Once no better sensor is to come, the real queues alone decide among the spares.
-        limits_s = forecast.compute_deferred_limits(offload_s, next_report_at_s)
-        limits_s = target.limit_at_s + TERMS_DEFERRAL * (limits_s - target.limit_at_s)
-        limits_s[np.bincount(gateways, self._counts, table.row_count) < 1] = forecast.spare_limit_at_s
+        expects_jobs = np.bincount(gateways, self._counts, table.row_count) >= 1
+        limits_s = np.where(expects_jobs, target.limit_at_s, forecast.spare_limit_at_s)
         self._terms = build_records(
             TERMS_DTYPE,
             table.row_count,
