@@ -74,7 +74,7 @@ VARIANTS = {
     ),
     "replan_every_batch": replace_attribute("selection.snapshot.Snapshot.is_current", lambda *_: False),
     "no_forecast": replace_attribute("selection.snapshot.Snapshot.add_forecast", lambda *_: None),
-    "no_full_store_discount": replace_attribute("selection.options.FULL_STORE_SCALE", 1.0),
+    "no_full_storage_discount": replace_attribute("selection.options.FULL_STORAGE_SCALE", 1.0),
     "no_idle_bonus": replace_attribute("policies.quotas.IDLE_PRIORITY_SCALE", 1.0),
     "no_deferral": replace_attribute("selection.forecast.DEFERRAL_FRACTION", 0.0),
     "no_latency_estimate": replace_attribute("estimates.progress._learn_latencies", lambda *_: None),

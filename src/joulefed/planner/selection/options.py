@@ -27,10 +27,10 @@ AFFINITY_EXPONENT = 12.0
 RELAY_AFFINITY, MAX_RELAY_SHARE = 4.0, 1.5
 NEW_OBSERVATION_SCALE = 0.9
 # While energy is scarce, it is cheap in a full store, which turns its harvest away.
-FULL_STORE_SCALE = 0.2
+FULL_STORAGE_SCALE = 0.2
 BROWNOUT_PRICE = 10.0  # In multiples of the sensor's `storage_j`.
-# A round waits for safer jobs: each ranks later by its risk of a brown-out, times this multiple of the time by
-# which the last round outlasted the wake window, up to this fraction of the time left.
+# A round waits for safer jobs: each ranks later by its risk of a brown-out, times this multiple of the time
+# by which the last round outlasted the wake window, up to this fraction of the time left.
 RISK_DELAY_FACTOR, MAX_RISK_DELAY_FRACTION = 50.0, 0.3
 
 
@@ -183,7 +183,7 @@ def _add_prices(state: RoundState, options: Options, remaining_s: float) -> Opti
         )
     elif state.was_energy_scarce:  # The price of a drain already favors full stores.
         is_full = options.budget_j >= compute_full_level(ledger.sensors.storage_j[sensors])
-        scales = scales * np.where(is_full, FULL_STORE_SCALE, 1.0)
+        scales = scales * np.where(is_full, FULL_STORAGE_SCALE, 1.0)
     return options._replace(
         offload_prices=options.offload_prices * scales[:, None], local_prices=options.local_prices * scales
     )

@@ -1,0 +1,69 @@
+"""What offers and terms achieve, in the simulator. The first two rounds only teach the planner the fleet."""
+
+from unittest.mock import patch
+
+import numpy as np
+import pytest
+
+from joulefed.simulation.reporting.measures import MeasureRecorder
+from joulefed.simulation.virtual.backhaul import VirtualBackhaul
+from joulefed.simulation.virtual.runner import Simulation
+from tests.support.partitioned_planner import PartitionedPlanner
+from tests.support.worlds import build_world
+
+FLEET = """
+fleet = {farm_count = 16, sensor_count = 2200, absence_probability = 0.05}
+link = {fading_sigma = 0.3}
+"""
+
+
+def measure_third_round(*texts, planner=None):
+    world = build_world(FLEET, *texts)
+    simulation, recorder = Simulation(world, None, planner), MeasureRecorder(world)
+    *_, result = (simulation.run_round() for _ in range(3))
+    recorder.add_round(result)
+    measures = recorder.compute_measures()
+    assert (measures.budget_violation_count, measures.capacity_violation_count) == (0, 0)
+    return measures, result.jobs
+
+
+@pytest.fixture(scope="module")
+def baseline():
+    return measure_third_round()[0]
+
+
+def test_most_jobs_answer_the_first_request(baseline):
+    assert baseline.first_reply_job_fraction > 0.8
+    assert baseline.sensor_messages_per_round < 2.3
+    assert baseline.backhaul_requests_per_round < 18
+
+
+def test_coordinator_outage_at_the_opening_hardly_delays_the_round(baseline):
+    outage = 'event = [{kind = "coordinator_outage", start_round = 1, offset_s = 898, duration_s = 22}]'
+    assert measure_third_round(outage)[0].round_delay_p50_s < baseline.round_delay_p50_s + 3
+
+
+def test_partitions_make_offers_before_their_peers_have_check_ins(baseline):
+    measures, _ = measure_third_round(planner=PartitionedPlanner(4))
+    assert measures.first_reply_job_fraction > 0.8
+    assert measures.round_delay_p50_s < 1.1 * baseline.round_delay_p50_s
+
+
+def test_gateways_without_offers_get_their_share_of_the_jobs(baseline):
+    def create_backhaul(world):
+        backhaul = VirtualBackhaul(world)
+        backhaul.takes_offers[::2] = False
+        return backhaul
+
+    with patch("joulefed.simulation.virtual.runner.VirtualBackhaul", create_backhaul):
+        measures, jobs = measure_third_round()
+    assert np.mean(jobs["gateway"] % 2) == pytest.approx(0.5, abs=0.05)
+    assert measures.round_delay_p50_s < 1.1 * baseline.round_delay_p50_s
+
+
+def test_offers_on_outdated_links_are_replaced_within_the_round():
+    def measure_delay(start_round):
+        rain = f'kind = "link_scale", value = 0.4, start_round = {start_round}, duration_s = 9000'
+        return measure_third_round(f"event = [{{{rain}}}]")[0].round_delay_p50_s
+
+    assert measure_delay(start_round=2) < 1.15 * measure_delay(start_round=0)
