@@ -153,3 +153,16 @@ def test_round_without_any_gateway_is_explained():
     summary = replace(close_round(build_partition()).summary, publish_delay_s=None, update_count=0)
     explanation = explain_facts(collect_facts([Partition(0, MODEL.layout)], summary, 0.0), None, None)
     assert (explanation.limit, explanation.farms) == (None, ())
+
+
+def test_held_updates_are_not_blamed_on_the_backhaul():
+    ledger = (partition := build_partition()).ledger
+    ledger.gateways.hold_until_s[:] = ledger.jobs.ended_at_s[:] = 40
+    slow_backhaul(ledger)
+    explanation = explain_partition(partition, build_partition())
+    assert (explanation.limit, explanation.limiting_farm_ids) == ("backhaul", ("north",))
+
+
+def test_backlog_of_all_farms_that_arrives_at_once_is_blamed_on_the_coordinator():
+    (partition := build_partition()).ledger.jobs.ended_at_s[:] = 90
+    assert explain_partition(partition, build_partition()).limit == "coordinator"

@@ -31,6 +31,7 @@ MIN_BACKHAUL_DELAY_S = 5.0  # A shorter one may be batching, a commit or noise i
 MIN_ABSENT_COUNT = 5  # Fewer sensors may all just wake late, unless the rest of the fleet has woken.
 FULL_FRACTION = 0.8  # Of the capacity. Offers that were released after the close held the other slots.
 SPARE_JOB_FRACTION = 0.2  # So many are lost or unfinished in any round, which makes no limit of a gateway.
+MIN_STALLED_GATEWAY_COUNT = 3
 MAX_NAMED_FARM_COUNT = 3
 
 _LIMITS = list(RoundLimit)
@@ -47,7 +48,7 @@ _REASON_LIMITS = {
     DecisionReason.STALE_REPORT: RoundLimit.EXCLUDED,
 }
 _CLAUSES = {
-    RoundLimit.COORDINATOR: "no replica served {farms}",
+    RoundLimit.COORDINATOR: "the coordinator did not answer {farms}",
     RoundLimit.SILENT: "{farms} went dark ({sensors} not heard)",
     RoundLimit.BACKHAUL: "the backhaul of {farms} was slow or cut ({sensors} held up)",
     RoundLimit.ENERGY: "energy was too low on {farms} ({sensors})",
@@ -72,6 +73,7 @@ _SENSOR_DTYPE = np.dtype(
         ("airtime_s", "f8"),  # With the wait for the channel.
         ("compute_s", "f8"),  # With the wait for a core.
         ("finished_s", "f8"),  # When the gateway should have had the update.
+        ("overdue_s", "f8"),  # When the update should have arrived at the latest, even if it was held.
         ("arrived_s", "f8"),
     ]
 )
@@ -166,6 +168,9 @@ def _collect_sensors(ledger: Ledger, round_id: int, opened_at_s: float) -> Recor
             done_s - sent_s,
         )
     rows["finished_s"] = np.where(has_job, started_s + rows["airtime_s"] + rows["compute_s"], 0.0)
+    latest_s = rows["finished_s"] + (SLOW_ROUND_RATIO - 1) * (rows["airtime_s"] + rows["compute_s"])
+    held_s = ledger.gateways.hold_until_s[rows["gateway"]] - opened_at_s
+    rows["overdue_s"] = np.maximum(latest_s, held_s) + MIN_BACKHAUL_DELAY_S
     return rows
 
 
@@ -222,21 +227,20 @@ def _count_limits(facts: RoundFacts, due_s: float) -> Floats:
     is_served = np.array([gateway.is_served for gateway in facts.gateways], bool)[gateways]
     is_running, is_accepted = rows["phase"] == JobPhase.RUNNING, rows["phase"] == JobPhase.ACCEPTED
     is_slow = is_running | (is_accepted & (np.minimum(rows["finished_s"], rows["arrived_s"]) > due_s))
-    is_overdue = is_running & (facts.summary.close_delay_s > _add_tolerance(rows["finished_s"]))
+    is_overdue = is_running & (facts.summary.close_delay_s > rows["overdue_s"])
     is_silent = _find_silent_sensors(facts)
     # A frost browns some sensors out, and leaves the others with too little.
     low_counts = facts.sum_over_farms(rows["reason"] == DecisionReason.LOW_ENERGY)
     is_drained = (2 * low_counts > facts.sum_over_farms(rows["has_checked_in"]))[gateways]
-    is_held_up = _find_slow_backhauls(facts, is_overdue)[gateways] & ~(
-        is_accepted & (rows["arrived_s"] <= due_s)
-    )
+    delay_limit, is_delayed = _find_delayed_gateways(facts, is_overdue)
+    is_held_up = is_delayed[gateways] & ~(is_accepted & (rows["arrived_s"] <= due_s))
     # The first condition that holds gives a sensor its limit.
     conditions = [
         (RoundLimit.COORDINATOR, ~is_served),
         *((limit, rows["reason"] == reason) for reason, limit in _REASON_LIMITS.items()),
         (RoundLimit.ENERGY, is_silent & is_drained),
         (RoundLimit.LOSSES, rows["phase"] == JobPhase.LOST),
-        (RoundLimit.BACKHAUL, is_held_up),
+        (delay_limit, is_held_up),
         (RoundLimit.SILENT, is_silent),
         (RoundLimit.LOSSES, is_overdue),
         (RoundLimit.AIRTIME, is_slow & (rows["airtime_s"] > rows["compute_s"])),
@@ -246,10 +250,6 @@ def _count_limits(facts: RoundFacts, due_s: float) -> Floats:
     ]
     codes = np.select([mask for _, mask in conditions], [_CODES[limit] for limit, _ in conditions], -1)
     return np.stack([facts.sum_by_gateway(codes == code) for code in range(len(_LIMITS))], axis=1)
-
-
-def _add_tolerance(finished_s: Floats) -> Floats:
-    return SLOW_ROUND_RATIO * finished_s + MIN_BACKHAUL_DELAY_S
 
 
 def _find_silent_sensors(facts: RoundFacts) -> Mask:
@@ -266,20 +266,20 @@ def _find_silent_sensors(facts: RoundFacts) -> Mask:
     return is_absent
 
 
-def _find_slow_backhauls(facts: RoundFacts, is_overdue: Mask) -> Mask:
-    """Return, by gateway, whether a quarter of its jobs were finished long before their updates arrived."""
+def _find_delayed_gateways(facts: RoundFacts, is_overdue: Mask) -> tuple[RoundLimit, Mask]:
+    """Return what delayed finished updates, and the gateways at which that hit a quarter of them."""
     rows = facts.sensors
     is_accepted = rows["phase"] == JobPhase.ACCEPTED
-    # Gateways hold updates on purpose, for as long as the round waits for other jobs.
-    busy_until_s = np.minimum(rows["finished_s"], rows["arrived_s"]).max(
-        where=is_accepted, initial=0, keepdims=True
-    )
     # An overdue local job may have dropped out, but a gateway reports each offload that does.
-    is_delayed = (is_overdue & rows["is_offload"]) | (
-        is_accepted & (rows["arrived_s"] > _add_tolerance(busy_until_s))
-    )
-    is_slow: Mask = 4 * facts.sum_by_gateway(is_delayed) > facts.sum_by_gateway(is_delayed | is_accepted)
-    return is_slow
+    is_delayed = (is_overdue & rows["is_offload"]) | (is_accepted & (rows["arrived_s"] > rows["overdue_s"]))
+    job_counts = facts.sum_by_gateway(is_delayed | is_accepted)
+    is_slow: Mask = 4 * facts.sum_by_gateway(is_delayed) > job_counts
+    # When the coordinator stalls, all gateways wait, and their backlogs arrive at once or never.
+    if is_slow.sum() >= max(0.9 * np.count_nonzero(job_counts), MIN_STALLED_GATEWAY_COUNT):
+        arrivals_s = np.minimum(rows["arrived_s"][is_delayed], facts.summary.close_delay_s)
+        if np.ptp(np.quantile(arrivals_s, [0.1, 0.9])) < MIN_BACKHAUL_DELAY_S:
+            return RoundLimit.COORDINATOR, is_slow
+    return RoundLimit.BACKHAUL, is_slow
 
 
 def _compare_limits(facts: RoundFacts, counts: Floats, baseline: RoundFacts) -> tuple[Floats, Floats]:

@@ -7,7 +7,6 @@ Only the receiver's restraint therefore keeps decisions and receipts prompt.
 import math
 from typing import NamedTuple
 
-from joulefed.protocol.fields import MAX_QUANTITY
 from joulefed.protocol.messages import MAX_FETCH_BYTES
 
 MAX_REQUEST_COUNT = 4  # In flight, so that the link stays busy while a reply is answered.
@@ -33,10 +32,6 @@ class FetchWindow:
         self._round_trip_s = math.inf
         self._measured_since_s = -math.inf
         self._is_link_shared = False
-
-    def get_link(self) -> tuple[float, float] | None:
-        """Return the bits per second of the last reply and the shortest round trip, once there is a reply."""
-        return (min(8 * self._bytes_per_s, MAX_QUANTITY), self._round_trip_s) if self._bytes_per_s else None
 
     def start_fetch(self) -> None:
         self._pending.clear()

@@ -60,9 +60,6 @@ class VersionFetcher:
         self._clock = clock
         self._get_idle_time = get_idle_time
         self._window = FetchWindow()
-        self.link: tuple[float, float] | None = (
-            None  # (bits per second, round trip), as the last update showed.
-        )
         self._copy_block_bytes = layout.block_size * VALUE_DTYPE.itemsize
         self._step_block_bytes = self._copy_block_bytes / 16  # Then as in the last reply.
 
@@ -96,8 +93,6 @@ class VersionFetcher:
                     request = download.build_request(rows, pending.max_bytes)
                     tasks.add(asyncio.create_task(self._fetch_part(download, rows, request, pending)))
                 if not tasks:
-                    if held is not None and download.version > held.version:
-                        self.link = self._window.get_link() or self.link
                     return CachedModel(download.version, blocks, download.values, download.newest_id)
                 finished, tasks = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
                 await asyncio.gather(*finished)

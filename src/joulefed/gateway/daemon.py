@@ -12,6 +12,7 @@ from joulefed.clock import Clock
 from joulefed.errors import InputError, JoulefedError
 from joulefed.gateway.backhaul.declarations import Declarer
 from joulefed.gateway.backhaul.delivery import UpdateDelivery
+from joulefed.gateway.backhaul.meter import MeteredBackhaul
 from joulefed.gateway.backhaul.reports import ReportSender
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.coap.authentication import ProtectedSite, UnprotectedSite
@@ -52,6 +53,7 @@ class Gateway:
         self.readings = ReadingsStore(
             config.data_directory, self.trainer.channel_names, config.readings_quota_bytes
         )
+        backhaul = meter = MeteredBackhaul(backhaul, clock)
         rounds = RoundTracker(backhaul, clock, config.gateway_id, config.profile)
         declarer = Declarer(backhaul, rounds, config.model, config.profile)
         models = ModelCache(config.data_directory, config.model, backhaul, rounds, clock, hooks)
@@ -76,7 +78,7 @@ class Gateway:
         )
         self._scorer = Scorer(self.trainer, self._labels, self.readings, rounds, models, declarer)
         self._health = HealthMonitor(config, self.readings.wall_clock, rounds, declarer)
-        self._health.get_link = models.get_link
+        self._health.estimate_link = meter.estimate_link
         self.metrics = GatewayMetrics(self._service, self._scorer, self._health.fault_sources)
         self._session = SessionFile(config)
         self._subscriber = (

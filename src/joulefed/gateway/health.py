@@ -41,7 +41,7 @@ class HealthMonitor:
         self, config: GatewayConfig, wall_clock: WallClock, rounds: RoundTracker, declarer: Declarer
     ) -> None:
         self.fault_sources: dict[str, Callable[[], ConnectionFault | None]] = {}  # By peer.
-        self.get_link: Callable[[], tuple[float, float] | None] = lambda: None
+        self.estimate_link: Callable[[], tuple[float, float] | None] = lambda: None
         self._stored_faults = read_faults(config.data_directory)
         self._config = config
         self._wall_clock = wall_clock
@@ -99,7 +99,7 @@ class HealthMonitor:
             cpu_load,
             fault.cause if fault else None,
             tuple(address.name for address in MembershipCache(self._config).membership.addresses),
-            *(self.get_link() or (None, None)),
+            *(self.estimate_link() or (None, None)),
         )
 
     def _is_declaration_due(self) -> bool:

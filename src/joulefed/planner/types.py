@@ -125,7 +125,7 @@ class Plan(NamedTuple):
     assignments: Records  # DECISION_DTYPE: the new jobs, which may go to sensors outside the batch.
     decisions: Records  # DECISION_DTYPE (n,): the answer to each report. It repeats an existing job.
     offers: Records = np.empty(0, OFFER_DTYPE)
-    # These two only advise the gateways, so the log omits them.
+    # These two only advise the gateways, so the log keeps nothing of them but `hold_until_s`.
     cancelled: Indexes = np.empty(0, np.int64)  # Sensors with an offer.
     terms: Records = np.empty(0, TERMS_DTYPE)
 

@@ -65,7 +65,7 @@ class GatewayHealth(Row, frozen=True):
     cpu_load: NonNegative  # The load average of 15 minutes, per core.
     broker_fault: Name | None = None  # Why its MQTT broker delivers nothing.
     replica_names: Annotated[tuple[Name, ...], Meta(max_length=16)] = ()  # Those in its bundle.
-    # As fetches of new versions have shown them; None before the first.
+    # As its reports and batches have shown them; None before the first batch.
     backhaul_bps: Positive | None = None
     backhaul_rtt_s: NonNegative | None = None
 

@@ -17,6 +17,7 @@ from joulefed.planner.types import (
     HAND_OVER_DTYPE,
     OFFER_DTYPE,
     REPORT_DTYPE,
+    TERMS_DTYPE,
     Plan,
     Records,
     Reports,
@@ -40,6 +41,7 @@ from joulefed.storage.refs import BlobRef
 StructT = TypeVar("StructT", bound=msgspec.Struct)
 BlobReader = Callable[[BlobRef], Awaitable[bytes]]
 
+_HOLD_COLUMNS = "gateway:i8 hold_until_s:f8"
 _COMPRESSOR = zstandard.ZstdCompressor(level=1)
 _DECOMPRESSOR = zstandard.ZstdDecompressor()
 
@@ -136,7 +138,8 @@ class PlanEntry(Row, frozen=True):
 
     @classmethod
     def pack_arrays(cls, reports: Reports, plan: Plan) -> "PlanEntry":
-        arrays = (*reports[:2], plan.assignments, plan.decisions, plan.offers, *reports[2:])
+        holds = plan.terms[["gateway", "hold_until_s"]].astype(_parse_columns(_HOLD_COLUMNS))
+        arrays = (*reports[:2], plan.assignments, plan.decisions, plan.offers, *reports[2:], holds)
         frame = _COMPRESSOR.compress(msgspec.msgpack.encode([array.tobytes() for array in arrays]))
         dtypes = (reports.rows.dtype, plan.decisions.dtype, plan.offers.dtype, reports.hand_overs.dtype)
         rows, decisions, offers, hand_overs = map(_format_columns, dtypes)
@@ -168,7 +171,7 @@ class PlanEntry(Row, frozen=True):
             releases=np.frombuffer(next(fields), "<i8"),
             report_numbers=np.frombuffer(next(fields), "<i8"),
         )
-        return reports, plan
+        return reports, plan._replace(terms=unpack_records(_HOLD_COLUMNS, TERMS_DTYPE))
 
     def _decompress_fields(self) -> list[bytes]:
         if self.frame:

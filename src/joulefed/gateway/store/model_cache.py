@@ -130,9 +130,6 @@ class ModelCache:
     def _get_fetch_time(self) -> float:
         return self._rounds.core.get_fetch_time() if self._required_blocks else math.inf
 
-    def get_link(self) -> tuple[float, float] | None:
-        return self._fetcher.link
-
     def _get_idle_time(self) -> float:
         return self._rounds.get_time_to_next_round() if self._rounds.status.phase.has_ended else 0.0
 

@@ -185,6 +185,7 @@ class Ledger:
         self.reports.woke_at_s[:] = self.reports.poll_at_s[:] = np.inf
         self.gateways.previous_job_count[:] = self.gateways.job_count
         self.gateways.job_count[:], self.gateways.takes_offers[:] = 0, False
+        self.gateways.hold_until_s[:] = 0.0
 
     def end_round(self, is_published: bool) -> None:
         """End the round, if there is one. Its offers can still be resolved."""
@@ -351,6 +352,8 @@ class Ledger:
     def record_plan(self, plan: Plan, now_s: float) -> None:
         """Record `plan`, which answers the reports that were recorded at `now_s`."""
         table, charges, decisions = self.reports, self.charges, plan.decisions
+        for rows in (plan.terms, plan.assignments):
+            np.maximum.at(self.gateways.hold_until_s, rows["gateway"], rows["hold_until_s"])
         if len(plan.offers):
             sensors, holders = plan.offers["sensor"].copy(), plan.offers["holder"]
             is_sole_holder = (self.jobs.update_slots[sensors] == 0) | (charges.resolver[sensors] == holders)
