@@ -47,6 +47,20 @@ Simulated with the first version of the offer planner, seed 5, without the first
 
 We expected the batches after the hold to dominate, one per finished job. They are about two, so a longer interval gains nothing.
 
+## Fetching before the end
+
+With offers, a round still crossed the backhaul five times in a row: the notice that sets the sensors' wake time, the last batch, the notice of the version, and the fetch both ways.
+At a round trip of 1 s that added 2.3 s in the simulator, against a goal of 1.5 s.
+
+| option | why not |
+| --- | --- |
+| wake the sensors half a round trip early | it saves 0.45 s, and an overestimate starts jobs before the opening |
+| push the step with the notice | the replica would keep each gateway's blocks and base, and ignore the pace of its link |
+| the gateway sends its fetch 1 s before its hold ends, and the replica holds it (chosen) | |
+
+The time at the replica counts as transfer time, so the link's rate is underestimated. Not measuring at all was the first idea, but a link that has become slow
+would then get a whole step in one reply in every round.
+
 ## Holding the simulator to the core
 
 Comparing single functions on random inputs would have missed the order of events, which is where an array form differs. So

@@ -186,6 +186,10 @@ class OfferTerms(Row, frozen=True):
     poll_airtimes_s: tuple[float, ...]  # Increasing.
     poll_after_s: tuple[float, ...]
 
+    def __post_init__(self) -> None:
+        if not 0 < len(self.poll_airtimes_s) == len(self.poll_after_s):
+            raise ValueError("poll_airtimes_s and poll_after_s must have the same nonzero length")
+
 
 class RoundStatus(Row, frozen=True):
     """The newest round. `round_id` 0 is the initial model, published as `version` 0."""

@@ -3,6 +3,7 @@
 import math
 import random
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -401,3 +402,9 @@ def test_version_is_requested_once_and_before_the_last_batches():
         60.0,
         math.inf,
     )
+
+
+@pytest.mark.parametrize("poll_table", [[[], []], [[1.0], [1.0, 2.0]]])
+def test_terms_without_a_usable_poll_table_are_refused(poll_table):
+    with pytest.raises(msgspec.ValidationError, match="same nonzero length"):
+        msgspec.convert([1.0] * 6 + poll_table, messages.OfferTerms)
