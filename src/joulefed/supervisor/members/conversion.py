@@ -12,6 +12,7 @@ import structlog
 
 from joulefed.config import ReplicaConfig
 from joulefed.coordinator.log.records import ROUND_KEY, RoundEntry, decode_stored
+from joulefed.coordinator.state.takeover import FETCH_PERIOD_S
 from joulefed.errors import JoulefedError, UnavailableError
 from joulefed.runtime.retries import retry_until_available
 from joulefed.storage.etcd_store import EtcdStore
@@ -25,7 +26,6 @@ from joulefed.tls import create_client_context
 MEMBERS_POLL_INTERVAL_S = 1.0
 ROUND_POLL_INTERVAL_S = 0.1
 RETRY_INTERVAL_S = 10.0
-FETCH_PERIOD_S = 15.0  # After a round, the gateways first fetch its version.
 COPY_TIMEOUT_S = 60.0
 logger = structlog.get_logger()
 
@@ -45,11 +45,17 @@ async def wait_until_conversion_is_due(driver: GateDriver, member: EtcdMember) -
             driver.set_detail(f"cannot move to etcd, which a second replica needs: {error}")
             await asyncio.sleep(RETRY_INTERVAL_S)
     driver.set_detail("moves to etcd when the round has ended")
+    seen_round_ids = set()
     while True:
         with suppress(UnavailableError):
             entry = decode_stored((await driver.read_metadata())[ROUND_KEY].value, RoundEntry)
-            gap_s = (entry.next_open_at_s - entry.written_at_s) / driver.config.time_scale
-            if entry.has_ended and abs(time.time() - entry.written_unix_s) >= min(FETCH_PERIOD_S, gap_s / 4):
+            seen_round_ids.add(entry.round_id)
+            # The gateways first fetch the version, unless the rounds leave no time for that.
+            is_fetched = (
+                len(seen_round_ids) > 1
+                or abs(time.time() - entry.written_unix_s) * driver.config.time_scale >= FETCH_PERIOD_S
+            )
+            if (entry.has_ended and is_fetched) or len(seen_round_ids) > 2:
                 return
         await asyncio.sleep(ROUND_POLL_INTERVAL_S)
 
