@@ -31,7 +31,7 @@ FULL_STORAGE_SCALE = 0.2
 BROWNOUT_PRICE = 10.0  # In multiples of the sensor's `storage_j`.
 # A round waits for safer jobs: each ranks later by its risk of a brown-out, times this multiple of the time
 # by which the last round outlasted the wake window, up to this fraction of the time left.
-RISK_DELAY_FACTOR, MAX_RISK_DELAY_FRACTION = 50.0, 0.3
+RISK_DELAY_FACTOR, MAX_RISK_DELAY_FRACTION = 30.0, 0.3
 
 
 class Options(NamedTuple):

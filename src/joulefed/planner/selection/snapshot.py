@@ -64,7 +64,8 @@ class Snapshot:
     ) -> None:
         """If the forecast raises, the floor fills the quorum without it."""
         state, now_s = self._state, max(self.tally.now_s, self._state.spec.opened_at_s)
-        previous_end_at_s = previous.forecast.target.end_at_s if previous and previous.forecast else None
+        old = previous.forecast if previous else None
+        previous_end_at_s = old.target.end_at_s if old else None
         try:
             forecast = Forecast(
                 self.tally, self.progress, self.availability, self.candidates, previous_end_at_s
@@ -89,10 +90,9 @@ class Snapshot:
             interval_s = min(
                 interval_s, window_s + state.step_s / 2 - elapsed_s, max(window_s / 2, state.step_s)
             )
-        if (
-            abs(end_at_s - (previous_end_at_s or end_at_s)) > 2 * compute_tolerance(delay_s)
-            and forecast.is_reachable
-        ):
+        old = old or forecast
+        has_moved = abs(end_at_s - old.target.end_at_s) > 2 * compute_tolerance(delay_s)
+        if forecast.is_reachable != old.is_reachable or (has_moved and forecast.is_reachable):
             interval_s = min(interval_s, 2 * state.compute_min_interval(now_s))  # It may not have settled.
         if state.contacts.get_evidence_time(self.tally.now_s) == self.tally.now_s:
             self._lifetime_s = max(self._lifetime_s, lifetime_s)

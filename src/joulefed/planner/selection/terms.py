@@ -12,6 +12,7 @@ relays every check-in at once.
 import numpy as np
 
 from joulefed.planner.arrays import build_records
+from joulefed.planner.ledger.tables import JobPhase
 from joulefed.planner.selection.forecast import Forecast
 from joulefed.planner.selection.offers import find_promising_sensors
 from joulefed.planner.types import TERMS_DTYPE, Floats, Indexes, Mask, Records
@@ -78,18 +79,19 @@ class TermsBuilder:
         )
 
     def find_blocking_offers(self, offers: Records, is_exhausted: Mask) -> Mask:
-        """Return the offloads for missing sensors at the gateways whose slots they would mostly waste.
+        """Return the offers that would waste a slot of a gateway that has none left.
 
-        That is so if the round ends inside the wake window, so that most of those sensors wake too late.
+        Offloads for missing sensors do if the round ends inside the wake window, so that most wake too late.
+        So does a local job that replaces an offload, because only a release would free that one's slot.
         """
-        state = self._forecast.state
-        relays, surplus = (
-            state.ledger.reports.relay[self._sensors],
-            self._find_covered_jobs(offers) - MIN_COVERED_FRACTION,
-        )
-        is_blocked = is_exhausted & (np.bincount(relays, self._counts * surplus, len(is_exhausted)) < -0.1)
-        is_blocking: Mask = is_blocked[offers["holder"]] & (offers["mode"] == Mode.OFFLOAD.value)
-        is_blocking &= state.arrivals.table.wake_s[offers["sensor"]] == np.inf
+        state, sensors = self._forecast.state, offers["sensor"]
+        relays, jobs = state.ledger.reports.relay[self._sensors], state.ledger.jobs
+        surplus = self._counts * (self._find_covered_jobs(offers) - MIN_COVERED_FRACTION)
+        is_late = (np.bincount(relays, surplus, len(is_exhausted)) < -0.1)[offers["holder"]]
+        is_late &= state.arrivals.table.wake_s[sensors] == np.inf
+        has_slot = (jobs.phase[sensors] == JobPhase.OFFERED.value) & (jobs.mode[sensors] == Mode.OFFLOAD)
+        is_blocking: Mask = np.where(offers["mode"] == Mode.OFFLOAD.value, is_late, has_slot)
+        is_blocking &= is_exhausted[offers["holder"]]
         return is_blocking
 
     def build_terms(self, holders: Indexes, offers: Records, is_relaying: bool, now_s: float) -> Records:
