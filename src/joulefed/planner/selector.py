@@ -28,6 +28,7 @@ from joulefed.planner.selection.fairness import choose_overdue_sensors
 from joulefed.planner.selection.offers import renew_offers
 from joulefed.planner.selection.options import Availability, build_options
 from joulefed.planner.selection.snapshot import Snapshot
+from joulefed.planner.selection.tally import Tally
 from joulefed.planner.types import DECISION_DTYPE, Floats, Indexes, PartitionForecast, Plan, Records, Reports
 from joulefed.protocol.outcomes import DecisionReason
 from joulefed.protocol.sensor_timing import MAX_RETRY_DELAY_S
@@ -224,11 +225,9 @@ class Selector:
         options = build_options(
             state, ledger.get_balances(decisions["sensor"][jobless], now_s), snapshot.availability
         )
-        reasons, poll_at_s, asked_at_s = (
-            options.reasons.copy(),
-            np.full(len(jobless), np.inf),
-            asked_at_s[jobless],
-        )
+        reasons = options.reasons.copy()
+        poll_at_s = np.full(len(jobless), np.inf)
+        asked_at_s = asked_at_s[jobless]
         is_eligible = options.is_feasible & (asked_at_s < state.limit_at_s)
         fill_quota = quotas.fill_window_quota if policy.awaits_window else quotas.fill_forecast_quota
         rows = (is_eligible & ~options.is_last_resort).nonzero()[0]
@@ -255,12 +254,10 @@ class Selector:
         now_s: float,
     ) -> Plan:
         """Add the offers, cancellations and terms of `holders`."""
-        ledger, forecast, builder, tally = (
-            self.ledger,
-            snapshot.forecast,
-            snapshot.terms_builder,
-            snapshot.tally,
-        )
+        ledger = self.ledger
+        forecast = snapshot.forecast
+        builder = snapshot.terms_builder
+        tally = snapshot.tally
         is_holder = np.bincount(holders, minlength=ledger.gateways.row_count + 1) > 0
         held = (ledger.jobs.phase == JobPhase.OFFERED.value).nonzero()[0]
         # Without a resolver, as after the holder's restart, a release would not free the slot.
@@ -275,10 +272,8 @@ class Selector:
                 sensors = np.append(sensors, plan.decisions["sensor"])
             sensors = sensors[is_holder[ledger.reports.relay[sensors]]]
             # Before a poll at the coordinator's time, the gateway resends the check-in and gets a decision.
-            poll_at_s, is_candidate = (
-                ledger.reports.poll_at_s[sensors],
-                np.zeros(ledger.sensors.row_count, bool),
-            )
+            poll_at_s = ledger.reports.poll_at_s[sensors]
+            is_candidate = np.zeros(ledger.sensors.row_count, bool)
             is_candidate[sensors] = (poll_at_s > now_s) & (
                 poll_at_s != state.sensors.second_poll_at_s[sensors]
             )
@@ -290,11 +285,7 @@ class Selector:
             is_useful = ~builder.find_blocking_offers(offers, is_exhausted)
             offers, is_new = offers.compress(is_useful), is_new[is_useful]
         cancelled = np.delete(held, match_keys(held, offers["sensor"])[0])
-        is_unknown = (
-            tally.expects_unknown_sensors and 4 * state.arrivals.unknown_count > state.arrivals.arrived_count
-        )
-        is_relaying = is_unknown or tally.compute_last_resort_quota() > 0
-        terms = builder.build_terms(holders, offers, is_relaying, now_s)
+        terms = builder.build_terms(holders, offers, _needs_every_check_in(tally), now_s)
         # Only a release frees the slot of a cancelled offer.
         counts = np.bincount(ledger.jobs.holder[cancelled], minlength=len(is_holder))[holders]
         is_urgent = (queues.free_slot_counts[holders] == 0) & (counts > MAX_IDLE_SLOT_COUNT)
@@ -311,6 +302,16 @@ class Selector:
         reasons[state.sensors.priority_scale[sensors] < 1] = DecisionReason.FAIRNESS.value
         reasons[self.ledger.find_last_resorts(sensors)] = DecisionReason.LAST_RESORT.value
         return jobs
+
+
+def _needs_every_check_in(tally: Tally) -> bool:
+    """Return whether recorded reports cannot show who should get the jobs, so that gateways must relay."""
+    arrivals = tally.state.arrivals
+    return (
+        (tally.expects_unknown_sensors and 4 * arrivals.unknown_count > arrivals.arrived_count)
+        or tally.state.predictor.has_fleet_lost_energy()
+        or tally.compute_last_resort_quota() > 0
+    )
 
 
 def _is_fleet_running_out(state: RoundState) -> bool:

@@ -41,9 +41,7 @@ class Contacts:
         self.table = table = ContactTable(ledger.gateways.row_count)
         self._min_silence_s = 1.0 + spec.settings.batch_interval_s
         self._recovery_s = min(RECOVERY_S, MAX_RECOVERY_FRACTION * spec.settings.close_after_s)
-        self.contact_at_s = float(
-            ledger.gateways.contact_at_s.max(initial=spec.opened_at_s)
-        )  # Of any gateway.
+        self.contact_at_s = float(ledger.gateways.contact_at_s.max(initial=spec.opened_at_s))
         self._stalled_at_s, self._recovered_at_s = self.contact_at_s, -math.inf
         self._is_stalled = False
         if self.contact_at_s > spec.opened_at_s:  # After a takeover, the predecessor's terms are unknown.

@@ -17,9 +17,7 @@ PRIOR_JOB_COUNT = 60.0
 
 
 class SensorEstimates(Table):
-    log_goodput: Floats = add_column(
-        "f4", np.nan, 1
-    )  # By gateway slot: of the usual goodput, without fading.
+    log_goodput: Floats = add_column("f4", np.nan, 1)  # By gateway slot: the usual one, without fading.
     relay: Indexes = add_column("i4", -1)  # Of the last check-in that this owner has seen.
 
 
@@ -43,7 +41,7 @@ class Statistics(msgspec.Struct):
     offload_success_rate: float = DEFAULT_SUCCESS_RATE
     local_success_rate: float = DEFAULT_SUCCESS_RATE
     scarce_round_number: int | None = None  # Of the last round that was short of energy.
-    # The forecast of the next round; see quorum.py.
+    # The forecast of the next round; see next_quorum.py.
     ledger_fraction: float | None = None  # Of the known sensors, those whose budgets allow a job.
     reachable_count: float | None = None
     sustainable_count: float = 0.0  # The part of it that following rounds could reach as well.

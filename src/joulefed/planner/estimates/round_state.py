@@ -37,7 +37,7 @@ class RoundState:
         # A contact since then belongs to this round.
         self.started_at_s = spec.opened_at_s - min(MAX_ANNOUNCEMENT_LEAD_S, settings.period_s / 2)
         self.limit_at_s = spec.opened_at_s + settings.close_after_s
-        self.floor_start_s = FORECAST_FRACTION * settings.close_after_s  # Elapsed; see selection/quotas.py.
+        self.floor_start_s = FORECAST_FRACTION * settings.close_after_s  # Elapsed; see policies/quotas.py.
         self.step_s = min(MIN_INTERVAL_S, MIN_INTERVAL_FRACTION * settings.close_after_s)
         self.salt = seed * 1_000_003 + spec.round_id
         scarce_number = self.statistics.scarce_round_number

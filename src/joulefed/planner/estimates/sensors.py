@@ -18,6 +18,7 @@ RECENCY_FRACTION = 0.05  # Of the wake window: an earlier check-in says 1/e as m
 SIGNIFICANT_SIGMA_COUNT = 3.0
 MAX_SAMPLE_COUNT_PER_FARM = 40
 MIN_FADING_SAMPLE_COUNT = 8
+MIN_LOSS_FRACTION = 0.1  # Of `storage_j`.
 MAX_STEADY_CHANGE = 0.2  # In a farm whose links changed by more, a sensor's own change says little.
 
 
@@ -50,6 +51,12 @@ class SensorPredictor:
         budget_j = reports.energy_j[sensors] - pending_j - ledger.sensors.idle_power_w[sensors] * idle_s
         errors_j = budget_j - self._budget_j[sensors]
         self._budget_changes_j = _estimate_changes(farms, farm_count, errors_j, weights)
+
+    def has_fleet_lost_energy(self) -> bool:
+        """After a frost, for example, the recorded budgets say little about who can afford a job."""
+        return bool(
+            -self._budget_changes_j.mean() > MIN_LOSS_FRACTION * self._ledger.sensors.storage_j.mean()
+        )
 
     def predict_balances(self, balances: Balances, arrived_count: int, now_s: float) -> None:
         """Replace the recorded values of the missing sensors, which follow `arrived_count` others."""

@@ -22,10 +22,8 @@ def choose_overdue_sensors(state: RoundState, options: Options) -> Indexes:
     table, statistics, reports = state.ledger.gateways, state.statistics, state.ledger.reports
     if (close_s := statistics.close_delay_s) is None:
         return options.sensors[:0]
-    gateways, airtime_s = (
-        options.select_home(options.gateways),
-        options.select_home(options.offload_airtime_s),
-    )
+    gateways = options.select_home(options.gateways)
+    airtime_s = options.select_home(options.offload_airtime_s)
     offload_s = np.where(airtime_s < MAX_AIRTIME_S, airtime_s + table.job_cpu_s[gateways], np.inf)
     local_s = options.local_airtime_s + options.train_s
     slack_s = close_s - state.history.gateways.latency_s[gateways] - np.minimum(offload_s, local_s)

@@ -90,10 +90,8 @@ def renew_offers(
             (options.local_prices, options.offload_prices),
         )
     )
-    limit_j, old_limit_j = (
-        np.minimum(MAX_LIMIT_RATIO * estimated_j, spendable_j[rows]),
-        ledger.jobs.limit_j[sensors[rows]],
-    )
+    limit_j = np.minimum(MAX_LIMIT_RATIO * estimated_j, spendable_j[rows])
+    old_limit_j = ledger.jobs.limit_j[sensors[rows]]
     offers = build_records(
         OFFER_DTYPE,
         len(jobs),

@@ -160,18 +160,14 @@ def _add_prices(state: RoundState, options: Options, remaining_s: float) -> Opti
         # The age at the first check-in counts, so that a sensor's price does not rise while it waits.
         age_s = ledger.reports.woke_at_s[sensors] - ledger.reports.measured_at_s[sensors]
         age_s = np.where(age_s < np.inf, np.maximum(age_s, 0.0), state.statistics.report_age_s)
-        rates, budget_j, offload_j = (
-            state.drain_rates,
-            options.budget_j,
-            options.select_home(options.offload_j),
-        )
+        rates = state.drain_rates
+        budget_j = options.budget_j
+        offload_j = options.select_home(options.offload_j)
         offload_risks = estimate_drain_risks(rates, budget_j - offload_j, age_s)
         local_risks = estimate_drain_risks(rates, budget_j - options.local_j, age_s + options.train_s)
         # A drain that empties the store by itself keeps the sensor from checking in, so no wait avoids it.
-        empty_risks, loss_j = (
-            estimate_drain_risks(rates, budget_j, age_s),
-            BROWNOUT_PRICE * ledger.sensors.storage_j[sensors],
-        )
+        empty_risks = estimate_drain_risks(rates, budget_j, age_s)
+        loss_j = BROWNOUT_PRICE * ledger.sensors.storage_j[sensors]
         delay_s = RISK_DELAY_FACTOR * max((state.statistics.close_delay_s or 0) - state.arrivals.window_s, 0)
         max_delay_s = MAX_RISK_DELAY_FRACTION * max(remaining_s, 0.0)
         options = options._replace(
@@ -202,10 +198,8 @@ def _choose_home_slots(
     draws = -np.log(hash_to_unit_interval((balances.sensors[:, None] << 8) + np.arange(gateways.shape[1]), 0))
     scores = AFFINITY_EXPONENT * np.log(service_s) + np.log(draws / capacities[gateways])
     if table.takes_offers.any():
-        farms, relay_counts = (
-            table.farm + 1,
-            np.bincount(state.ledger.reports.relay + 1, None, len(table.farm) + 1)[1:],
-        )
+        farms = table.farm + 1
+        relay_counts = np.bincount(state.ledger.reports.relay + 1, None, len(table.farm) + 1)[1:]
         shares = (
             capacities * (np.bincount(farms, relay_counts) / np.bincount(farms, capacities).clip(1))[farms]
         )

@@ -143,10 +143,8 @@ class Snapshot:
         state, opened_at_s, latency_s = self._state, self._state.spec.opened_at_s, self.queues.latency_s
         if self.forecast is None:
             return np.zeros(len(latency_s))
-        delay_s, previous_s = (
-            state.get_elapsed_time(self.forecast.target.earliest_quorum_at_s),
-            state.statistics.close_delay_s,
-        )
+        delay_s = state.get_elapsed_time(self.forecast.target.earliest_quorum_at_s)
+        previous_s = state.statistics.close_delay_s
         if can_shorten and previous_s and not self.progress.is_local.any():
             delay_s = min(delay_s, 1.1 * previous_s) - HOLD_MARGIN_S
         else:  # Only an update shows whether a local job has succeeded.

@@ -70,7 +70,9 @@ class Tally:
         self.farm_success_rates = np.minimum(rates, DEFAULT_SUCCESS_RATE)
         # The running jobs that are not overdue. Those of a farm that fails to deliver count for less.
         pending_counts = np.bincount(farms, is_running & ~progress.is_due, farm_count)
-        self.pending_count = float(pending_counts @ (self.farm_success_rates / DEFAULT_SUCCESS_RATE) ** 2)
+        self.pending_count = float(
+            (pending_counts * (self.farm_success_rates / DEFAULT_SUCCESS_RATE) ** 2).sum()
+        )
         self.success_rate = self._measure_success_rate(progress, farms)
 
         self._slot_counts = np.bincount(ledger.gateways.farm + 1, availability.slot_counts, farm_count + 1)[

@@ -77,16 +77,12 @@ class CheckInRelay:
         self._effect_s: float | None = None
 
     def receive_repair(self, batch: ReportBatch, repair: Repair) -> None:
-        (plan, offers, planned_s, committed_s), senders, backhaul = (
-            repair,
-            batch.reports.senders,
-            self._backhaul,
-        )
-        sensors, gateways, gateway_count = (
-            plan.decisions["sensor"],
-            batch.reports.rows["gateway"],
-            len(backhaul.latency_s),
-        )
+        (plan, offers, planned_s, committed_s) = repair
+        senders = batch.reports.senders
+        backhaul = self._backhaul
+        sensors = plan.decisions["sensor"]
+        gateways = batch.reports.rows["gateway"]
+        gateway_count = len(backhaul.latency_s)
         decision_counts = np.bincount(gateways, minlength=gateway_count)
         byte_counts = DECISION_BYTES * decision_counts + OFFER_BYTES * np.bincount(
             offers.rows["holder"], minlength=gateway_count
@@ -169,11 +165,9 @@ class CheckInRelay:
         if len(rows := rows[is_open[rows]]):
             indexes, jobs = self._holders.use_offers(requests.select_rows(rows))
             handed = requests.select_rows(rows := rows[indexes])
-            is_unanswered[rows], self.has_job[handed.sensors], forwarder.poll_s[handed.sensors] = (
-                False,
-                True,
-                np.inf,
-            )
+            is_unanswered[rows] = False
+            self.has_job[handed.sensors] = True
+            forwarder.poll_s[handed.sensors] = np.inf
             overwrite_records(self._holders.offers, handed.sensors, jobs)
             forwarder.add_events(HAND_OVER, handed)
             forwarder.add_events(CHECK_IN, handed)

@@ -27,11 +27,9 @@ class JobLog:
 
     def add_jobs(self, jobs: Records, capacities: Indexes, *, is_offer: bool = False) -> None:
         """Add firm jobs, hand-overs or offers. Each replaces its sensor's offer at the same gateway."""
-        sensors, gateways, is_offload = (
-            jobs["sensor"].copy(),
-            jobs["gateway"].copy(),
-            jobs["mode"] == Mode.OFFLOAD.value,
-        )
+        sensors = jobs["sensor"].copy()
+        gateways = jobs["gateway"].copy()
+        is_offload = jobs["mode"] == Mode.OFFLOAD.value
         has_slot = is_offload & (self._slot_gateways[sensors] == gateways)
         self._parts.append(
             build_records(

@@ -77,10 +77,8 @@ class ReportForwarder:
         rows["observation_tag"] = world.count_observations(sensors, self.times.wake_s)
         self.holders = OfferHolders(world, round_index, rows, self.times.measured_s)
         self._urgent = _Events()
-        self._unsent, self._in_flight = (
-            [_Events() for _ in range(RELEASE)],
-            [_Events() for _ in range(RELEASE + 1)],
-        )
+        self._unsent = [_Events() for _ in range(RELEASE)]
+        self._in_flight = [_Events() for _ in range(RELEASE + 1)]
         # By gateway.
         self.sent_s = np.full(gateway_count, -np.inf)
         self.received_s = np.full(gateway_count, -np.inf)  # Of the reply; infinite until it is known.
@@ -194,21 +192,17 @@ class ReportForwarder:
             indexes[np.sort(check_ins.sensors[indexes[check_ins.sensors] == positions])]
         )
         rows, sent_s = self.rows.take(sensors), self.sent_s[gateways]
-        rows["gateway"], rows["age_s"], rows["waited_s"] = (
-            gateways,
-            sent_s - self.times.measured_s[sensors],
-            sent_s - asked_s,
-        )
+        rows["gateway"] = gateways
+        rows["age_s"] = sent_s - self.times.measured_s[sensors]
+        rows["waited_s"] = sent_s - asked_s
         reply_s = self._backhaul.predict_poll_times(
             self.sent_s + self._intervals.interval_s, self.sent_s.clip(0)
         )
         rows["poll_after_s"] = np.where(
             self.poll_s[sensors] > reply_s[gateways], self.poll_s[sensors] - sent_s, 0.0
         )
-        offers, jobs = (
-            self.holders.offers.take(hand_overs.sensors),
-            np.zeros(len(hand_overs.sensors), HAND_OVER_DTYPE),
-        )
+        offers = self.holders.offers.take(hand_overs.sensors)
+        jobs = np.zeros(len(hand_overs.sensors), HAND_OVER_DTYPE)
         for name in ("sensor", "mode", "gateway", "estimated_j"):
             jobs[name] = offers[name]
         jobs["wake_at_s"] = offers["limit_j"]

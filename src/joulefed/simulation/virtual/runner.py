@@ -138,10 +138,8 @@ class RoundRunner:
             if forwarder.get_arrival_time() <= (until_s := now_s + self._intervals.interval_s):
                 self._answer_reports(forwarder.collect_reports(until_s), now_s)
         self._meter.settle_activities()
-        simulation.ended_s, jobs = (
-            round_.closed_s + self._world.scenario.coordinator.publish_s,
-            self._finish_jobs(),
-        )
+        simulation.ended_s = round_.closed_s + self._world.scenario.coordinator.publish_s
+        jobs = self._finish_jobs()
         simulation.ledger.advance_time(self._world.cell_sensors, end_s)
         return RoundResult(
             round_index=simulation.round_index,
