@@ -67,6 +67,7 @@ async def test_pilot_grows_to_three_and_its_first_machine_is_removed_for_good(tm
         with pytest.raises(InputError, match="fewer than two"):
             await machines.run_command("replica", "remove", "replica-2")
         assert await machines.add_replica() == "replica-3"
+        assert await machines.run_command("cluster", "grow", "--sensors=100000") == {"partition_count": 2}
         await publish_round(operator, gateway)
 
         machines.kill_replica("replica-1")
@@ -105,7 +106,7 @@ async def test_pilot_grows_to_three_and_its_first_machine_is_removed_for_good(tm
             (machines.cluster_directory / "clients/prometheus/prometheus.yml").read_text()
         )
         targets = scrape_job["scrape_configs"][0]["static_configs"]
-        assert [target["labels"]["replica"] for target in targets] == ["replica-2", "replica-3"]
+        assert [target["labels"]["replica"] for target in targets] == 2 * ["replica-2"] + 2 * ["replica-3"]
 
         # With its bundle from that time too, the pilot runs alone, but serves no client that knows better.
         shutil.rmtree(pilot.data_directory)

@@ -46,12 +46,13 @@ class LogChecker:
         """
         read_blob, first_round_id = cache_blobs(self._read_blob), round_ids.start
         position, layout = self._view.heads[index].position, self._view.control.model.layout
-        is_base_found = False
+        is_base_found = has_parent = False
 
         def is_included(ref: BlobRef) -> bool:
             """Include entries back to the last checkpoint before `first_round_id`."""
-            nonlocal is_base_found
-            if is_base_found or ref.round_id < position.retained_round_id:
+            nonlocal is_base_found, has_parent
+            has_parent = ref.partition != index  # The check of the parent covers the rounds before a split.
+            if is_base_found or has_parent or ref.round_id < position.retained_round_id:
                 return False
             is_base_found = ref.kind is BlobKind.CHECKPOINT and ref.round_id < first_round_id
             return True
@@ -65,10 +66,10 @@ class LogChecker:
         )
         newest = next(later_segments, position.newest)
         refs = await list_log(read_blob, newest, is_included, stop_at_checkpoint=False)
-        partition = Partition(index, layout) if position.retained_round_id == 0 else None
+        partition = Partition(index, layout) if position.retained_round_id == 0 and not has_parent else None
         for ref in takewhile(lambda ref: ref.round_id < round_ids.stop, refs):
             if ref.kind is BlobKind.CHECKPOINT:
-                if partition is None:
+                if partition is None and not has_parent:
                     first_round_id = max(first_round_id, ref.round_id + 1)
                 checkpoint = decode_stored(await read_blob(ref), Checkpoint)
                 partition = Partition.load_checkpoint(checkpoint, ref, layout)

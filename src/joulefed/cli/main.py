@@ -19,7 +19,7 @@ from joulefed.errors import InputError, JoulefedError
 
 MAX_MESSAGE_LENGTH = 2000
 GROUP_HELP = {
-    "cluster": "Create, back up and restore a cluster.",
+    "cluster": "Create, grow, back up and restore a cluster.",
     "certificate": "Issue, renew and revoke certificates.",
     "coordinator": "Run a coordinator replica.",
     "farm": "Exclude a farm from training, and admit it again.",

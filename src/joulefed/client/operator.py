@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from typing import Any
 
 import msgspec
@@ -131,6 +132,20 @@ class OperatorClient(AsyncClosable):
     async def remove_replica(self, name: str) -> Membership:
         """Begin a removal, which the replicas finish. Unlike the command, this checks no gateway."""
         return await self.call_endpoint(endpoints.REMOVE_REPLICA, operator.ReplicaChoice(name))
+
+    async def open_new_ports(self, address: ReplicaAddress, partition_count: int) -> None:
+        """Make one replica listen briefly on the ports that `grow_partitions` would add."""
+        url, growth = address.get_worker_url(0), operator.Growth(partition_count)
+        await call_endpoint(self._session, url, endpoints.OPEN_PORTS, growth, 2 * FIRST_ATTEMPT_TIMEOUT_S)
+
+    async def grow_partitions(self, partition_count: int) -> Membership:
+        """Raise the partition count to at least `partition_count`, once no round is in progress."""
+        while True:
+            await self.get_status(include_replicas=False)  # It raises if the cluster is unavailable.
+            with suppress(UnavailableError):
+                await self.call_endpoint(endpoints.GROW, operator.Growth(partition_count))
+                await self.get_status(include_replicas=False)  # Its reply has the new member list.
+                return self.membership
 
     async def wait_until_ready(self, timeout_s: float = 60.0) -> ClusterStatus:
         """Wait until every replica is ready and every partition has an owner."""

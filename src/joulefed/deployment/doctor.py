@@ -18,6 +18,7 @@ from joulefed.config import ClientConfig, ConfigKind, ReplicaAddress, ReplicaCon
 from joulefed.deployment.certificates import RENEWAL_DAYS, get_identity, parse_host
 from joulefed.deployment.findings import Finding, Severity
 from joulefed.deployment.gateway_checks import check_broker, check_sensors
+from joulefed.deployment.growth import check_partition_count
 from joulefed.deployment.ports import check_port_is_free
 from joulefed.deployment.privacy_checks import check_fleet, check_labels
 from joulefed.errors import InputError, JoulefedError, UnavailableError
@@ -63,7 +64,7 @@ def diagnose_config(path: Path) -> list[Finding]:
     if isinstance(config, GatewayConfig):
         findings += [*check_labels(config), *check_broker(config), *check_sensors(config)]
     elif any(item.check.startswith("replica ") and item.status is Severity.OK for item in findings):
-        findings += asyncio.run(check_fleet(config, path))
+        findings += asyncio.run(check_fleet(config, path)) + asyncio.run(check_partition_count(config))
     return findings
 
 

@@ -44,7 +44,7 @@ class Table:
         for name, buffer in self._buffers.items():
             if len(buffer) < row_count:
                 self._reallocate_column(
-                    name, (row_count + max(row_count // 4, min(row_count, 2**14)), *buffer.shape[1:])
+                    name, (row_count + max(row_count // 8, min(row_count, 2**12)), *buffer.shape[1:])
                 )
         self._bind_columns(row_count)
 

@@ -1,6 +1,7 @@
 """MessagePack encoding of gateway messages, and the identifiers that both ends derive."""
 
 from collections.abc import Sequence
+from functools import lru_cache
 from typing import cast
 
 import msgspec
@@ -33,6 +34,7 @@ def compute_batch_digest(batch: Batch) -> bytes:
     return blake3(encode_message(batch)).digest()
 
 
+@lru_cache(maxsize=2**16)
 def compute_partition(farm_id: str, partition_count: int) -> int:
     """Return the index of the partition that stores `farm_id`."""
     return int.from_bytes(blake3(farm_id.encode()).digest(8), "little") % partition_count

@@ -48,6 +48,8 @@ ROLLBACK = Endpoint("POST", "/v1/model/rollback", operator.Rollback, operator.Cl
 PRUNE = Endpoint("POST", "/v1/model/prune", operator.VersionChoice, operator.ClusterStatus)
 REVOKE = Endpoint("POST", "/v1/revocations", operator.Revocation, operator.ClusterStatus)
 RENEW = Endpoint("POST", "/v1/renewals", operator.Renewals, operator.ClusterStatus)
+GROW = Endpoint("POST", "/v1/partitions", operator.Growth, operator.ClusterStatus)
+OPEN_PORTS = Endpoint("POST", "/v1/partitions/ports", operator.Growth, operator.Parameters)
 QUARANTINE = Endpoint("POST", "/v1/farms/quarantine", operator.FarmChoice, operator.ClusterStatus)
 RELEASE = Endpoint("POST", "/v1/farms/release", operator.FarmChoice, operator.ClusterStatus)
 

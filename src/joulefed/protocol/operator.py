@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Meta
 
 from joulefed.protocol.fields import Count, Counter, Name, NonNegative
-from joulefed.protocol.membership import MAX_PORT, MemberState
+from joulefed.protocol.membership import MAX_PORT, MemberState, PartitionCount
 from joulefed.protocol.outcomes import LabelPolicy, RoundPhase
 from joulefed.protocol.quality import Quality
 from joulefed.protocol.settings import ModelSettings, RoundSettings
@@ -104,6 +104,10 @@ class Renewal(Parameters, frozen=True):
 class Renewals(Parameters, frozen=True):
     renewals: Annotated[list[Renewal], Meta(max_length=MAX_RENEWALS_PER_PAGE)]
     is_first_page: bool = False  # Discards the earlier pages.
+
+
+class Growth(Parameters, frozen=True):
+    partition_count: PartitionCount  # It is rounded up to a multiple of the current one.
 
 
 class FarmChoice(Parameters, frozen=True):

@@ -225,6 +225,7 @@ class RetainedRound(Row, frozen=True):
     opened_at_s: float
     receipts: BlobRef | None
     checkpoint: BlobRef | None = None  # The first after the round's end. Release 0.2.0 recorded none.
+    registry: BlobRef | None = None  # After a split: a checkpoint with the sensor indexes of `receipts`.
 
 
 class Checkpoint(LogEntry, frozen=True, kw_only=True):

@@ -124,6 +124,7 @@ class Control(Stored, frozen=True, kw_only=True):
     awaits_revocations: bool = False  # After a restore, whose backup may predate a revocation.
     quarantined_farm_ids: frozenset[str] = frozenset()
     exclusions: tuple[Exclusion, ...] = ()
+    former_partition_counts: tuple[int, ...] = ()  # Before each `cluster grow`.
     renewals: tuple[BlobRef, ...] = ()  # The gateways' renewed certificates.
 
 
@@ -149,6 +150,10 @@ class LogPosition(msgspec.Struct, frozen=True, array_like=True):
     counts: Counts = Counts()
     update_segment: BlobRef | None = None  # The round's last segment with updates.
     retained_round_id: int = 0  # Log blobs of earlier rounds are deleted.
+    split_count: int = 0  # How many of `Control.former_partition_counts` the partition has split for.
+
+    def is_split_due(self, control: Control) -> bool:
+        return self.split_count < len(control.former_partition_counts)
 
 
 class Head(Stored, frozen=True, kw_only=True):

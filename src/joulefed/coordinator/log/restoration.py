@@ -72,6 +72,7 @@ async def store_restored_round(
     control = replace(
         view.control,
         is_paused=True,
+        former_partition_counts=(),
         restored_round_id=round_id,
         restored_at_s=entry.written_at_s,
         restore_record=entry.record,

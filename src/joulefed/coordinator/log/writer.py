@@ -7,7 +7,7 @@ import time
 from msgspec.structs import replace
 
 from joulefed.config import ReplicaConfig
-from joulefed.coordinator.log.formats import Segment
+from joulefed.coordinator.log.formats import Checkpoint, Segment
 from joulefed.coordinator.log.records import (
     Head,
     LogPosition,
@@ -17,6 +17,7 @@ from joulefed.coordinator.log.records import (
     get_head_key,
 )
 from joulefed.coordinator.log.staging import BatchStager
+from joulefed.coordinator.state.growth import build_split
 from joulefed.coordinator.state.partition import Partition, advance_position
 from joulefed.coordinator.state.retention import choose_retained_round
 from joulefed.coordinator.worker.views import ViewTracker
@@ -92,21 +93,31 @@ class LogWriter:
         self._is_head_outdated = True
 
     async def commit_checkpoint(self, view: View) -> None:
+        partition = self.partition
+        if partition.position.is_split_due(view.control) and not partition.segment_count:
+            checkpoint = build_split(partition, view)
+        else:
+            checkpoint = await self._build_checkpoint(view)
+        ref = await self._write_blob(BlobKind.CHECKPOINT, checkpoint.round_id, checkpoint)
+        await self._advance_head(replace(checkpoint.position, newest=ref), view)
+        partition.apply_checkpoint(checkpoint, ref)
+        self._is_head_outdated = True
+
+    async def _build_checkpoint(self, view: View) -> Checkpoint:
         partition, config = self.partition, self._config
-        round_id = partition.position.round_id
+        round_id, retained_round_id = partition.position.round_id, partition.position.retained_round_id
         receipts = None
         if partition.receipts:
             receipts = await self._write_blob(BlobKind.RECEIPTS, round_id, partition.build_receipts())
-        retained_round_id = choose_retained_round(
-            partition,
-            self._blobs.get_round_sizes(),
-            retention_s=config.retention_s,
-            quota_bytes=config.segment_quota_bytes / config.partition_count,
-        )
-        checkpoint = partition.build_checkpoint(receipts, retained_round_id)
-        ref = await self._write_blob(BlobKind.CHECKPOINT, round_id, checkpoint)
-        await self._advance_head(replace(checkpoint.position, newest=ref), view)
-        partition.apply_checkpoint(checkpoint, ref)
+        # A new partition needs its parent's log until it has split.
+        if not any(head.position.is_split_due(view.control) for head in view.heads):
+            retained_round_id = choose_retained_round(
+                partition,
+                self._blobs.get_round_sizes(),
+                retention_s=config.retention_s,
+                quota_bytes=config.segment_quota_bytes / config.partition_count,
+            )
+        return partition.build_checkpoint(receipts, retained_round_id)
 
     async def _write_blob(self, kind: BlobKind, round_id: int, value: Stored) -> BlobRef:
         """A slow write is not a stuck partition: a successor would wait for the same disks."""

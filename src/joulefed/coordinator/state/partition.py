@@ -56,12 +56,12 @@ def record_updates(ledger: Ledger, batches: Sequence[StoredBatch], now_s: float)
 
 
 class Partition:
-    def __init__(self, index: int, layout: ModelLayout, ledger: Ledger | None = None) -> None:
+    def __init__(self, index: int, layout: ModelLayout) -> None:
         self.index = index
         self.layout = layout
         self.position = LogPosition()
         self.registry = Registry()
-        self.ledger = ledger or Ledger()
+        self.ledger = Ledger()
         self.planner = GuardedPlanner(self.ledger, seed=index)
         self.retained_rounds: dict[int, RetainedRound] = {}
         self.update_sizes = UpdateSizes(layout)
@@ -78,17 +78,24 @@ class Partition:
         return self.ledger.spec is not None
 
     @classmethod
-    def load_checkpoint(cls, checkpoint: Checkpoint, ref: BlobRef, layout: ModelLayout) -> "Partition":
-        state = checkpoint.decompress_state()
-        partition = cls(ref.partition, layout, decode_ledger(state.planner))
-        partition.registry, profile_orders = decode_registry(state.registry, checkpoint.round_id)
-        if profile_orders:
-            # Earlier releases kept the profile of an erased sensor, whose counters are now below its own.
-            reports = partition.ledger.reports
-            orders = reports.boot_count.astype(np.int64) << 31 | reports.sequence
-            partition.ledger.dispute_profiles(((orders >= 0) & (orders < profile_orders)).nonzero()[0])
+    def load_checkpoint(
+        cls, checkpoint: Checkpoint, ref: BlobRef, layout: ModelLayout, index: int | None = None
+    ) -> "Partition":
+        """`index` differs from `ref.partition` if a new partition starts from its parent's log."""
+        partition = cls(ref.partition if index is None else index, layout)
+        partition._load_state(checkpoint)
         partition.apply_checkpoint(checkpoint, ref)
         return partition
+
+    def _load_state(self, checkpoint: Checkpoint) -> None:
+        state, self.position = checkpoint.decompress_state(), checkpoint.position
+        self.registry, profile_orders = decode_registry(state.registry, checkpoint.round_id)
+        self.ledger, self.update_sizes = decode_ledger(state.planner), UpdateSizes(self.layout)
+        self.planner = GuardedPlanner(self.ledger, seed=self.index)
+        if profile_orders:
+            # Earlier releases kept the profile of an erased sensor, whose counters are now below its own.
+            orders = self.ledger.reports.boot_count.astype(np.int64) << 31 | self.ledger.reports.sequence
+            self.ledger.dispute_profiles(((orders >= 0) & (orders < profile_orders)).nonzero()[0])
 
     def apply_segment(self, segment: StoredSegment, ref: BlobRef) -> None:
         self.position = advance_position(self.position, segment, ref)
@@ -169,10 +176,14 @@ class Partition:
         ).compress_state()
 
     def apply_checkpoint(self, checkpoint: Checkpoint, ref: BlobRef) -> None:
-        """Advance past a committed checkpoint of this state."""
+        """Advance past a committed checkpoint of this state, or past its split."""
+        if checkpoint.position.split_count != self.position.split_count:
+            self._load_state(checkpoint)
         self.position = replace(checkpoint.position, newest=ref)
         self.retained_rounds = dict(checkpoint.retained_rounds)
-        if (ended := self.retained_rounds.get(checkpoint.round_id)) and ended.checkpoint is None:
+        if (ended := self.retained_rounds.get(checkpoint.round_id)) and not (
+            ended.checkpoint or ended.registry
+        ):
             self.retained_rounds[checkpoint.round_id] = replace(ended, checkpoint=ref)
         self.segment_count = 0
         self.spec, self.receipts = None, {}

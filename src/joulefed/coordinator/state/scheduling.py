@@ -54,7 +54,7 @@ def choose_next_action(state: OwnerState, now_s: float, time_s: float) -> Action
         return Action.END_ROUND
     checkpoint_delay_s = 0.0 if must_open else view.round.written_at_s + CHECKPOINT_DELAY_S - now_s
     checkpoint_s = _schedule_checkpoint(partition, time_s + checkpoint_delay_s / state.time_scale)
-    if checkpoint_s <= time_s:
+    if checkpoint_s <= time_s or partition.position.is_split_due(view.control):
         return Action.CHECKPOINT
     if must_open:
         return Action.OPEN_ROUND

@@ -30,6 +30,7 @@ from joulefed.coordinator.state.segments import LoggedRequest, build_registratio
 from joulefed.coordinator.worker.queueing import RequestQueue
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.planner.types import RoundSpec
+from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Batch, Decisions, Reply, Retry
 from joulefed.protocol.outcomes import RetryCause, RoundPhase
@@ -189,8 +190,9 @@ class PartitionOwner:
             self._pacer.record_commit(started_at_s)
         taken = []
         for queued in self._queue.take_requests():
-            # The swap compares `control`, so this check covers every revocation that precedes the commit.
-            if queued.sender.serial in view.control.revoked_serials:
+            # The swap compares `control`, so these checks cover every change that precedes the commit.
+            has_moved = compute_partition(queued.sender.farm_id, len(view.heads)) != self.partition.index
+            if has_moved or queued.sender.serial in view.control.revoked_serials:
                 queued.send_reply(RELEASED_REPLY)
             else:
                 taken.append(queued)

@@ -63,6 +63,7 @@ class Worker:
         self.owner: PartitionOwner | None = None
         self.metrics = WorkerMetrics()
         self.on_takeover: Callable[[], None] = lambda: None
+        self.port_probes: dict[int, asyncio.Server] = {}  # See `Controls.open_new_ports`.
         self._session = session
         self._partition: Partition | None = None
         self._head_key = get_head_key(index)
@@ -109,6 +110,8 @@ class Worker:
     def get_owned_partition(self) -> Partition:
         if self.owner is None:
             raise UnavailableError(f"{self.config.name} does not own partition {self.index}")
+        if self.owner.partition.position.is_split_due(self.tracker.view.control):
+            raise UnavailableError(f"partition {self.index} has yet to split")
         return self.owner.partition
 
     async def call_owner(

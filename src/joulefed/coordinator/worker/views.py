@@ -15,9 +15,10 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import aclosing, contextmanager, suppress
 
+import msgspec
 from msgspec.structs import replace
 
-from joulefed.coordinator.log.records import ROUND_KEY, RoundEntry, Stored, View, encode_stored, parse_view
+from joulefed.coordinator.log.records import ROUND_KEY, RoundEntry, View, encode_stored, parse_view
 from joulefed.coordinator.state.takeover import LIVENESS_KEY_PREFIX, Liveness
 from joulefed.coordinator.worker.cluster_clock import ClusterClock
 from joulefed.coordinator.worker.transactions import SwapBatcher
@@ -120,7 +121,9 @@ class ViewTracker:
         with self._track_operation():
             self._confirm_snapshot(base | await self._store.read_snapshot(get_newest_revision(base)))
 
-    async def swap_values(self, expected: Mapping[str, int], values: Mapping[str, Stored]) -> View | None:
+    async def swap_values(
+        self, expected: Mapping[str, int], values: Mapping[str, msgspec.Struct]
+    ) -> View | None:
         """Return the view right after the swap, or None if a revision differs from `expected`."""
         encoded = {key: encode_stored(self._add_timestamps(value)) for key, value in values.items()}
         return await self._batcher.swap_values(expected, encoded)
@@ -133,7 +136,7 @@ class ViewTracker:
         self.owners_needed_at_s = time.monotonic()
         self.heartbeats_needed.set()
 
-    def _add_timestamps(self, value: Stored) -> Stored:
+    def _add_timestamps(self, value: msgspec.Struct) -> msgspec.Struct:
         if isinstance(value, RoundEntry):
             return replace(value, written_at_s=self.clock.get_time(), written_unix_s=time.time())
         return value

@@ -9,6 +9,7 @@ from msgspec.structs import astuple
 from joulefed.errors import InputError
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.table import Columns, Table
+from joulefed.planner.types import Indexes
 
 FORMAT_VERSION = 2
 
@@ -82,3 +83,31 @@ def decode_table(columns: StoredTable, version: int = FORMAT_VERSION) -> Columns
         flat = np.frombuffer(zlib.decompress(column.data) if version == 1 else column.data, column.dtype)
         arrays[name] = np.broadcast_to(flat, column.shape) if len(flat) == 1 else flat.reshape(column.shape)
     return arrays
+
+
+def select_farms(source: Ledger, farms: Indexes, gateways: Indexes, sensors: Indexes) -> Ledger:
+    """Return a ledger between rounds with only `farms` and their devices, renumbered in the given order."""
+    ledger = Ledger()
+    ledger.round_id, ledger.round_number, ledger.drain_rates = (
+        source.round_id,
+        source.round_number,
+        source.drain_rates,
+    )
+    selections = {"farms": farms, "gateways": gateways, "expiries": np.arange(source.expiries.row_count)}
+    for name, table in source.get_tables().items():
+        ledger.get_tables()[name].load_columns(table.read_rows(selections.get(name, sensors)))
+    gateway_columns = (ledger.farms.gateways, ledger.reports.relay, ledger.reports.gateway)
+    for rows, table, columns in (
+        (farms, source.farms, [ledger.gateways.farm, ledger.sensors.farm]),
+        (
+            gateways,
+            source.gateways,
+            [*gateway_columns, ledger.charges.resolver, ledger.jobs.gateway, ledger.jobs.holder],
+        ),
+    ):
+        new_indexes = np.full(table.row_count + 1, -1)  # The last entry keeps -1, which stands for none.
+        new_indexes[rows] = np.arange(len(rows))
+        for column in columns:
+            column[:] = new_indexes[column]
+    ledger.gateways.ensure_rows(1)
+    return ledger

@@ -59,12 +59,17 @@ class _PeerStream(OutgoingStream):
 class Forwarder:
     """Holds each request until an owner has answered it. Requests are idempotent, so it may send one twice.
 
-    If this worker becomes the owner, the held requests go to `route_request`.
+    If this worker becomes the owner, the held requests go to `route_request`. With `other_partition`, it
+    serves the gateways that have not followed a split, and forwards even to this replica's own worker.
     """
 
     def __init__(
-        self, worker: Worker, route_request: Callable[[Identity, Request, ReplyCallback], None]
+        self,
+        worker: Worker,
+        route_request: Callable[[Identity, Request, ReplyCallback], None],
+        other_partition: int | None = None,
     ) -> None:
+        self._other_partition = other_partition
         self._worker = worker
         self._route_request = route_request
         self._notifier = Notifier(worker)
@@ -100,9 +105,7 @@ class Forwarder:
     def follow_owner(self) -> None:
         """Call this after each change of the view, and after a takeover."""
         self._notifier.announce_changes()
-        if self._stream is not None and self._stream.url != self._get_owner_url():
-            self._stream.close()
-            self._stream = None
+        self._close_outdated_stream()
         if self._worker.owner is not None:
             self._notifier.answer_probes()
             for held in map(self._remove_request, list(self._requests)):
@@ -117,8 +120,15 @@ class Forwarder:
 
     def _get_owner_url(self) -> str | None:
         worker = self._worker
+        if self._other_partition is not None:
+            return worker.find_owner_url(self._other_partition)
         is_owner = worker.tracker.view.heads[worker.index].owner == worker.config.name
         return None if is_owner else worker.find_owner_url(worker.index)
+
+    def _close_outdated_stream(self) -> None:
+        if self._stream is not None and self._stream.url != self._get_owner_url():
+            self._stream.close()
+            self._stream = None
 
     def _probe_owner(self) -> None:
         self._probed_at_s = time.monotonic()
@@ -143,6 +153,7 @@ class Forwarder:
         if self._has_work:
             self._worker.tracker.request_heartbeats()
         self._expire_requests()
+        self._close_outdated_stream()
         if self._stream is None or self._stream.is_closed:
             self._open_stream()
         returned_ids, self._returned_ids = self._returned_ids, []

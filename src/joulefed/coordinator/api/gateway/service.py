@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections import Counter
 from collections.abc import Awaitable
-from functools import partial
+from functools import cache, partial
 
 import msgspec
 import structlog
@@ -14,15 +14,16 @@ from joulefed.coordinator.api.gateway.forwarding import UNAVAILABLE_REPLY, Forwa
 from joulefed.coordinator.api.gateway.replies import ReplyCallback, ServiceReply
 from joulefed.coordinator.api.gateway.watches import RoundWatches
 from joulefed.coordinator.log.blob_cache import BlobCache
-from joulefed.coordinator.log.formats import BlobReader, RoundReceipts
+from joulefed.coordinator.log.formats import BlobReader, Checkpoint, RoundReceipts
 from joulefed.coordinator.log.records import ROUND_KEY, View, decode_stored
 from joulefed.coordinator.state.batches import find_member_indexes, refuse_batch
 from joulefed.coordinator.state.partition import Partition
+from joulefed.coordinator.state.registry import Registry, decode_registry
 from joulefed.coordinator.worker.owner import RELEASED_REPLY
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.coordinator.worker.queueing import build_overload_reply
 from joulefed.errors import InputError, UnavailableError
-from joulefed.protocol.codec import decode_request
+from joulefed.protocol.codec import compute_partition, decode_request
 from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.messages import (
     Batch,
@@ -55,9 +56,11 @@ class GatewayService:
         self._tasks = BackgroundTasks()
         self._fetches = FetchService(worker.blobs.read_blob)
         self._receipts = BlobCache(partial(_read_receipts, worker.blobs.read_blob), capacity=4)
+        self._registries = BlobCache(partial(_read_registry, worker.blobs.read_blob), capacity=1)
         self._request_counts: Counter[str] = Counter()
         self._watches = RoundWatches(worker.tracker, self._find_denial)
         self.forwarder = Forwarder(worker, self._route_request)
+        self._get_forwarder = cache(partial(Forwarder, worker, self._route_request))  # By other partition.
         worker.on_takeover = self.forwarder.follow_owner
 
     @property
@@ -143,6 +146,8 @@ class GatewayService:
             self._start_read(self._fetch_model(request), send_reply)
         elif isinstance(request, WatchRound):
             self._watches.add_watch(sender, request, send_reply)
+        elif (index := compute_partition(sender.farm_id, len(view.heads))) != self._worker.index:
+            self._get_forwarder(index).forward_request(sender, request, send_reply)
         elif owner is None:
             self.forwarder.forward_request(sender, request, send_reply)
         elif isinstance(request, Batch) and (
@@ -198,12 +203,19 @@ class GatewayService:
         self, partition: Partition, sender: Identity, batch: Batch
     ) -> ServiceReply:
         """An archived round's receipts are final, so even a former owner can answer without a swap."""
-        restored_round_id = (await self._tracker.read_view()).control.restored_round_id
-        if batch.round_id < max(partition.position.retained_round_id, restored_round_id):
+        view = await self._tracker.read_view()
+        retained, registry = partition.retained_rounds.get(batch.round_id), partition.registry
+        ref = retained.receipts if retained else None
+        # After a split, they may be among the blobs of the parent, whose retention can be shorter.
+        positions = (partition.position, view.heads[ref.partition if ref else partition.index].position)
+        if batch.round_id < max(
+            view.control.restored_round_id, *(item.retained_round_id for item in positions)
+        ):
             return Expired()
-        retained = partition.retained_rounds.get(batch.round_id)
-        receipts = await self._receipts.get_value(retained.receipts) if retained and retained.receipts else {}
-        sensors = find_member_indexes(partition.registry, sender.farm_id, batch)
+        receipts = await self._receipts.get_value(ref) if ref else {}
+        if receipts and retained and retained.registry:
+            registry = await self._registries.get_value(retained.registry)
+        sensors = find_member_indexes(registry, sender.farm_id, batch)
         return refuse_batch(batch, sensors, receipts, RefusalReason.LATE)
 
 
@@ -223,6 +235,11 @@ def _log_invalid_update(sender: Identity, reply: Retry | Rejected | Refused) -> 
     refusals = reply.refusals if isinstance(reply, Refused) else ()
     if refusals and any(refusal.reason is RefusalReason.INVALID_UPDATE for refusal in refusals):
         structlog.get_logger().warning("invalid_update", farm_id=sender.farm_id, gateway_id=sender.name)
+
+
+async def _read_registry(read_blob: BlobReader, ref: BlobRef) -> Registry:
+    checkpoint = decode_stored(await read_blob(ref), Checkpoint).decompress_state()
+    return decode_registry(checkpoint.registry, checkpoint.round_id)[0]
 
 
 async def _read_receipts(read_blob: BlobReader, ref: BlobRef) -> dict[int, Receipt]:

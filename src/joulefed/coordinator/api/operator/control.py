@@ -1,5 +1,7 @@
 """The operator API's changes. Each public docstring's first line is its OpenAPI summary."""
 
+import asyncio
+import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 
@@ -11,18 +13,31 @@ from joulefed.coordinator.api.operator.queries import OWNER_TIMEOUT_S
 from joulefed.coordinator.api.renewals import RenewalPage
 from joulefed.coordinator.log.history import find_model, find_record
 from joulefed.coordinator.log.publishing import Publisher
-from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, Control, Stored, View, encode_stored
+from joulefed.coordinator.log.records import (
+    CONTROL_KEY,
+    ROUND_KEY,
+    Control,
+    Stored,
+    View,
+    encode_stored,
+    get_head_key,
+)
 from joulefed.coordinator.log.versions import find_full_copy
 from joulefed.coordinator.state.exclusions import end_quarantine, start_exclusions
+from joulefed.coordinator.state.growth import build_grown_values, choose_grown_count
 from joulefed.coordinator.state.rounds import build_cluster_status, compute_wake_delay
 from joulefed.coordinator.worker.partition_worker import Worker
-from joulefed.errors import InputError, UnavailableError
+from joulefed.errors import InputError, UnavailableError, translate_errors
 from joulefed.protocol import endpoints, operator
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.operator import ClusterStatus
 from joulefed.protocol.settings import RoundSettings, check_cluster_policy
+from joulefed.storage.metadata import MEMBERS_KEY
 from joulefed.storage.refs import BlobKind
+
+PORT_PROBE_S = 20.0
+ROUND_END_WAIT_S = 2.0
 
 
 class Controls:
@@ -123,6 +138,41 @@ class Controls:
             return replace(control, renewals=tuple({item.digest: item for item in (*refs, ref)}.values()))
 
         return await self._update_control(add_page)
+
+    async def grow_partitions(self, growth: operator.Growth) -> ClusterStatus:
+        """Split the partitions into at least `partition_count`; 503 while a round is in progress."""
+        deadline_s = time.monotonic() + ROUND_END_WAIT_S
+        while True:
+            view, membership = self._get_authorized_view(), self._worker.membership
+            if (count := choose_grown_count(membership, growth.partition_count)) == len(view.heads):
+                return build_cluster_status(view, self._tracker.clock.get_time())
+            if member := membership.changing_member:
+                raise InputError(f"{member.name} is {member.state}: wait until that change has ended")
+            if not view.round.has_ended:
+                # The gap between two rounds can be shorter than the interval of a client's retries.
+                await self._tracker.wait_for_change(view, ROUND_KEY, timeout_s=deadline_s - time.monotonic())
+                if time.monotonic() < deadline_s:
+                    continue
+                raise UnavailableError(f"round {view.round.round_id} is in progress")
+            values = build_grown_values(view, membership.build_successor(partition_count=count))
+            expected = view.select_revisions(
+                *view.select_fence(), MEMBERS_KEY, *map(get_head_key, range(len(view.heads)))
+            )
+            await self._tracker.swap_values(expected, values)
+
+    async def open_new_ports(self, growth: operator.Growth) -> operator.Parameters:
+        """Accept connections for a few seconds on the ports that this replica needs for `partition_count`."""
+        config, loop = self._worker.config, asyncio.get_running_loop()
+        for port in map(
+            config.address.get_worker_port, range(config.partition_count, growth.partition_count)
+        ):
+            if earlier := self._worker.port_probes.get(port):
+                earlier.close()
+            with translate_errors(OSError, f"{config.name} cannot listen on port {port}"):
+                server = await asyncio.start_server(lambda _, writer: writer.close(), config.bind_host, port)
+            self._worker.port_probes[port] = server
+            loop.call_later(PORT_PROBE_S, server.close)
+        return operator.Parameters()
 
     async def quarantine_farm(self, choice: operator.FarmChoice) -> ClusterStatus:
         """Assign no further job to the farm's sensors. Jobs that the open round has assigned still count."""

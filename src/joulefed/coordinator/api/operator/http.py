@@ -40,6 +40,8 @@ PUBLIC_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
     endpoints.PRUNE: Controls.prune_models,
     endpoints.REVOKE: Controls.revoke_certificates,
     endpoints.RENEW: Controls.add_renewals,
+    endpoints.GROW: Controls.grow_partitions,
+    endpoints.OPEN_PORTS: Controls.open_new_ports,
     endpoints.QUARANTINE: Controls.quarantine_farm,
     endpoints.RELEASE: Controls.release_farm,
 }
