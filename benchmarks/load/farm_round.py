@@ -58,6 +58,7 @@ class StormGateway(FarmGateway):
         self._timer_at_s = math.inf
         self._in_flight_bytes: list[int] = []
         self._requests: set[asyncio.Task] = set()
+        self._held_fetch: asyncio.Task | None = None
         self._failure: asyncio.Future = asyncio.Future()
 
     async def connect(self) -> None:
@@ -106,7 +107,10 @@ class StormGateway(FarmGateway):
 
     async def _fetch_next_version(self) -> None:
         await self.wait_for_round_end(self._round_id)
-        await self.fetch_version()
+        if self._held_fetch:
+            await self._held_fetch
+        if self.model.version < self.status.version:
+            await self.fetch_version()
         self._record.version_fetched_at_s = time.monotonic()
         while self._in_flight_bytes:
             await asyncio.wait(self._requests)
@@ -152,7 +156,9 @@ class StormGateway(FarmGateway):
                 batch = self.updates.build_batch(status, sensors, self.precision_bits)
                 self._in_flight_bytes.append(len(batch.sums))
                 self._start_request(self._send_batch(batch, now_s))
-        due_s = min(core.get_report_time(), core.get_seal_time(self._in_flight_bytes))
+        if core.get_fetch_time() <= now_s:
+            self._held_fetch = self._start_request(self.fetch_version(core.take_fetch_hold(now_s)))
+        due_s = min(core.get_report_time(), core.get_fetch_time(), core.get_seal_time(self._in_flight_bytes))
         if self._events:
             due_s = min(due_s, max(self._events[0][0], now_s + EVENT_INTERVAL_S))
         if due_s < self._timer_at_s:
@@ -170,10 +176,11 @@ class StormGateway(FarmGateway):
         except Exception as error:
             self._failure.set_exception(error)
 
-    def _start_request(self, request) -> None:
+    def _start_request(self, request) -> asyncio.Task:
         task = asyncio.create_task(request)
         self._requests.add(task)
         task.add_done_callback(self._finish_request)
+        return task
 
     def _finish_request(self, task: asyncio.Task) -> None:
         self._requests.remove(task)

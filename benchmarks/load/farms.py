@@ -17,7 +17,7 @@ from joulefed.simulation.world.scenario_files import load_scenario
 from load.command_line import report_progress
 from load.gateway import GeneratedGateway
 from load.testbed import Testbed
-from load.updates import TrainedUpdates
+from load.updates import TrainedUpdates, UpdateSource
 
 
 def scale_reference_fleet(
@@ -39,6 +39,7 @@ class GeneratedFarm:
     def __init__(self, world: World, index: int, rows: np.ndarray, profiles: np.ndarray) -> None:
         gateways, sensors = world.gateways, world.sensors
         self.scenario = scenario = world.scenario
+        self.index = index
         self.farm_id = world.farms.ids[index]
         self.gateway_profile = GatewayProfile(
             gateways.capacity.item(index), gateways.core_count.item(index), gateways.job_cpu_s.item(index)
@@ -51,7 +52,7 @@ class GeneratedFarm:
         self.goodput_bps: list[float] = []  # In this period.
         self.wakes: list[tuple[float, int]] = []  # (time since the opening, sensor), in order.
         self.random = np.random.default_rng([scenario.seed, index])
-        self.updates = TrainedUpdates(self.sensor_ids, world.draw_blocks(rows), scenario.model.layout, index)
+        self.slices = world.draw_blocks(rows)
         self._median_goodput_bps = sensors.goodput_bps[rows, 0]
         self._storage_j = sensors.storage_j[rows]
         self._net_harvest_j = sensors.harvest_j[rows] - sensors.idle_j[rows]
@@ -96,8 +97,12 @@ class GeneratedFarm:
 
 
 class FarmGateway(GeneratedGateway):
+    update_source_type: type[UpdateSource] = TrainedUpdates
+
     def __init__(self, config: ClientConfig, farm: GeneratedFarm) -> None:
-        super().__init__(config, farm.farm_id, farm.gateway_profile, farm.scenario.model.layout, farm.updates)
+        layout = farm.scenario.model.layout
+        updates = self.update_source_type(farm.sensor_ids, farm.slices, layout, farm.index)
+        super().__init__(config, farm.farm_id, farm.gateway_profile, layout, updates)
         self.farm = farm
 
 

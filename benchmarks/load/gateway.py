@@ -57,9 +57,9 @@ class GeneratedGateway(ScriptedGateway):
             lambda status: status.round_id == round_id and status.phase.has_ended
         )
 
-    async def fetch_version(self) -> None:
+    async def fetch_version(self, hold_s: float = 0.0) -> None:
         self.model = await self._fetcher.fetch_blocks(
-            self.updates.used_blocks, self.status.version, self.model
+            self.updates.used_blocks, self.status.version, self.model, hold_s
         )
 
     def _get_idle_time(self) -> float:

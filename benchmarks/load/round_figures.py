@@ -52,5 +52,5 @@ def _join_pairs(arrays: Iterable[Sequence[float]]) -> np.ndarray:
 
 
 def _describe_latency(times_s: np.ndarray) -> dict[str, float]:
-    p50_s, p99_s, max_s = np.quantile(times_s[:, 1] - times_s[:, 0], [0.5, 0.99, 1]).tolist()
+    p50_s, p99_s, max_s = np.quantile(np.diff(times_s) if len(times_s) else 0.0, [0.5, 0.99, 1]).tolist()
     return {"p50_s": p50_s, "p99_s": p99_s, "max_s": max_s, "count": len(times_s)}
