@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from joulefed.planner.arrays import find_row_minimums, rank_within_groups
+from joulefed.planner.estimates.arrivals import DEFAULT_ATTENDANCE
 from joulefed.planner.estimates.progress import Progress
 from joulefed.planner.ledger.tables import JobPhase
 from joulefed.planner.selection.admission import Choice
@@ -194,7 +195,7 @@ class Forecast:
             self.progress.phases != JobPhase.LOST.value
         ) + self.ranking.count_jobs(
             self.pool,
-            supply.probabilities,
+            np.minimum(supply.probabilities / DEFAULT_ATTENDANCE[0], 1.0),  # Or no fleet could reach 100%.
             state.ledger.gateways.farm,
             availability.is_live,
             state.limit_at_s,
