@@ -204,6 +204,8 @@ class RoundCore:
     def record_update(self, round_id: int, base_version: int, sensor_id: str, blocks: bytes = b"") -> None:
         """An update of `blocks` awaits a batch. Without `blocks`, as after a refusal, it is due at once."""
         self._updates.add_update(round_id, base_version, sensor_id, blocks)
+        if len(self._updates) == len(self._relay.profiles):  # No other sensor's update can join them.
+            self._updates.may_wait = False
 
     def get_seal_time(self, in_flight_bytes: Sequence[int]) -> float:
         """Return when to sum the waiting updates, given the sizes of the unanswered batches."""

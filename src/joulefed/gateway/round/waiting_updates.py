@@ -23,8 +23,8 @@ class WaitingUpdates:
         self._groups: dict[tuple[int, int], list[str]] = {}  # Sensor ids by (round_id, base_version).
         self._blocks: set[int] = set()
 
-    def __bool__(self) -> bool:
-        return bool(self._groups)
+    def __len__(self) -> int:
+        return sum(map(len, self._groups.values()))
 
     def add_update(self, round_id: int, base_version: int, sensor_id: str, blocks: bytes) -> None:
         self._groups.setdefault((round_id, base_version), []).append(sensor_id)
