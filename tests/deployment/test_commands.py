@@ -38,7 +38,7 @@ def run_on_deployment(deployment, *arguments):
 
 def test_init_sizes_the_cluster_and_keeps_keys_private(deployment):
     config = load_config(deployment.get_replica_config_path("replica-2"), ReplicaConfig)
-    assert (config.partition_count, config.round.quorum) == (12, 250_000)
+    assert (config.partition_count, config.round.quorum) == (6, 250_000)
     files = [path for path in deployment.directory.rglob("*") if path.is_file()]
     modes = [path.stat().st_mode & 0o777 for path in files if b"PRIVATE KEY" in path.read_bytes()]
     assert modes == [0o600] * 7

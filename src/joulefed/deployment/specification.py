@@ -11,7 +11,7 @@ from joulefed.protocol.membership import MAX_PARTITION_COUNT, PartitionCount, ch
 from joulefed.protocol.settings import ModelSettings, RoundSettings, Settings, check_cluster_policy
 
 DEFAULT_PORT = 7400
-SENSORS_PER_PARTITION = 85_000  # A million get 12, which divide evenly among 4 and among 6 cores.
+SENSORS_PER_PARTITION = 170_000  # A million get 6: one per worker process of three 2-core replicas.
 REPLICA_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,63}")
 DNS_NAME_PATTERN = re.compile(r"(?=.{1,253}$)([a-z0-9][a-z0-9_-]{0,62}\.)*[a-z][a-z0-9_-]{0,62}")
 
@@ -33,7 +33,7 @@ def choose_partition_count(sensor_count: int) -> int:
 
 def choose_commit_interval(partition_count: int) -> float:
     """Return an interval that leaves two replicas CPU for the third's load (journal/failover.md)."""
-    return min(max(partition_count / 24, 0.3), 0.5)
+    return min(max(partition_count / 12, 0.3), 0.5)
 
 
 def choose_batch_interval(sensor_count: int) -> float:

@@ -33,7 +33,7 @@ def run_command(
     period_s: Annotated[float | None, typer.Option(help="Time between rounds. Default: 900.")] = None,
     deadline_s: Annotated[float | None, typer.Option(help="Default: two thirds of the period.")] = None,
     reserve_j: Annotated[float | None, typer.Option(help="Energy that no job may use. Default: 2.")] = None,
-    partitions: Annotated[int | None, typer.Option(min=1, help="Default: one per 85,000 sensors.")] = None,
+    partitions: Annotated[int | None, typer.Option(min=1, help="Default: one per 170,000 sensors.")] = None,
     trainer: Annotated[str | None, typer.Option(help="MODULE:FACTORY. Default: the disease model.")] = None,
     parameter_count: Annotated[
         int | None, typer.Option(help="Default: 524288, or what named tensors need.")
