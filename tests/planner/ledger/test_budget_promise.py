@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 import pytest
-from hypothesis import HealthCheck, given, settings
+from hypothesis import HealthCheck, example, given, settings
 from hypothesis import strategies as st
 
 from joulefed.planner.ledger.checkpoint import encode_ledger
@@ -176,6 +176,7 @@ def run_partition(seed, extreme_probability):
 @pytest.mark.filterwarnings("error::RuntimeWarning")
 @settings(derandomize=True, deadline=None, max_examples=80, suppress_health_check=list(HealthCheck))
 @given(st.integers(0, 2**32), st.sampled_from([0.0, 0.03, 0.2]))
+@example(320953, 0.0)  # A waiting sensor's predicted link is better than its recorded one.
 def test_no_sequence_of_events_exceeds_a_budget_or_a_capacity(seed, extreme_probability):
     run_partition(seed, extreme_probability)
 

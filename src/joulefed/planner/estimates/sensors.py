@@ -49,7 +49,7 @@ class SensorPredictor:
         pending_j = np.maximum(reports.pending_j[sensors] - jobs.charge_j[sensors], 0.0)
         idle_s = self._opened_at_s - reports.measured_at_s[sensors]
         budget_j = reports.energy_j[sensors] - pending_j - ledger.sensors.idle_power_w[sensors] * idle_s
-        errors_j = budget_j - self._budget_j[sensors]
+        errors_j = np.nan_to_num(budget_j - self._budget_j[sensors], posinf=0.0, neginf=0.0)
         self._budget_changes_j = _estimate_changes(farms, farm_count, errors_j, weights)
 
     def has_fleet_lost_energy(self) -> bool:
@@ -118,7 +118,7 @@ class SensorPredictor:
         reports = self._ledger.reports
         cells = sensors * reports.goodput_bps.shape[1] + self._ledger.gateways.slot[reports.relay[sensors]]
         errors: Floats = _get_logarithms(reports.goodput_bps.take(cells))
-        differences: Floats = errors - self._history.sensors.log_goodput.take(cells)
+        differences: Floats = np.nan_to_num(errors - self._history.sensors.log_goodput.take(cells))
         return differences
 
 
@@ -142,5 +142,5 @@ def _estimate_changes(farms: Indexes, farm_count: int, errors: Floats, weights: 
 
 
 def _get_logarithms(goodput_bps: Floats) -> Floats:
-    logarithms: Floats = np.log(np.maximum(goodput_bps, 1e-9), dtype=np.float32)
+    logarithms: Floats = np.log(np.clip(goodput_bps, 1e-9, 1e15), dtype=np.float32)
     return logarithms

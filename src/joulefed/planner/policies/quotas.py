@@ -18,11 +18,11 @@ import numpy as np
 from joulefed.planner.arrays import find_row_minimums
 from joulefed.planner.estimates.history import DEFAULT_SUCCESS_RATE
 from joulefed.planner.estimates.queues import REQUEST_LEAD_S, Queues
+from joulefed.planner.ledger.tables import JobPhase
 from joulefed.planner.policies.parameters import Policy
 from joulefed.planner.policies.priorities import prefer_least_wear
 from joulefed.planner.selection.admission import Admission
-from joulefed.planner.selection.candidates import gather_candidates
-from joulefed.planner.selection.options import Options
+from joulefed.planner.selection.options import Options, build_options
 from joulefed.planner.selection.polls import estimate_waits, schedule_polls
 from joulefed.planner.selection.snapshot import Snapshot
 from joulefed.planner.selection.tally import Tally, compute_urgencies
@@ -178,9 +178,9 @@ def _fill_from_waiting_sensors(
     policy: Policy, snapshot: Snapshot, admission: Admission, quota: float, now_s: float
 ) -> float:
     state, limit_at_s = snapshot.tally.state, snapshot.tally.state.limit_at_s
-    options, _ = gather_candidates(
-        state, state.ledger.reports.poll_at_s < np.inf, snapshot.availability, now_s
-    )
+    is_waiting = (state.ledger.reports.poll_at_s < np.inf) & (state.ledger.jobs.phase <= JobPhase.OFFERED)
+    balances = state.ledger.get_balances(is_waiting.nonzero()[0], now_s)
+    options = build_options(state, balances, snapshot.availability)
     options = options.select_rows((options.is_feasible & ~options.is_last_resort).nonzero()[0])
     if not len(options.sensors):
         return 0.0

@@ -68,12 +68,10 @@ def renew_offers(
     rows = (ledger.jobs.phase[sensors] == JobPhase.OFFERED.value).nonzero()[0]
     old = ledger.get_jobs(sensors[rows])
     is_local = old["mode"] == Mode.LOCAL.value
-    is_kept = is_local | (
-        choice.options.offload_airtime_s[rows, ledger.gateways.slot[old["gateway"]]] < np.inf
-    )
-    is_kept &= (is_local == choice.prefers_local[rows]) & (
-        ledger.jobs.holder[sensors[rows]] == recorded.relays[rows]
-    )
+    can_offload = choice.options.offload_airtime_s[rows, ledger.gateways.slot[old["gateway"]]] < np.inf
+    is_kept = np.where(is_local, old["gateway"] == options.local_gateways[rows], can_offload)
+    is_kept &= is_local == choice.prefers_local[rows]
+    is_kept &= ledger.jobs.holder[sensors[rows]] == recorded.relays[rows]
     quotas = np.where(options.is_last_resort, 0.0, np.inf)
     quotas[rows[is_kept]] = 0.0
     # The gateway's real queues will test the time, so only slots and the farms' limits count here.
