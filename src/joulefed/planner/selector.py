@@ -113,7 +113,8 @@ class Selector:
     def get_partition_forecast(self, now_s: float) -> PartitionForecast:
         ledger, statistics, state = self.ledger, self._history.statistics, self.follow_ledger(now_s)
         if state and ledger.spec:
-            snapshot = self._get_snapshot(state, self._peers, now_s)
+            if not ((snapshot := self._snapshot) and snapshot.awaits_reports(now_s)):
+                snapshot = self._get_snapshot(state, self._peers, now_s)
             forecast = snapshot.build_partition_forecast(now_s)
             if self._policy.awaits_window:
                 return replace(forecast, reachable_count=quotas.count_reachable_jobs(snapshot.tally)[0])

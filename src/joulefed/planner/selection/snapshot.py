@@ -121,6 +121,11 @@ class Snapshot:
             and self._conditions == self._get_conditions(now_s)
         )
 
+    def awaits_reports(self, now_s: float) -> bool:
+        """Return whether gateways defer their check-ins, so that a new snapshot would show little more."""
+        state = self._state
+        return now_s < self.next_report_at_s + state.step_s < state.spec.opened_at_s + state.floor_start_s
+
     def count_expected_messages(self, since_s: float, now_s: float) -> float:
         """Return how many results, reports and relayed check-ins should have come between the two times."""
         state, progress, table = self._state, self.progress, self._state.contacts.table
