@@ -39,6 +39,7 @@ The power loss is a SIGKILL between the write and the rename, with half of the t
 | --- | --- | --- | --- | --- | --- |
 | 1 | 50 of 50 | 5.0 s | 2.7 s | 12 of 12 | 50 |
 | 2 | 50 of 50 | 6.8 s | 1.6 s | 10 of 10 | 50 |
+| 3, at da07f18, under a load average of up to 140 | 50 of 50 | 5.2 s | 8.5 s | 8 of 8 | 50 |
 
 The revoked gateway got nothing, and `audit` found no violation.
 
