@@ -1,4 +1,4 @@
-"""A pilot grows to five replicas, loses some, has every first machine replaced, and shrinks to three.
+"""A pilot grows to five replicas, loses some, moves, doubles its partitions and shrinks to three.
 
 The operator's commands run during real-time rounds of an uneven fleet. No gateway is edited or restarted:
 each knows only the pilot's address at first. The run fails unless every round publishes exactly its
@@ -17,6 +17,7 @@ from pathlib import Path
 
 from joulefed.audit.auditor import audit_cluster
 from joulefed.cli.connection import load_client_config
+from joulefed.deployment.specification import SENSORS_PER_PARTITION
 from joulefed.errors import JoulefedError
 from joulefed.protocol.messages import Batch
 from load.command_line import parse_count, parse_duration, report_progress, run_benchmark
@@ -68,6 +69,7 @@ def list_steps(machines: Machines, testbed: Testbed, old_disk: Path) -> dict[str
         await machines.add_replica()
         await remove_replica(name)
 
+    grown_count = 2 * SENSORS_PER_PARTITION * testbed.operator.membership.partition_count
     return {
         "add replica-2 to the pilot": machines.add_replica,
         **{f"add replica-{number}": machines.add_replica for number in (3, 4, 5)},
@@ -78,6 +80,7 @@ def list_steps(machines: Machines, testbed: Testbed, old_disk: Path) -> dict[str
             f"replace replica-{number}": partial(replace_replica, f"replica-{number}")
             for number in (2, 1, 3, 4, 5)
         },
+        "double the partitions": partial(machines.run_command, "cluster", "grow", f"--sensors={grown_count}"),
         **{f"remove replica-{number}": partial(remove_replica, f"replica-{number}") for number in (10, 6)},
     }
 

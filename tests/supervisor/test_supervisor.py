@@ -233,7 +233,9 @@ async def test_data_on_which_etcd_fails_with_an_unknown_error_is_rebuilt(
     assert not marker.exists()
 
 
-async def test_disk_from_an_earlier_restore_of_the_same_backup_rolls_nothing_back(tmp_path):
+async def test_disk_from_an_earlier_restore_of_the_same_backup_rolls_nothing_back(operator, tmp_path):
+    await write_backup(operator, tmp_path / "backup")
+
     async def restore_and_publish():
         for name, config in cluster.replica_configs.items():
             cluster.kill_replica(name)
@@ -251,8 +253,6 @@ async def test_disk_from_an_earlier_restore_of_the_same_backup_rolls_nothing_bac
 
     with create_cluster(tmp_path / "cluster") as cluster:
         async with OperatorClient(cluster.client_config, timeout_s=60.0) as operator:
-            cluster.start()
-            await write_backup(operator, tmp_path / "backup")
             _, earlier_cluster_id = await restore_and_publish()
             saved, cluster_id = await restore_and_publish()
             assert cluster_id != earlier_cluster_id  # etcd accepts any log with its own cluster's id.

@@ -17,7 +17,11 @@ from joulefed.storage.factory import uses_etcd
 from joulefed.supervisor.directory_lock import lock_data_directory
 from joulefed.supervisor.etcd.member import EtcdMember
 from joulefed.supervisor.members.changes import MemberChanges
-from joulefed.supervisor.members.conversion import convert_to_etcd, wait_until_conversion_is_due
+from joulefed.supervisor.members.conversion import (
+    convert_to_etcd,
+    wait_for_other_voters,
+    wait_until_conversion_is_due,
+)
 from joulefed.supervisor.start_gate.api import GateApi
 from joulefed.supervisor.start_gate.driver import GateDriver
 from joulefed.supervisor.start_gate.etcd_driver import EtcdGateDriver
@@ -37,10 +41,14 @@ async def run_supervisor(config: ReplicaConfig, config_path: Path, stop_on_stdin
         while not uses_etcd(config):
             async with _serve_api(pilot := SqliteGateDriver(config, workers)):
                 await wait_for_first(
-                    pilot.run_until_stopped(stop_requested), wait_until_conversion_is_due(pilot, member)
+                    pilot.run_until_stopped(stop_requested),
+                    wait_for_other_voters(pilot),
+                    wait_until_conversion_is_due(pilot, member),
                 )
             if stop_requested.is_set():
                 return
+            if pilot.peers:
+                break
             await convert_to_etcd(config, member)
         async with _serve_api(driver := EtcdGateDriver(config, config_path, workers, member)) as changes:
             await wait_for_first(driver.run_until_stopped(stop_requested), changes.run_steps())

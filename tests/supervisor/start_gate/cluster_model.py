@@ -249,7 +249,7 @@ class ClusterModel:
         ):
             self._start(machine, Phase.STARTING)
             return
-        machine.disk, machine.is_damaged = Disk(blobs=machine.disk.blobs), True
+        machine.is_damaged = True
         member = (machine.name, next(self.numbers))
         voters = frozenset(voter for voter in leader.disk.applied.voters if voter[0] != machine.name)
         if (
@@ -257,7 +257,7 @@ class ClusterModel:
             and self._commit_entry(leader, voters=voters)
             and self._commit_entry(leader, learners=frozenset([member]))
         ):
-            machine.disk = replace(machine.disk, cluster_id=current.cluster_id, member_id=member[1])
+            machine.disk = Disk(None, current.cluster_id, member[1], blobs=machine.disk.blobs)
             self._start(machine, Phase.JOINING)
 
     def _form_cluster(self, names: list[str], membership: Membership) -> None:

@@ -42,10 +42,13 @@ async def watch_leader(
 
 async def replace_slow_leader(own: EtcdStore, peers: Sequence[EtcdStore]) -> None:
     """Move the leadership to `own` if the leader answers far more slowly than all other members."""
-    stores = [own, *peers]
-    statuses = [await store.call_api(STATUS_PATH, {}, CALL_TIMEOUT_S) for store in stores]
+    stores, statuses = [own], [await own.call_api(STATUS_PATH, {}, CALL_TIMEOUT_S)]
+    for peer in peers:
+        with suppress(UnavailableError):
+            statuses.append(await peer.call_api(STATUS_PATH, {}, CALL_TIMEOUT_S))
+            stores.append(peer)
     member_ids = [status["header"]["member_id"] for status in statuses]
-    if statuses[0].get("leader") not in member_ids[1:]:
+    if len(stores) < 3 or statuses[0].get("leader") not in member_ids[1:]:
         return
     leader_index = member_ids.index(statuses[0]["leader"])
     latencies_s = await asyncio.gather(*map(_measure_latency, stores))

@@ -30,6 +30,12 @@ COPY_TIMEOUT_S = 60.0
 logger = structlog.get_logger()
 
 
+async def wait_for_other_voters(driver: GateDriver) -> None:
+    """Return when a peer has shown that the pilot grew long ago: its whole machine is an old copy."""
+    while not driver.peers:
+        await asyncio.sleep(MEMBERS_POLL_INTERVAL_S)
+
+
 async def wait_until_conversion_is_due(driver: GateDriver, member: EtcdMember) -> None:
     """Return when another replica is registered, `member` has its first entries, and no round is open."""
     while len(driver.membership.members) == 1 or not driver.state.is_disk_complete:

@@ -184,7 +184,11 @@ class GateDriver(ABC):
             if self.is_store_available and isinstance(self.store, EtcdStore):
                 await self._wait_for_metadata_change()
             with contextlib.suppress(UnavailableError):
-                await self.read_metadata()
+                known = self.membership
+                if _is_behind(await self.read_metadata(), known):
+                    result = await self.store.compare_and_swap({}, {})  # A read can be stale after a pause.
+                    if _is_behind(result.snapshot, known):
+                        return Signal.RESTART_NEEDED
         return Signal.WORKER_EXITED
 
     async def _wait_for_metadata_change(self) -> None:
@@ -206,3 +210,9 @@ class GateDriver(ABC):
             logger.error("gate_phase_failed", state=state.phase.value, error=str(error))
             self.detail = str(error)
             return Signal.RESTART_NEEDED
+
+
+def _is_behind(snapshot: Snapshot, known: Membership) -> bool:
+    """Return whether the store is an old copy, on which the replica started alone."""
+    stored = parse_membership(snapshot)
+    return ROUND_KEY in snapshot and (stored.generation if stored else 0) < known.generation

@@ -79,9 +79,11 @@ class EtcdGateDriver(GateDriver):
                 return await self._run_with_member(self._catch_up)
             case Phase.JOINING:
                 self.set_detail("building the etcd member from its peers")
-                await asyncio.to_thread(prepare_for_rebuild, self.config)
                 async with asyncio.timeout(MEMBERSHIP_TIMEOUT_S):
-                    await self._member.start(await retry_until_available(self._add_learner))
+                    peer_urls = await retry_until_available(self._add_learner)
+                # Until its member was removed, a majority could still have needed the old data.
+                await asyncio.to_thread(prepare_for_rebuild, self.config)
+                await self._member.start(peer_urls)
                 return await self._run_with_member(self._promote_learner)
             case Phase.SERVING:
                 self._failed_grant_count, self._member.exit_cause = 0, ""
