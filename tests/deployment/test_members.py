@@ -67,7 +67,7 @@ async def test_pilot_grows_to_three_and_its_first_machine_is_removed_for_good(tm
         with pytest.raises(InputError, match="fewer than two"):
             await machines.run_command("replica", "remove", "replica-2")
         assert await machines.add_replica() == "replica-3"
-        assert await machines.run_command("cluster", "grow", "--sensors=100000") == {"partition_count": 2}
+        assert await machines.run_command("cluster", "grow", "--sensors=200000") == {"partition_count": 2}
         await publish_round(operator, gateway)
 
         machines.kill_replica("replica-1")
