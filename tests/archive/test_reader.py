@@ -12,6 +12,7 @@ from joulefed.config import save_config
 from joulefed.errors import InputError
 from joulefed.protocol.identity import Role
 from joulefed.protocol.messages import Battery, CheckIns
+from joulefed.simulation.world.scenario_files import load_scenario
 from tests.support.in_process_cli import run_for_json, run_in_process
 from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
 from tests.support.messages import build_check_ins
@@ -73,5 +74,6 @@ def test_export_is_read_by_plan_and_simulate_and_replaces_no_file(config, tmp_pa
     assert budget_j == pytest.approx(run_for_json("explain", "cell", *config)["budget_j"], rel=0.01)
     measures = run_for_json("simulate", scenario, "--sensors", sensors, "--gateways", gateways, "--rounds", 2)
     assert measures["published_count"] == 2
+    assert load_scenario(scenario).fleet.wake_window_s < 30  # Measured, and not the default.
     with pytest.raises(InputError, match=r"sensors\.csv exists"):
         run_in_process("fleet", "export", tmp_path, *config)

@@ -1,7 +1,7 @@
 """Writes a running fleet as the input files of `plan` and `simulate`."""
 
 import math
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterable
 from contextlib import ExitStack
 from datetime import UTC, datetime
@@ -19,16 +19,17 @@ from joulefed.coordinator.state.registry import UNDECLARED_PROFILE
 from joulefed.csv_files.ids import normalize_eui
 from joulefed.csv_files.writer import SpreadsheetWriter
 from joulefed.errors import InputError, translate_errors
+from joulefed.planner.estimates.arrivals import DEFAULT_ATTENDANCE
+from joulefed.planner.estimates.history import History
 from joulefed.planner.ledger.ledger import Ledger
-from joulefed.planner.ledger.tables import JobPhase
 from joulefed.planner.types import Floats, Indexes
 from joulefed.protocol.messages import GatewayProfile, SensorProfile
 from joulefed.protocol.operator import ArchivedRound
-from joulefed.protocol.outcomes import Mode
 from joulefed.protocol.sensor_energy import DAY_S
 from joulefed.runtime.output_files import stage_output_file
 
 FILE_NAMES = ("sensors.csv", "gateways.csv", "scenario.toml")
+MAX_REPORT_AGE_PERIODS = 100  # Within the limit of a scenario.
 _ROUND_KEYS = ("period_s", "deadline_s", "reserve_j", "batch_interval_s", "precision_bits")
 
 Columns = dict[str, list[Any]]
@@ -159,44 +160,50 @@ def _list_gateways(partition: Partition) -> Columns:
 
 
 def _build_scenario(loaded: LoadedRound) -> dict[str, dict[str, object]]:
-    """Return the round settings, and the behaviour that the round showed for the fleet as a whole."""
-    archived, settings, samples = loaded.archived, loaded.archived.settings, defaultdict(list)
-    for ledger in (partition.ledger for partition in loaded.partitions):
-        reports, jobs, expected = ledger.reports, ledger.jobs, find_expected_sensors(ledger)
-        awake = expected[reports.woke_at_s[expected] < np.inf]
-        offloads = (jobs.phase >= JobPhase.RUNNING) & (jobs.mode == Mode.OFFLOAD)
-        samples["sensors"].append(expected)
-        samples["wake_s"].append((reports.woke_at_s[awake] - loaded.opened_at_s).clip(0))
-        samples["age_s"].append((reports.woke_at_s - reports.measured_at_s)[awake].clip(0, settings.period_s))
-        samples["was_absent"].append(
-            reports.previous_round_id[awake] < reports.previous_round_id.max(initial=0)
-        )
-        samples["is_lost"].append(jobs.phase[offloads] == JobPhase.LOST)
-    counts = {name: sum(map(len, parts)) for name, parts in samples.items()}
-    if not (sensor_count := counts.get("sensors")):
+    """Return the round settings, and what the planners have learned about the fleet as a whole."""
+    archived, settings = loaded.archived, loaded.archived.settings
+    counts = [len(find_expected_sensors(partition.ledger)) for partition in loaded.partitions]
+    if not (sensor_count := sum(counts)):
         raise InputError(f"no sensor had checked in by the end of round {archived.summary.round_id}")
-    means = {name: float(np.concatenate(parts).mean()) for name, parts in samples.items() if counts[name]}
-    scenario: dict[str, dict[str, object]] = {
-        "round": {name: getattr(settings, name) for name in _ROUND_KEYS}
-        | {
-            "quorum": min(settings.quorum, sensor_count),
-            "min_quorum": min(settings.lowest_quorum, sensor_count),
+    learned = [_list_behaviour(partition) for partition in loaded.partitions]
+    window_s, exponent, absence, dropout, age_s = (
+        np.average(learned, axis=0, weights=counts).round(3).tolist()
+    )
+    quorums = {"quorum": settings.quorum, "min_quorum": settings.lowest_quorum}
+    return {
+        "round": {
+            **{name: getattr(settings, name) for name in _ROUND_KEYS},
+            **{name: min(quorum, sensor_count) for name, quorum in quorums.items()},
         },
-        "fleet": {"farm_count": 1, "sensor_count": sensor_count},
-        "sensor": {"gauge_bias_j": 0, "slice_bytes": _choose_slice_bytes(loaded)},
+        "fleet": {
+            "farm_sizes": [sensor_count],  # `--sensors` replaces it.
+            "wake_window_s": min(window_s, settings.period_s),
+            "wake_exponent": exponent,
+            "absence_probability": absence,
+        },
+        "sensor": {
+            "dropout_probability": dropout,
+            "report_age_s": [0, min(2 * age_s, MAX_REPORT_AGE_PERIODS * settings.period_s)],
+            "gauge_bias_j": 0,
+            "slice_bytes": _choose_slice_bytes(loaded),
+        },
         "model": {"parameter_count": archived.model.parameter_count, "block_size": archived.model.block_size},
     }
-    if "wake_s" in means:
-        # A round can close within the wake window, and then has only its first part.
-        woken_fraction = min(counts["wake_s"] / max(sensor_count * (1 - means["was_absent"]), 1), 1)
-        scenario["fleet"] |= {
-            "wake_window_s": min(round(2 * means["wake_s"] / woken_fraction, 1), settings.period_s),
-            "absence_probability": round(means["was_absent"], 3),
-        }
-        scenario["sensor"]["report_age_s"] = [0, round(2 * means["age_s"])]
-    if "is_lost" in means:
-        scenario["sensor"]["dropout_probability"] = round(means["is_lost"], 3)
-    return scenario
+
+
+def _list_behaviour(partition: Partition) -> list[float]:
+    """Return the wake window and exponent, the absence and dropout probabilities, and the mean report age."""
+    statistics = History.decode(partition.planner.export_estimates()).statistics
+    quantiles_s = np.median(statistics.wake_quantiles_s or [[0.0]], axis=0)
+    median_fraction = np.median(quantiles_s) / quantiles_s[-1] if quantiles_s[-1] else 0.5
+    attendance = (statistics.attendance or DEFAULT_ATTENDANCE)[0]
+    return [
+        quantiles_s[-1],
+        -math.log2(np.clip(median_fraction, 0.01, 0.9)),
+        1 - attendance if attendance < DEFAULT_ATTENDANCE[0] else 0.0,
+        min(max(1 - statistics.offload_success_rate, 0.0), 1.0),
+        statistics.report_age_s,
+    ]
 
 
 def _choose_slice_bytes(loaded: LoadedRound) -> int:

@@ -53,4 +53,4 @@ def remove_scores(checkpoint: Checkpoint) -> Checkpoint:
         for gateway in farm.gateways.values():
             gateway.entry = replace(gateway.entry, scores=None)
     stripped = replace(state, registry=msgspec.msgpack.encode(registry))
-    return replace(stripped.compress_state(), planner=checkpoint.planner)
+    return replace(stripped.compress_state(), planner=checkpoint.planner, estimates=checkpoint.estimates)
