@@ -55,7 +55,7 @@ def create_schedule(seed: int, chosen_kinds: list[str] | None = None, replica_co
 
     Every fourth seed adds real gateway daemons and sensors, and their faults.
     Half of the seeds stage batches, and start with a fault between a staged write and its commit.
-    Every eighth seed changes the members instead.
+    Every eighth seed changes the members and the partitions instead.
     With `chosen_kinds`, every seed repeats one of those alone.
     """
     generator = random.Random(seed)
@@ -118,6 +118,7 @@ def _choose_member_changes(setup: Setup, generator: random.Random) -> tuple[Setu
             (setup.replica_count, ["replace_replica", "replace_replica"]),
         )
     )
+    kinds.insert(generator.randint(0, len(kinds)), "grow_partitions")
     return replace(setup, replica_count=replica_count), [*kinds, "return_former_members"]
 
 

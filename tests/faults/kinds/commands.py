@@ -182,7 +182,7 @@ async def keep_reserve_raised(harness: Harness) -> AsyncIterator[None]:
 async def _stall_owner(fault: Fault, farm_id: str = "") -> AsyncIterator[None]:
     """Stall the owner of `farm_id`, or else the leader, and keep the operator away from it."""
     harness = fault.harness
-    partition = compute_partition(farm_id, harness.cluster.client_config.partition_count) if farm_id else 0
+    partition = compute_partition(farm_id, harness.operator.membership.partition_count) if farm_id else 0
     fault.target = owner = harness.find_owner(partition)
 
     def is_metadata_reply(flow: Flow) -> bool:

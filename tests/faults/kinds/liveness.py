@@ -15,7 +15,7 @@ _QUIETING_S = 3.0
 
 async def block_one_partition(fault: Fault) -> None:
     """The owner's commits of one partition hang, while its process and its other partitions go on."""
-    partition = fault.generator.randrange(fault.harness.cluster.client_config.partition_count)
+    partition = fault.generator.randrange(fault.harness.operator.membership.partition_count)
     owner = fault.harness.find_owner(partition)
     owner.control.is_partition_blocked[partition] = True
     await fault.require_progress()
@@ -48,7 +48,7 @@ async def stop_replica_while_idle(fault: Fault) -> None:
         async with fault.target.lock:
             with fault.generator.choice((fault.target.keep_stopped, fault.target.keep_paused))():
                 await asyncio.sleep(_IDLE_S - _QUIETING_S)  # A request could be what reveals the failure.
-                partitions = range(harness.cluster.client_config.partition_count)
+                partitions = range(harness.operator.membership.partition_count)
                 if fault.is_alone and fault.target in map(harness.find_owner, partitions):
                     raise JoulefedError(f"the stopped {fault.target.name} is an owner at the opening")
 

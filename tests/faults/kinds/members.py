@@ -9,6 +9,7 @@ import time
 
 from joulefed.errors import InputError
 from joulefed.protocol.membership import MemberState
+from joulefed.protocol.outcomes import RoundPhase
 from tests.faults.harness import retry_until_available
 from tests.faults.history import MemberList
 from tests.faults.injection.replica import Replica
@@ -16,13 +17,8 @@ from tests.faults.kinds import disks, networks, processes
 from tests.faults.kinds.fault import Fault
 
 _POLL_INTERVAL_S = 0.05
-_INTERRUPTIONS = (
-    processes.kill_replica,
-    processes.kill_process,
-    processes.pause_replica,
-    networks.isolate_replica,
-    disks.cut_all_power,
-)
+_STALLS = (processes.pause_replica, networks.isolate_replica)
+_CRASHES = (processes.kill_replica, processes.kill_process, disks.cut_all_power)
 
 
 async def add_replica(fault: Fault) -> None:
@@ -64,6 +60,19 @@ async def replace_replica(fault: Fault) -> None:
     await remove_replica(fault)
 
 
+async def grow_partitions(fault: Fault) -> None:
+    """One fault races the swap, and another the restart of the workers."""
+    harness, operator = fault.harness, fault.harness.operator
+    partition_count = 2 * operator.membership.partition_count
+    async with asyncio.TaskGroup() as group:
+        group.create_task(retry_until_available(lambda: operator.grow_partitions(partition_count)))
+        await harness.wait_for_status(RoundPhase.PUBLISHED, RoundPhase.ABANDONED)
+        await _interrupt_change(fault, "growing")
+    await asyncio.sleep(fault.generator.uniform(0, 3))
+    await _interrupt_change(fault, "grown")
+    await harness.wait_until_ready(*harness.replicas)
+
+
 async def return_former_members(fault: Fault) -> None:
     """All removed replicas and one member boot with their first disks, while the other members are off."""
     harness = fault.harness
@@ -100,10 +109,12 @@ async def _interrupt_change(fault: Fault, step: str, *candidates: Replica) -> No
         return
     members = list(harness.replicas.values())
     targets = [item for item in (*candidates, harness.find_leader()) if item in members]
-    kind, target = generator.choice(_INTERRUPTIONS), generator.choice([*targets, generator.choice(members)])
+    # With one of four replicas gone for good, a crashed one needs an operator.
+    kinds = _STALLS + _CRASHES * all(item in members for item in candidates)
+    kind, target = generator.choice(kinds), generator.choice([*targets, generator.choice(members)])
     harness.log_event(f"interruption: {kind.__name__} on {target.name} at {step}")
     harness.counts[f"changes.{step}.{kind.__name__}"] += 1
     await kind(Fault(harness, target, generator.uniform(0.1, 4.0), generator))
 
 
-FAULT_KINDS = (add_replica, remove_replica, replace_replica, return_former_members)
+FAULT_KINDS = (add_replica, remove_replica, replace_replica, grow_partitions, return_former_members)
