@@ -134,13 +134,14 @@ class Network:
         writers = [writer]
         try:
             peer, address = writer.get_extra_info("peername"), writer.get_extra_info("sockname")
+            # The search for the sender is slow, and would be wasted on each attempt to reach a dead replica.
+            backend_reader, backend_writer = await asyncio.open_connection(BACKEND_HOST, port)
+            writers.append(backend_writer)
             source = peer and (
                 self._find_owner(find_socket_inode(peer, address)) if address[1] == port else CLIENT
             )
             if not source:
                 return
-            backend_reader, backend_writer = await asyncio.open_connection(BACKEND_HOST, port)
-            writers.append(backend_writer)
             group = (address[1] - port) // _GROUP_PORT_COUNT
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(

@@ -67,8 +67,15 @@ class Replica:
         """Return the supervisor, followed by etcd and the workers."""
         if not self._cluster.is_running(self.name):
             return []
-        supervisor = psutil.Process(self._cluster.processes[self.name].pid)
-        return [supervisor, *supervisor.children()]
+        # `psutil.Process.children` reads a file per process, which is too slow for the proxies.
+        supervisor_pid, processes = self._cluster.processes[self.name].pid, []
+        for pid in sorted(psutil.pids(), key=supervisor_pid.__ne__):
+            try:
+                if os.getpgid(pid) == supervisor_pid:
+                    processes.append(psutil.Process(pid))
+            except (ProcessLookupError, psutil.NoSuchProcess):
+                continue
+        return processes
 
     @contextlib.contextmanager
     def keep_stopped(self) -> Iterator[None]:
