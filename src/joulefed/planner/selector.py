@@ -69,7 +69,7 @@ class Selector:
         """
         ledger, sensors, state = self.ledger, reports.rows["sensor"].copy(), self.follow_ledger(now_s)
         self._peers = peers
-        senders = np.union1d(reports.senders, np.bincount(reports.rows["gateway"]).nonzero()[0])
+        senders = np.bincount(np.append(reports.senders, reports.rows["gateway"])).nonzero()[0]
         record_relays(self._history, sensors, reports.rows["gateway"], now_s - reports.rows["waited_s"])
         decisions = build_records(
             DECISION_DTYPE,
@@ -221,6 +221,8 @@ class Selector:
         ledger, policy, queues = self.ledger, self._policy, snapshot.queues
         queues.free_slot_counts = ledger.gateways.count_free_slots()
         admission = Admission(queues, ledger.sensors.farm, snapshot.tally.count_farm_room(), now_s)
+        if not (len(decisions) or policy.awaits_window):
+            return admission
         is_jobless = ledger.jobs.phase[decisions["sensor"]] <= JobPhase.OFFERED.value
         decisions["reason"], jobless = DecisionReason.NOT_NEEDED.value, is_jobless.nonzero()[0]
         options = build_options(
@@ -275,8 +277,11 @@ class Selector:
             # Before a poll at the coordinator's time, the gateway resends the check-in and gets a decision.
             poll_at_s = ledger.reports.poll_at_s[sensors]
             is_candidate = np.zeros(ledger.sensors.row_count, bool)
-            is_candidate[sensors] = (poll_at_s > now_s) & (
-                poll_at_s != state.sensors.second_poll_at_s[sensors]
+            is_too_late = (poll_at_s > forecast.spare_limit_at_s) & (
+                state.arrivals.table.wake_s[sensors] < np.inf
+            )
+            is_candidate[sensors] = (
+                (poll_at_s > now_s) & ~is_too_late & (poll_at_s != state.sensors.second_poll_at_s[sensors])
             )
             admission = Admission(queues, ledger.sensors.farm, admission.farm_allowances, now_s)
             offers, is_new = renew_offers(forecast, snapshot.availability, admission, is_candidate, now_s)

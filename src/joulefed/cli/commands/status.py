@@ -37,7 +37,12 @@ def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
     print(f"leader   {status.leader or '-'}")
     print(f"version  {status.model_version}")
     progress = f", {status.update_count} of {status.quorum} updates" if status.quorum else " without training"
-    print(f"round    {status.round_id}, {status.phase}{progress}")
+    state = (
+        f"announced, opens in {-status.elapsed_s:.0f} s"
+        if status.elapsed_s < 0 and not status.phase.has_ended
+        else status.phase
+    )
+    print(f"round    {status.round_id}, {state}{progress}")
     if status.warning:
         print(f"warning  {status.warning}")
     print(f"next     {schedule}")

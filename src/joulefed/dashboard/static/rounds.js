@@ -36,7 +36,9 @@ export function renderStatus(status) {
   ];
   // The initial version, a rollback and a restore take a round id, but collect no updates.
   if (!status.quorum) indicators.splice(0, Infinity, createNote(`Version ${status.model_version} was published without training.`));
-  if (isRunning) {
+  if (isRunning && status.elapsed_s < 0) {
+    indicators.push(createProgress("Opens in", -status.elapsed_s, status.settings.period_s, formatDuration));
+  } else if (isRunning) {
     indicators.push(createProgress("Time against the deadline", status.elapsed_s, status.deadline_s, formatDuration));
   } else if (!status.is_paused) {
     indicators.push(createProgress("Next round in", status.next_round_after_s, status.settings.period_s, formatDuration));

@@ -31,7 +31,7 @@ class SensorPredictor:
         table, log_goodput = ledger.sensors, history.sensors.log_goodput
         if len(new := np.isnan(log_goodput[:, -1]).nonzero()[0]):
             log_goodput[new] = _get_logarithms(ledger.reports.goodput_bps[new])
-        budget_j = ledger.get_balances(np.arange(table.row_count), spec.opened_at_s).budget_j
+        budget_j = ledger.get_budgets(np.arange(table.row_count), spec.opened_at_s)
         harvest_j = np.maximum(ledger.energy.income_w + table.idle_power_w, 0.0) * spec.settings.period_s
         self._budget_j = np.minimum(budget_j + harvest_j, np.maximum(table.storage_j, budget_j))
         self._link_changes = self._budget_changes_j = np.zeros(ledger.farms.row_count)  # By farm.
@@ -82,8 +82,7 @@ class SensorPredictor:
         balances.goodput_bps[indexes] = goodput_bps * np.exp(changes)[farms[indexes], None] * has_link
 
     def learn_links(self) -> None:
-        """Move the usual links towards those of this round."""
-        self.measure_changes()
+        """Move the usual links towards those of this round, as of the last `measure_changes`."""
         ledger, statistics = self._ledger, self._history.statistics
         reports = ledger.reports
         was_served = (reports.served_round_number == ledger.round_number - 1) & (reports.woke_at_s < np.inf)

@@ -96,13 +96,16 @@ class BatteryTable(Table):
     def find_last_resorts(self, sensors: Indexes, idle_power_w: Floats) -> Mask:
         """Return whether each of `sensors` is below LOW_CHARGE, and its harvest will not end that in a day.
 
-        A cell within its service life never is: its allowance protects it.
+        A cell within its service life never is: its allowance protects it. `idle_power_w` is by sensor.
         """
         deficit_j = LOW_CHARGE * self.capacity_j[sensors] - self.reading_j[sensors]
+        is_low: Mask = deficit_j > 0
+        low = sensors[rows := is_low.nonzero()[0]]
         # Until a whole day has been observed, assume a harvester that is sized for the sensor's idle use.
-        assumed_j = idle_power_w * DAY_S * (self.observed_s[sensors] < DAY_S)
-        is_low: Mask = deficit_j > np.maximum(self.daily_recovery_j[sensors], assumed_j)
-        return is_low & (self.remaining_life_s[sensors] <= 0)
+        assumed_j = idle_power_w[low] * DAY_S * (self.observed_s[low] < DAY_S)
+        will_recover = deficit_j[rows] <= np.maximum(self.daily_recovery_j[low], assumed_j)
+        is_low[rows] = ~will_recover & (self.remaining_life_s[low] <= 0)
+        return is_low
 
     def bound_cell_charges(self, sensors: Indexes) -> Floats:
         """Return the joules that each of `sensors`, if it has a cell, holds at least."""

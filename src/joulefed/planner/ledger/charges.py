@@ -96,9 +96,10 @@ class ChargeTable(Table):
     ) -> Floats:
         """Return the sum of the charges after `settled_round_ids`, without the offers of ended rounds."""
         round_ids = self.job_round_ids.take(sensors, 0)
-        is_offer = self.offer_bits[sensors, None] & _BITS != 0
         is_pending = round_ids > settled_round_ids[:, None]
-        is_pending &= ~is_offer | (round_ids > ended_round_ids[:, None])
+        rows = self.offer_bits[sensors].nonzero()[0]
+        is_job = self.offer_bits[sensors[rows], None] & _BITS == 0
+        is_pending[rows] &= is_job | (round_ids.take(rows, 0) > ended_round_ids[rows, None])
         self.resolver[sensors[~is_pending[:, -1]]] = -1
         pending_j: Floats = (self.job_costs_j.take(sensors, 0) * is_pending) @ _ONES
         return pending_j

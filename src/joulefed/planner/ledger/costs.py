@@ -24,17 +24,20 @@ class Costs(NamedTuple):
 def compute_costs(ledger: Ledger, balances: Balances, is_live: Mask) -> Costs:
     """A gateway for which `is_live` is false counts as out of reach."""
     table, sensors = ledger.sensors, balances.sensors
-    gateways = ledger.farms.gateways.take(table.farm[sensors], axis=0)
-    goodput_bps, is_live = balances.goodput_bps, is_live & ~ledger.gateways.is_disabled
-    no_link_j = np.where((gateways >= 0) & is_live[gateways] & (goodput_bps >= MIN_GOODPUT_BPS), 0.0, np.inf)
+    farms, goodput_bps = table.farm[sensors], balances.goodput_bps
+    gateways = ledger.farms.gateways.take(farms, axis=0)
     byte_s = 8.0 / np.maximum(goodput_bps, MIN_GOODPUT_BPS)
-    column = sensors[:, None]
-    tx_power_w = table.tx_power_w[column]
-    raw_bytes, missing_bytes = table.raw_bytes[column], balances.missing_bytes[:, None]
-    is_incremental = (gateways == balances.relays[:, None]) & (missing_bytes > 0)
-    offload_bytes = np.where(is_incremental, np.minimum(missing_bytes, raw_bytes), raw_bytes)
-    raw_s, slice_s = offload_bytes * byte_s, table.slice_bytes[column] * byte_s
-    scales = balances.cost_scales[:, None]
-    local_j = (table.train_j[column] + (tx_power_w + table.rx_power_w[column]) * slice_s) * scales
-    offload_j = tx_power_w * raw_s * scales + no_link_j
-    return Costs(gateways, offload_bytes, offload_j, raw_s, local_j + no_link_j, 2.0 * slice_s)
+    tx_power_w, rx_power_w, train_j, raw_bytes, slice_bytes = (
+        column[sensors][:, None]
+        for column in (table.tx_power_w, table.rx_power_w, table.train_j, table.raw_bytes, table.slice_bytes)
+    )
+    offload_bytes, missing_bytes = np.broadcast_to(raw_bytes, gateways.shape), balances.missing_bytes[:, None]
+    if missing_bytes.any():
+        is_incremental = (gateways == balances.relays[:, None]) & (missing_bytes > 0)
+        offload_bytes = np.where(is_incremental, np.minimum(missing_bytes, raw_bytes), raw_bytes)
+    raw_s, slice_s, scales = offload_bytes * byte_s, slice_bytes * byte_s, balances.cost_scales[:, None]
+    local_j, offload_j = (train_j + (tx_power_w + rx_power_w) * slice_s) * scales, tx_power_w * raw_s * scales
+    is_usable = np.append(is_live & ~ledger.gateways.is_disabled, False)  # The last entry is for gateway -1.
+    if not (has_link := is_usable.take(gateways) & (goodput_bps >= MIN_GOODPUT_BPS)).all():
+        local_j[~has_link] = offload_j[~has_link] = np.inf
+    return Costs(gateways, offload_bytes, offload_j, raw_s, local_j, 2.0 * slice_s)

@@ -50,6 +50,7 @@ from joulefed.protocol.settings import RoundSettings
 DRAIN_HISTORY_LENGTH = 7
 _DEFAULT_PERIOD_S = RoundSettings(quorum=1).period_s
 _PROFILE_FIELDS = SensorProfile.__struct_fields__
+_EXPLAINED_FIELDS = DECISION_DTYPE[["sensor", "mode", "reason", "gateway", "budget_j"]]
 _RUNNING = JobPhase.RUNNING.value
 
 
@@ -248,7 +249,7 @@ class Ledger:
 
     def find_last_resorts(self, sensors: Indexes) -> Mask:
         """Return which of `sensors` may get a job only if the round would otherwise be lost."""
-        return self.batteries.find_last_resorts(sensors, self.sensors.idle_power_w[sensors])
+        return self.batteries.find_last_resorts(sensors, self.sensors.idle_power_w)
 
     def compute_standing_power(self, sensors: Indexes) -> Floats:
         table, period_s = self.sensors, self.expiries.period_s[-1]
@@ -471,7 +472,7 @@ class Ledger:
         jobs.phase[sensors] = np.maximum(jobs.phase[sensors], _RUNNING)
         jobs.observation_tag[sensors] = self.reports.observation_tag[sensors]
         self.reports.poll_at_s[sensors] = np.inf
-        self.reports.record_decisions(self.get_jobs(sensors), self.round_id)
+        self.reports.record_decisions(self.get_jobs(sensors, _EXPLAINED_FIELDS), self.round_id)
 
     def _record_hand_overs(self, rows: Records) -> None:
         sensors, jobs = rows["sensor"].copy(), self.jobs

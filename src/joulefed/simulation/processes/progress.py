@@ -42,7 +42,9 @@ class DemoProgress:
         self._console.print(f"warning: {text}", style="yellow")
 
     def show_status(self, status: ClusterStatus) -> None:
-        if not status.phase.has_ended:
+        if not status.phase.has_ended and status.elapsed_s < 0:
+            text = f"round {status.round_id} opens in {-status.elapsed_s:.0f} s"
+        elif not status.phase.has_ended:
             text = (
                 f"round {status.round_id}, {status.elapsed_s:.0f} s: {status.check_in_count:,} awake, "
                 f"{status.assigned_count:,} jobs, {status.update_count:,}/{status.quorum:,} updates"

@@ -76,7 +76,7 @@ class VirtualRound:
         """Commit `batch`. `last_job_round_ids` is by sensor, and only sums the offers' charges."""
         planner, registry, reports = self._planner, self._registry, batch.reports
         committed_s = batch.arrival_s + self._latencies.commit_s
-        if len(new := reports.rows[registry.planner_indexes[reports.rows["sensor"]] < 0]):
+        if len(new := reports.rows.compress(registry.planner_indexes[reports.rows["sensor"]] < 0)):
             registry.declare_sensors(planner, new["sensor"])
             # A profile takes a commit of its own.
             committed_s[reports.senders.searchsorted(new["gateway"])] += self._latencies.commit_s
