@@ -3,6 +3,7 @@
 import asyncio
 import re
 import ssl
+from contextlib import closing, suppress
 
 import aiohttp
 import pytest
@@ -10,12 +11,14 @@ from msgspec.structs import replace
 
 from joulefed import __version__
 from joulefed.client.gateway import GatewayClient, RequestRejectedError
+from joulefed.coordinator.api.server import STREAM_ROLES
 from joulefed.deployment.certificates import Authority, get_identity
 from joulefed.deployment.revocation import find_gateway_serials, revoke_serials
 from joulefed.errors import UnavailableError
 from joulefed.protocol.identity import Role
 from joulefed.protocol.messages import Accepted
 from joulefed.protocol.outcomes import ErrorCode, RefusalReason
+from joulefed.runtime.frames import FRAME_HEADER
 from joulefed.runtime.http import create_session, send_http_request
 from joulefed.supervisor.certificate_files import load_certificates
 from joulefed.supervisor.start_gate.client import RELEASE_HEADER
@@ -65,6 +68,24 @@ async def test_absent_foreign_and_expired_certificates_are_refused(cluster, tmp_
     for authority, days in ((Authority.create(tmp_path / "foreign"), 1), (cluster.authority, -0.5)):
         files = authority.issue_certificate(tmp_path, Role.REPLICA, "r", host="127.0.0.1", validity_days=days)
         await check_handshake_fails(create_client_context(replace(files, authority=roots)), url)
+
+
+@pytest.mark.parametrize(("protocol_name", "role"), STREAM_ROLES.items())
+async def test_stream_with_an_expired_certificate_is_closed_unanswered(
+    cluster, tmp_path, protocol_name, role
+):
+    address, answers = cluster.client_config.replicas[0], []
+    for days in (1, -0.5):
+        files = cluster.authority.issue_certificate(
+            tmp_path, role, "client", farm_id="farm", host="127.0.0.1", validity_days=days
+        )
+        context = create_client_context(files, [protocol_name])
+        reader, writer = await asyncio.open_connection(address.host, address.get_worker_port(0), ssl=context)
+        writer.write(FRAME_HEADER.pack(1, 1) + b"?")  # A valid client gets a rejection.
+        with closing(writer), suppress(ConnectionResetError):
+            if await asyncio.wait_for(reader.read(1), 30.0):
+                answers.append(days)
+    assert answers == [1]
 
 
 @pytest.mark.parametrize("listener", ["etcd_client", "etcd_peer"])

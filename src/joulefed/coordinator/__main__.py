@@ -15,6 +15,7 @@ import uvloop
 from msgspec.structs import replace
 
 from joulefed.config import ReplicaConfig, load_config
+from joulefed.coordinator.api.access import AccessControl
 from joulefed.coordinator.api.server import Server
 from joulefed.coordinator.worker.bootstrap import load_first_snapshot
 from joulefed.coordinator.worker.heartbeats import HeartbeatSender
@@ -37,14 +38,15 @@ GC_ALLOCATION_THRESHOLD = 20_000
 async def run_workers(config: ReplicaConfig, partitions: Sequence[int], is_disk_complete: bool) -> None:
     """Run one worker for each of the ascending `partitions`. They share a view of the metadata store."""
     async with create_session(create_client_context(config.tls)) as session:
-        members = MemberFollower(config, metadata := open_metadata_store(config))
+        access, metadata = AccessControl(), open_metadata_store(config)
+        members = MemberFollower(config, metadata, access.set_revoked_serials)
         await retry_until_available(members.read_membership)
         config = replace(config, partition_count=members.get_membership().partition_count)
         blobs = {
             partition: ReplicatedBlobStore(config, partition, session, members.get_membership)
             for partition in partitions
         }
-        servers = {partition: Server() for partition in partitions}
+        servers = {partition: Server(access) for partition in partitions}
         for partition, server in servers.items():
             await server.start_listening(config, partition, blobs[partition].get_routes())
         polling = asyncio.create_task(members.poll_membership())

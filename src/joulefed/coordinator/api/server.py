@@ -53,8 +53,8 @@ class _ProtocolSelector(asyncio.Protocol):
 
 
 class Server:
-    def __init__(self) -> None:
-        self._access = AccessControl()
+    def __init__(self, access: AccessControl) -> None:
+        self._access = access
         self._renewals = RenewalSender()
         self._pacer = LinkPacer()
         self._gateway_streams: WeakSet[GatewayStream] = WeakSet()

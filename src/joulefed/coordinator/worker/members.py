@@ -6,6 +6,7 @@ from contextlib import suppress
 from typing import NoReturn
 
 from joulefed.config import ReplicaConfig
+from joulefed.coordinator.log.records import CONTROL_KEY, Control, decode_stored
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import UnavailableError
 from joulefed.membership_cache import MembershipCache
@@ -22,7 +23,14 @@ POLL_INTERVAL_S = 1.0
 class MemberFollower:
     """It polls `store` while the process catches up. Once `tracker` is set, it uses that view."""
 
-    def __init__(self, config: ReplicaConfig, store: MetadataStore) -> None:
+    def __init__(
+        self,
+        config: ReplicaConfig,
+        store: MetadataStore,
+        set_revoked_serials: Callable[[frozenset[str]], None],
+    ) -> None:
+        """Each poll calls `set_revoked_serials`, because the process already serves blobs to its peers."""
+        self._set_revoked_serials = set_revoked_serials
         self.tracker: ViewTracker | None = None
         self._config = config
         self._store = store
@@ -32,7 +40,10 @@ class MemberFollower:
         return (self.tracker.view.membership if self.tracker else None) or self._polled
 
     async def read_membership(self) -> None:
-        self._polled = parse_membership(await self._store.read_snapshot()) or self._polled
+        snapshot = await self._store.read_snapshot()
+        self._polled = parse_membership(snapshot) or self._polled
+        if entry := snapshot.get(CONTROL_KEY):
+            self._set_revoked_serials(decode_stored(entry.value, Control).revoked_serials)
 
     async def poll_membership(self) -> NoReturn:
         while True:

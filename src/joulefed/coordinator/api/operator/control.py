@@ -199,7 +199,7 @@ class Controls:
         farm_id = choice.farm_id
         if choice.force or farm_id in self._tracker.view.control.quarantined_farm_ids:
             return
-        partition = compute_partition(farm_id, self._worker.config.partition_count)
+        partition = compute_partition(farm_id, len(self._tracker.view.heads))
         fleet = await self._worker.call_owner(
             partition, endpoints.PARTITION_FLEET, operator.Parameters(), OWNER_TIMEOUT_S
         )

@@ -103,7 +103,7 @@ class Queries:
         self, endpoint: Endpoint[ParametersT, ResultT], parameters: ParametersT, farm_id: str | None = None
     ) -> list[ResultT]:
         """Return the answer of each partition's owner; with `farm_id`, only that of the farm's partition."""
-        count = self._worker.config.partition_count
+        count = len(self._tracker.view.heads)
         partitions = range(count) if farm_id is None else [compute_partition(farm_id, count)]
         return await asyncio.gather(
             *(self._worker.call_owner(index, endpoint, parameters, OWNER_TIMEOUT_S) for index in partitions)
@@ -157,7 +157,7 @@ class Queries:
 
     async def get_blob(self, query: operator.BlobQuery) -> bytes:
         """Return a stored blob, for audits and backups."""
-        if query.kind not in set(BlobKind) or query.partition >= self._worker.config.partition_count:
+        if query.kind not in set(BlobKind) or query.partition >= len(self._tracker.view.heads):
             raise InputError(f"no blob has kind={query.kind!r} and partition={query.partition}")
         try:
             return await self._read_blob(
