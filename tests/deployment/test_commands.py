@@ -52,6 +52,7 @@ def test_init_sizes_the_cluster_and_keeps_keys_private(deployment):
         ("--replica x=a --replica x=b --replica c", "name 'x'"),
         ("--replica ../x=a", "letters, digits"),
         ("--replica https://a", "expected"),
+        ("--replica [::1]7500", "expected"),
         ("--replica a:70000", "out of range"),
         ("--replica a:65534", "beyond 65535"),
         ("--replica 0.0.0.0", "can connect to"),
@@ -130,6 +131,21 @@ def test_revoke_refuses_unknown_own_and_replica_serials(deployment):
         with pytest.raises(InputError, match=cause):
             run_on_deployment(deployment, "certificate", "revoke", serials["prometheus"], serial)
     assert not any(map(deployment.authority.is_revoked, serials.values()))
+
+
+@pytest.mark.parametrize(
+    "command",
+    ["cluster grow --sensors=8", "replica add 127.0.0.1", "replica remove replica-1", "certificate renew"],
+)
+def test_change_refuses_the_configuration_of_another_cluster(deployment, port, tmp_path, command):
+    other = run_for_json("cluster", "init", tmp_path / "other", "--sensors=8", f"--replica=127.0.0.1:{port}")
+    with pytest.raises(InputError, match="was not issued by"):
+        run_on_deployment(deployment, *command.split(), "--config", other["operator"])
+
+
+def test_grow_refuses_more_sensors_than_the_partition_limit_suits(deployment):
+    with pytest.raises(InputError, match="300,000,000 exceeds 10,880,000"):
+        run_on_deployment(deployment, "cluster", "grow", "--sensors=300000000")
 
 
 def find_fixes(config_path, severity=Severity.FAILED):

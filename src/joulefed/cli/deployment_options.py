@@ -29,7 +29,7 @@ def select_given_options(**options: Any) -> dict[str, Any]:
 def run_revocation(
     deployment: Deployment, config_path: Path | None, serials: Sequence[str], as_json: bool
 ) -> None:
-    config = load_client_config(config_path or deployment.get_client_config_path())
+    config = load_client_config(deployment.choose_operator_config(config_path))
     revoked_serials = asyncio.run(revoke_serials(deployment.authority, config, serials))
     message = f"Revoked {len(serials)} certificate(s). The cluster refuses {len(revoked_serials)} in all."
     print_outcome({"revoked_serials": revoked_serials}, as_json, message)

@@ -81,6 +81,13 @@ class Deployment:
     def get_client_config_path(self, name: str = OPERATOR_NAME) -> Path:
         return self.directory / "clients" / encode_file_name(name) / "client.toml"
 
+    def choose_operator_config(self, config_path: Path | None) -> Path:
+        """Return `config_path`, or else the operator's own. Raise InputError if it is another cluster's."""
+        if config_path is None:
+            return self.get_client_config_path()
+        self.authority.read_issued_serial(load_config(config_path, AnyConfig).tls.certificate)
+        return config_path
+
     def write_client_bundle(self, role: Role, name: str) -> Path:
         """Write the bundle of a person or a program, and return the path of its configuration."""
         check_subject_name("name", name)

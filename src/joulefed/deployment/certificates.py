@@ -123,6 +123,13 @@ class Authority:
     def list_certificates(self) -> list[x509.Certificate]:
         return [load_certificates(path)[0] for path in sorted((self.directory / "issued").glob("*.pem"))]
 
+    def read_issued_serial(self, certificate_path: Path) -> str:
+        """Return the certificate's serial number. Raise InputError if another authority issued it."""
+        serial = get_serial(load_certificates(certificate_path)[0])
+        if not (self.directory / "issued" / f"{serial}.pem").exists():
+            raise InputError(f"{certificate_path} was not issued by {self.directory}")
+        return serial
+
     def group_unrevoked_by_key(self, role: Role) -> list[list[x509.Certificate]]:
         """Return the certificates of each key of `role`, by expiry, unless one of them is revoked."""
         return [

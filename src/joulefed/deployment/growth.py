@@ -9,7 +9,7 @@ from joulefed.config import ClientConfig
 from joulefed.coordinator.state.growth import choose_grown_count
 from joulefed.deployment.findings import Finding, Severity
 from joulefed.deployment.specification import SENSORS_PER_PARTITION, choose_partition_count
-from joulefed.errors import JoulefedError, UnavailableError
+from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.protocol.membership import MAX_PARTITION_COUNT, Membership, ReplicaAddress
 
 CONNECT_TIMEOUT_S = 5.0
@@ -19,6 +19,10 @@ async def grow_cluster(
     client: OperatorClient, sensor_count: int, report_progress: Callable[[str], None]
 ) -> Membership:
     """Return the member list once there are partitions for `sensor_count`, and every one of them serves."""
+    if sensor_count > (max_count := MAX_PARTITION_COUNT * SENSORS_PER_PARTITION):
+        raise InputError(
+            f"--sensors {sensor_count:,} exceeds {max_count:,}, which {MAX_PARTITION_COUNT} partitions suit"
+        )
     membership = await client.get_membership()
     count = choose_grown_count(membership, choose_partition_count(sensor_count))
     if count > membership.partition_count:

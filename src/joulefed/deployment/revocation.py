@@ -10,7 +10,6 @@ from joulefed.deployment.quarantines import QuarantineRecord
 from joulefed.deployment.renewal import send_renewals
 from joulefed.errors import InputError
 from joulefed.protocol.identity import Role
-from joulefed.supervisor.certificate_files import load_certificates
 
 SERIALS_PER_REQUEST = 1000
 
@@ -39,9 +38,7 @@ async def revoke_serials(authority: Authority, config: ClientConfig, serials: Se
     That ends the wait of a restored cluster, which therefore first gets the quarantines and renewals again.
     """
     roles = {identity.serial: identity.role for identity in map(get_identity, authority.list_certificates())}
-    own_serial = get_identity(load_certificates(config.tls.certificate)[0]).serial
-    if own_serial not in roles:
-        raise InputError(f"{config.tls.certificate} was not issued by {authority.directory}")
+    own_serial = authority.read_issued_serial(config.tls.certificate)
     serials = [serial.lower().replace(":", "").lstrip("0") for serial in serials]
     for serial in serials:
         if serial not in roles:

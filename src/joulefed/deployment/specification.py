@@ -7,12 +7,18 @@ from urllib.parse import urlsplit
 
 from joulefed.config import ReplicaAddress
 from joulefed.errors import translate_errors
-from joulefed.protocol.membership import MAX_PARTITION_COUNT, PartitionCount, check_addresses
+from joulefed.protocol.membership import (
+    MAX_PARTITION_COUNT,
+    REPLICA_NAME_PATTERN,
+    PartitionCount,
+    check_addresses,
+)
 from joulefed.protocol.settings import ModelSettings, RoundSettings, Settings, check_cluster_policy
 
 DEFAULT_PORT = 7400
 SENSORS_PER_PARTITION = 170_000  # A million get 6: one per worker process of three 2-core replicas.
-REPLICA_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,63}")
+MAX_ADDRESS_LENGTH = 324  # Of NAME=HOST:PORT.
+LOCATION_PATTERN = re.compile(r"(\[[0-9A-Fa-f:.]{2,45}\]|[A-Za-z0-9_.-]{1,253})(:[0-9]{1,5})?")
 DNS_NAME_PATTERN = re.compile(r"(?=.{1,253}$)([a-z0-9][a-z0-9_-]{0,62}\.)*[a-z][a-z0-9_-]{0,62}")
 
 
@@ -44,12 +50,12 @@ def choose_batch_interval(sensor_count: int) -> float:
 def parse_replica_address(text: str, default_name: str) -> ReplicaAddress:
     """Parse `[NAME=]HOST[:PORT]`. An IPv6 host is in brackets."""
     name, _, location = text.rpartition("=")
-    with translate_errors(ValueError, f"--replica {text!r}"):
-        if name and not REPLICA_NAME_PATTERN.fullmatch(name):
+    with translate_errors(ValueError, f"replica {text[:MAX_ADDRESS_LENGTH]!r}"):
+        if name and not re.match(REPLICA_NAME_PATTERN, name):
             raise ValueError("the name must have at most 64 letters, digits, hyphens and underscores")
         parts = urlsplit(f"//{location}")
-        if not parts.hostname or parts.netloc != location or "@" in location or parts.port == 0:
-            raise ValueError("expected [NAME=]HOST[:PORT]")
+        if not LOCATION_PATTERN.fullmatch(location) or not parts.hostname or parts.port == 0:
+            raise ValueError("expected [NAME=]HOST[:PORT], with an IPv6 host in brackets")
         host = parts.hostname
         if not DNS_NAME_PATTERN.fullmatch(host) and ipaddress.ip_address(host).is_unspecified:
             raise ValueError("the host must be an address that gateways and other replicas can connect to")

@@ -24,6 +24,7 @@ from joulefed.protocol.settings import Settings
 MAX_REPLICA_COUNT = 7
 MAX_PARTITION_COUNT = 64
 MAX_PORT = 65535
+REPLICA_NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_-]{0,63}\Z"
 PartitionCount = Annotated[int, Meta(ge=1, le=MAX_PARTITION_COUNT)]
 
 

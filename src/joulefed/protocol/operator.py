@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Meta
 
 from joulefed.protocol.fields import Count, Counter, Name, NonNegative
-from joulefed.protocol.membership import MAX_PORT, MemberState, PartitionCount
+from joulefed.protocol.membership import MAX_PORT, REPLICA_NAME_PATTERN, MemberState, PartitionCount
 from joulefed.protocol.outcomes import LabelPolicy, RoundPhase
 from joulefed.protocol.quality import Quality
 from joulefed.protocol.settings import ModelSettings, RoundSettings
@@ -116,10 +116,11 @@ class FarmChoice(Parameters, frozen=True):
 
 
 class ReplicaChoice(Parameters, frozen=True):
-    name: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_-]{0,63}\Z")]
+    name: Name
 
 
-class NewReplica(ReplicaChoice, frozen=True):
+class NewReplica(Parameters, frozen=True):
+    name: Annotated[str, Meta(pattern=REPLICA_NAME_PATTERN)]
     host: Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:-]{1,253}\Z")]
     port: Annotated[int, Meta(ge=1, le=MAX_PORT)]
 

@@ -28,6 +28,7 @@ def run_command(
 ) -> None:
     """Renew each certificate that expires soon. The cluster passes the gateways' on to them."""
     deployment = Deployment(cluster_directory)
+    config_path = deployment.choose_operator_config(config_path)
     # A certificate that this run has already extended expires later than this.
     threshold = datetime.now(UTC) + timedelta(days=min(within_days, validity_days), seconds=-1)
     directories = deployment.renew_certificates(within_days, validity_days)
@@ -39,7 +40,7 @@ def run_command(
 
     if gateway_directory.exists():
         try:
-            call_cluster(config_path or deployment.get_client_config_path(), update_cluster)
+            call_cluster(config_path, update_cluster)
             is_sent = True
         except UnavailableError as error:  # The replicas may need their new certificates first.
             print_notes(

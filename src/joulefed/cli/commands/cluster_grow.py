@@ -12,9 +12,7 @@ from joulefed.deployment.growth import grow_cluster
 
 
 def run_command(
-    sensor_count: Annotated[
-        int, typer.Option("--sensors", min=1, max=2**31 - 1, help="The number of sensors to plan for.")
-    ],
+    sensor_count: Annotated[int, typer.Option("--sensors", min=1, help="The number of sensors to plan for.")],
     cluster_directory: ClusterOption,
     config_path: OperatorConfigOption = None,
     as_json: JsonOption = False,
@@ -22,7 +20,7 @@ def run_command(
     """Split the partitions for a larger fleet, between two rounds. Their number never falls."""
     deployment = Deployment(cluster_directory)
     membership = call_cluster(
-        config_path or deployment.get_client_config_path(),
+        deployment.choose_operator_config(config_path),
         lambda client: grow_cluster(client, sensor_count, print_progress),
         CHANGE_TIMEOUT_S,
     )

@@ -34,7 +34,7 @@ def run_command(
             raise JoulefedError(f"{name} was removed meanwhile")
         return member
 
-    member = call_cluster(config_path or deployment.get_client_config_path(), run_addition, CHANGE_TIMEOUT_S)
+    member = call_cluster(deployment.choose_operator_config(config_path), run_addition, CHANGE_TIMEOUT_S)
     path, message = deployment.get_replica_config_path(member.name), f"Added {member.name}."
     if member.state is MemberState.REGISTERED:
         message = (

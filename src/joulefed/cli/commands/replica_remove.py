@@ -20,7 +20,7 @@ def run_command(
     """Remove a running or a lost replica for good, while rounds go on."""
     deployment = Deployment(cluster_directory)
     call_cluster(
-        config_path or deployment.get_client_config_path(),
+        deployment.choose_operator_config(config_path),
         lambda client: remove_replica(deployment, client, name, print_progress),
         CHANGE_TIMEOUT_S,
     )
