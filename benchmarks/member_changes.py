@@ -147,7 +147,7 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--sensors", type=parse_count, default=40_000)
     parser.add_argument("--seed", type=parse_count, default=1)
-    parser.add_argument("--lead", type=parse_duration, default=20.0, help="seconds before each opening")
+    parser.add_argument("--lead", type=parse_duration, default=32.0, help="seconds before each opening")
     parser.add_argument("--step-after", type=parse_duration, default=25.0, help="seconds after the opening")
     parser.add_argument("--data-dir", type=Path, help="keep data and logs here; default: a temporary one")
     run_benchmark(parser, measure_changes)

@@ -82,7 +82,7 @@ async def measure_wake_storm(options: argparse.Namespace) -> dict:
     )
     batch_interval_s = options.batch_interval or choose_batch_interval(options.sensors)
     settings = replace(scenario.build_round_settings(options.policy), batch_interval_s=batch_interval_s)
-    partition_count = options.partitions or choose_partition_count(options.sensors)
+    partition_count = options.partitions or choose_partition_count(options.sensors, options.replicas)
     if options.addresses:
         replicas = tuple(
             parse_replica_address(text, f"replica-{number}")

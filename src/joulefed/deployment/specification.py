@@ -33,8 +33,12 @@ class ClusterSpecification(Settings, frozen=True, kw_only=True):
         check_addresses(self.replicas, self.partition_count)
 
 
-def choose_partition_count(sensor_count: int) -> int:
-    return min(math.ceil(sensor_count / SENSORS_PER_PARTITION), MAX_PARTITION_COUNT)
+def choose_partition_count(sensor_count: int, replica_count: int = 3) -> int:
+    """With over three replicas, the partitions divide evenly among the survivors of one failure."""
+    count = math.ceil(sensor_count / SENSORS_PER_PARTITION)
+    if replica_count > 3 and count > 1:
+        count += -count % (replica_count - 1)
+    return min(count, MAX_PARTITION_COUNT)
 
 
 def choose_commit_interval(partition_count: int) -> float:

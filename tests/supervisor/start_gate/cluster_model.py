@@ -228,7 +228,8 @@ class ClusterModel:
                 self.step_counts[f"comparison of {len(disks)}"] += 1
                 for name in reversed(self.random.choice(groups)):  # The oldest logs get a head start.
                     self._start(self.machines[name], Phase.STARTING)
-            elif membership.generation > 0:  # The logs' lists of voters differ too much for a safe group.
+            elif len({disk.position.voter_ids for disk in disks.values() if disk.position}) > 1:
+                # The logs' lists of voters differ too much for a safe group.
                 self.step_counts["vouch"] += 1
                 for other in (machine, *peers):
                     if not other.is_damaged and other.disk.log:

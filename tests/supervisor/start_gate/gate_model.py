@@ -7,7 +7,6 @@ the log of the one that is more up to date.
 """
 
 import functools
-from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from itertools import permutations
@@ -127,9 +126,9 @@ class GateModel:
     def explore_states(self, initial: World = STOPPED_WORLD) -> Exploration:
         """Visit every reachable state. Raise LostWriteError if one loses a committed entry."""
         predecessors: dict[World, list[World]] = {initial: []}
-        queue = deque([initial])
+        queue = [initial]
         while queue:
-            world = queue.popleft()
+            world = queue.pop()
             assert sum(replica.is_voter for replica in world) >= 2
             for is_fault, successors in ((False, self._run_steps(world)), (True, self._run_faults(world))):
                 for successor in successors:

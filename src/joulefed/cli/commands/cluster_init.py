@@ -53,7 +53,7 @@ def run_command(
     if initial_weights is not None and parameter_count is None:
         parameter_count = count_named_parameters(initial_weights, block_size)
     fields = {
-        "partition_count": partitions or choose_partition_count(sensor_count),
+        "partition_count": partitions or choose_partition_count(sensor_count, len(replicas)),
         "replicas": [parse_replica_address(text, f"replica-{i}") for i, text in enumerate(replicas, start=1)],
         "round": select_given_options(
             quorum=max(sensor_count // 4, 1) if quorum is None else quorum,
