@@ -46,7 +46,7 @@ class MemoryLog:
         head = Head(
             position=self.partition.position,
             sensor_count=self.partition.registry.sensor_count,
-            outlook=self.partition.planner.get_partition_forecast(self.now_s),
+            forecast=self.partition.planner.get_partition_forecast(self.now_s),
         )
         return View(
             revisions={"round": self.entry.round_id + 1, "control": 1},

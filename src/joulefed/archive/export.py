@@ -81,10 +81,8 @@ def _list_sensors(partition: Partition, archived: ArchivedRound, id_counts: Coun
         if sensor in expected
     }
     sensors = np.fromiter(names, np.int64)
-    is_cell, charge_j = (
-        batteries.is_cell[sensors],
-        np.fmax(batteries.reading_j, ledger.reports.energy_j)[sensors],
-    )
+    is_cell = batteries.is_cell[sensors]
+    charge_j = np.fmax(batteries.reading_j, ledger.reports.energy_j)[sensors]
     capacity_j = np.maximum(batteries.capacity_j[sensors], charge_j).clip(1e-6)
     observed_s = batteries.observed_s[sensors]
     net_w = (batteries.change_j + batteries.job_j)[sensors] / np.where(observed_s > 1, observed_s, np.nan)

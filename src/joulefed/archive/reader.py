@@ -54,10 +54,8 @@ async def load_round(client: OperatorClient, round_id: int | None = None) -> Loa
             data := await client.call_endpoint(endpoints.ROUND_LEDGER, LedgerQuery(summary.round_id, index))
         ):
             return None
-        checkpoint, ref = (
-            decode_stored(data, Checkpoint),
-            BlobRef(index, BlobKind.CHECKPOINT, summary.round_id, ""),
-        )
+        checkpoint = decode_stored(data, Checkpoint)
+        ref = BlobRef(index, BlobKind.CHECKPOINT, summary.round_id, "")
         return Partition.load_checkpoint(checkpoint, ref, archived.model.layout)
 
     if summary.kind is not RoundKind.TRAINING:

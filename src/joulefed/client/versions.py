@@ -75,10 +75,8 @@ class VersionFetcher:
         tasks: set[asyncio.Task[None]] = set()
         self._window.start_fetch()
         if hold_s > 0:
-            first, rows = (
-                self._window.start_held_request(self._clock.get_time(), hold_s),
-                download.find_outdated_rows(),
-            )
+            first = self._window.start_held_request(self._clock.get_time(), hold_s)
+            rows = download.find_outdated_rows()
             request = download.build_request(rows, first.max_bytes)
             real_hold_s = min(hold_s / self._clock.time_scale, MAX_WATCH_TIMEOUT_S)
             await self._fetch_part(download, rows, replace(request, hold_s=real_hold_s), first)

@@ -47,7 +47,9 @@ def _drop_unknown_fields(value: Any, info: inspect.Type) -> Any:
             pairs = zip(value, info.fields, strict=False)
             return [_drop_unknown_fields(item, field.type) for item, field in pairs]
         case inspect.StructType(array_like=False), dict() if value.get(info.tag_field) == info.tag:
-            types = {info.tag_field: inspect.AnyType()} | {field.name: field.type for field in info.fields}
+            types = {info.tag_field: inspect.AnyType()} | {
+                field.encode_name: field.type for field in info.fields
+            }
             return {key: _drop_unknown_fields(value[key], types[key]) for key in value if key in types}
         case inspect.CollectionType(), list():
             return [_drop_unknown_fields(item, info.item_type) for item in value]

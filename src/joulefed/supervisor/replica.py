@@ -34,10 +34,8 @@ async def run_supervisor(config: ReplicaConfig, config_path: Path, stop_on_stdin
     """Run the replica until SIGTERM or SIGINT. The workers read `config` from `config_path`."""
     stop_requested = _create_stop_event(stop_on_stdin_close)
     with lock_data_directory(config.data_directory) as lock_descriptor:
-        workers, member = (
-            WorkerGroup(config, config_path, lock_descriptor),
-            EtcdMember(config, lock_descriptor),
-        )
+        workers = WorkerGroup(config, config_path, lock_descriptor)
+        member = EtcdMember(config, lock_descriptor)
         while not uses_etcd(config):
             async with _serve_api(pilot := SqliteGateDriver(config, workers)):
                 await wait_for_first(

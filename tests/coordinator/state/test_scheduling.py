@@ -1,8 +1,18 @@
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from joulefed.coordinator.state import rounds, scheduling
-from joulefed.coordinator.state.scheduling import Action, OwnerState, QueueLoad, Wait, choose_next_action
+from joulefed.coordinator.state.scheduling import (
+    BURST_COMMIT_COUNT,
+    MIN_COMMIT_INTERVAL_S,
+    Action,
+    CommitPacer,
+    OwnerState,
+    QueueLoad,
+    Wait,
+    choose_next_action,
+)
 from joulefed.protocol.outcomes import RoundPhase
 from tests.support.memory_log import MemoryLog
 
@@ -58,3 +68,30 @@ def test_round_ends_before_any_commit_and_its_checkpoint_follows_the_fetches(log
     assert choose_action(log, 0.3, refresh_due_at_s=99.0) == Wait(0.3 + scheduling.CHECKPOINT_DELAY_S)
     log.now_s += scheduling.CHECKPOINT_DELAY_S
     assert choose_action(log, 0.3) is Action.CHECKPOINT
+
+
+def list_commit_times(pacer, start_s, commit_count):
+    times_s = []
+    for _ in range(commit_count):
+        times_s.append(max(pacer.due_at_s, start_s))
+        pacer.record_commit(times_s[-1])
+    return times_s
+
+
+def test_each_idle_period_allows_one_burst():
+    pacer = CommitPacer(1.0, 1)
+    for start_s in (0.0, 900.0):
+        gaps_s = np.diff(list_commit_times(pacer, start_s, 30))
+        assert gaps_s[: BURST_COMMIT_COUNT - 1] == pytest.approx(MIN_COMMIT_INTERVAL_S)
+        assert gaps_s[BURST_COMMIT_COUNT:] == pytest.approx(1.0)
+
+
+def test_many_partitions_lengthen_the_interval():
+    assert np.diff(list_commit_times(CommitPacer(0.1, 20), 0.0, 30))[-1] == pytest.approx(0.5)
+
+
+def test_pacers_with_one_origin_are_due_together():
+    first_s, second_s = (
+        list_commit_times(CommitPacer(1.0, 1, 0.25), start_s, 30)[-1] for start_s in (3.3, 4.1)
+    )
+    assert first_s == pytest.approx(second_s)

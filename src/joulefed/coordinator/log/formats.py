@@ -153,10 +153,8 @@ class PlanEntry(Row, frozen=True):
             records = np.frombuffer(next(fields), _parse_columns(columns) if columns else dtype)
             return records if records.dtype == dtype else require_fields(records, dtype)
 
-        rows, goodput_bps = (
-            unpack_records(self.report_columns, REPORT_DTYPE),
-            np.frombuffer(next(fields), "<f8"),
-        )
+        rows = unpack_records(self.report_columns, REPORT_DTYPE)
+        goodput_bps = np.frombuffer(next(fields), "<f8")
         plan = Plan(
             assignments=unpack_records(self.decision_columns, DECISION_DTYPE),
             decisions=unpack_records(self.decision_columns, DECISION_DTYPE),

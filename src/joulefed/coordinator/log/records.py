@@ -161,7 +161,7 @@ class Head(Stored, frozen=True, kw_only=True):
 
     owner: str | None = None
     position: LogPosition = LogPosition()
-    outlook: PartitionForecast = msgspec.field(default_factory=PartitionForecast)
+    forecast: PartitionForecast = msgspec.field(default_factory=PartitionForecast, name="outlook")
     sensor_count: int = 0
     gateway_count: int = 0
 

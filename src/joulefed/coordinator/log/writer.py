@@ -133,7 +133,7 @@ class LogWriter:
         head = Head(
             owner=self._config.name,
             position=position,
-            outlook=partition.planner.get_partition_forecast(self._tracker.clock.get_time()),
+            forecast=partition.planner.get_partition_forecast(self._tracker.clock.get_time()),
             sensor_count=partition.registry.sensor_count,
             gateway_count=partition.registry.gateway_count,
         )

@@ -1,4 +1,11 @@
-"""Planning of one segment's `CheckIns`, and the replies to them."""
+"""Planning of one segment's `CheckIns`, and the replies to them.
+
+The reports of all requests are recorded together, and one plan answers them. A reply has a decision for each
+check-in, and the gateway's terms, new offers and cancelled offers.
+
+No reply is stored, and any may be lost. A retry is therefore planned like a new request: a sensor that has a
+job gets it again from the ledger, and so does a gateway the offers that answered the same report number.
+"""
 
 import math
 from collections import defaultdict
@@ -44,10 +51,8 @@ def plan_check_ins(
         return PlannedCheckIns()
     ledger = partition.ledger
     reports, received, report_rows = build_reports(ledger, view, requests, now_s)
-    sensors, exclusions = (
-        reports.rows["sensor"],
-        _find_exclusions(ledger, view.control, requests, reports.rows, now_s),
-    )
+    sensors = reports.rows["sensor"]
+    exclusions = _find_exclusions(ledger, view.control, requests, reports.rows, now_s)
     # For the selector, an excluded sensor has nothing to train on, so no forecast counts on it either.
     reports.rows["has_labels"][exclusions >= 0] = False
     ledger.gateways.is_disabled[partition.registry.list_excluded_gateways(view.control)] = True
@@ -92,7 +97,7 @@ def _find_exclusions(
 
 
 def _build_plan(partition: Partition, view: View, reports: Reports, now_s: float) -> tuple[Plan, str | None]:
-    peers = [head.outlook for index, head in enumerate(view.heads) if index != partition.index]
+    peers = [head.forecast for index, head in enumerate(view.heads) if index != partition.index]
     return partition.planner.build_plan(reports, now_s, peers, view.round.phase is RoundPhase.OPEN)
 
 
@@ -132,11 +137,9 @@ def _build_replies(
     decisions: list[Decision],
     now_s: float,
 ) -> list[Decisions]:
-    ledger, status, reserve_j = (
-        partition.ledger,
-        build_round_status(view, now_s),
-        view.round.settings.reserve_j,
-    )
+    ledger = partition.ledger
+    status = build_round_status(view, now_s)
+    reserve_j = view.round.settings.reserve_j
     offers = plan.offers
     if view.round.phase is RoundPhase.OPEN:
         repeated = ledger.find_undelivered_offers(reports.senders[reports.takes_offers])
@@ -164,8 +167,8 @@ def _build_offers(partition: Partition, rows: Records) -> Iterable[Offer]:
         return ()
     round_ids, pending_j = ledger.find_earlier_charges(sensors)
     pending = zip(round_ids.tolist(), pending_j.tolist(), strict=True)
-    # A later report can hold an older measurement, which lacks jobs that are settled here. It affords
-    # nothing.
+    # A later check-in can have an older measurement, which omits jobs that are settled here. The infinite
+    # charge makes the offer unaffordable on such a measurement.
     settled = zip(ledger.reports.last_job_round_id[sensors].tolist(), repeat(math.inf))
     return map(
         Offer,

@@ -182,10 +182,8 @@ def declare_sensors(
         ledger, rows = partition.ledger, build_report_rows([item.check_in for item in known])
         profiles = build_profile_rows([item.entry for item in known])
         rows["sensor"] = profiles["sensor"] = [item.sensor for item in known]
-        differs, has_profile = (
-            ledger.find_changed_profiles(profiles),
-            ledger.sensors.has_profile[rows["sensor"]],
-        )
+        differs = ledger.find_changed_profiles(profiles)
+        has_profile = ledger.sensors.has_profile[rows["sensor"]]
         _, is_outdated = ledger.compare_counters(rows, now_s)
         new += compress(known, ~is_outdated & (differs | ~has_profile))
         disputed = rows["sensor"][is_outdated & differs & has_profile].tolist()

@@ -137,9 +137,9 @@ def find_round_warning(view: View, now_s: float) -> str | None:
         return None
     if not counts.check_in_count:
         return "No sensor has checked in."
-    if all(head.outlook.round_id == entry.round_id for head in view.heads):
+    if all(head.forecast.round_id == entry.round_id for head in view.heads):
         reachable_count = sum(
-            max(head.outlook.reachable_count, head.outlook.lossless_count) for head in view.heads
+            max(head.forecast.reachable_count, head.forecast.lossless_count) for head in view.heads
         )
         if reachable_count < entry.quorum:
             return f"At most {reachable_count:,.0f} updates can arrive, and the quorum is {entry.quorum:,}."

@@ -169,10 +169,8 @@ class _FormerFields(msgspec.Struct):
 
 def decode_registry(data: bytes, round_id: int) -> tuple[Registry, list[int]]:
     """Return the registry in the checkpoint of `round_id`, and its `profile_orders` if it has any."""
-    registry, former = (
-        msgspec.msgpack.decode(data, type=Registry),
-        msgspec.msgpack.decode(data, type=_FormerFields),
-    )
+    registry = msgspec.msgpack.decode(data, type=Registry)
+    former = msgspec.msgpack.decode(data, type=_FormerFields)
     if not registry.saved_round_ids:
         sensors = range(len(former.profile_orders))
         registry.saved_round_ids = [round_id if i in former.updated_sensors else -1 for i in sensors]

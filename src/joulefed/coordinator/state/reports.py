@@ -1,4 +1,12 @@
-"""Conversion of the gateways' `CheckIns` to the ledger's arrays, without the items that are invalid."""
+"""Conversion of the gateways' `CheckIns` to the ledger's arrays, without the items that are invalid.
+
+A report can arrive twice, late, or from a gateway that has restarted since. A release in such a report could
+free the charge of an offer that the gateway received afterwards. Each report therefore has a *report number*:
+its connection's number, followed by its sequence on that connection. An offer records the number of the
+report that it answers, and only a higher number of the same connection can release it.
+
+An invalid release or hand-over is dropped without an error, because that only leaves the offer charged.
+"""
 
 from collections.abc import Sequence
 from itertools import chain, repeat
@@ -182,10 +190,8 @@ def _build_hand_overs(ledger: Ledger, requests: Sequence[ResolvedCheckIns], now_
     claims, charged_round_ids = {}, ledger.charges.job_round_ids[:, -1]
     for request in requests:
         for item in request.message.hand_overs:
-            sensor, gateway = (
-                request.farm.sensors.get(item.sensor_id),
-                request.farm.gateways.get(item.gateway_id),
-            )
+            sensor = request.farm.sensors.get(item.sensor_id)
+            gateway = request.farm.gateways.get(item.gateway_id)
             if (
                 sensor is not None
                 and gateway

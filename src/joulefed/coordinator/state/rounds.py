@@ -74,7 +74,7 @@ def has_quorum(view: View) -> bool:
 
 
 def count_farms(view: View) -> int:
-    return sum(head.outlook.farm_count for head in view.heads)
+    return sum(head.forecast.farm_count for head in view.heads)
 
 
 def open_round(view: View, now_s: float, unix_s: float, time_scale: float = 1.0) -> RoundEntry:
@@ -86,7 +86,7 @@ def open_round(view: View, now_s: float, unix_s: float, time_scale: float = 1.0)
         view.round,
         round_id=view.round.round_id + 1,
         phase=RoundPhase.OPEN,
-        quorum=choose_quorum(settings, [head.outlook for head in view.heads]),
+        quorum=choose_quorum(settings, [head.forecast for head in view.heads]),
         settings=settings,
         opened_at_s=max(now_s, scheduled_at_s),
         opened_unix_s=unix_s + max(scheduled_at_s - now_s, 0.0) / time_scale,

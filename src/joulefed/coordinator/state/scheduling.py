@@ -1,4 +1,4 @@
-"""What a partition's owner does next. No I/O.
+"""What a partition's owner does next, and the pace of its commits. No I/O.
 
 `now_s` is on the cluster clock. Every other time is in monotonic real seconds.
 """
@@ -15,6 +15,9 @@ MAX_OPENING_WAIT_S = 1.0
 GATHERING_S = 2.0  # After an announcement, so that one plan answers the reports of most gateways.
 CHECKPOINT_DELAY_S = 20.0  # On the cluster clock; the gateways fetch the new version first.
 MAX_IDLE_SEGMENT_COUNT = 2000
+MAX_CLUSTER_COMMITS_PER_S = 40  # A commit has a fixed CPU cost on every replica (journal/batching.md).
+MIN_COMMIT_INTERVAL_S = 0.02
+BURST_COMMIT_COUNT = 10
 
 
 class Action(Enum):
@@ -44,6 +47,26 @@ class OwnerState(NamedTuple):
     commit_allowed_at_s: float
     refresh_due_at_s: float
     time_scale: float = 1.0
+
+
+class CommitPacer:
+    """A token bucket: one commit per interval on average, and a burst of commits after an idle period.
+
+    Tokens arrive at whole intervals after `origin_s`. Pacers with the same origin are due together, so
+    their swaps share a transaction.
+    """
+
+    def __init__(self, interval_s: float, partition_count: int, origin_s: float = 0.0) -> None:
+        self._interval_s = max(interval_s, partition_count / MAX_CLUSTER_COMMITS_PER_S)
+        self._origin_s = origin_s
+        self._next_token_at_s = -math.inf
+        self.due_at_s = -math.inf
+
+    def record_commit(self, time_s: float) -> None:
+        newest_token_at_s = time_s - (time_s - self._origin_s) % self._interval_s
+        oldest_token_at_s = newest_token_at_s - (BURST_COMMIT_COUNT - 1) * self._interval_s
+        self._next_token_at_s = max(self._next_token_at_s, oldest_token_at_s) + self._interval_s
+        self.due_at_s = max(self._next_token_at_s, time_s + MIN_COMMIT_INTERVAL_S)
 
 
 def choose_next_action(state: OwnerState, now_s: float, time_s: float) -> Action | Wait:

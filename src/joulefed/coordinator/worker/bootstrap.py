@@ -24,6 +24,7 @@ from joulefed.coordinator.log.restoration import (
     store_restored_round,
 )
 from joulefed.coordinator.state.rounds import build_initial_round
+from joulefed.coordinator.worker.views import RETRY_INTERVAL_S
 from joulefed.errors import InputError, UnavailableError
 from joulefed.membership_cache import MembershipCache
 from joulefed.modelfile import create_initial_weights, read_tensor_shapes
@@ -33,8 +34,6 @@ from joulefed.protocol.outcomes import RoundPhase
 from joulefed.storage.metadata import EPOCH_KEY, MEMBERS_KEY, MetadataStore, Snapshot, get_revision
 from joulefed.storage.refs import BlobKind
 from joulefed.storage.replication import ReplicatedBlobStore
-
-RETRY_INTERVAL_S = 0.1
 
 
 async def load_first_snapshot(

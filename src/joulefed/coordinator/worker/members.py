@@ -1,4 +1,9 @@
-"""How a worker process follows the member list."""
+"""How a worker process follows the member list. `protocol/membership.py` describes the states.
+
+While a member is COPYING or DRAINING, each new blob reaches a majority of the new list, but earlier blobs
+may lack one. Each process of the new list copies those, and reports the generation to its supervisor. The
+change goes on once a majority of that list has reported (`supervisor/members/steps.py`).
+"""
 
 import asyncio
 from collections.abc import Callable, Collection

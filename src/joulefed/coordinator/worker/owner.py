@@ -23,9 +23,8 @@ from joulefed.coordinator.log.history import find_record
 from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, View, get_head_key
 from joulefed.coordinator.log.writer import LogWriter, ViewChangedError
 from joulefed.coordinator.state import scheduling
-from joulefed.coordinator.state.commit_pacing import CommitPacer
 from joulefed.coordinator.state.partition import Partition
-from joulefed.coordinator.state.scheduling import Action, OwnerState, QueueLoad, Wait
+from joulefed.coordinator.state.scheduling import Action, CommitPacer, OwnerState, QueueLoad, Wait
 from joulefed.coordinator.state.segments import LoggedRequest, build_registration, build_segment
 from joulefed.coordinator.worker.queueing import RequestQueue
 from joulefed.coordinator.worker.views import ViewTracker

@@ -142,10 +142,8 @@ class Worker:
             if (delay_s := due_s - time.monotonic()) <= 0:
                 await tracker.read_view(due_s)
                 continue
-            membership, keys = (
-                self.membership,
-                (self._head_key, ROUND_KEY, HEARTBEAT_REQUEST_KEY, MEMBERS_KEY),
-            )
+            membership = self.membership
+            keys = (self._head_key, ROUND_KEY, HEARTBEAT_REQUEST_KEY, MEMBERS_KEY)
             await tracker.wait_for_change(tracker.view, *keys, timeout_s=delay_s)
             if self.membership != membership:
                 self._ready_since_s = time.monotonic()

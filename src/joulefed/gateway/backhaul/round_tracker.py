@@ -3,8 +3,6 @@
 from collections.abc import Callable
 from typing import cast
 
-from msgspec.structs import replace
-
 from joulefed.clock import Clock
 from joulefed.gateway.change_signal import ChangeSignal
 from joulefed.gateway.hooks import Backhaul
@@ -77,13 +75,11 @@ class RoundTracker:
         """Follow the status, forever. The client sends the subscription once per stream."""
         revision = 0
         while True:
-            request = WatchRound(self.min_version, revision, MAX_WATCH_TIMEOUT_S, is_subscription=True)
-            revision = await self._send_watch(request)
-
-    async def _send_watch(self, request: WatchRound) -> int:
-        request = replace(request, protocol_version=PROTOCOL_VERSION)
-        reply = cast(RoundChanged, await self._backhaul.send_request(request))
-        if reply.status.round_id >= self._watched.status.round_id:
-            self._watched = reply
-        self.record_status(reply.status)
-        return reply.status.revision
+            request = WatchRound(
+                self.min_version, revision, MAX_WATCH_TIMEOUT_S, PROTOCOL_VERSION, is_subscription=True
+            )
+            reply = cast(RoundChanged, await self._backhaul.send_request(request))
+            if reply.status.round_id >= self._watched.status.round_id:
+                self._watched = reply
+            self.record_status(reply.status)
+            revision = reply.status.revision

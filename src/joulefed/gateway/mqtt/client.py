@@ -86,10 +86,8 @@ class BrokerClient(Client):
     ) -> None:
         self._has_answer = True
         if reason.is_failure:
-            error, fix = (
-                f"the broker refused the connection: {reason}",
-                "check mqtt.username and its password",
-            )
+            error = f"the broker refused the connection: {reason}"
+            fix = "check mqtt.username and its password"
             self._report_fault(ConnectionFault(FaultCause.LOGIN_REFUSED, error, fix))
         else:
             self.subscribe([(topic, 1) for topic in self._settings.topics])

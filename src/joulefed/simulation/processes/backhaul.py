@@ -52,10 +52,8 @@ class SimulatedBackhaul:
     async def _transfer_message(self, message: Request | Reply, direction: str) -> None:
         if (now_s := self._clock.get_time()) < 0:
             return
-        start_s, duration_s = (
-            max(now_s, self._free_at_s[direction]),
-            len(encode_message(message)) * self._byte_s,
-        )
+        start_s = max(now_s, self._free_at_s[direction])
+        duration_s = len(encode_message(message)) * self._byte_s
         self._free_at_s[direction] = end_s = self._scale.find_finish_time(self._gateway, start_s, duration_s)
         await self._clock.sleep_until(end_s + self._latency_s)
 

@@ -41,7 +41,7 @@ class VirtualRound:
         self.opened_s = index * settings.period_s
         previous = replace(rounds.build_initial_round(settings, _NO_BLOB, _NO_BLOB, 0.0), round_id=index)
         control = Control(partition_count=1, model=scenario.model, settings=settings, is_paused=False)
-        heads = [Head(outlook=planner.get_partition_forecast(self.opened_s))]
+        heads = [Head(forecast=planner.get_partition_forecast(self.opened_s))]
         view = View(revisions={}, round=previous, control=control, heads=heads)
         self.entry = rounds.open_round(view, self.opened_s, 0.0)
         self._view = replace(view, round=self.entry)

@@ -43,7 +43,7 @@ class GateStatus(msgspec.Struct, frozen=True):
 
 class PositionReport(msgspec.Struct, frozen=True):
     disk: Disk
-    is_vouched: bool
+    is_disk_complete: bool
     generation: int
     member_generation: int
 

@@ -228,7 +228,9 @@ class EtcdGateDriver(GateDriver):
         if any(report.member_generation != membership.generation for report in reports.values()):
             return None
         disks = {self.config.name: state.disk} | {
-            peer.name: report.disk for peer, report in reports.items() if are_all_stopped or report.is_vouched
+            peer.name: report.disk
+            for peer, report in reports.items()
+            if are_all_stopped or report.is_disk_complete
         }
         names: list[str] | tuple[str, ...] = gate.choose_founders(disks, membership)
         formation = Formation(secrets.token_hex(16)) if names else None
