@@ -20,6 +20,7 @@ from joulefed.protocol.messages import Accepted
 from joulefed.protocol.outcomes import ErrorCode, RefusalReason
 from joulefed.runtime.frames import FRAME_HEADER
 from joulefed.runtime.http import create_session, send_http_request
+from joulefed.runtime.retries import retry_until_available
 from joulefed.supervisor.certificate_files import load_certificates
 from joulefed.supervisor.start_gate.client import RELEASE_HEADER
 from joulefed.tls import create_client_context
@@ -156,7 +157,12 @@ async def test_revocation_covers_renewed_certificates_and_ends_open_connections(
         await check_gateway_is_forbidden(config)
 
 
-async def test_supervisor_refuses_a_revoked_operator(cluster):
+async def test_deeply_nested_grant_is_a_bad_request(cluster):
+    url, body = build_url(cluster, "supervisor", "/v1/gate/grant"), b'{"a":' + b"[" * 1010
+    assert await fetch_status_code(create_role_context(cluster, Role.REPLICA), url, body) == 400
+
+
+async def test_supervisor_refuses_a_revoked_operator_also_after_a_restart_without_a_majority(cluster):
     tls = cluster.issue_client_config(Role.OPERATOR, "former").tls
     serial = get_identity(load_certificates(tls.certificate)[0]).serial
     await revoke_serials(cluster.authority, cluster.client_config, [serial.upper()])
@@ -164,8 +170,8 @@ async def test_supervisor_refuses_a_revoked_operator(cluster):
     async with asyncio.timeout(30):
         while await fetch_status_code(create_client_context(tls), url) != 403:
             await asyncio.sleep(0.1)
-
-
-async def test_deeply_nested_grant_is_a_bad_request(cluster):
-    url, body = build_url(cluster, "supervisor", "/v1/gate/grant"), b'{"a":' + b"[" * 1010
-    assert await fetch_status_code(create_role_context(cluster, Role.REPLICA), url, body) == 400
+    for name in cluster.replica_configs:
+        cluster.kill_replica(name)
+    cluster.start_replica("replica-1")
+    async with asyncio.timeout(60):
+        assert await retry_until_available(lambda: fetch_status_code(create_client_context(tls), url)) == 403

@@ -35,6 +35,9 @@ class EtcdMember:
         self._revocation_list_path = config.data_directory.absolute() / "revoked.crl"
         self._revoked_serials: frozenset[str] | None = None
 
+    def read_revoked_serials(self) -> frozenset[str]:
+        return read_revocation_list(self._revocation_list_path)
+
     def revoke_certificates(self, serials: frozenset[str]) -> None:
         """Refuse new connections from `serials`, such as a removed replica's. etcd rereads the file."""
         if serials != self._revoked_serials:
@@ -54,7 +57,7 @@ class EtcdMember:
     async def _start_process(self, peer_urls: Mapping[str, str] | None) -> None:
         self.data.delete_origin()
         self._revoked_serials = None
-        self.revoke_certificates(read_revocation_list(self._revocation_list_path))
+        self.revoke_certificates(self.read_revoked_serials())
         trusted_root = self.data.directory / "replica-root.pem"
         trusted_root.write_bytes(read_replica_root(self._config.tls))
         self._log_tail = b""

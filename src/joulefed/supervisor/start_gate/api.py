@@ -101,7 +101,7 @@ class GateApi:
         return _build_response(TokenReply(token))
 
     async def _handle_vouch(self, request: web.Request) -> web.Response:
-        # Without a quorum the revocation list is unreadable, so an operator's certificate is not enough.
+        # Without a quorum the revocation list may be outdated, so an operator's certificate is not enough.
         name = self._driver.config.name
         if self.authorize_request(request, Role.REPLICA).name != name:
             raise web.HTTPForbidden(text=f"only the certificate of {name} can vouch for its disk")

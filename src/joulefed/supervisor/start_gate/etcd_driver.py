@@ -58,6 +58,7 @@ class EtcdGateDriver(GateDriver):
     ) -> None:
         self._admin = EtcdAdmin(config, create_client_context(config.tls))
         super().__init__(config, workers, self._admin.own_store)
+        self.revoked_serials = member.read_revoked_serials()  # Until etcd has a quorum.
         self._member = member
         self._failed_grant_count = 0
         self._inspected_at_s = 0.0
