@@ -26,6 +26,7 @@ class GatewayEstimates(Table):
     latency_s: Floats = add_column("f8", DEFAULT_LATENCY_S)
     latency_sample_s: Floats = add_column("f8", np.inf)  # Of the last round.
     failed_at_s: Floats = add_column("f8", -np.inf)  # It counts as down until it is heard after this time.
+    took_offers: Mask = add_column("?", False)  # At its last report.
 
 
 class Statistics(msgspec.Struct):
