@@ -144,7 +144,7 @@ def test_check_ins_batches_and_fetches_share_the_link():
     gateways = np.array([0])
     batch_s = backhaul.send_requests(gateways, backhaul.count_batch_bytes(np.array([1])), 0.0)
     assert backhaul.send_requests(gateways, np.array([CHECK_IN_BYTES]), 1.0) == batch_s + CHECK_IN_BYTES
-    backhaul.fetch_version(0.0)
+    backhaul.fetch_version(0.0, np.array([np.inf]))
     assert (
         backhaul.send_replies(gateways, np.array([DECISION_BYTES]), np.array([10.0])) == 10 + DECISION_BYTES
     )

@@ -44,10 +44,6 @@ class Contacts:
         self.contact_at_s = float(ledger.gateways.contact_at_s.max(initial=spec.opened_at_s))
         self._stalled_at_s, self._recovered_at_s = self.contact_at_s, -math.inf
         self._is_stalled = False
-        # Each gateway that takes offers answers the announcement.
-        contacts_s, past = ledger.gateways.contact_at_s, history.gateways
-        is_awaited = past.took_offers & ~ledger.gateways.takes_offers & (contacts_s >= past.failed_at_s)
-        table.report_by_s[is_awaited] = now_s
         if self.contact_at_s > spec.opened_at_s:  # After a takeover, the predecessor's terms are unknown.
             end_at_s = spec.opened_at_s + (history.statistics.close_delay_s or 0.0)
             table.hold_until_s[:] = end_at_s
@@ -77,9 +73,13 @@ class Contacts:
 
     def record_reports(self, senders: Indexes, now_s: float) -> None:
         """The reply to `senders` sets their next report's times again, if it has terms."""
-        table = self.table
+        table, gateways, past = self.table, self._ledger.gateways, self._history.gateways
+        past.took_offers[senders] = gateways.takes_offers[senders]
+        # Every gateway that takes offers answers the announcement, at about the time that the first one does.
+        is_awaited = past.took_offers & ~gateways.takes_offers & (gateways.contact_at_s >= past.failed_at_s)
+        is_awaited &= table.report_by_s == np.inf
+        table.report_at_s[is_awaited] = table.report_by_s[is_awaited] = now_s
         table.reported_at_s[senders] = now_s
-        self._history.gateways.took_offers[senders] = self._ledger.gateways.takes_offers[senders]
         table.report_at_s[senders], table.report_by_s[senders] = -np.inf, np.inf
 
     def is_recovering(self, now_s: float) -> bool:

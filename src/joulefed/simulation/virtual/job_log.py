@@ -15,7 +15,7 @@ class JobLog:
     def __init__(self, state: SensorState, gateway_count: int) -> None:
         self._state = state
         self._parts: list[Records] = [np.empty(0, JOB_DTYPE)]
-        self._slot_gateways = np.full(len(state.relay_gateways), -1)  # By sensor: of its offered offload.
+        self._slot_gateways = np.full(len(state.relay_gateways), -1)  # By sensor: of its offload.
         self._released_counts = np.zeros(gateway_count + 1, np.int64)  # The last is for gateway -1.
 
     def record_reports(self, reports: Reports, sent_s: Floats) -> None:
@@ -50,8 +50,8 @@ class JobLog:
         )
         self._free_slots(sensors[has_slot])
         self._parts[-1]["released_count"] = self._released_counts[gateways]
-        if is_offer:
-            self._slot_gateways[sensors[is_offload]] = gateways[is_offload]
+        # An offer that crosses the report of a hand-over has the same slot, and the gateway drops it.
+        self._slot_gateways[sensors[is_offload]] = gateways[is_offload]
 
     def get_jobs(self) -> Records:
         """Return JOB_DTYPE rows. `ended_s` is infinite for those that a sensor may have been told to run."""

@@ -138,7 +138,9 @@ class RoundRunner:
             if forwarder.get_arrival_time() <= (until_s := now_s + self._intervals.interval_s):
                 self._answer_reports(forwarder.collect_reports(until_s), now_s)
         self._meter.settle_activities()
-        simulation.ended_s = round_.closed_s + self._world.scenario.coordinator.publish_s
+        # The next announcement must not precede a report that the planner has already seen.
+        ended_s = round_.closed_s + self._world.scenario.coordinator.publish_s
+        simulation.ended_s = float(simulation.sensor_state.recorded_sent_s.max(initial=ended_s))
         jobs = self._finish_jobs()
         simulation.ledger.advance_time(self._world.cell_sensors, end_s)
         return RoundResult(
