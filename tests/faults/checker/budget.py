@@ -64,9 +64,9 @@ def check_budgets(evidence: Evidence) -> Iterator[Violation]:
     """Recompute each firm job's cost and budget from what the sensor sent and received."""
     for sensor_id, jobs in evidence.firm_jobs.items():
         for round_id, (_, job, exchange) in jobs.items():
-            reports = _list_possible_reports(
-                evidence, sensor_id, exchange, partial(precedes_assignment, round_id=round_id)
-            )
+            may_be_withdrawn = _has_sent_two_profiles(evidence, sensor_id, round_id)
+            is_recorded = partial(precedes_assignment, round_id=round_id, may_be_withdrawn=may_be_withdrawn)
+            reports = _list_possible_reports(evidence, sensor_id, exchange, is_recorded)
             yield from _check_price(evidence, reports, job, job.estimated_j, exchange, job.budget_j)
 
 
@@ -239,12 +239,14 @@ def compute_cost(evidence: Evidence, check_in: CheckIn, decision: Decision | Off
     return profile.train_j + (profile.tx_power_w + profile.rx_power_w) * profile.slice_bytes * 8 / goodput_bps
 
 
-def precedes_assignment(report: Report, round_id: int) -> bool:
+def precedes_assignment(report: Report, round_id: int, may_be_withdrawn: bool = False) -> bool:
     """Whether the reply proves that `report` was recorded before the sensor got its job of `round_id`."""
     if report.decision is None or report.decision.reason == DecisionReason.UNREGISTERED:
         return False
     status = report.exchange.reply.status
-    return status.round_id < round_id or (status.round_id == round_id and _is_unassigned(report))
+    return status.round_id < round_id or (
+        status.round_id == round_id and _is_unassigned(report) and not may_be_withdrawn
+    )
 
 
 def _is_unassigned(report: Report) -> bool:
