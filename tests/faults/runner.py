@@ -70,6 +70,7 @@ async def run_schedule(schedule: Schedule, directory: Path) -> Result:
             result.recovery_s = time.monotonic() - healed_at_s
             await run_stage(harness, "rejoin after healing", harness.wait_until_ready(*harness.replicas))
             await run_stage(harness, "check in after healing", harness.device_farm.wait_for_check_ins())
+            await run_stage(harness, "serve after healing", harness.fleet.wait_for_decisions())
             await run_stage(harness, "store uplinks", harness.device_farm.record_stored_uplinks())
             await run_stage(harness, "read outcomes", harness.complete_history())
             report = await run_stage(harness, "audit", audit_cluster(harness.cluster.client_config))

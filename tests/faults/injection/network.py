@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from enum import StrEnum
 from unittest import mock
 
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from joulefed.config import ClientConfig, ReplicaAddress
 from joulefed.membership_cache import MembershipCache
@@ -68,12 +68,13 @@ def route_learned_addresses() -> contextlib.AbstractContextManager:
     original = MembershipCache.adopt_membership
 
     def adopt_membership(cache: MembershipCache, membership: Membership | None) -> bool:
-        if membership and (path := cache.path.with_name(GROUP_FILE_NAME)).exists():
+        path = cache.path.with_name(GROUP_FILE_NAME)
+        if membership and membership.generation > cache.membership.generation and path.exists():
             group = int(path.read_text())
             members = (
                 replace(item, address=_shift_ports(item.address, group)) for item in membership.members
             )
-            membership = replace(membership, members=tuple(members))
+            force_setattr(membership, "members", tuple(members))  # The caller goes on using this object.
         return original(cache, membership)
 
     return mock.patch.object(MembershipCache, "adopt_membership", adopt_membership)

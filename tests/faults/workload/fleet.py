@@ -108,8 +108,8 @@ class ScriptedFleet:
             del self._waiters[future]
 
     async def wait_for_decisions(self) -> None:
-        """Wait until every scripted gateway has received new decisions."""
-        gateway_ids = set(self.context.gateways)
+        """Wait until every gateway of the initial farms has received new decisions."""
+        gateway_ids = {name for name in self.context.gateways if name.startswith("gateway-")}
 
         def is_last_gateway(exchange: Exchange) -> bool:
             if isinstance(exchange.reply, Decisions):
