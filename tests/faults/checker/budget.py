@@ -186,7 +186,13 @@ def check_cell_allowances(evidence: Evidence) -> Iterator[Violation]:
             if isinstance(claim.job, Decision):
                 costs_j[evidence.find_restore(claim.round_id)][claim.round_id] = claim.cost_j
         times_s = [report.exchange.sent_at_s for report in reports]
-        released_s = 86400 + (max(times_s) - min(times_s)) * history.time_scale + history.clock_jump_s
+        # A measurement seems later by its message's delay, which the next interval can count again.
+        delay_s = sum(
+            item.exchange.received_at_s - item.exchange.sent_at_s for item in reports if item.decision
+        )
+        released_s = (
+            86400 + (max(times_s) - min(times_s) + delay_s) * history.time_scale + history.clock_jump_s
+        )
         surplus_j = max(report.check_in.energy_j for report in reports) - battery.gauge_step_j
         allowance_j = surplus_j * released_s / (battery.service_end_unix_s - history.started_unix_s)
         for spent_j in (sum(costs.values()) for costs in costs_j.values()):
