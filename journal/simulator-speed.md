@@ -83,3 +83,27 @@ This holds only with idle cores, because the time scale multiplies every process
 once, at scale 7, gave p99 ratios of 1.15 to 1.68. With ten runnable threads per core, six runs each lost two of six
 rounds. The first guess was that the real planner kept using the dead gateway. Counting jobs by gateway refuted it: after
 the round of the failure it got none, and each round's delay followed the measured processing delay.
+
+## With offers: half of release 0.2.0 was missed
+
+`python benchmarks/simulated_day.py`, three alternating runs on a busy 2-core machine, in CPU-seconds:
+
+| commit | total | planner | rest |
+| --- | --- | --- | --- |
+| e5677ab | 59.4, 54.6, 53.1 | 45.2, 41.1, 40.4 | 14.2, 13.5, 12.7 |
+| f5ba760 | 45.4, 38.0, 44.8 | 29.0, 24.4, 28.8 | 16.4, 13.6, 15.9 |
+
+That is 0.70 to 0.84. The rest alone takes half of the goal, so the planner would have to fall to a third.
+
+The cause is the number of passes, not a slow line: in a profile by source line, none takes more than 1.4%. A round has six to eleven snapshots, each of which prices
+29,000 to 40,000 sensors in about 7 ms, before its forecast. From the tenth round on, up to ten more commits answer a few gateways each, at a fixed 3 ms.
+
+Runs on this machine vary by 20%, so each pair below ran at the same time on one core, for 16 rounds.
+
+| change | gain | result |
+| --- | --- | --- |
+| test only low batteries for a last resort; no masks in the costs while every link works; no offers priced for sensors that poll too late; no plan for an empty commit | 4% together, with the same energies and served sensors in five scenarios | kept |
+| first report after 12 s instead of 4.5 s | 1%, and it changes the results | rejected |
+| glibc keeps freed arrays mapped | 2% | not worth a setting |
+
+Not tried: keeping each sensor's options between snapshots, which the profile bounds at 11%, and compiled kernels.

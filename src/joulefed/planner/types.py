@@ -149,7 +149,7 @@ class PartitionForecast(msgspec.Struct, frozen=True, array_like=True):
     arrived_count: int = 0  # Sensors that have checked in; between rounds, that the forecast covers.
     lossless_count: int = 0  # Updates by the deadline if no further job is lost.
     variance: float = 0.0  # Of `committed_count`.
-    supply_curve: bytes = b""  # See forecast/curve.py.
+    supply_curve: bytes = b""  # See selection/target.py.
     sensor_count: int = 0  # Between rounds: the declared sensors.
     farm_count: int = 0
     committed_count: float = 0.0  # The part of `supply_curve` that assigned jobs supply by the target time.
