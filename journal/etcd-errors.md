@@ -76,6 +76,9 @@ list would converge. Each series has new messages, and we cannot run every serie
 | Count every failure as bad data | Rejected before: it erased intact data 55 times in 4 minutes. |
 | A control experiment: check the certificate and the ports, and boot the same etcd on new data in the same directory | Chosen. If that works, and the member's data fails twice, the data is at fault. Otherwise the machine is, and the data stays. |
 
+3.4.23 and 3.5.30 each booted on 60 truncated or bit-flipped copies of a new member's files. For each, 27 counted as lost, and the other 33 gave a
+position: the true one, or in 6 and 7 cases an earlier one, which is an old disk. None was left undecided.
+
 This deleted `exits.py` and rule 5. A replica whose etcd cannot run answers rule 2 with "no position". That uses up a tolerated
 fault although its disk may be intact, and the model shows the lost write if a second of three disks is old at the same time. So it answers
 only after 10 s of failures, which a briefly full disk does not reach.

@@ -36,6 +36,8 @@ What it found in our design:
 | From two members to one: the leaving member learns that its removal committed, the other does not, and can never be elected. | A removal must leave two. |
 | An unstarted disk and a started one from an earlier restore kept the restored majority from forming. | A formation counts only if a majority has its cluster id. |
 | The first test for a safe starting group was too strict, and left five replicas down. | A candidate's log is at least as new as its voters', so fewer lists must be considered. |
+| 4 of 5,000: a rebuild erased its data before its member was removed, and a power cut left too few usable disks. | The data is erased afterwards. |
+| 2 of 5,000: the current cluster id was on a majority only if the joining replica counted. | It counts. |
 
 Our wrong guess: the first schedules found none of the four planted bugs in the gate, in 100 seeds each. Disks were copied at random moments, and a
 healthy leader always reached a stale member before it campaigned. Now disks are copied whenever the voters change, several return to one moment together, and the oldest

@@ -14,12 +14,13 @@ from joulefed.client.operator import OperatorClient
 from joulefed.client.transport import GatewayTransport
 from joulefed.config import ReplicaConfig, load_config
 from joulefed.deployment.backup import write_backup
+from joulefed.deployment.certificates import get_identity
 from joulefed.errors import InputError, UnavailableError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.messages import Declare, Expired, Retry
 from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.storage.etcd_store import EtcdStore
-from joulefed.supervisor.certificate_files import read_revocation_list
+from joulefed.supervisor.certificate_files import load_certificates, read_revocation_list
 from joulefed.supervisor.etcd.admin import fetch_member_versions
 from joulefed.supervisor.start_gate.client import GateClient
 from joulefed.supervisor.start_gate.gate import Phase
@@ -80,8 +81,10 @@ async def test_pilot_grows_to_three_and_its_first_machine_is_removed_for_good(tm
         # This gateway, like one of release 0.2.0, has not declared that it knows the other two.
         with pytest.raises(InputError, match="would strand 1 gateway"):
             await machines.run_command("replica", "remove", "replica-1")
-        await operator.remove_replica("replica-1")
+        serial = get_identity(load_certificates(pilot.tls.certificate)[0]).serial
+        await operator.remove_replica("replica-1", [serial])  # As if the command were interrupted here.
         await wait_for_phase(pilot, Phase.REMOVED)
+        await wait_until(lambda: serial in read_revocation_list(tmp_path / "replica-2/data/revoked.crl"))
         assert (await machines.run_command("replica", "remove", "replica-1"))["replicas"] == [
             "replica-2",
             "replica-3",
@@ -92,7 +95,6 @@ async def test_pilot_grows_to_three_and_its_first_machine_is_removed_for_good(tm
             [operator.membership.addresses[0].etcd_client_url], create_client_context(pilot.tls)
         )
         stack.push_async_callback(store.close)
-        await wait_until(lambda: read_revocation_list(tmp_path / "replica-2/data/revoked.crl"))
         with pytest.raises(UnavailableError):
             await store.read_snapshot()
         async with GateClient(pilot.tls) as client:

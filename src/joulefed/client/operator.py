@@ -129,9 +129,11 @@ class OperatorClient(AsyncClosable):
         """Register a replica. It joins by itself once it runs."""
         return await self.call_endpoint(endpoints.ADD_REPLICA, operator.NewReplica(*astuple(address)))
 
-    async def remove_replica(self, name: str) -> Membership:
+    async def remove_replica(self, name: str, serials: Iterable[str] = ()) -> Membership:
         """Begin a removal, which the replicas finish. Unlike the command, this checks no gateway."""
-        return await self.call_endpoint(endpoints.REMOVE_REPLICA, operator.ReplicaChoice(name))
+        return await self.call_endpoint(
+            endpoints.REMOVE_REPLICA, operator.ReplicaRemoval(name, tuple(serials))
+        )
 
     async def open_new_ports(self, address: ReplicaAddress, partition_count: int) -> None:
         """Make one replica listen briefly on the ports that `grow_partitions` would add."""

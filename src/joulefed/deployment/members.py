@@ -46,11 +46,11 @@ async def remove_replica(
         remaining_names = {item.name for item in replicas.values() if item.is_ready} - {name}
         if remaining_names:  # Otherwise the cluster has a better reason to refuse.
             await _check_gateways(deployment, client, name, remaining_names)
-    await client.remove_replica(name)
-    if await follow_change(client, name, report_progress) is not None:
-        raise JoulefedError(f"the removal of {name} was undone, because too few of the others stayed ready")
     identities = map(get_identity, deployment.authority.list_certificates())
     serials = [item.serial for item in identities if (item.role, item.name) == (Role.REPLICA, name)]
+    await client.remove_replica(name, serials)
+    if await follow_change(client, name, report_progress) is not None:
+        raise JoulefedError(f"the removal of {name} was undone, because too few of the others stayed ready")
     for serial in serials:
         deployment.authority.record_revocation(serial)
     deployment.record_membership(client.membership)

@@ -55,7 +55,7 @@ RELEASE = Endpoint("POST", "/v1/farms/release", operator.FarmChoice, operator.Cl
 
 # Served by the supervisors. Each returns the member list after the first step.
 ADD_REPLICA = Endpoint("POST", "/v1/replicas/add", operator.NewReplica, Membership)
-REMOVE_REPLICA = Endpoint("POST", "/v1/replicas/remove", operator.ReplicaChoice, Membership)
+REMOVE_REPLICA = Endpoint("POST", "/v1/replicas/remove", operator.ReplicaRemoval, Membership)
 
 # Between replicas; the owner of a partition answers them.
 PARTITION_FLEET = Endpoint("GET", "/v1/peer/fleet", operator.Parameters, operator.Fleet)

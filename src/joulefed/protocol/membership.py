@@ -82,6 +82,7 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
     partition_count: PartitionCount
     members: Annotated[tuple[Member, ...], Meta(min_length=1, max_length=MAX_REPLICA_COUNT)]
     removed_names: frozenset[Name] = frozenset()  # A name is never used again.
+    certificates: frozenset[tuple[Name, Name]] = frozenset()  # (name, serial), from the requests for removal.
     revision_offset: Counter = 0  # The last revision of the SQLite store from which etcd was filled.
 
     @property
@@ -101,6 +102,10 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
             self.select_names(MemberState.ACTIVE, MemberState.DRAINING),
             self.select_names(MemberState.ACTIVE, MemberState.COPYING),
         )
+
+    @property
+    def revoked_serials(self) -> frozenset[str]:
+        return frozenset(serial for name, serial in self.certificates if name in self.removed_names)
 
     @property
     def changing_member(self) -> Member | None:

@@ -119,6 +119,13 @@ class ReplicaChoice(Parameters, frozen=True):
     name: Name
 
 
+class ReplicaRemoval(ReplicaChoice, frozen=True):
+    # Of its certificates, which are refused once it has left.
+    serials: Annotated[
+        tuple[Annotated[str, Meta(pattern=r"^[1-9a-f][0-9a-f]{0,39}\Z")], ...], Meta(max_length=100)
+    ] = ()
+
+
 class NewReplica(Parameters, frozen=True):
     name: Annotated[str, Meta(pattern=REPLICA_NAME_PATTERN)]
     host: Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:-]{1,253}\Z")]

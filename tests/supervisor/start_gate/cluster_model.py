@@ -213,7 +213,7 @@ class ClusterModel:
     def _pass_gate(self, machine: Machine, peers: list[Machine]) -> None:
         membership = machine.membership
         running = [peer for peer in peers if peer.phase in gate.RUNNING_PHASES]
-        if running and gate.is_peer_majority([peer.name for peer in peers], membership):
+        if running and gate.is_voter_majority([peer.name for peer in peers], membership):
             if self._may_vote(machine) and (leader := self._commit_entry(self.random.choice(running))):
                 self._start_after_epoch(machine, leader)
         elif (

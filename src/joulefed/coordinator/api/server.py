@@ -105,12 +105,14 @@ class Server:
             await self._follow_view(worker, service)
 
     async def _follow_view(self, worker: Worker, service: GatewayService) -> None:
-        control_revision = None
+        revisions = None
         while True:
-            if control_revision != (control_revision := worker.tracker.view.revisions[CONTROL_KEY]):
-                self._access.set_revoked_serials(worker.tracker.view.control.revoked_serials)
+            view = worker.tracker.view
+            if revisions != (revisions := view.select_revisions(CONTROL_KEY, MEMBERS_KEY)):
+                self._access.set_revoked_serials(
+                    view.control.revoked_serials | worker.membership.revoked_serials
+                )
                 self._renewals.has_changes.set()
-            if self._membership != worker.membership:
                 self._membership = worker.membership
                 for stream in list(self._gateway_streams):
                     stream.send_newer_membership(worker.membership)

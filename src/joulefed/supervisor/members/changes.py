@@ -8,13 +8,14 @@ from typing import Any, NoReturn
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from joulefed.coordinator.log.records import ROUND_KEY
 from joulefed.errors import InputError, UnavailableError, translate_errors
 from joulefed.protocol.endpoints import ADD_REPLICA, REMOVE_REPLICA, Endpoint
 from joulefed.protocol.identity import Role
 from joulefed.protocol.membership import Membership, ReplicaAddress
-from joulefed.protocol.operator import ErrorBody, NewReplica, ReplicaChoice
+from joulefed.protocol.operator import ErrorBody, NewReplica, ReplicaRemoval
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.storage.metadata import Snapshot, parse_membership, swap_membership
 from joulefed.supervisor.etcd.admin import remove_etcd_member, take_leadership_from
@@ -84,8 +85,10 @@ class MemberChanges:
             await asyncio.to_thread(find_etcd, self._driver.config.etcd_executable)
         return steps.register_member(membership, ReplicaAddress(replica.name, replica.host, replica.port))
 
-    async def _build_removal(self, membership: Membership, choice: ReplicaChoice) -> Membership:
-        return steps.begin_removal(membership, choice.name, await self._collect_reports(membership))
+    async def _build_removal(self, membership: Membership, removal: ReplicaRemoval) -> Membership:
+        following = steps.begin_removal(membership, removal.name, await self._collect_reports(membership))
+        certificates = membership.certificates | {(removal.name, serial) for serial in removal.serials}
+        return membership if following is membership else replace(following, certificates=certificates)
 
     async def _read_membership(self) -> tuple[Snapshot, Membership]:
         driver = self._driver

@@ -121,7 +121,9 @@ class GateDriver(ABC):
         if entry := snapshot.get(ROUND_KEY):
             self.is_round_active = not decode_stored(entry.value, RoundEntry).has_ended
         if entry := snapshot.get(CONTROL_KEY):
-            self.revoked_serials = decode_stored(entry.value, Control).revoked_serials
+            self.revoked_serials = (
+                decode_stored(entry.value, Control).revoked_serials | self.membership.revoked_serials
+            )
         return snapshot
 
     async def poll_peers(self, peers: Sequence[ReplicaAddress] | None = None) -> PeerStatuses:

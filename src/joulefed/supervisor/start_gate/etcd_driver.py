@@ -209,7 +209,7 @@ class EtcdGateDriver(GateDriver):
     async def _check_etcd_peers(self, peers: list[ReplicaAddress]) -> None:
         """Raise UnavailableError if this member could not join `peers`, whatever its data."""
         versions = await fetch_member_versions(self.client.session, peers)
-        if len(versions) < len(peers) and not gate.is_peer_majority(versions, self.membership):
+        if len(versions) < len(peers) and not gate.is_voter_majority(versions, self.membership):
             urls = ", ".join(peer.etcd_peer_url for peer in self.peers if peer.name not in versions)
             raise UnavailableError(f"waiting for the etcd members to answer at {urls}")
         if mismatch := find_version_mismatch(self._member.data.get_executable(), versions):
@@ -347,7 +347,7 @@ class EtcdGateDriver(GateDriver):
                 await self._admin.defragment_if_sparse()
 
     def _is_peer_majority(self, peers: list[ReplicaAddress]) -> bool:
-        return gate.is_peer_majority([peer.name for peer in peers], self.membership)
+        return gate.is_voter_majority([peer.name for peer in peers], self.membership)
 
     def _require_voting_state(self) -> None:
         member = self.membership.find_member(self.config.name)

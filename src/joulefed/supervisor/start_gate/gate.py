@@ -166,8 +166,8 @@ def take_stop_token(state: GateState, peer_name: str) -> tuple[GateState, int | 
     return replace(state, stop_tokens=frozenset(tokens.items())), token
 
 
-def is_peer_majority(names: Collection[str], membership: Membership) -> bool:
-    """Return whether `names` are a majority without this replica. A changing member may not vote."""
+def is_voter_majority(names: Collection[str], membership: Membership) -> bool:
+    """Return whether `names` are a majority with or without the changing member, which may not vote."""
     all_names = [address.name for address in membership.addresses]
     return is_majority(names, all_names) or is_majority(names, membership.owner_names)
 
@@ -228,7 +228,7 @@ def _select_comparable_positions(
     )
     for cluster_id in {position.cluster_id for position in positions.values()}:
         names = [name for name, position in positions.items() if position.cluster_id == cluster_id]
-        if is_majority(names, membership.owner_names):
+        if is_voter_majority(names, membership):
             # A sole voter elects itself whenever it is inspected, so its old disk can have any term.
             return {
                 name: positions[name]
