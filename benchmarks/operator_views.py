@@ -64,9 +64,9 @@ def explain_faults(scenario_name: str, directory: Path, result: dict) -> None:
         print(json.dumps(row | {"summary": explanation["summary"]}), flush=True)
 
 
-def compare_export(directory: Path, result: dict) -> None:
+def compare_export(directory: Path, result: dict, export_directory: Path) -> None:
     sensors, gateways, scenario = run_command(
-        "fleet", "export", directory / "export", "--config", directory / "client.toml"
+        "fleet", "export", export_directory, "--config", directory / "client.toml"
     )["files"]
     print(Path(scenario).read_text(), file=sys.stderr)
     arguments = (scenario, "--sensors", sensors, "--gateways", gateways, "--rounds", result["round_count"])
@@ -82,13 +82,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("check", choices=["faults", "export"])
     parser.add_argument("--scenario", help="for `faults`, each event must start just before a round")
+    parser.add_argument("--export-dir", type=Path, help="keep the exported files here")
     options, demo_options = parser.parse_known_args()
     scenario = options.scenario or {"faults": str(FAULTS_SCENARIO), "export": "demo"}[options.check]
     with run_demo(scenario, demo_options) as (directory, result):
         if options.check == "faults":
             explain_faults(scenario, directory, result)
         else:
-            compare_export(directory, result)
+            compare_export(directory, result, options.export_dir or directory / "export")
 
 
 if __name__ == "__main__":

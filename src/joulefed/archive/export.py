@@ -93,7 +93,7 @@ def _list_sensors(partition: Partition, archived: ArchivedRound, id_counts: Coun
         "slice_bytes": ledger.sensors.slice_bytes[sensors].clip(1),
         "harvest_j": harvest_w * archived.settings.period_s,
         "goodput_bps": ledger.reports.goodput_bps[sensors].max(axis=1),
-        "cost_scale": ledger.energy.cost_scale[sensors],
+        "cost_scale": ledger.get_cost_scales(sensors),
         "reading_bytes": _estimate_reading_bytes(ledger, sensors),
         # The cluster knows only when a service life ends, so the exported one starts on the day of the round.
         "service_life_days": np.where(

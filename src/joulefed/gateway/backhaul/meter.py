@@ -34,7 +34,7 @@ class MeteredBackhaul:
         """Return the uplink's bits per second and the round trip. Medians ignore an outage or a failover."""
         if not self._batches or not self._report_latencies_s:
             return None
-        round_trip_s = min(*self._report_latencies_s, *(latency_s for _, latency_s in self._batches))
+        round_trip_s = statistics.median(self._report_latencies_s)  # With the wait for a commit.
         largest = sorted(self._batches)[3 * len(self._batches) // 4 :]
         rates_bps = (8 * size / max(latency_s - round_trip_s, MIN_TRANSFER_S) for size, latency_s in largest)
         return statistics.median(rates_bps), round_trip_s
