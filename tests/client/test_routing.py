@@ -163,3 +163,31 @@ def test_unreachable_owner_and_paused_relay_stall_requests_for_under_five_second
 
 def test_idle_gateway_probes_a_healthy_backup_at_most_twice_in_fifteen_minutes():
     assert len(Scenario().connect().advance_time(900.0)) <= 2
+
+
+def test_held_request_returns_from_a_backup_that_is_frozen():
+    scenario = Scenario().connect()
+    scenario.reachable = "ac"
+    scenario.router.record_failure("a", scenario.now_s)
+    scenario.send_request(hold_s=60.0)
+    assert scenario.router.primary == "b"
+    scenario.advance_time(4.0)
+    assert scenario.router.primary != "b"
+
+
+def test_newer_version_makes_a_held_fetch_overdue():
+    scenario = Scenario().connect()
+    scenario.reachable = "bc"
+    scenario.send_request(hold_s=60.0, watched_version=1)
+    scenario.router.record_version(2, scenario.now_s)
+    scenario.advance_time(1.8)
+    assert scenario.router.primary == "b"
+
+
+def test_held_fetch_does_not_postpone_the_failover_of_a_later_request():
+    scenario = Scenario().connect()
+    scenario.reachable = "bc"
+    scenario.send_request(500_000, hold_s=60.0)
+    scenario.send_request()
+    scenario.advance_time(1.8)
+    assert scenario.router.primary == "b"

@@ -158,6 +158,8 @@ class GatewayClient(AsyncClosable, StreamObserver):
             self._attempts.pop(interruption, None)
             exchange.is_abandoned = True
         router.finish_exchange(exchange)
+        if isinstance(reply, messages.RoundChanged):
+            router.record_version(reply.status.version, time.monotonic())
         if reply is None or (isinstance(reply, Retry) and reply.cause is not RetryCause.OVERLOADED):
             router.record_failure(replica, time.monotonic())
         if reply is None and timeout_s is not None:
@@ -197,6 +199,7 @@ def _describe_exchange(request: Request, size_bytes: int, now_s: float) -> Excha
         exchange.watched_revision = request.revision
     elif isinstance(request, messages.FetchModel):
         exchange.due_at_s += request.hold_s
+        exchange.watched_version = request.min_version
         exchange.size_bytes += min(request.max_bytes or TLS_RECORD_BYTES, TLS_RECORD_BYTES)
     return exchange
 

@@ -10,6 +10,7 @@ import math
 import random
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from operator import attrgetter
 from typing import NamedTuple
 
 from joulefed.client.link_estimate import REPLY_DELAY_S, LinkEstimate
@@ -43,6 +44,7 @@ class Exchange:
     size_bytes: int  # What must cross the link before any of the reply can be read.
     due_at_s: float  # When it was sent, plus the time for which the replica is asked to hold it.
     watched_revision: float = math.inf  # A higher status revision ends that hold.
+    watched_version: float = math.inf  # So does a higher model version.
     is_abandoned: bool = False  # Nobody waits for the reply, but the bytes may still occupy the link.
 
 
@@ -69,6 +71,8 @@ class Router:
         self._streams: dict[str, _StreamState] = {}
         self._failed_at_s = dict.fromkeys(ranking, -math.inf)
         self._exchanges: list[Exchange] = []
+        self._primary_since_s = -math.inf
+        self._version = 0
         self._check_at_s = dict.fromkeys(ranking, -math.inf)
 
     def set_ranking(self, ranking: Sequence[str], moved_replicas: Sequence[str], now_s: float) -> None:
@@ -89,6 +93,10 @@ class Router:
     def finish_exchange(self, exchange: Exchange) -> None:
         if exchange in self._exchanges:
             self._exchanges.remove(exchange)
+
+    def record_version(self, version: int, now_s: float) -> None:
+        self._version = max(self._version, version)
+        self._end_outdated_holds(now_s)
 
     def record_data(self, replica: str, now_s: float) -> None:
         if stream := self._streams.get(replica):
@@ -171,7 +179,9 @@ class Router:
     def _schedule_probe(self, primary: _StreamState, size_bytes: int) -> float:
         """Return when a reply is overdue. The gaps between the probes for one request double."""
         probe_at_s = math.inf
-        for exchange in self._exchanges:
+        if self._exchanges and primary.received_at_s < self._primary_since_s:
+            probe_at_s = self._primary_since_s + REPLY_DELAY_S  # Held requests would not test a new primary.
+        for exchange in sorted(self._exchanges, key=attrgetter("due_at_s")):
             size_bytes += exchange.size_bytes
             silent_since_s = max(primary.received_at_s, exchange.due_at_s)
             backoff_s = min(silent_since_s - exchange.due_at_s, IDLE_TIMEOUT_S)
@@ -241,12 +251,12 @@ class Router:
     def _end_outdated_holds(self, now_s: float) -> None:
         revision = max((notice.status_revision for notice in self._list_notices()), default=0)
         for exchange in self._exchanges:
-            if exchange.watched_revision < revision:
+            if exchange.watched_revision < revision or exchange.watched_version < self._version:
                 exchange.due_at_s = min(exchange.due_at_s, now_s)
 
     def _set_primary(self, replica: str, now_s: float) -> None:
         if replica != self.primary:
-            self.primary, self._exchanges = replica, []
+            self.primary, self._primary_since_s, self._exchanges = replica, now_s, []
             self._postpone_checks(now_s)
 
     def _postpone_checks(self, now_s: float) -> None:

@@ -59,7 +59,7 @@ def test_idle_owner_must_write_once_after_a_request():
     heartbeat = build_liveness_record("a", 0, [0, 1])
     assert observe_writes(RoundPhase.PUBLISHED, heartbeat) == [math.inf] * 2
     assert observe_writes(RoundPhase.PUBLISHED, heartbeat, REQUEST, REQUEST) == [2, 2]
-    assert observe_writes(RoundPhase.PUBLISHED, heartbeat | REQUEST) == [math.inf] * 2
+    assert observe_writes(RoundPhase.PUBLISHED, heartbeat | REQUEST) == [1, 1]
 
 
 def test_record_counts_only_for_the_partitions_that_it_lists_and_its_replica_owns():

@@ -37,6 +37,7 @@ async def process(store, start_task, monkeypatch):
     await tracker.swap_values({}, {f"partition/{index}": Head(owner="a") for index in range(2)})
     monkeypatch.setattr(heartbeats, "open_metadata_store", lambda _: thread_store)
     monkeypatch.setattr(heartbeats, "IDLE_REQUEST_INTERVAL_S", 1e6)
+    monkeypatch.setattr(heartbeats, "FETCH_PERIOD_S", 0.0)
     monkeypatch.setattr(heartbeats, "STUCK_FACTOR", 1e3)
     membership = SimpleNamespace(members="abc")
     workers = [

@@ -1,9 +1,12 @@
 import asyncio
 import time
 
+import pytest
+
 from joulefed.coordinator.log.records import Head, encode_stored
 from joulefed.coordinator.worker import views
 from joulefed.coordinator.worker.views import ViewTracker
+from joulefed.errors import UnavailableError
 from tests.support.waiting import wait_until
 
 
@@ -43,3 +46,13 @@ async def test_read_supplies_a_lost_event_and_replaces_a_silent_watch(store, sta
 
     await tracker.swap_values({}, {"partition/0": Head()})
     await wait_until(lambda: store.watch_changes.call_count == 2)
+
+
+async def test_read_waits_through_an_election_but_not_through_an_outage(store, monkeypatch):
+    tracker = ViewTracker(store, await store.read_snapshot(), 1.0)
+    store.read_snapshot.side_effect = [UnavailableError("no leader"), {}, UnavailableError("no leader")]
+    monkeypatch.setattr(views, "MAX_ELECTION_S", 60.0)
+    await tracker.read_view()
+    monkeypatch.setattr(views, "MAX_ELECTION_S", 0.0)
+    with pytest.raises(UnavailableError):
+        await tracker.read_view()

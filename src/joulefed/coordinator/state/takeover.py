@@ -52,9 +52,9 @@ class Liveness:
         self._partitions = {get_head_key(partition): partition for partition in range(partition_count)}
 
     def record_changes(self, changes: Snapshot, view: View, time_s: float) -> None:
-        """Record `changes`, which `view` includes. Within one revision, a request precedes the writes."""
+        """Record `changes`, which `view` includes. Only a later revision answers a request."""
         request_keys = (ROUND_KEY, HEARTBEAT_REQUEST_KEY)
-        for key in sorted(changes, key=lambda key: (changes[key].revision, key not in request_keys)):
+        for key in sorted(changes, key=lambda key: (changes[key].revision, key in request_keys)):
             if key in request_keys:
                 self.requested_at_s = time_s
                 self.silent_since_s = [min(since_s, time_s) for since_s in self.silent_since_s]

@@ -14,7 +14,7 @@ from collections.abc import Sequence
 from joulefed.config import ReplicaConfig
 from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, Stored
 from joulefed.coordinator.state.rounds import get_announcement_time
-from joulefed.coordinator.state.takeover import HEARTBEAT_REQUEST_KEY, build_liveness_record
+from joulefed.coordinator.state.takeover import FETCH_PERIOD_S, HEARTBEAT_REQUEST_KEY, build_liveness_record
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.coordinator.worker.views import RETRY_INTERVAL_S, ViewTracker
 from joulefed.errors import UnavailableError
@@ -72,7 +72,7 @@ class HeartbeatSender:
             await wait_for_event(tracker.heartbeats_needed, min(request_s, heartbeat_s, read_s) - time_s)
 
     def _schedule_request(self, time_s: float) -> float:
-        """Between rounds: at long intervals, before the announcement, and when a client needs the owners."""
+        """Between rounds: rarely, except for fetches, before the announcement, and while a client waits."""
         tracker, view = self._tracker, self._tracker.view
         if not view.round.has_ended or not self._has_standbys():
             return math.inf
@@ -80,6 +80,8 @@ class HeartbeatSender:
         due_s = requested_at_s + IDLE_REQUEST_INTERVAL_S
         if tracker.owners_needed_at_s > requested_at_s + self._timeout_s:
             due_s = tracker.owners_needed_at_s
+        if requested_at_s < tracker.liveness.round_changed_at_s + FETCH_PERIOD_S / tracker.clock.time_scale:
+            due_s = requested_at_s
         if not view.control.is_paused:
             delay_s = (get_announcement_time(view) - tracker.clock.get_time()) / tracker.clock.time_scale
             due_s = min(due_s, time_s + delay_s - OPENING_LEAD_FACTOR * self._timeout_s)

@@ -32,6 +32,7 @@ MAX_READ_INTERVAL_S = 0.3
 READ_INTERVAL_FACTOR = 4  # Of the last read's duration, so that reads leave a busy machine CPU for commits.
 MAX_WATCH_LAG_S = 1.0
 MIN_OUTAGE_S = 0.5  # An operation that suddenly takes this long has probably waited for an etcd election.
+MAX_ELECTION_S = 2.5
 RETRY_INTERVAL_S = 0.1
 
 
@@ -106,13 +107,19 @@ class ViewTracker:
     async def read_view(self, since_s: float | None = None) -> View:
         """Return a view from a read or swap that started after `since_s` (default: now).
 
-        Concurrent callers share reads, so a wake storm does not multiply the load on the store.
+        Concurrent callers share reads, so a wake storm does not multiply the load on the store. They wait
+        through an etcd election, because an error would only send their clients to another replica.
         """
         since_s = time.monotonic() if since_s is None else since_s
         while self.current_at_s <= since_s:
             if self._read is None or self._read.done():
                 self._read = self._tasks.start_task(self._read_after_interval())
-            await asyncio.shield(self._read)
+            try:
+                await asyncio.shield(self._read)
+            except MetadataUnavailableError:
+                if time.monotonic() > self.failing_since_s + MAX_ELECTION_S:
+                    raise
+                await asyncio.sleep(RETRY_INTERVAL_S)
         return self.view
 
     async def refresh_view(self) -> None:
