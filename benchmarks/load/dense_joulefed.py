@@ -1,11 +1,13 @@
 """Dense rounds on joulefed: each gateway has one sensor, whose slice is the whole model."""
 
 import argparse
+import asyncio
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from joulefed.deployment.specification import choose_partition_count
+from joulefed.gateway.round.core import IDLE_REPORT_INTERVAL_S
 from joulefed.protocol.settings import ModelSettings
 from joulefed.simulation.world.scenario_files import load_scenario
 from load.command_line import report_progress
@@ -16,7 +18,7 @@ from load.testbed import start_testbed
 from load.updates import NormalUpdates
 
 SCENARIO_PATH = Path(__file__).parents[1] / "scenarios" / "dense.toml"
-LEAD_S = 4.0  # Before each opening: time for the announcement and the offers.
+LEAD_S = 2.0  # Before each opening: time for the announcement and the offers.
 
 
 class DenseGateway(StormGateway):
@@ -38,7 +40,10 @@ async def measure_joulefed_rounds(
     settings, partition_count = scenario.build_round_settings(), choose_partition_count(options.gateways)
     async with start_testbed(options, settings, model, partition_count) as testbed:
         await connect_fleet(testbed, scenario, DenseGateway)
-        for _ in range(round_count):
+        for index in range(round_count):
+            await asyncio.sleep(
+                bool(index) * (IDLE_REPORT_INTERVAL_S + 1)
+            )  # Until the gateways' last reports.
             await testbed.generators.call_actors(DenseGateway.prepare_round)
             round_id, opening_s = await testbed.schedule_round(LEAD_S)
             with testbed.monitor_replicas() as monitors:

@@ -15,7 +15,7 @@ from load.command_line import report_progress
 from load.links import drop_generator_packets
 
 RESTART_DELAY_S = 10.0
-QUORUM_FRACTION = 0.99  # A fault at the quorum must precede the publication.
+QUORUM_FRACTION = 0.9  # The last updates come in one burst, and the fault must precede the publication.
 FAULT_KINDS = {
     "kill": "kill the leader",
     "restart": f"kill the leader, to start it {RESTART_DELAY_S:g} s later,",
@@ -42,7 +42,7 @@ async def wait_for_fault_time(
         fraction = status.update_count / status.quorum if status.round_id == round_id else 0.0
         if fraction >= QUORUM_FRACTION or (fraction and status.phase.has_ended):
             return
-        await asyncio.sleep(1.0 if fraction < 0.9 else 0.05)
+        await asyncio.sleep(1.0 if fraction < 0.4 else 0.1)
 
 
 @asynccontextmanager

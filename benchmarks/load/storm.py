@@ -16,7 +16,8 @@ from load.testbed import OPENING_DELAY_S, Testbed
 from tests.faults.injection.etcd import move_etcd_leader
 
 PROGRESS_KEYS = (
-    *("round_delay_s", "quorum_to_held_s", "version_sending_s", "wait_p99_s", "wait_max_s"),
+    *("round_delay_s", "publish_delay_s", "fault_delay_s"),
+    *("quorum_to_held_s", "version_sending_s", "wait_p99_s", "wait_max_s"),
     *("healthy_takeover_count", "round_cpu_s", "survivor_cpu_fraction", "idle_core_count", "period_cpu_s"),
     *("peak_rss_bytes", "request_count", "batch_count", "check_in_count", "early_offer_count"),
     *("hand_over_count", "generator_cpu_s", "generator_lag_s"),
@@ -49,10 +50,13 @@ async def measure_round(
     start_counts = {event: count_log_events(cluster, event) for event in LOG_EVENTS if cluster}
     async with AsyncExitStack() as faults:
 
-        async def inject_fault() -> None:
-            if fault:
-                await wait_for_fault_time(testbed.operator, fault, round_id, opening_s)
-                await faults.enter_async_context(apply_fault(cluster, faulty_replica, fault.kind))
+        async def inject_fault() -> float | None:
+            if fault is None:
+                return None
+            await wait_for_fault_time(testbed.operator, fault, round_id, opening_s)
+            delay_s = time.monotonic() - opening_s
+            await faults.enter_async_context(apply_fault(cluster, faulty_replica, fault.kind))
+            return delay_s
 
         with testbed.monitor_replicas() as monitors:
             meter = PeriodMeter(monitors, testbed.list_worker_ids, profile_directory)
@@ -63,7 +67,7 @@ async def measure_round(
                 )
                 await asyncio.sleep(opening_s - time.monotonic())
             with meter.measure_phase("round"):
-                records, _ = await run
+                records, fault_delay_s = await run
             with meter.measure_phase("after_round"):
                 await asyncio.sleep(durations.settle_s)
             if durations.idle_s:
@@ -92,6 +96,7 @@ async def measure_round(
             **meter.summarize_period(status.settings.period_s),
             "peak_rss_bytes": max(usage["peak_rss_bytes"] for usage in usages.values()),
             "killed_replica": faulty_replica if fault and fault.kind in ("kill", "restart") else None,
+            "fault_delay_s": fault_delay_s,
             "faulty_replica": faulty_replica,
             "takeover_count": takeovers.total(),
             "healthy_takeover_count": sum(
@@ -101,6 +106,6 @@ async def measure_round(
             "cpu_per_update_s": sum(usage["cpu_s"] for usage in usages.values()) / update_count,
             "replicas": usages,
         }
-    values = (f"{key}={figures[key]:.3g}" for key in PROGRESS_KEYS if key in figures)
+    values = (f"{key}={figures[key]:.3g}" for key in PROGRESS_KEYS if figures.get(key) is not None)
     report_progress(f"round {round_id}: {' '.join(values)}")
     return figures
