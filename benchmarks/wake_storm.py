@@ -38,6 +38,8 @@ from load.testbed import (
     write_remote_bundles,
 )
 
+SETTLE_S = 25.0  # Includes the last reports and the checkpoints.
+
 
 async def wait_for_recovery(testbed: Testbed, reconnection_s: float) -> None:
     """Wait until the replica has its partitions back, and then for the gateways to reconnect."""
@@ -53,7 +55,9 @@ async def measure_rounds(testbed: Testbed, options: argparse.Namespace) -> list[
     rounds, healthy_count = [], options.rounds - len(options.faults)
     faults = [None] * healthy_count + options.faults
     for number, fault in enumerate(faults, 1):
-        durations = PhaseDurations(options.lead, options.settle, options.idle * (number == healthy_count))
+        durations = PhaseDurations(options.lead, options.settle)
+        if number == healthy_count and options.idle:
+            durations = PhaseDurations(options.lead, max(options.settle, SETTLE_S), options.idle)
         profile_directory = options.profile_dir and options.profile_dir / f"round-{number}"
         rounds.append(await measure_round(testbed, StormGateway, fault, durations, profile_directory))
         if fault:
@@ -133,7 +137,7 @@ if __name__ == "__main__":
         )
     parser.add_argument("--recovery", type=parse_duration, default=10.0, help="seconds between faulty rounds")
     parser.add_argument(
-        "--settle", type=float, default=25.0, help="seconds of deferred work to count per round"
+        "--settle", type=float, default=SETTLE_S, help="seconds of deferred work to count per round"
     )
     parser.add_argument("--lead", type=parse_duration, default=30.0, help="seconds before each opening")
     parser.add_argument("--idle", type=float, default=50.0, help="seconds of the idle cluster to measure")

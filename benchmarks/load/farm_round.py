@@ -26,7 +26,8 @@ from joulefed.protocol.sensor_timing import MAX_RETRY_DELAY_S
 from load.farms import FarmGateway, GeneratedFarm
 from load.jobs import EventHandler, JobTimeline
 
-EVENT_INTERVAL_S = 0.1  # Events alone wake a gateway no more often.
+# Events alone wake a gateway no more often: normally, and while its terms defer reports and batches.
+EVENT_INTERVAL_S, DEFERRED_EVENT_INTERVAL_S = 0.1, 0.5
 TIMER_RESOLUTION_S = 0.001
 
 
@@ -160,7 +161,9 @@ class StormGateway(FarmGateway):
             self._held_fetch = self._start_request(self.fetch_version(core.take_fetch_hold(now_s)))
         due_s = min(core.get_report_time(), core.get_fetch_time(), core.get_seal_time(self._in_flight_bytes))
         if self._events:
-            due_s = min(due_s, max(self._events[0][0], now_s + EVENT_INTERVAL_S))
+            is_deferring = now_s < core.get_fetch_time() < math.inf
+            interval_s = DEFERRED_EVENT_INTERVAL_S if is_deferring else EVENT_INTERVAL_S
+            due_s = min(due_s, max(self._events[0][0], now_s + interval_s * (len(self._events) > 1)))
         if due_s < self._timer_at_s:
             if self._timer is not None:
                 self._timer.cancel()
