@@ -47,4 +47,5 @@ the offer's limit already covers them on the recorded report. We kept that. Time
 | `liveness.abandoned` after a restore | Sensors now wake during the outage, and their measurements precede the restored cluster's first run. | The restore lasts until its first reply. |
 | `budget.cell_overspent`, by 1 mJ | The bound omitted that a message's delay makes a measurement seem later. | The delays are added. They are worth about a tenth of the cheapest job. |
 | every change of members stalled | Clients learned the replicas' own ports, which the proxies reserve for replicas. No stage noticed until the last that a third of the gateways were cut off. | Learned addresses keep the client's ports, and a stage requires every gateway to be served. |
+| a stall in seed 20635 | A fault kept the leader paused until gateways had registered. An overlapping power cut had left the others waiting for its blobs. | The pause no longer waits for them. |
 | 40 ms of client lag | Finding a connection's sender read the status of every process: 72% of the harness's CPU in one profile. | It compares process groups. |

@@ -44,11 +44,12 @@ async def lower_capacity_of_offer_holders(fault: Fault) -> None:
 
 async def fail_over_before_opening(fault: Fault) -> None:
     """The successor knows the offers only from the log, and must repeat them to restarted gateways."""
-    async with _announce_early(fault):
+    async with asyncio.TaskGroup() as group, _announce_early(fault):
         fault.target = fault.harness.find_leader()
         async with fault.target.lock:
             with fault.generator.choice((fault.target.keep_stopped, fault.target.keep_paused))():
-                await restart_offer_holders(fault)
+                # They can register only after the healing, if another fault has taken the majority.
+                group.create_task(restart_offer_holders(fault))
                 await asyncio.sleep(_LONG_LEAD_S)
 
 
