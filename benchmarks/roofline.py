@@ -17,9 +17,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from joulefed.coordinator.state.scheduling import choose_commit_interval
 from joulefed.deployment.certificates import Authority
 from joulefed.deployment.local import LOOPBACK_HOST
-from joulefed.deployment.specification import choose_commit_interval, choose_partition_count
+from joulefed.deployment.specification import choose_partition_count
 from joulefed.learning.rounding import decode_rounded, encode_rounded, round_blocks
 from joulefed.planner.types import DECISION_DTYPE, REPORT_DTYPE
 from joulefed.protocol.codec import decode_request, encode_message

@@ -15,9 +15,10 @@ from msgspec.structs import replace
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig, ReplicaConfig, load_config, save_config
+from joulefed.coordinator.state.scheduling import choose_commit_interval
 from joulefed.deployment.bundles import Deployment
 from joulefed.deployment.local import LocalCluster
-from joulefed.deployment.specification import ClusterSpecification, choose_commit_interval
+from joulefed.deployment.specification import ClusterSpecification
 from joulefed.errors import InputError, JoulefedError
 from joulefed.protocol.identity import Role
 from joulefed.protocol.operator import RoundSummary

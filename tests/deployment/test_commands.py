@@ -148,6 +148,12 @@ def test_grow_refuses_more_sensors_than_the_partition_limit_suits(deployment):
         run_on_deployment(deployment, "cluster", "grow", "--sensors=300000000")
 
 
+def test_grow_refuses_an_extra_zero(tmp_path, port):
+    run_for_json("cluster", "init", tmp_path / "pilot", "--sensors=40000", f"--replica=127.0.0.1:{port}")
+    with pytest.raises(InputError, match=r"from 1 to 18, which cannot be undone.*--force"):
+        run_for_json("cluster", "grow", "--sensors=3000000", "--cluster", tmp_path / "pilot")
+
+
 def find_fixes(config_path, severity=Severity.FAILED):
     return {item.check: item.fix for item in diagnose_config(config_path) if item.status is severity}
 

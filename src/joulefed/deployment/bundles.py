@@ -21,13 +21,14 @@ from joulefed.config import (
     load_config,
     save_config,
 )
+from joulefed.coordinator.state.scheduling import choose_commit_interval
 from joulefed.deployment.certificates import PEM, Authority, check_subject_name, get_identity, get_tls_files
 from joulefed.deployment.service_files import (
     update_prometheus_targets,
     write_prometheus_files,
     write_systemd_unit,
 )
-from joulefed.deployment.specification import ClusterSpecification, choose_commit_interval
+from joulefed.deployment.specification import ClusterSpecification
 from joulefed.errors import InputError, translate_errors
 from joulefed.gateway.config import GatewayConfig
 from joulefed.membership_cache import MembershipCache

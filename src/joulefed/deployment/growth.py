@@ -13,10 +13,11 @@ from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.protocol.membership import MAX_PARTITION_COUNT, Membership, ReplicaAddress
 
 CONNECT_TIMEOUT_S = 5.0
+MAX_UNFORCED_FACTOR = 10  # With an extra zero, any count that needs growth exceeds it.
 
 
 async def grow_cluster(
-    client: OperatorClient, sensor_count: int, report_progress: Callable[[str], None]
+    client: OperatorClient, sensor_count: int, report_progress: Callable[[str], None], force: bool = False
 ) -> Membership:
     """Return the member list once there are partitions for `sensor_count`, and every one of them serves."""
     if sensor_count > (max_count := MAX_PARTITION_COUNT * SENSORS_PER_PARTITION):
@@ -25,6 +26,11 @@ async def grow_cluster(
         )
     membership = await client.get_membership()
     count = choose_grown_count(membership, choose_partition_count(sensor_count))
+    if count > MAX_UNFORCED_FACTOR * membership.partition_count and not force:
+        raise InputError(
+            f"--sensors {sensor_count:,} would raise the partition count from {membership.partition_count} "
+            f"to {count}, which cannot be undone: if that number is right, pass --force"
+        )
     if count > membership.partition_count:
         await asyncio.gather(*(_check_new_ports(client, address, count) for address in membership.addresses))
         report_progress(

@@ -41,11 +41,6 @@ def choose_partition_count(sensor_count: int, replica_count: int = 3) -> int:
     return min(count, MAX_PARTITION_COUNT)
 
 
-def choose_commit_interval(partition_count: int) -> float:
-    """Return an interval that leaves two replicas CPU for the third's load (journal/failover.md)."""
-    return min(max(partition_count / 12, 0.3), 0.5)
-
-
 def choose_batch_interval(sensor_count: int) -> float:
     """Return the gateways' batch interval. A longer one saves a large fleet's CPU (journal/batching.md)."""
     return min(max(sensor_count / 1_000_000, 0.25), 1.0)

@@ -69,6 +69,11 @@ class CommitPacer:
         self.due_at_s = max(self._next_token_at_s, time_s + MIN_COMMIT_INTERVAL_S)
 
 
+def choose_commit_interval(partition_count: int) -> float:
+    """Return an interval that leaves two replicas CPU for the third's load (journal/failover.md)."""
+    return min(max(partition_count / 12, 0.3), 0.5)
+
+
 def choose_next_action(state: OwnerState, now_s: float, time_s: float) -> Action | Wait:
     partition, view = state.partition, state.view
     is_behind = view.round.round_id > partition.position.round_id

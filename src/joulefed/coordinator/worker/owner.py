@@ -58,8 +58,11 @@ class PartitionOwner:
         self._queue = RequestQueue()
         self._wakeup = asyncio.Event()
         self._stagings: set[asyncio.Task[bytes | None]] = set()
+        interval_s = config.commit_interval_s
+        if tracker.view.control.former_partition_counts:  # The file was written for fewer partitions.
+            interval_s = max(interval_s, scheduling.choose_commit_interval(config.partition_count))
         self._pacer = CommitPacer(
-            config.commit_interval_s / config.time_scale, config.partition_count, tracker.created_at_s
+            interval_s / config.time_scale, config.partition_count, tracker.created_at_s
         )
         self._step_started_at_s = math.inf
         self._missing_update_count = math.inf
