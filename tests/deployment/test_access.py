@@ -11,10 +11,11 @@ from msgspec.structs import replace
 
 from joulefed import __version__
 from joulefed.client.gateway import GatewayClient, RequestRejectedError
+from joulefed.client.operator import OperatorClient
 from joulefed.coordinator.api.server import STREAM_ROLES
 from joulefed.deployment.certificates import Authority, get_identity
 from joulefed.deployment.revocation import find_gateway_serials, revoke_serials
-from joulefed.errors import UnavailableError
+from joulefed.errors import JoulefedError, UnavailableError
 from joulefed.protocol.identity import Role
 from joulefed.protocol.messages import Accepted
 from joulefed.protocol.outcomes import ErrorCode, RefusalReason
@@ -87,6 +88,13 @@ async def test_stream_with_an_expired_certificate_is_closed_unanswered(
             if await asyncio.wait_for(reader.read(1), 30.0):
                 answers.append(days)
     assert answers == [1]
+
+
+async def test_refusal_of_a_supervisor_states_its_reason(cluster):
+    async with OperatorClient(cluster.issue_client_config(Role.GATEWAY, "client", "farm")) as client:
+        with pytest.raises(JoulefedError, match="role=gateway cannot call /v1/replicas/remove"):
+            await client.remove_replica("replica-1")
+        assert "role=gateway cannot call" in (await client.get_replicas())[0].detail
 
 
 @pytest.mark.parametrize("listener", ["etcd_client", "etcd_peer"])

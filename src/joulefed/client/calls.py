@@ -1,5 +1,6 @@
 """Single calls of a worker's endpoints."""
 
+from contextlib import suppress
 from typing import cast
 
 import aiohttp
@@ -11,6 +12,8 @@ from joulefed.protocol.endpoints import GENERATION_HEADER, MIN_VERSION_HEADER, E
 from joulefed.protocol.membership import Membership
 from joulefed.protocol.operator import ErrorBody
 from joulefed.runtime.http import send_http_request
+
+MAX_ERROR_TEXT_BYTES = 300
 
 
 class UndecodableReplyError(JoulefedError):
@@ -51,12 +54,18 @@ async def call_endpoint(
             return convert_tolerantly(msgspec.json.decode(content), endpoint.result_type)
         except msgspec.DecodeError as error:
             raise UndecodableReplyError(url, error) from error
-    try:
-        if status == 409:
+    if status == 409:
+        with suppress(msgspec.DecodeError):
             raise OutdatedMembershipError(msgspec.json.decode(content, type=Membership))
-        cause = msgspec.json.decode(content, type=ErrorBody).error
-    except msgspec.DecodeError:
-        cause = f"HTTP status {status}"
+    cause = describe_error_reply(status, content)
     if status >= 500:
         raise UnavailableError(f"{url}: {cause}")
     raise InputError(cause) if status == 400 else JoulefedError(f"{url}: {cause}")
+
+
+def describe_error_reply(status: int, content: bytes) -> str:
+    """Return the cause in `content`, which is JSON from a worker, and plain text from a supervisor."""
+    try:
+        return msgspec.json.decode(content, type=ErrorBody).error
+    except msgspec.DecodeError:
+        return content[:MAX_ERROR_TEXT_BYTES].decode(errors="replace") or f"HTTP status {status}"

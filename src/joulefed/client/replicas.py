@@ -6,7 +6,7 @@ import aiohttp
 import msgspec
 from msgspec.structs import replace
 
-from joulefed.client.calls import call_endpoint
+from joulefed.client.calls import call_endpoint, describe_error_reply
 from joulefed.config import ReplicaAddress
 from joulefed.errors import UnavailableError
 from joulefed.membership_cache import MembershipCache
@@ -38,9 +38,11 @@ async def inspect_replicas(session: aiohttp.ClientSession, cache: MembershipCach
 async def _inspect_replica(
     session: aiohttp.ClientSession, member: Member, cache: MembershipCache
 ) -> ReplicaStatus:
-    address = member.address
+    address, url = member.address, member.address.supervisor_url + GATE_STATUS_PATH
     try:
-        _, content = await send_http_request(session, address.supervisor_url + GATE_STATUS_PATH, TIMEOUT_S)
+        status, content = await send_http_request(session, url, TIMEOUT_S)
+        if status != 200:
+            raise UnavailableError(describe_error_reply(status, content))
         gate = msgspec.json.decode(content, type=_GateReply)
     except (UnavailableError, msgspec.DecodeError) as error:
         return ReplicaStatus(address.name, False, "unreachable", str(error), (), member.state)
