@@ -5,12 +5,14 @@ from pathlib import Path
 
 import pytest
 
-from joulefed.config import load_config
+from joulefed.config import AnyConfig, load_config
 from joulefed.deployment import installation
 from joulefed.deployment.bundles import Deployment
 from joulefed.errors import InputError, JoulefedError
 from joulefed.gateway.store.farm_store import FarmStore
+from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.identity import Role
+from joulefed.protocol.membership import Member, Membership, ReplicaAddress
 from joulefed.sensor.config import FileSensorConfig
 from tests.support.in_process_cli import run_for_json
 
@@ -57,6 +59,15 @@ def test_refused_file_changes_no_farm(text, message):
     with pytest.raises(InputError, match=message):
         import_sensors(text)
     assert not Path("sensors").exists()
+
+
+def test_repeated_installation_tells_a_stranded_gateway_of_the_new_replicas():
+    install_bundle("north/barn")
+    members = (Member(ReplicaAddress("replica-2", "127.0.0.2", 7400)),)
+    expected = Membership(generation=9, partition_count=1, members=members)
+    Deployment(Path("cluster")).record_membership(expected)
+    install_bundle("north/barn")
+    assert MembershipCache(load_config(INSTALLED / "gateway.toml", AnyConfig)).membership == expected
 
 
 def test_repeated_installation_takes_new_credentials_and_keeps_the_farms_data():

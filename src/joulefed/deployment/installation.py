@@ -12,6 +12,7 @@ from joulefed.errors import InputError, JoulefedError
 from joulefed.gateway.certificate import find_certificate_fault, is_renewal
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
+from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.identity import Role
 from joulefed.runtime.fsync import sync_path
 from joulefed.runtime.output_files import write_output_file
@@ -44,9 +45,8 @@ def install_bundle(bundle_directory: Path, root: Path, replace_sensors: bool, no
     create_client_context(bundle.tls)  # Refuses a missing file, and a key of another certificate.
     if fault := find_certificate_fault(bundle.tls):
         notes.append(f"the bundle's {fault.error}: {fault.fix}")
-    with FarmStore(
-        bundle.data_directory
-    ) as store:  # Also creates the file, which an import under sudo would own.
+    # This also creates the file, which an import under sudo would otherwise own.
+    with FarmStore(bundle.data_directory) as store:
         sensors = store.list_sensors()
     if directory.exists():
         _update_installation(bundle, sensors, directory / CONFIG_FILE_NAME, replace_sensors, notes)
@@ -90,7 +90,7 @@ def _update_installation(
     replace_sensors: bool,
     notes: list[str],
 ) -> None:
-    """Take the bundle's credentials. The farm's own data and settings exist only here, so they stay."""
+    """Take the bundle's credentials and member list. The farm's data and settings exist only here."""
     installed = load_config(config_path, GatewayConfig)
     if (installed.farm_id, installed.gateway_id) != (bundle.farm_id, bundle.gateway_id):
         raise InputError(
@@ -102,6 +102,7 @@ def _update_installation(
     ):
         for name in ("authority", "key", "certificate"):
             write_output_file(getattr(installed.tls, name), getattr(bundle.tls, name).read_bytes(), True)
+    MembershipCache(installed).adopt_membership(MembershipCache(bundle).membership)
     with FarmStore(installed.data_directory) as target:
         installed_sensors = target.list_sensors()
         if replace_sensors:
