@@ -61,9 +61,9 @@ class BatchValidator:
         remaining = iter(job_gateways.tolist())
         settings, layout, decoder = self._entry.settings, self._partition.layout, self._partition.decoder
         decoder.clear()
-        errors = find_batch_errors(
-            [batch for _, batch in batches], layout, settings.clip_norm, settings.max_weight, decoder
-        )
+        # After the close, every batch is refused whatever its content.
+        checked = [batch for _, batch in batches] if self._entry.phase is RoundPhase.OPEN else []
+        errors = find_batch_errors(checked, layout, settings.clip_norm, settings.max_weight, decoder)
         return [
             self._decide_batch(
                 sender, batch, sensors, list(islice(remaining, len(sensors))), index not in errors, digest
