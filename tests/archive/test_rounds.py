@@ -136,6 +136,12 @@ def test_limit_of_every_round_does_not_hide_a_smaller_new_one():
     assert (east.job_count, east.sit_out_counts) == (5, {"no_labels": 15})
 
 
+def test_long_delay_has_no_exponent():
+    facts = close_round(build_partition())
+    facts = facts._replace(summary=replace(facts.summary, close_delay_s=1530.0))
+    assert "took 1530 s instead of the usual 1010 s" in explain_facts(facts, None, 1010.0).summary
+
+
 def test_usual_round_names_only_a_farm_that_was_out():
     assert explain_partition(build_partition(), build_partition()).limit is None
     cut_power((partition := build_partition()).ledger)

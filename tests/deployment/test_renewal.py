@@ -130,6 +130,7 @@ async def test_gateways_renew_over_their_own_connections(deployment, operator, m
             await asyncio.gather(*map(stop_gateway, tasks.values()))
     rows = {row["gateway_id"]: row for row in csv.DictReader(text.splitlines())}
     assert (rows["away"]["release"], rows["revoked"]["is_revoked"]) == (__version__, "True")
+    assert rows["away"]["replica_names"].split() == [item.name for item in configs["away"].replicas]
     assert configs["revoked"].tls.certificate.read_bytes() == revoked_certificate
     assert keys == {name: config.tls.key.read_bytes() for name, config in configs.items()}
 

@@ -179,11 +179,11 @@ def explain_facts(
 ) -> RoundExplanation:
     """`baseline` is a usual round, if there is one."""
     summary, due_s = facts.summary, facts.summary.close_delay_s
-    opening = f"published, closing after {due_s:.3g} s"
+    opening = f"published, closing after {_format_delay(due_s)}"
     if summary.publish_delay_s is None:
         opening = f"was abandoned with {summary.update_count:,} of {summary.quorum:,} updates"
     elif usual_delay_s is not None and due_s > SLOW_ROUND_RATIO * usual_delay_s:
-        opening = f"took {due_s:.3g} s instead of the usual {usual_delay_s:.3g} s"
+        opening = f"took {_format_delay(due_s)} instead of the usual {_format_delay(usual_delay_s)}"
         due_s = usual_delay_s
     counts = excess = _count_limits(facts, due_s)
     if baseline is not None:
@@ -218,6 +218,10 @@ def explain_facts(
         limiting_farm_ids=tuple(farm_counts),
         farms=tuple(farms),
     )
+
+
+def _format_delay(delay_s: float) -> str:
+    return f"{delay_s:.3g} s" if delay_s < 100 else f"{delay_s:.0f} s"
 
 
 def _count_limits(facts: RoundFacts, due_s: float) -> Floats:

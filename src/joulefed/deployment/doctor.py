@@ -208,7 +208,7 @@ def _check_metadata_store(config: ReplicaConfig) -> Iterator[Finding]:
     if config.peers:
         yield asyncio.run(_check_etcd(config))
     if not list_data_files(config.data_directory):
-        fix = "run `joulefed cluster bootstrap` if the cluster is new; a replacement replica needs nothing"
+        fix = "run `joulefed cluster bootstrap` if the cluster is new; any other replica needs nothing"
         yield Finding("data", Severity.WARNING, f"{config.data_directory} is empty", fix)
 
 

@@ -38,12 +38,13 @@ def run_command(
 ) -> None:
     """List each gateway's last contact, release, certificate in use, clock offset, free disk and load."""
     if as_csv and as_json:
-        raise InputError("pass either --csv or --json")
+        raise InputError("--csv and --json exclude each other")
     gateways = list_gateways(call_cluster(config_path, OperatorClient.get_fleet), config_path)
     rows = [{"farm_id": farm_id, **asdict(gateway)} for farm_id, gateway in gateways]
     if as_json:
         print_json({"gateways": rows})
     elif as_csv:
+        rows = [row | {"replica_names": " ".join(row["replica_names"])} for row in rows]
         keys = ("farm_id", *GatewayLoad.__struct_fields__)
         SpreadsheetWriter(sys.stdout, keys).write_columns(*([row[key] for row in rows] for key in keys))
     else:

@@ -26,4 +26,6 @@ def run_command(
     )
     names = [replica.name for replica in deployment.specification.replicas]
     message = f"Removed {name}; you can switch it off. The replicas are {', '.join(names)}."
+    if len(names) == 2:
+        message += " Two replicas tolerate no failure: add a third."
     print_outcome({"name": name, "state": "removed", "replicas": names}, as_json, message)
