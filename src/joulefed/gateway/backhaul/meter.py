@@ -8,6 +8,7 @@ from joulefed.gateway.hooks import Backhaul
 from joulefed.protocol.messages import Batch, CheckIns, Reply, Request
 
 SAMPLE_COUNT = 128
+MIN_BATCH_COUNT = 12
 MIN_TRANSFER_S = 0.001  # A shorter transfer is lost in the noise of the round trip.
 
 
@@ -31,10 +32,10 @@ class MeteredBackhaul:
         return reply
 
     def estimate_link(self) -> tuple[float, float] | None:
-        """Return the uplink's bits per second and the round trip. Medians ignore an outage or a failover."""
-        if not self._batches or not self._report_latencies_s:
+        """Return the uplink's bits per second and the round trip."""
+        if len(self._batches) < MIN_BATCH_COUNT or not self._report_latencies_s:
             return None
         round_trip_s = statistics.median(self._report_latencies_s)  # With the wait for a commit.
         largest = sorted(self._batches)[3 * len(self._batches) // 4 :]
         rates_bps = (8 * size / max(latency_s - round_trip_s, MIN_TRANSFER_S) for size, latency_s in largest)
-        return statistics.median(rates_bps), round_trip_s
+        return max(rates_bps), round_trip_s  # A busy coordinator or an outage only ever lowers a sample.
