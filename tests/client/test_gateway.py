@@ -1,11 +1,15 @@
 """The gateway's client against scripted replicas on loopback."""
 
 import asyncio
+import time
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 
+from joulefed.client import gateway
 from joulefed.client.gateway import GatewayClient, RequestRejectedError
+from joulefed.client.routing import Probe
 from joulefed.config import ClientConfig, ReplicaAddress
 from joulefed.coordinator.api.gateway.stream import GatewayStream
 from joulefed.deployment.certificates import Authority
@@ -130,3 +134,25 @@ async def test_subscription_moves_to_the_new_primary(connected):
     watch = await start_watch(client, 1)
     owner.streams[0].abort_connection()
     assert await watch == build_change(2)
+
+
+async def test_backoff_restarts_after_a_request_was_held(connected, monkeypatch):
+    client, owner, successor = connected
+    backoff_type = Mock(wraps=gateway.Backoff)
+    monkeypatch.setattr(gateway, "Backoff", backoff_type)
+    monkeypatch.setattr(gateway, "BACKOFF_RESET_S", 0.0)
+    owner.reply, successor.reply = Retry(RetryCause.UNAVAILABLE, 0.01), build_change(1)
+    await (await start_watch(client, 0))
+    assert backoff_type.call_count == 2
+
+
+async def test_report_is_not_overdue_while_the_owner_gathers_reports(connected, monkeypatch):
+    client, owner, _ = connected
+    monkeypatch.setattr(gateway, "GATHERING_S", 1e3)
+    owner.reply = RoundChanged(msgspec.structs.replace(build_change(1).status, opening_after_s=1e3))
+    await (await start_watch(client, 0))
+    owner.reply, owner.requests = None, []
+    report = asyncio.create_task(client.send_request(CHECK_INS))
+    await wait_until(lambda: owner.requests)
+    assert client._router.choose_next_action(time.monotonic() + 10.0) != Probe("a")
+    report.cancel()

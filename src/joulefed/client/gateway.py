@@ -20,7 +20,7 @@ from joulefed.protocol.codec import compute_partition, encode_message, rank_repl
 from joulefed.protocol.membership import Membership
 from joulefed.protocol.messages import Reply, Request, Retry
 from joulefed.protocol.outcomes import ErrorCode, RetryCause
-from joulefed.protocol.streams import OwnerNotice
+from joulefed.protocol.streams import GATHERING_S, OwnerNotice
 from joulefed.runtime.closing import AsyncClosable
 from joulefed.runtime.retries import Backoff
 
@@ -28,6 +28,7 @@ MIN_BACKOFF_S = 0.2
 MAX_BACKOFF_S = 15.0
 BACKOFF_FRACTION = 0.1  # Of the time since the first failure.
 MAX_QUEUED_RENEWALS = 8
+BACKOFF_RESET_S = 5.0  # A request that was held for this long has not been failing meanwhile.
 HEADER_BYTES = 100  # Of the frame, the TLS record and the packet.
 TLS_RECORD_BYTES = 2**14  # Nothing of a large reply is readable before this much has arrived.
 
@@ -63,6 +64,7 @@ class GatewayClient(AsyncClosable, StreamObserver):
         self._attempts: dict[asyncio.Timeout, str] = {}  # The replica of each, by what interrupts it.
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at_s = math.inf
+        self._gathering_until_s = -math.inf
         self._is_closed = False
 
     async def close(self) -> None:
@@ -86,10 +88,14 @@ class GatewayClient(AsyncClosable, StreamObserver):
     async def send_request(self, request: Request) -> Reply:
         """Return the final reply, however long that takes, or raise `RequestRejectedError`."""
         started_at_s, backoff, attempt = time.monotonic(), Backoff(BACKOFF_FRACTION, MAX_BACKOFF_S), request
+        sent_at_s = started_at_s
         while (reply := await self._send_attempt(attempt)) is None or isinstance(reply, Retry):
             is_overloaded = reply is not None and reply.cause is RetryCause.OVERLOADED
+            if not is_overloaded and time.monotonic() - sent_at_s > BACKOFF_RESET_S:
+                backoff = Backoff(BACKOFF_FRACTION, MAX_BACKOFF_S)
             await backoff.wait_after_failure(reply.retry_after_s if reply else MIN_BACKOFF_S, is_overloaded)
-            attempt = _add_report_age(request, time.monotonic() - started_at_s)
+            sent_at_s = time.monotonic()
+            attempt = _add_report_age(request, sent_at_s - started_at_s)
         self.last_error = None
         if isinstance(reply, messages.Rejected):
             raise RequestRejectedError(reply.code, reply.detail)
@@ -137,13 +143,15 @@ class GatewayClient(AsyncClosable, StreamObserver):
         """Send `request` to the primary once. Return None if no reply arrived."""
         router, sent_at_s, size_bytes = self._router, time.monotonic(), len(encode_message(request))
         replica, exchange = router.primary, _describe_exchange(request, size_bytes, sent_at_s)
+        exchange.due_at_s = max(exchange.due_at_s, self._gathering_until_s)
         # The router watches the streams, but not a POST request's own connection.
         timeout_s = (
             None
             if fits_stream(request, size_bytes)
             else POST_TIMEOUT_S + router.link.bound_transfer_time(size_bytes)
         )
-        reply = None
+        is_read = isinstance(request, messages.WatchRound | messages.FetchModel)
+        reply, is_latency_sample = None, not is_read and exchange.due_at_s == sent_at_s
         try:
             async with asyncio.timeout(None) as interruption:
                 self._attempts[interruption] = replica
@@ -160,11 +168,12 @@ class GatewayClient(AsyncClosable, StreamObserver):
         router.finish_exchange(exchange)
         if isinstance(reply, messages.RoundChanged):
             router.record_version(reply.status.version, time.monotonic())
+            self._gathering_until_s = time.monotonic() + min(reply.status.opening_after_s, GATHERING_S)
         if reply is None or (isinstance(reply, Retry) and reply.cause is not RetryCause.OVERLOADED):
             router.record_failure(replica, time.monotonic())
         if reply is None and timeout_s is not None:
             router.link = LinkEstimate()  # The next attempt gets the time that the slowest link needs.
-        elif reply is not None and not isinstance(request, messages.WatchRound | messages.FetchModel):
+        elif reply is not None and is_latency_sample:
             router.link.record_reply(exchange.size_bytes, time.monotonic() - sent_at_s)
         self._run_actions()
         return reply

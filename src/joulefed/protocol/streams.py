@@ -13,6 +13,8 @@ RENEWAL_ID = 2**32 - 2  # A worker sends the gateway's renewed certificate, as D
 # A gateway whose member list has ever changed first sends its generation with this id, as 8 bytes. A worker
 # with a higher one sends its `Membership` with this id. One with a lower generation serves no request.
 MEMBERS_ID = 2**32 - 3
+# After an announcement, the owner commits nothing for this long, so that one plan answers most reports.
+GATHERING_S = 2.0
 HANDSHAKE_TIMEOUT_S = 120.0  # Two concurrent TLS handshakes take about 60 s at 1 kbit/s.
 
 

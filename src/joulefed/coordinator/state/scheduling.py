@@ -10,9 +10,9 @@ from typing import NamedTuple
 from joulefed.coordinator.log.records import View
 from joulefed.coordinator.state.partition import Partition
 from joulefed.protocol.outcomes import RoundPhase
+from joulefed.protocol.streams import GATHERING_S
 
 MAX_OPENING_WAIT_S = 1.0
-GATHERING_S = 2.0  # After an announcement, so that one plan answers the reports of most gateways.
 CHECKPOINT_DELAY_S = 20.0  # On the cluster clock; the gateways fetch the new version first.
 MAX_IDLE_SEGMENT_COUNT = 2000
 MAX_CLUSTER_COMMITS_PER_S = 40  # A commit has a fixed CPU cost on every replica (journal/batching.md).
