@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import shutil
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -15,9 +16,11 @@ from joulefed.client.transport import GatewayTransport
 from joulefed.config import ReplicaConfig, load_config
 from joulefed.deployment.backup import write_backup
 from joulefed.deployment.certificates import get_identity
+from joulefed.deployment.members import follow_change
 from joulefed.errors import InputError, UnavailableError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.messages import Declare, Expired, Retry
+from joulefed.protocol.operator import ReplicaStatus
 from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.supervisor.certificate_files import load_certificates, read_revocation_list
@@ -173,3 +176,10 @@ async def test_five_replicas_survive_two_lost_disks_and_an_old_disk_while_one_is
                 await check_receipt(gateway, *saved)
             assert (await operator.get_status()).model_version == 2
             assert (await audit_cluster(cluster.client_config)).violations == []
+
+
+async def test_adding_the_address_of_a_lost_member_says_that_it_is_down():
+    client, lines = AsyncMock(OperatorClient), []
+    client.get_replicas.return_value = [ReplicaStatus("replica-1", False, "unreachable", "", ())]
+    await follow_change(client, "replica-1", lines.append)
+    assert "is not ready (unreachable)" in lines[0]

@@ -66,6 +66,8 @@ async def follow_change(
         line = f"{name} is {replica.member_state}: {STEP_DESCRIPTIONS[replica.member_state]}"
         if replica.member_state is MemberState.ADDING and replica.state != "serving" and replica.detail:
             line += f" ({replica.detail})"
+        if replica.member_state is MemberState.ACTIVE and not replica.is_ready:
+            line += f", but is not ready ({replica.state})"
         if line != reported_line:
             report_progress(reported_line := line)
         if replica.member_state is MemberState.ACTIVE:

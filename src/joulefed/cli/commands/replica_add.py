@@ -35,7 +35,7 @@ def run_command(
         return member
 
     member = call_cluster(deployment.choose_operator_config(config_path), run_addition, CHANGE_TIMEOUT_S)
-    path, message = deployment.get_replica_config_path(member.name), f"{member.name} is active."
+    path, message = deployment.get_replica_config_path(member.name), f"{member.name} is a member."
     if member.state is MemberState.REGISTERED:
         message = (
             f"Registered {member.name}. Copy {path.parent} to {member.address.host}, and start "
