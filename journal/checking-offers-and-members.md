@@ -41,7 +41,7 @@ the offer's limit already covers them on the recorded report. We kept that. Time
 
 | symptom | cause | change |
 | --- | --- | --- |
-| `budget.lost_assignment` | A check-in that will not poll gets a placeholder, and a change of profile withdraws a job. | Neither proves that a sensor has no job. |
+| `budget.lost_assignment`, `budget.low_estimate` | A check-in that will not poll gets a placeholder, one after a reboot is asked for its profile, and a change of profile withdraws a job. | None proves that a sensor has no job. |
 | `budget.exceeded` on offers | A repeated offer was checked against a later report; a hand-over on a later connection did not end the limit's charge. | Each offer is checked once. The told cost always counts. |
 | `budget.exceeded` after a restore | The workload resent a rejected report with its old age, and the product's client added real seconds to scaled ones. | Both now age a report correctly. |
 | `liveness.abandoned` after a restore | Sensors now wake during the outage, and their measurements precede the restored cluster's first run. | The restore lasts until its first reply. |

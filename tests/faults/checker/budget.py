@@ -54,6 +54,7 @@ def check_single_jobs(evidence: Evidence) -> Iterator[Violation]:
                 yield Violation("budget.second_job", detail)
             elif (
                 _is_unassigned(report)
+                and not _asks_for_profile_after_reboot(report, job)
                 and exchange.sent_at_s > job.exchange.received_at_s
                 and not _has_sent_two_profiles(evidence, check_in.sensor_id, status.round_id)
             ):
@@ -210,6 +211,13 @@ def _list_claims(evidence: Evidence, sensor_id: str) -> Iterator[Claim]:
     for round_id, offers in evidence.offers[sensor_id].items():
         for offer, exchange, _, resolved_at_s in offers:
             yield Claim(round_id, offer, offer.limit_j, exchange.received_at_s, resolved_at_s)
+
+
+def _asks_for_profile_after_reboot(report: Report, job: Report) -> bool:
+    has_rebooted = report.check_in.boot_count != job.check_in.boot_count
+    return (
+        has_rebooted and not report.check_in.profile and report.decision.reason == DecisionReason.UNREGISTERED
+    )
 
 
 def _has_sent_two_profiles(evidence: Evidence, sensor_id: str, round_id: int) -> bool:
