@@ -2,7 +2,6 @@
 
 import asyncio
 import time
-from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -138,12 +137,9 @@ async def test_subscription_moves_to_the_new_primary(connected):
 
 async def test_backoff_restarts_after_a_request_was_held(connected, monkeypatch):
     client, owner, successor = connected
-    backoff_type = Mock(wraps=gateway.Backoff)
-    monkeypatch.setattr(gateway, "Backoff", backoff_type)
     monkeypatch.setattr(gateway, "BACKOFF_RESET_S", 0.0)
-    owner.reply, successor.reply = Retry(RetryCause.UNAVAILABLE, 0.01), build_change(1)
-    await (await start_watch(client, 0))
-    assert backoff_type.call_count == 2
+    owner.reply = successor.reply = Retry(RetryCause.UNAVAILABLE, 1e3)
+    assert await asyncio.wait_for(client.send_request(CHECK_INS), 60) == FINAL_REPLY
 
 
 async def test_report_is_not_overdue_while_the_owner_gathers_reports(connected, monkeypatch):

@@ -87,15 +87,12 @@ class GatewayClient(AsyncClosable, StreamObserver):
     async def send_request(self, request: messages.FetchModel) -> messages.ModelBlocks: ...
     async def send_request(self, request: Request) -> Reply:
         """Return the final reply, however long that takes, or raise `RequestRejectedError`."""
-        started_at_s, backoff, attempt = time.monotonic(), Backoff(BACKOFF_FRACTION, MAX_BACKOFF_S), request
-        sent_at_s = started_at_s
+        started_at_s, attempt = time.monotonic(), request
+        backoff = Backoff(BACKOFF_FRACTION, MAX_BACKOFF_S, BACKOFF_RESET_S)
         while (reply := await self._send_attempt(attempt)) is None or isinstance(reply, Retry):
             is_overloaded = reply is not None and reply.cause is RetryCause.OVERLOADED
-            if not is_overloaded and time.monotonic() - sent_at_s > BACKOFF_RESET_S:
-                backoff = Backoff(BACKOFF_FRACTION, MAX_BACKOFF_S)
             await backoff.wait_after_failure(reply.retry_after_s if reply else MIN_BACKOFF_S, is_overloaded)
-            sent_at_s = time.monotonic()
-            attempt = _add_report_age(request, sent_at_s - started_at_s)
+            attempt = _add_report_age(request, time.monotonic() - started_at_s)
         self.last_error = None
         if isinstance(reply, messages.Rejected):
             raise RequestRejectedError(reply.code, reply.detail)
