@@ -1,6 +1,8 @@
 """A worker's TLS server. It serves its peers from the start, and clients once it has caught up."""
 
 import asyncio
+import ctypes
+import itertools
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any, cast
@@ -36,8 +38,21 @@ from joulefed.tls import VERIFY_NO_CHECK_TIME, create_server_context, has_expire
 
 LISTEN_BACKLOG = 4096
 EXPIRED_STREAM_TIMEOUT_S = 60.0
+CONNECTIONS_PER_TRIM = 128
 MAX_JSON_BYTES = 2**20
 STREAM_ROLES = {STREAM_PROTOCOL_NAME: Role.GATEWAY, PEER_PROTOCOL_NAME: Role.REPLICA}  # By ALPN protocol.
+
+_connection_numbers = itertools.count(1)
+
+
+def _trim_heap() -> None:
+    """Return the heap's free pages to the kernel. Only glibc can.
+
+    uvloop allocates 256 KiB per TLS connection, of which a gateway uses a few. Taken from pages that arrays
+    have used before, the whole buffer would stay resident (journal/capacity.md).
+    """
+    if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        trim(0)
 
 
 class _ProtocolSelector(asyncio.Protocol):
@@ -47,6 +62,8 @@ class _ProtocolSelector(asyncio.Protocol):
         self._create_protocol = create_protocol
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        if next(_connection_numbers) % CONNECTIONS_PER_TRIM == 0:
+            _trim_heap()
         protocol = self._create_protocol(cast(asyncio.Transport, transport))
         transport.set_protocol(protocol)
         protocol.connection_made(transport)
