@@ -64,6 +64,7 @@ def build_pinning_prefix(cores: Iterable[int]) -> list[str]:
 
 @dataclass(frozen=True)
 class Testbed:
+    client_config: ClientConfig
     operator: OperatorClient
     generators: GeneratorPool
     issue_gateway_config: Callable[[str, str], ClientConfig]  # Takes the farm's id and the gateway's.
@@ -126,7 +127,7 @@ class Testbed:
     async def run_audit(self) -> dict[str, int]:
         """Audit the stored log, and raise JoulefedError unless it is clean."""
         report_progress("auditing")
-        report = await audit_cluster(self.cluster.client_config)
+        report = await audit_cluster(self.client_config)
         if report.violation_count:
             raise JoulefedError(
                 f"the audit found {report.violation_count} violations: {report.violations[:3]}"
@@ -197,7 +198,7 @@ async def connect_testbed(directory: Path) -> AsyncIterator[Testbed]:
 @asynccontextmanager
 async def _start_clients(
     config: ClientConfig, cores: list[int]
-) -> AsyncIterator[tuple[OperatorClient, GeneratorPool]]:
+) -> AsyncIterator[tuple[ClientConfig, OperatorClient, GeneratorPool]]:
     """This process also moves to `cores`, so that its monitors take no time from a replica."""
     with ExitStack() as stack:
         stack.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
@@ -205,4 +206,4 @@ async def _start_clients(
         generators = stack.enter_context(GeneratorPool(cores, len(cores)))
         async with OperatorClient(config, timeout_s=60.0) as operator:
             await operator.wait_until_ready(READY_TIMEOUT_S)
-            yield operator, generators
+            yield config, operator, generators

@@ -1,7 +1,6 @@
 """A worker's TLS server. It serves its peers from the start, and clients once it has caught up."""
 
 import asyncio
-import ctypes
 import itertools
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -33,6 +32,7 @@ from joulefed.protocol.messages import Rejected
 from joulefed.protocol.operator import ErrorBody
 from joulefed.protocol.outcomes import ErrorCode
 from joulefed.protocol.streams import HANDSHAKE_TIMEOUT_S, PEER_PROTOCOL_NAME
+from joulefed.runtime.limits import trim_heap
 from joulefed.storage.metadata import MEMBERS_KEY
 from joulefed.tls import VERIFY_NO_CHECK_TIME, create_server_context, has_expired
 
@@ -45,16 +45,6 @@ STREAM_ROLES = {STREAM_PROTOCOL_NAME: Role.GATEWAY, PEER_PROTOCOL_NAME: Role.REP
 _connection_numbers = itertools.count(1)
 
 
-def _trim_heap() -> None:
-    """Return the heap's free pages to the kernel. Only glibc can.
-
-    uvloop allocates 256 KiB per TLS connection, of which a gateway uses a few. Taken from pages that arrays
-    have used before, the whole buffer would stay resident (journal/capacity.md).
-    """
-    if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
-        trim(0)
-
-
 class _ProtocolSelector(asyncio.Protocol):
     """After the TLS handshake, passes the connection to the protocol that `create_protocol` returns."""
 
@@ -62,8 +52,10 @@ class _ProtocolSelector(asyncio.Protocol):
         self._create_protocol = create_protocol
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        # uvloop allocates 256 KiB per TLS connection, of which a gateway uses a few. Taken from pages that
+        # arrays have used before, the whole buffer would stay resident (journal/capacity.md).
         if next(_connection_numbers) % CONNECTIONS_PER_TRIM == 0:
-            _trim_heap()
+            trim_heap()
         protocol = self._create_protocol(cast(asyncio.Transport, transport))
         transport.set_protocol(protocol)
         protocol.connection_made(transport)
