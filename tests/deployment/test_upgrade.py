@@ -13,7 +13,7 @@ from joulefed import __version__
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig, load_config
-from tests.deployment.guide_runner import GATEWAY, GUIDE_HOSTS, WORKSTATION, read_blocks
+from tests.deployment.guide_runner import GATEWAY, REPLICA_NAMES, WORKSTATION, read_blocks
 from tests.deployment.guide_steps import OPERATOR_CONFIG, SUBSTITUTIONS, deploy_cluster, open_guide_runner
 from tests.support.guide_shell import REPOSITORY
 
@@ -41,7 +41,9 @@ async def deploy_release(release, directory):
     source_directory = extract_release(release, directory)
     page = source_directory / "docs/how-to/deploy.md"
     with open_guide_runner(directory, SUBSTITUTIONS | GATEWAY_OPTIONS) as guide:
-        guide.source_directories = dict.fromkeys([WORKSTATION, *GUIDE_HOSTS], source_directory / "src")
+        guide.source_directories = dict.fromkeys(
+            [WORKSTATION, *REPLICA_NAMES, GATEWAY], source_directory / "src"
+        )
         guide.source_directories |= dict.fromkeys(SENSOR_IDS, extract_release("0.1.0", directory) / "src")
         guide.run_blocks(
             *read_blocks(page, "Create the kits" if release == "0.1.0" else "Create the bundles")
