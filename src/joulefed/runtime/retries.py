@@ -46,5 +46,6 @@ class Backoff:
         self._last_failure_s = now_s
         if delays_first_retry or not is_first:
             delay_s = min(self._fraction * (now_s - self._first_failure_s), self._max_delay_s)
-            await asyncio.sleep(max(delay_s, min_delay_s) * random.uniform(0.5, 1.5))
-            self._last_failure_s = time.monotonic()  # The delay does not count towards `reset_after_s`.
+            delay_s = max(delay_s, min_delay_s) * random.uniform(0.5, 1.5)
+            self._last_failure_s += delay_s  # The delay does not count towards `reset_after_s`.
+            await asyncio.sleep(delay_s)
