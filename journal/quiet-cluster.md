@@ -1,0 +1,75 @@
+# A quiet cluster
+
+Figures are from real processes. Unless stated, they are single runs on a 32-core machine whose load average was 50 to 100, so shares mean more than absolute times.
+`docs/performance.md` has the alternating runs.
+
+## Problem
+
+Between rounds, release 0.2.0 used 0.85 cores at a million sensors, and 0.17 at 40,000: 144 of that fleet's 166 CPU-seconds per period. Each partition swapped its head
+twice a second, each standby read etcd as often, and each gateway sent a long poll every 25 s and a probe every minute.
+
+## Options
+
+| question | chosen | rejected, and why (none was built) |
+| --- | --- | --- |
+| liveness | one record per process, which lists the partitions that make progress | An etcd lease is extended by every election, and a dead etcd leader is our slowest failover. A bare record would hide a partition that its process has given up. |
+| liveness between rounds | a heartbeat only in answer to a request | Slow heartbeats need a second, long timeout, so a client or a `resume` would wait it out. Switching timeouts by the clock lets a skewed clock depose a healthy owner. |
+| a stuck partition | its process omits it from the record | A standby sees only the requests that it forwards, and would take over whenever it alone cannot reach the owner. |
+| what a swap returns | the keys changed since the last read or swap | The keys changed since the last watch event: older etcd releases can lose an event, and a fetch would then miss a version for good. |
+| round notices | a `WatchRound` that the replica renews | Long polls of 15 minutes still cost a request per change. |
+| NAT mappings | TCP keepalives | A message every 25 s costs about 0.3 ms per gateway, or 0.09 cores at a million sensors (computed). |
+| the cluster clock | the lower of two estimates of a value's age | With reads up to 9.5 s apart, the wall clock alone would let a skew of 10 s through, instead of 1.5 s. |
+
+## Steps at 40,000 sensors
+
+`wake_storm.py`; cores between rounds. The changes within a row were measured together, and the last period includes offers.
+
+| step | etcd | supervisors | workers | all | CPU of a period, s |
+| --- | --- | --- | --- | --- | --- |
+| release 0.2.0 | 0.097 | 0.026 | 0.048 | 0.17 | 166 |
+| watches, liveness records, subscriptions | 0.073 | 0.023 | 0.021 | 0.116 | 125 |
+| supervisors watch; listings every 120 s, not 5; the scrub reads 1.5 blobs a second, not 10 | 0.060 | 0.007 | 0.010 | 0.077 | 76 |
+
+The goal was a quarter, 41 s. **Three etcd members without any client exceed that**: 0.051 cores are 46 s per period (0.028 cores on a 2-core machine).
+
+| etcd's heartbeat; election timeout, ms | cores of three idle members |
+| --- | --- |
+| 100; 700 (kept) | 0.051 |
+| 140; 700 | 0.046 |
+| 200; 1,000 | 0.039 |
+| 1,000; 5,000 | 0.025 |
+
+Even elections of 5 to 10 s would miss the goal, and they would delay every failover. A smaller floor needs a store that stops its timers when it is idle.
+
+## The cost of a commit and of a request
+
+A transaction costs the three members 5.3 ms on a 2-core machine, at 25 a second. The liveness record adds nothing measurable, six watches add 0.8 ms, and
+returning all 18 keys adds 1.4 ms. We had expected the returned keys to dominate. Only fewer transactions would gain much.
+
+py-spy gave 22 to 44% of the event loop's samples to native code, which we took for sockets and TLS. On a loaded machine it also counts the time that a thread
+waits for a core. `perf` gives 13% to the kernel and 8% to uvloop and OpenSSL.
+
+`benchmarks/alternatives/coalesced_reads` reads the sockets in bursts, which once saved a fifth (`batching.md`). CPU-seconds of a round at 85,000 sensors, with both designs
+running at once, for two seeds:
+
+| round | requests | as built | coalesced |
+| --- | --- | --- | --- |
+| first, without offers | 41,000 | 24.8, 23.0 | 21.8, 21.4 |
+| third | 8,000 | 15.1, 15.4 | 15.9, 14.6 |
+
+With offers it gains nothing, and it blocks the event loop, so it is not used.
+
+## A third replica
+
+A gateway probed one backup, and tried no other until that stream's 14 s timeout. It now tries the next after 2 s. `relay_stall.py` on 2 cores gives stalls of
+3.7, 3.8 and 3.8 s, against 15.5, 8.7 and 8.7 s for release 0.2.0. The price is one handshake per gateway if an owner stays silent for 3.5 s without a takeover.
+
+## What long holds broke
+
+Polls had hidden these faults by repeating. No fault schedule found them, since they cost only time; consecutive faults in `wake_storm.py` did.
+
+| symptom | cause | change |
+| --- | --- | --- |
+| After a second failover, the round's end reached the gateways 8 s late, in four runs. | We blamed the 8 s between heartbeat requests. A trace of the client showed that its backoff counted from the subscription's first interruption, a minute earlier. | The backoff restarts after an attempt of over 5 s. |
+| At a million sensors, a leader that froze as it published left over 1% of the gateways without the version for 72 s. | By reading: the election failed the survivors' reads, so gateways moved to their backup, the frozen replica. Their fetches were held, so nothing was overdue. | Reads wait through an election. A new primary is probed after 1 s, and a newer version ends a hold. |
+| Every announcement cost two probes per gateway. | The owner gathers reports for 2 s, and a reply was overdue after 1 s. | The client allows for that time. |
