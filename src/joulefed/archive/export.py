@@ -182,6 +182,7 @@ def _build_scenario(loaded: LoadedRound) -> dict[str, dict[str, object]]:
         "sensor": {
             "dropout_probability": dropout,
             "report_age_s": [0, min(2 * age_s, MAX_REPORT_AGE_PERIODS * settings.period_s)],
+            "observation_interval_s": _estimate_observation_interval(loaded),
             "gauge_bias_j": 0,
             "slice_bytes": _choose_slice_bytes(loaded),
         },
@@ -202,6 +203,22 @@ def _list_behaviour(partition: Partition) -> list[float]:
         min(max(1 - statistics.offload_success_rate, 0.0), 1.0),
         statistics.report_age_s,
     ]
+
+
+def _estimate_observation_interval(loaded: LoadedRound) -> int:
+    """Return the interval that explains how many plots have an observation since their last update.
+
+    Such sensors are served first whatever they cost, so the interval changes a round's energy and delay.
+    """
+    round_counts, new_count = [], 0
+    for ledger in (partition.ledger for partition in loaded.partitions):
+        reports, sensors = ledger.reports, find_expected_sensors(ledger)
+        round_counts.append((reports.seen_round_number - reports.served_round_number)[sensors].clip(0))
+        new_count += int(np.sum((reports.observation_tag != reports.served_observation_tag)[sensors]))
+    ages, sensor_counts = np.unique(np.concatenate(round_counts), return_counts=True)
+    intervals = np.geomspace(10_000, 1, 200)  # In rounds. Of equally good ones, the longest is chosen.
+    errors = np.abs(np.minimum(ages / intervals[:, None], 1) @ sensor_counts - new_count)
+    return math.ceil(intervals.item(errors.argmin()) * loaded.archived.settings.period_s)
 
 
 def _choose_slice_bytes(loaded: LoadedRound) -> int:
