@@ -5,8 +5,10 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
+from joulefed.planner.selector import Selector
 from joulefed.simulation.reporting.measures import MeasureRecorder
 from joulefed.simulation.virtual.backhaul import VirtualBackhaul
+from joulefed.simulation.virtual.partition import VirtualPartition
 from joulefed.simulation.virtual.runner import Simulation
 from tests.support.partitioned_planner import PartitionedPlanner
 from tests.support.worlds import build_world
@@ -47,6 +49,19 @@ def test_partitions_make_offers_before_their_peers_have_check_ins(baseline):
     measures, _ = measure_third_round(planner=PartitionedPlanner(4))
     assert measures.first_reply_job_fraction > 0.8
     assert measures.round_delay_p50_s < 1.1 * baseline.round_delay_p50_s
+
+
+def test_new_owner_does_not_wait_for_absent_sensors(baseline):
+    class FailingPartition(VirtualPartition):
+        takeover_at_s = 2 * 900 + 25
+
+        def commit_reports(self, reports, now_s, **options):
+            if now_s > self.takeover_at_s:
+                self.selector, self.takeover_at_s = Selector(self.ledger), np.inf
+            return super().commit_reports(reports, now_s, **options)
+
+    measures, _ = measure_third_round(planner=FailingPartition())
+    assert measures.round_delay_p50_s < baseline.round_delay_p50_s + 4
 
 
 def test_gateways_without_offers_get_their_share_of_the_jobs(baseline):

@@ -31,7 +31,6 @@ from joulefed.planner.selection.snapshot import Snapshot
 from joulefed.planner.selection.tally import Tally
 from joulefed.planner.types import DECISION_DTYPE, Floats, Indexes, PartitionForecast, Plan, Records, Reports
 from joulefed.protocol.outcomes import DecisionReason
-from joulefed.protocol.sensor_timing import MAX_RETRY_DELAY_S
 
 OVERDUE_SCALE = 1e-3  # The priority scale of a sensor that goes first for fairness.
 # With a smaller quorum, one job more or less matters, so gateways report each hand-over at once.
@@ -192,9 +191,8 @@ class Selector:
         missed_count = previous.count_expected_messages(contacts.contact_at_s, now_s) if previous else np.inf
         contacts.record_messages(missed_count, now_s)
         if senders is not None:
-            if contacts.has_returning_gateway(senders, now_s):  # A sensor's retry delay doubles.
-                elapsed_s = state.get_elapsed_time(now_s)
-                state.arrivals.retry_end_s = elapsed_s + min(elapsed_s, MAX_RETRY_DELAY_S) / 2
+            if contacts.is_outage_ending(senders, now_s):
+                state.arrivals.expect_retries(state.get_elapsed_time(now_s))
             contacts.record_reports(senders, now_s)
         if previous:
             previous.reported_count += reported_count

@@ -15,6 +15,7 @@ from joulefed.planner.estimates.history import HISTORY_ROUND_COUNT, Statistics
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.table import Table, add_column
 from joulefed.planner.types import Floats, Indexes, Mask
+from joulefed.protocol.sensor_timing import MAX_RETRY_DELAY_S
 
 KNOWN_ROUND_COUNT = 2  # A sensor that was seen within this many rounds is known, whatever the attendance.
 # A sensor's class of attendance is the first of these that is at least the rounds since it was seen.
@@ -27,6 +28,7 @@ DEFAULT_WINDOW_S = 32.0
 MIN_SILENCE_S = 1.0
 SILENCE_GAP_COUNT = 5.0  # A Poisson stream has a gap of five mean gaps with probability 0.7%.
 NEGLIGIBLE_FRACTION = 0.02
+MIN_OUTAGE_FRACTION = 0.2
 MAX_START_LAG_S = 1.5  # A fleet that is only this much later than usual is not absent.
 SILENT_CHECK_IN_COUNT = 7.0  # A gateway that relays none of so many expected check-ins has no sensors awake.
 
@@ -77,6 +79,11 @@ class Arrivals:
             self.first_arrival_s = min(self.first_arrival_s, float(wake_s.min()))
             self._last_arrival_s = float(wake_s.max(initial=self._last_arrival_s))
             self._last_unknown_s = float(unknown_s.max(initial=self._last_unknown_s))
+
+    def expect_retries(self, elapsed_s: float) -> None:
+        """An outage has ended. If it left many sensors missing, they retry after delays that double."""
+        if self.missing_count > self._absent_count + MIN_OUTAGE_FRACTION * self.known_count:
+            self.retry_end_s = elapsed_s + min(elapsed_s, MAX_RETRY_DELAY_S) / 2
 
     def find_missing_sensors(self) -> Indexes:
         sensors: Indexes = (self.table.is_known & (self.table.wake_s == np.inf)).nonzero()[0]

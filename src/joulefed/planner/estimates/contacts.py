@@ -44,6 +44,7 @@ class Contacts:
         self.contact_at_s = float(ledger.gateways.contact_at_s.max(initial=spec.opened_at_s))
         self._stalled_at_s, self._recovered_at_s = self.contact_at_s, -math.inf
         self._is_stalled = False
+        table.reported_at_s[ledger.gateways.takes_offers] = min(now_s, spec.opened_at_s)
         if self.contact_at_s > spec.opened_at_s:  # After a takeover, the predecessor's terms are unknown.
             end_at_s = spec.opened_at_s + (history.statistics.close_delay_s or 0.0)
             table.hold_until_s[:] = end_at_s
@@ -63,13 +64,13 @@ class Contacts:
     def record_stall(self, stalled_at_s: float, now_s: float) -> None:
         self._stalled_at_s, self._recovered_at_s = stalled_at_s, now_s + self._recovery_s
 
-    def has_returning_gateway(self, senders: Indexes, now_s: float) -> bool:
-        """Return whether one of `senders` has missed a report, or the announcement."""
-        is_unheard = (self.table.reported_at_s[senders] == -np.inf) & self._ledger.gateways.takes_offers[
-            senders
-        ]
-        due_at_s = np.where(is_unheard, self._opened_at_s, self.table.report_by_s[senders])
-        return bool((due_at_s < now_s - self._recovery_s).any())
+    def is_outage_ending(self, senders: Indexes, now_s: float) -> bool:
+        """Return whether one of `senders` has missed a report or the announcement."""
+        table, is_expected = self.table, self._history.gateways.took_offers
+        due_at_s = np.where(
+            is_expected & (table.reported_at_s == -np.inf), self._opened_at_s, table.report_by_s
+        )
+        return bool((due_at_s[senders] < now_s - self._recovery_s).any())
 
     def record_reports(self, senders: Indexes, now_s: float) -> None:
         """The reply to `senders` sets their next report's times again, if it has terms."""
