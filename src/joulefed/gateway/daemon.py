@@ -79,7 +79,10 @@ class Gateway:
         self._scorer = Scorer(self.trainer, self._labels, self.readings, rounds, models, declarer)
         self._health = HealthMonitor(config, self.readings.wall_clock, rounds, declarer)
         self._health.estimate_link = meter.estimate_link
-        self.metrics = GatewayMetrics(self._service, self._scorer, self._health.fault_sources)
+        self.is_listening = asyncio.Event()  # Does not depend on the backhaul.
+        self.metrics = GatewayMetrics(
+            self._service, self._scorer, self._health.fault_sources, self.is_listening
+        )
         self._session = SessionFile(config)
         self._subscriber = (
             UplinkSubscriber(config.mqtt, self._session, self.readings) if config.mqtt else None
@@ -92,7 +95,6 @@ class Gateway:
         self._unprotected_site = UnprotectedSite(resources)
         self.uris: dict[Transport, str] = {}  # Complete once `is_listening` is set.
         self.unprotected_uris: dict[Transport, str] = {}
-        self.is_listening = asyncio.Event()  # Does not depend on the backhaul.
         self.repeat_declaration = declarer.repeat_declaration
         self.is_declared = declarer.is_declared  # Implies `is_listening`.
 

@@ -1,5 +1,6 @@
 """Prometheus metrics. They may leave the farm, so none depends on a true label or the forecast."""
 
+import asyncio
 import shutil
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -24,8 +25,10 @@ class GatewayMetrics(Collector):
     service: SensorService
     scorer: Scorer
     fault_sources: dict[str, Callable[[], ConnectionFault | None]]  # By peer.
+    is_farm_loaded: asyncio.Event
 
     async def handle_request(self, _: web.Request) -> web.Response:
+        await self.is_farm_loaded.wait()  # Until then, the sensor count and the label policy would be wrong.
         return web.Response(body=generate_latest(self), headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     def collect(self) -> Iterator[GaugeMetricFamily]:

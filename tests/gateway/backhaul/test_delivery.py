@@ -14,6 +14,7 @@ from tests.support.waiting import wait_until
 
 
 async def assign_job(farm, sensor_id, hold_s):
+    await send_check_in(farm, "c")  # Updates are held only while another sensor's could join them.
     farm.coordinator.assign_job(sensor_id, Mode.LOCAL)
     farm.coordinator.repair = {"hold_s": hold_s}
     await send_check_in(farm, sensor_id)

@@ -334,4 +334,4 @@ async def test_upgraded_gateway_keeps_the_session_of_release_0_2_0(farm, tmp_pat
     (tmp_path / "gateway" / "mqtt.json").unlink()
     await farm.start_gateway()
     expected_id = f"joulefed{blake3(b'farm/gateway').hexdigest(7)}"
-    assert subscriber.read_session_state(tmp_path / "gateway").client_id == expected_id
+    assert msgspec.json.decode((tmp_path / "gateway" / "mqtt.json").read_bytes())["client_id"] == expected_id

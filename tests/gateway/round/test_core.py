@@ -344,6 +344,16 @@ def test_updates_wait_for_the_newest_hold():
     assert list(driver.core.take_update_groups(31.5)) == [(5, 0, ["a"])]
 
 
+def test_hold_ends_when_every_sensor_has_an_update():
+    driver, seal_times_s = start_with_offers(*create_offers("ab"), hold_s=9.0), []
+    for sensor_id in "ab":
+        driver.check_in(1.0, sensor_id=sensor_id)
+    for sensor_id in "ab":
+        driver.core.record_update(5, 0, sensor_id, bytes(4))
+        seal_times_s.append(driver.core.get_seal_time([]))
+    assert seal_times_s == [9.0, -math.inf]
+
+
 def test_hold_ends_when_the_batch_would_take_long_to_send():
     core, seal_times_s = start_with_offers(hold_s=9.0).core, []
     for block in [0] * 20 + list(range(1, MAX_HELD_SLICE_COUNT)):
