@@ -52,6 +52,14 @@ def hand_over_before_opening(history):
     add_hand_over(history)
 
 
+def spend_daily_share_twice(history):
+    battery = messages.Battery(3500.0, 0.0, history.started_unix_s + 1000 * 86400)
+    for round_id in (3, 4):
+        add_check_in(
+            history, round_id, JOB, sensor_id="cell", sequence=round_id, energy_j=3500.0, battery=battery
+        )
+
+
 @pytest.fixture
 def history():
     """Two sensors can afford one job each. The first has an offer for the gateway's only slot."""
@@ -79,6 +87,7 @@ def test_correct_use_of_an_offer_has_no_violation(history, add_events):
 
 
 BREACHES = [
+    ("budget.cell_overspent", spend_daily_share_twice),
     ("budget.exceeded", lambda history: add_report(history, replace(OFFER, limit_j=1.6))),
     ("budget.exceeded", lambda history: add_report(history, OFFER, round_id=3)),
     ("budget.low_estimate", lambda history: add_report(history, replace(OFFER, limit_j=0.9))),

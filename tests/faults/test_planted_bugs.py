@@ -10,13 +10,14 @@ from msgspec.structs import replace
 from joulefed.protocol.outcomes import RoundPhase
 from tests.faults.checker import check_history
 from tests.faults.harness import open_harness, record_outcomes
+from tests.faults.injection.control import SEVERAL_BATCHES
 from tests.faults.injection.network import Service
 from tests.faults.kinds.disks import leave_majority_with_old_disk
 from tests.faults.kinds.fault import Fault
 from tests.faults.kinds.processes import pause_replica_for_a_round
 from tests.faults.runner import STAGE_TIMEOUT_S, publish_first_round
 from tests.faults.schedules import QUICK_SETUP
-from tests.faults.triggers import Trigger, wait_for_trigger
+from tests.faults.triggers import wait_for_breakpoint
 
 
 @contextlib.asynccontextmanager
@@ -55,10 +56,10 @@ async def test_missing_duplicate_check_is_reported(tmp_path):
 async def test_missing_fence_is_reported(tmp_path):
     async def depose_owners(fault):
         while True:
-            if owner := await wait_for_trigger(fault.harness, Trigger.SEGMENT_WRITTEN, fault.generator):
-                fault.target = owner
-                await pause_replica_for_a_round(fault)
-                await fault.harness.fleet.resend_batches()
+            fault.target = await wait_for_breakpoint(fault.harness, SEVERAL_BATCHES, fault.generator)
+            await pause_replica_for_a_round(fault)
+            await asyncio.sleep(0.5)  # The deposed owner acknowledges the batches of its segment.
+            await fault.harness.fleet.resend_batches()
 
     async with start_with_bug(tmp_path, "remove_fence") as fault:
         fault.harness.fleet.context.start_task(depose_owners(fault))
@@ -101,7 +102,6 @@ async def test_unreplaced_lost_jobs_are_reported(tmp_path):
         ("ignore_offer_limit", "budget.unoffered_job"),
         ("release_handed_over_offers", "budget.released_job"),
         ("release_handed_over_charges", "budget.exceeded"),
-        ("forget_jobs_of_cells", "budget.cell_overspent"),
     ],
 )
 async def test_bug_in_hand_over_or_release_is_reported(tmp_path, planted_bug, rule):

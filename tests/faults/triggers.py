@@ -46,7 +46,7 @@ async def wait_for_trigger(harness: Harness, trigger: Trigger, generator: random
                 case Trigger.PUBLISHED:
                     await harness.wait_for_status(RoundPhase.PUBLISHED)
                 case _:
-                    return await _wait_for_breakpoint(harness, trigger.removesuffix("_written"), generator)
+                    return await wait_for_breakpoint(harness, trigger.removesuffix("_written"), generator)
             return harness.find_leader()
     return None
 
@@ -68,7 +68,7 @@ async def wait_for_offers(harness: Harness) -> None:
         harness.needs_announcement = False
 
 
-async def _wait_for_breakpoint(harness: Harness, blob_kind: str, generator: random.Random) -> Replica:
+async def wait_for_breakpoint(harness: Harness, blob_kind: str, generator: random.Random) -> Replica:
     """Return the first replica at the breakpoint. It continues shortly after, when the fault is in force."""
     replicas = harness.replicas.values()
 

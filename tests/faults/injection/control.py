@@ -8,6 +8,7 @@ from pathlib import Path
 
 DIRECTORY_VARIABLE = "JOULEFED_FAULT_DIRECTORY"
 CONTROL_SIGNAL = signal.SIGWINCH  # Processes without the hook ignore it.
+SEVERAL_BATCHES = "several_batches"  # As a breakpoint: a segment with at least three batches.
 SYNC_LOG_NAME = "syncs.jsonl"
 COUNTER_LOG_NAME = "counters.log"
 REPOSITORY_DIRECTORY = Path(__file__).absolute().parents[3]

@@ -15,6 +15,7 @@ from tests.faults.injection.control import (
     CONTROL_SIGNAL,
     COUNTER_LOG_NAME,
     DIRECTORY_VARIABLE,
+    SEVERAL_BATCHES,
     SYNC_LOG_NAME,
     Control,
     map_control,
@@ -145,9 +146,11 @@ def _install_breakpoint(control: Control) -> None:
     from joulefed.storage.replication import ReplicatedBlobStore
 
     @wrap_method(ReplicatedBlobStore)
-    async def write_to_majority(original, store, kind, *arguments, **options):
-        reference = await original(store, kind, *arguments, **options)
-        while control.breakpoint.decode() == kind:
+    async def write_to_majority(original, store, kind, round_id, data, *arguments, **options):
+        reference = await original(store, kind, round_id, data, *arguments, **options)
+        while (name := control.breakpoint.decode()) == kind or (
+            name == SEVERAL_BATCHES and len(find_markers(data)) >= 3
+        ):
             control.is_at_breakpoint = True
             await asyncio.sleep(0.005)
         return reference
