@@ -102,8 +102,9 @@ def test_release_covers_only_the_offers_of_earlier_replies(log, sequence, is_rel
 @pytest.mark.parametrize("situation", ["unused", "delayed_report", "late_hand_over"])
 async def test_only_a_measurement_that_certainly_follows_the_deadline_settles_an_offer(log, situation):
     offer = send_report(log, 1).offers[0]
-    await log.end_round()
-    log.open_round()
+    for _ in range(2):
+        await log.end_round()
+        log.open_round()
     log.control = replace(log.control, quarantined_farm_ids=frozenset(["farm"]))  # So that no job follows.
     hand_overs = (HandOver(2, offer.sensor_id, offer.mode, "g", 0.005, 0.0),) * (
         situation == "late_hand_over"

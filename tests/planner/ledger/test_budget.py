@@ -30,7 +30,7 @@ def test_idle_use_is_charged_from_the_measurement():
     planner = create_planner(2, idle_power_w=0.001)
     assert report_budget(planner, 1000.0, age_s=400.0) == pytest.approx(9.6)
     np.testing.assert_allclose(planner.ledger.get_budgets(np.arange(2), 1100.0), [9.5, np.nan])
-    assert planner.ledger.get_budgets(np.arange(2), 0.0)[0] == 10.0
+    assert planner.ledger.get_budgets(np.arange(2), 0.0)[0] == pytest.approx(9.6)  # The clock stepped back.
 
 
 def test_job_is_charged_until_a_measurement_follows_it(planner):

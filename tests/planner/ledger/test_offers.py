@@ -140,8 +140,11 @@ def test_unused_offers_do_not_displace_the_charges_of_jobs(ledger):
 def test_unresolved_offer_is_settled_by_a_measurement_after_the_deadline(ledger, age_s, expected_j):
     commit_offer(ledger)
     open_round(ledger, 2)
-    send_report(ledger, sensors=[0], now_s=900.0, sequence=1, age_s=age_s)
-    assert ledger.get_budgets(SENSOR, 900.0) == expected_j
+    send_report(ledger, sensors=[0], now_s=900.0, sequence=1)
+    assert ledger.reports.pending_j[0] > 0  # The clock may have jumped.
+    open_round(ledger, 3)
+    send_report(ledger, sensors=[0], now_s=1800.0, sequence=2, age_s=age_s)
+    assert ledger.get_budgets(SENSOR, 1800.0) == expected_j
 
 
 def test_unused_offer_teaches_no_cost(ledger):

@@ -125,6 +125,7 @@ class Control(Stored, frozen=True, kw_only=True):
     quarantined_farm_ids: frozenset[str] = frozenset()
     exclusions: tuple[Exclusion, ...] = ()
     former_partition_counts: tuple[int, ...] = ()  # Before each `cluster grow`.
+    former_farm_count: int = 0  # Before the last one.
     renewals: tuple[BlobRef, ...] = ()  # The gateways' renewed certificates.
 
 

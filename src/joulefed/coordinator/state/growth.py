@@ -28,6 +28,7 @@ from joulefed.coordinator.log.records import (
 )
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import RegisteredFarm, Registry
+from joulefed.coordinator.state.rounds import count_farms
 from joulefed.errors import InputError, translate_errors
 from joulefed.planner.ledger.checkpoint import encode_ledger, select_farms
 from joulefed.protocol.codec import compute_partition
@@ -53,7 +54,12 @@ def build_grown_values(view: View, membership: Membership) -> dict[str, msgspec.
     """Return the values that adopt the count of `membership`. Their swap must compare every existing head."""
     partition_count = membership.partition_count
     former_counts = (*view.control.former_partition_counts, len(view.heads))
-    control = replace(view.control, partition_count=partition_count, former_partition_counts=former_counts)
+    control = replace(
+        view.control,
+        partition_count=partition_count,
+        former_partition_counts=former_counts,
+        former_farm_count=count_farms(view),
+    )
     values: dict[str, msgspec.Struct] = {CONTROL_KEY: control, MEMBERS_KEY: membership}
     for index in range(len(view.heads), partition_count):
         values[get_head_key(index)] = Head(

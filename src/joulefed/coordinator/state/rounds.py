@@ -74,6 +74,9 @@ def has_quorum(view: View) -> bool:
 
 
 def count_farms(view: View) -> int:
+    # Until all have split, some farms are in the heads of two partitions, or of none.
+    if any(head.position.is_split_due(view.control) for head in view.heads):
+        return view.control.former_farm_count
     return sum(head.forecast.farm_count for head in view.heads)
 
 

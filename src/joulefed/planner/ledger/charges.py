@@ -31,6 +31,7 @@ class ExpiryTable(Table):
     ends_at_s: Floats = add_column("f8", -np.inf)  # The deadline, by which its jobs must have ended.
     expires_at_s: Floats = add_column("f8", -np.inf)  # A period later.
     period_s: Floats = add_column("f8", np.inf)
+    deadline_s: Floats = add_column("f8", 0.0)
 
     def record_round(self, spec: RoundSpec) -> None:
         ends_at_s, period_s = spec.opened_at_s + spec.settings.deadline_s, spec.settings.period_s
@@ -39,12 +40,18 @@ class ExpiryTable(Table):
             (self.ends_at_s, max(ends_at_s, self.ends_at_s[-1])),
             (self.expires_at_s, max(ends_at_s + period_s, self.expires_at_s[-1])),
             (self.period_s, period_s),
+            (self.deadline_s, spec.settings.deadline_s),
         ):
             column[1:] = np.append(column[2:], value)
 
-    def find_ended_rounds(self, measured_at_s: Floats) -> Indexes:
+    def find_ended_rounds(self, now_s: float, age_s: Floats) -> Indexes:
         """Return the id of the newest round whose deadline precedes each measurement; 0 if none."""
-        round_ids: Indexes = self.round_id[self.ends_at_s[1:].searchsorted(measured_at_s)]
+        # The schedule must agree with the clock, even if a jump has cut one of its periods to nothing.
+        scheduled_s = self.period_s[-3:0:-1].cumsum() - self.deadline_s[-3:0:-1]
+        by_count = len(scheduled_s) - scheduled_s.searchsorted(age_s)
+        round_ids: Indexes = self.round_id[
+            np.minimum(self.ends_at_s[1:].searchsorted(now_s - age_s), by_count)
+        ]
         return round_ids
 
     def find_expired_rounds(self, measured_at_s: Floats, age_s: Floats) -> Indexes:

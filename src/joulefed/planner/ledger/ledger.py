@@ -238,7 +238,8 @@ class Ledger:
         table = self.reports
         offered_j = self.jobs.charge_j[sensors] * (self.jobs.phase[sensors] < _RUNNING)
         # A clock that steps back must not credit energy.
-        idle_j = self.sensors.idle_power_w[sensors] * np.maximum(now_s - table.measured_at_s[sensors], 0.0)
+        age_s = np.maximum(now_s - table.measured_at_s[sensors], table.age_s[sensors])
+        idle_j = self.sensors.idle_power_w[sensors] * age_s
         budget_j: Floats = (
             table.energy_j[sensors] - np.maximum(table.pending_j[sensors] - offered_j, 0) - idle_j
         )
@@ -334,7 +335,7 @@ class Ledger:
             np.maximum(
                 rows["last_job_round_id"], self.expiries.find_expired_rounds(measured_at_s, rows["age_s"])
             ),
-            self.expiries.find_ended_rounds(measured_at_s - rows["max_delay_s"]),
+            self.expiries.find_ended_rounds(now_s, rows["age_s"] + rows["max_delay_s"]),
         )
         table.energy_j[sensors] = self.batteries.record_reports(
             rows,
@@ -343,7 +344,7 @@ class Ledger:
             standing_w=self.compute_standing_power(sensors),
             storage_j=self.sensors.storage_j[sensors],
         )
-        table.pending_j[sensors] = pending_j
+        table.pending_j[sensors], table.age_s[sensors] = pending_j, rows["age_s"]
         table.measured_at_s[sensors], table.recorded_round_id[sensors] = measured_at_s, self.round_id
         table.last_job_round_id[sensors] = rows["last_job_round_id"]
         table.boot_count[sensors], table.sequence[sensors] = rows["boot_count"], rows["sequence"]

@@ -61,6 +61,7 @@ class ReportTable(Table):
     recorded_round_id: Indexes = add_column("i8", 0)
     energy_j: Floats = add_column("f8", np.nan)  # The reported charge, or the allowance of a cell.
     measured_at_s: Floats = add_column("f8", np.nan)
+    age_s: Floats = add_column("f8", 0.0)  # Of the measurement, when it was recorded.
     pending_j: Floats = add_column("f8", 0.0)  # Charges of the jobs that may run after the measurement.
     has_labels: Mask = add_column("?", False)  # False also if the sensor may get no job for another reason.
     relay: Indexes = add_column("i4", -1)

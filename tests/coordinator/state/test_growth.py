@@ -1,0 +1,23 @@
+from msgspec.structs import replace
+
+from joulefed.coordinator.log.records import CONTROL_KEY, Head, LogPosition
+from joulefed.coordinator.state.growth import build_grown_values
+from joulefed.coordinator.state.rounds import count_farms
+from joulefed.planner.types import PartitionForecast
+from joulefed.protocol.membership import Membership
+from tests.support.memory_log import MemoryLog
+
+
+def build_head(farm_count, split_count):
+    return Head(
+        position=LogPosition(split_count=split_count), forecast=PartitionForecast(farm_count=farm_count)
+    )
+
+
+def test_each_farm_counts_once_while_only_some_partitions_have_split():
+    view = replace(MemoryLog().view, heads=[build_head(7, 0)])
+    control = build_grown_values(view, Membership(generation=1, partition_count=2, members=()))[CONTROL_KEY]
+    for parent, child in (((7, 0), (3, 1)), ((4, 1), (0, 0)), ((4, 1), (3, 1))):
+        assert (
+            count_farms(replace(view, control=control, heads=[build_head(*parent), build_head(*child)])) == 7
+        )
