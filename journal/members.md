@@ -37,13 +37,47 @@ What it found in our design:
 | An unstarted disk and a started one from an earlier restore kept the restored majority from forming. | A formation counts only if a majority has its cluster id. |
 | The first test for a safe starting group was too strict, and left five replicas down. | A candidate's log is at least as new as its voters', so fewer lists must be considered. |
 | 4 of 5,000: a rebuild erased its data before its member was removed, and a power cut left too few usable disks. | The data is erased afterwards. |
-| 2 of 5,000: the current cluster id was on a majority only if the joining replica counted. | It counts. |
+| 3 of 5,000: the current cluster id was on a majority only if the joining replica counted. | It counts. |
 
 Our wrong guess: the first schedules found none of the four planted bugs in the gate, in 100 seeds each. Disks were copied at random moments, and a
 healthy leader always reached a stale member before it campaigned. Now disks are copied whenever the voters change, several return to one moment together, and the oldest
 log campaigns first. Each bug then appeared within 50 seeds.
 
 One hazard came from reading: a sole voter elects itself whenever it is inspected, so an old copy of a converted pilot's disk gains a term at every look. Rule 2 ignores such a disk once the cluster has grown.
+
+## Under load
+
+`benchmarks/member_changes.py --lead 6`: real replicas and commands, and generated gateways for 40,000 sensors on 300 farms, on 8 cores of a 32-core machine with the data in memory.
+Each step began 25 s after an opening. Other work oversubscribed those cores for most of the run, so the times are upper bounds: one etcd swap took 2.8 s.
+
+| step | took | round delays |
+| --- | --- | --- |
+| none | | 49.8, 54.5 s |
+| the pilot gets a second replica | 111 s | 53.6, 62.7 s |
+| the third, fourth and fifth | 5 to 7 s each | 52.4, 48.3, 48.3 s |
+| two of five lost with their disks, the owner among them | | 47.8 s |
+| one returns empty, then with the pilot's disk, while the other stays gone | 5 s each | 48.5, 47.4 s |
+| each of the five replaced at a new address | 28 to 67 s each | 51.6 to 87.7 s |
+| one partition becomes two | 25 s | 52.9 s |
+| back to four, and to three | 1 s each | 48.9, 62.8 s |
+
+All 20 rounds published exactly their acknowledged updates, the audit was clean, and all 300 retried batches of the pilot got the same receipts as before the changes. In the last
+round no request waited more than 0.7 s; we did not isolate why it was slower.
+
+The first run never converted the pilot. It waited 15 s after a round for the fetches, and the next round was always announced sooner. It now takes the next gap, however short.
+
+## Five replicas against three
+
+`benchmarks/wake_storm.py --replicas R --cores 1 --sensors N --rounds 3 --lead 22 --settle 5 --idle 0 --skip-audit --kill-after 15`, real processes on a 32-core machine:
+
+| replicas | sensors | partitions | delay with the leader killed | healthy round before it |
+| --- | --- | --- | --- | --- |
+| 3 | 680,000 | 4 | 53.0 s | 53.8 s |
+| 3 | 850,000 | 6 (`--partitions`) | 57.1 s | 54.4 s |
+| 5 | 1,360,000 | 8 | 53.6 s | 57.3 s |
+
+Four survivors do not serve twice what two do, because every replica stores everything: per CPU-second of a survivor, five served 41,000 sensors, and three 24,000 to 26,000.
+The busiest survivor sets the limit, so with over three replicas `cluster init` rounds the partition count up to a multiple of the survivors. We did not measure that rule by itself.
 
 ## What we assume of etcd
 
@@ -60,5 +94,5 @@ We had no binary of 3.6 or 3.7: Debian's newest is 3.5.30, and conda-forge's 3.4
 
 ## Limits
 
-- After a power cut during a change, with a damaged disk too, the logs' lists of voters can differ too much for any safe group. An operator must then vouch: 2 of 100 schedules.
+- After a power cut during a change or a rebuild, with a damaged disk too, the logs' lists of voters can differ too much for any safe group. An operator must then vouch: 13 of 5,000 schedules. None lost a write.
 - Two replicas tolerate no failure, and a pilot passes through two.
