@@ -35,6 +35,9 @@ the offer's limit already covers them on the recorded report. We kept that. Time
 | 20103 | Restoring an older backup after two restores went from version 2077 to 1146, because each restore added 1,000. Release 0.2.0 has the same code. | f40615e: the number follows from the cluster's age |
 | 20308 | A report that a power cut delayed past the deadline looked like a later measurement. It cleared the charge of an offer that had run, and the sensor got a second job on the same energy. | 0a0d28f |
 | 20101 | A gateway on a new disk drew a new MQTT client id, and lost 64 queued uplinks. | 5bfd989 |
+| 20650 | The first round after `cluster grow` counted 10 farms of 7, which changed every share. | 2da9ef8 |
+| 20645 | After the cluster's clock had stepped back, offers exceeded the recorded budget by up to 0.09 J of idle use. | 2da9ef8 |
+| 20657 | A jump of the clock made an old measurement settle an unresolved offer. | 2da9ef8 |
 | by reading | A new profile could die in a crashed gateway, while its sibling relayed the new `boot_count` without one. | 189555c, 828635c |
 
 ## Errors of the harness
@@ -49,3 +52,15 @@ the offer's limit already covers them on the recorded report. We kept that. Time
 | every change of members stalled | Clients learned the replicas' own ports, which the proxies reserve for replicas. No stage noticed until the last that a third of the gateways were cut off. | Learned addresses keep the client's ports, and a stage requires every gateway to be served. |
 | a stall in seed 20635 | A fault kept the leader paused until gateways had registered. An overlapping power cut had left the others waiting for its blobs. | The pause no longer waits for them. |
 | 40 ms of client lag | Finding a connection's sender read the status of every process: 72% of the harness's CPU in one profile. | It compares process groups. |
+
+Seeds 20704 and 20705 timed out with five replicas while seven schedules shared the 8 cores (client lag 68 and 90 ms), and passed with five schedules.
+A timed-out schedule lists no later rounds, so 20704 also reported lost rounds, and summed its cells' jobs across a restore. Seed 20712 found a port in use by a leftover process.
+
+## Changes to existing tests
+
+| test | change | why |
+| --- | --- | --- |
+| every schedule | Most gateways run the round core, and none speaks protocol version 1. Links fade; sensors roam, lose energy and change profiles; each gateway has three cells. Two thirds of the rounds are announced. | The product changed. New kinds and a new trigger also change what each seed means. |
+| `quarantine_farm` | After the release it waits for an accepted update, not for a job. | A handed-over job is in no reply. |
+| `test_unreplaced_lost_jobs_are_reported` | Its gateways take no offers. | Spare offers replaced the lost jobs, so that the bug needed 58 s to show. |
+| `test_missing_fence_is_reported` | The owner is deposed at a segment with three batches. | Most segments now have only reports, and one run needed 220 s. |
