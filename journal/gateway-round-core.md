@@ -68,6 +68,42 @@ Comparing single functions on random inputs would have missed the order of event
 requests before polls; a few requests see a reply before its time; and it notices a hand-over at a poll up to 4 s late, and so sends fewer reports. With the first
 accounted for, over 99% of answers and reports agree. Each of five bugs planted in `hand_over.py` fails the test.
 
+## On real gateways and sensors
+
+`real_fleet.py benchmarks/scenarios/NAME.toml --rounds 8 --time-scale 1 --processes 12`, on eight shared cores of a 32-core machine. These fleets are a twentieth of Hulda (2,000 sensors,
+15 gateways) with a period of 150 s, so their delay and energy depend on the seed's farms. Seed 312 ran at 596a158, and 314 and 315 at b672e83. "Before" is 0f0bf2a: release 0.2.0 with the new scenario keys.
+Every run published all rounds, without a violation.
+
+| `field`, unless stated | seed 312 | 314 | 315 | before | goal |
+| --- | --- | --- | --- | --- | --- |
+| jobs in the first reply, rounds 4 to 7 | 89% | 93% | 92% | none | 85% |
+| messages per sensor, rounds 4 to 7 | 2.17 | 2.18 | 2.20 | 3.8 to 4.0 | 2.2 |
+| requests per gateway, rounds 4 to 7 | 16.6 | 13.7 | 13.7 | 105 to 115 | 18 |
+| the same three over all 8 rounds | 76%; 2.46; 29.5 | 79%; 2.47; 29.1 | 78%; 2.49; 27.4 | | |
+| p99 round delay (simulated) | 56.5 s (57.6) | 47.6 s (44.0) | 49.3 s (46.3) | 57.7, 47.5, 60.0 s | 50 s |
+| energy per update (simulated) | 0.92 J (0.90) | 0.69 J (0.68) | 0.74 J (0.72) | 0.90, 0.68, 0.76 J | 0.75 J |
+| added to the median by `field_slow_backhaul` | 1.6 s | 1.0 s | 1.1 s | 3.4 s (312) | 1.5 s |
+| added to rounds 5 and 7 by `field_outage` | 3.1, 4.2 s | 3.7, 2.5 s | -1.3, 2.7 s | 25, 19 s (312) | 3 s |
+| p99 of `fading` (simulated) | 53.0 s (52.2) | | 47.2 s (46.8) | | 50 s |
+| p99 of `absences` (simulated) | 67.8 s (65.9) | | 58.5 s (55.0) | | 60 s |
+
+A first round has nothing to plan from, and takes about 110 requests. A third round (seed 316) had 9.7 reports, 3.1 batches, one fetch and 0.1 declarations per gateway.
+`absences` with seed 312 took 20.5 requests. That seed's fleet is as slow in the simulator, and on `field` also before offers.
+
+`short_hulda.toml --rounds 3 --processes 1000 --kill-round 3` ran once (31896d1, seed 313), with 40,000 sensors on the whole machine. Its rounds took 47.9, 46.2 and 47.0 s, the last with the leader killed at 15 s,
+and 0.736 J per update. The simulator, without a kill, gives a median of 47.1 s and 0.72 J. In rounds 2 and 3, 98% of the jobs came in the first reply. Round 2 took 19 requests per gateway.
+
+`mixed_fleet.py` ran 9 of the 15 gateways on the code of release 0.2.0:
+
+| seed | mean publish delay of rounds 2 to 8: before; mixed; all new | updates per gateway and round: old; new | the same farms, all new, simulated |
+| --- | --- | --- | --- |
+| 312 | 54.4; 53.9; 53.9 s | 35.4; 30.2 | 35.4; 30.2 |
+| 314 | 43.8; 45.8; 44.0 s | 32.8; 34.1 | 33.4; 33.2 |
+| 315 | 47.1; 46.9; 46.6 s | 35.8; 29.6 | 36.3; 29.0 |
+
+Two earlier series are discarded. At time scales 3 and 4, and then in real time beside parameter sweeps, rounds of both old and new code took up to 135 s or were abandoned, at load averages of 60 to 190.
+The demo's overload warning stayed silent in the first series. The runs above raised their scheduling weight.
+
 ## A full disk
 
 A gateway that could not write its outbox took jobs and delivered none. Declaring itself unable to serve would have saved the sensors' energy, but a one-farm
