@@ -199,7 +199,7 @@ def explain_facts(
     else:  # Name only a fault that took most of a farm out of the round.
         excess = counts * (2 * counts > facts.sum_over_farms(np.ones(len(facts.sensors)))[:, None])
         excess[:, [*_LOAD_CODES, _CODES[RoundLimit.AIRTIME]]] = 0
-        codes = [int(excess.sum(axis=0).argmax())] * bool(excess.any())
+        codes = [code for code in np.argsort(-excess.sum(axis=0))[:2].tolist() if excess[:, code].any()]
     causes = [(_LIMITS[code], _sum_by_farm(facts, excess[:, code])) for code in codes]
     clauses = ", and ".join(_describe_cause(*cause) for cause in causes)
     if is_held_back:

@@ -132,3 +132,10 @@ def test_trend_starts_again_with_a_new_battery():
     for reading_j in (900, 300, 30_000, 29_900):
         sensor.send_report(reading_j, DAY_S)
     assert sensor.estimate_daily_loss() == pytest.approx(100)
+
+
+def test_burst_of_jobs_is_no_trend_of_a_sensor_that_harvests():
+    sensor = ReportingSensor(20, daily_j=30)
+    for index in range(8):
+        sensor.send_report(16 - 1.8 * index, 900, job_j=2)
+    assert sensor.estimate_daily_loss() == 0

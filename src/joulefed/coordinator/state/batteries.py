@@ -65,7 +65,7 @@ def describe_battery(battery: BatteryStatus) -> str:
     if battery.days_left is None:
         return f"{charge}, and is not falling."
     duration = _format_days(battery.days_left)
-    trend = f"{charge}, which lasts about {duration} at {battery.daily_loss_j:.3g} J a day."
+    trend = f"{charge}, which lasts about {duration} at {battery.daily_loss_j:,.2f} J a day."
     life = f"the remaining {_format_days(battery.service_days_left or 0)} of its service life"
     if battery.state is BatteryState.NO_SURPLUS:
         return f"{trend} It gets no jobs, because it needs all of that for {life}."

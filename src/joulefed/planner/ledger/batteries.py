@@ -120,11 +120,17 @@ class BatteryTable(Table):
         """
         observed_s, step_j = self.observed_s[sensors].astype(float), self.gauge_step_j[sensors]
         loss_j = -self.change_j[sensors]
-        low_w, high_w = np.array([loss_j - step_j, loss_j + step_j]) / np.maximum(observed_s, 1.0)
-        drain_w = np.maximum(standing_w + self.job_j[sensors] / np.maximum(observed_s, DAY_S), low_w)
-        is_falling = loss_j + step_j > RECOVERY_DAY_COUNT * self.daily_recovery_j[sensors]
-        limit_w = np.where(self.is_cell[sensors], np.inf, high_w * is_falling)
-        limited_w: Floats = np.minimum(drain_w, limit_w)
+        job_j = self.job_j[sensors]
+        low_w, high_w = (loss_j - job_j + np.array([-step_j, step_j])) / np.maximum(observed_s, 1.0)
+        is_cell, is_falling = (
+            self.is_cell[sensors],
+            loss_j + step_j > RECOVERY_DAY_COUNT * self.daily_recovery_j[sensors],
+        )
+        # Jobs come in bursts, which end when the budget does, so they are spread over at least a day.
+        drain_w = np.clip(standing_w, low_w, np.where(is_cell, np.inf, high_w)) + job_j / np.maximum(
+            observed_s, DAY_S
+        )
+        limited_w: Floats = drain_w.clip(0) * (is_cell | is_falling)
         return limited_w
 
     def _compute_trends(
