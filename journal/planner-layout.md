@@ -16,7 +16,8 @@ every replica repeated the learning, and a plan had to overlay uncommitted repor
 
 Every job and offer now comes from `Admission.fill_quota`. The policies differ in the quotas and orders that they pass.
 
-The planner did not get smaller: SIZE
+The planner did not get smaller: it has 5,419 lines against 4,338. Offers, terms, the meaning of a deferring gateway's silence and the prediction of links take 545 lines in files of their own, and batteries 200.
+The rest, with the ledger's hand-overs and releases, is still 8% longer than the former planner. One loop saved little, because most of the code estimates and counts.
 
 ## Failures on the way
 
