@@ -79,9 +79,9 @@ class TermsBuilder:
         )
 
     def find_blocking_offers(self, offers: Records, is_exhausted: Mask) -> Mask:
-        """Return the offers that would waste a slot of a gateway that has none left.
+        """Return the offers that would waste a slot.
 
-        Offloads for missing sensors do if the round ends inside the wake window, so that most wake too late.
+        At a full gateway, offloads for missing sensors do if the round ends before most of those wake.
         So does a local job that replaces an offload, because only a release would free that one's slot.
         """
         state, sensors = self._forecast.state, offers["sensor"]
@@ -90,8 +90,8 @@ class TermsBuilder:
         is_late = (np.bincount(relays, surplus, len(is_exhausted)) < -0.1)[offers["holder"]]
         is_late &= state.arrivals.table.wake_s[sensors] == np.inf
         has_slot = (jobs.phase[sensors] == JobPhase.OFFERED.value) & (jobs.mode[sensors] == Mode.OFFLOAD)
+        is_late &= is_exhausted[offers["holder"]]
         is_blocking: Mask = np.where(offers["mode"] == Mode.OFFLOAD.value, is_late, has_slot)
-        is_blocking &= is_exhausted[offers["holder"]]
         return is_blocking
 
     def build_terms(self, holders: Indexes, offers: Records, is_relaying: bool, now_s: float) -> Records:

@@ -4,6 +4,7 @@ import numpy as np
 
 from joulefed.planner.arrays import build_records, concatenate_records
 from joulefed.planner.types import Floats, Indexes, Records, Reports
+from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM
 from joulefed.protocol.outcomes import Mode
 from joulefed.simulation.reporting.measures import JOB_DTYPE, Outcome
 from joulefed.simulation.virtual.sensor_state import SensorState
@@ -16,6 +17,8 @@ class JobLog:
         self._state = state
         self._parts: list[Records] = [np.empty(0, JOB_DTYPE)]
         self._slot_gateways = np.full(len(state.relay_gateways), -1)  # By sensor: of its offload.
+        # A sensor keeps its slots at the gateways of replaced offers. A farm's gateways are consecutive.
+        self._has_slot = np.zeros((len(state.relay_gateways), MAX_GATEWAYS_PER_FARM), bool)
         self._released_counts = np.zeros(gateway_count + 1, np.int64)  # The last is for gateway -1.
 
     def record_reports(self, reports: Reports, sent_s: Floats) -> None:
@@ -30,7 +33,8 @@ class JobLog:
         sensors = jobs["sensor"].copy()
         gateways = jobs["gateway"].copy()
         is_offload = jobs["mode"] == Mode.OFFLOAD.value
-        has_slot = is_offload & (self._slot_gateways[sensors] == gateways)
+        has_slot = is_offload & self._has_slot[sensors, gateways % MAX_GATEWAYS_PER_FARM]
+        self._slot_gateways[sensors[is_offload]] = gateways[is_offload]
         self._parts.append(
             build_records(
                 JOB_DTYPE,
@@ -48,10 +52,10 @@ class JobLog:
                 estimated_j=jobs["limit_j" if is_offer else "estimated_j"],
             )
         )
-        self._free_slots(sensors[has_slot])
+        np.add.at(self._released_counts, gateways[has_slot], 1)
         self._parts[-1]["released_count"] = self._released_counts[gateways]
         # An offer that crosses the report of a hand-over has the same slot, and the gateway drops it.
-        self._slot_gateways[sensors[is_offload]] = gateways[is_offload]
+        self._has_slot[sensors, gateways % MAX_GATEWAYS_PER_FARM] |= is_offload
 
     def get_jobs(self) -> Records:
         """Return JOB_DTYPE rows. `ended_s` is infinite for those that a sensor may have been told to run."""
@@ -59,4 +63,4 @@ class JobLog:
 
     def _free_slots(self, sensors: Indexes) -> None:
         np.add.at(self._released_counts, self._slot_gateways[sensors], 1)
-        self._slot_gateways[sensors] = -1
+        self._slot_gateways[sensors], self._has_slot[sensors] = -1, False
