@@ -7,7 +7,7 @@ demo: setup
 	.venv/bin/joulefed demo $(DEMO_ARGS)
 
 test: lint
-	.venv/bin/pytest --numprocesses 2 --dist loadfile $(PYTEST_ARGS)
+	.venv/bin/pytest --numprocesses 3 --dist loadfile $(PYTEST_ARGS)
 
 lint: setup-test
 	.venv/bin/ruff check .
