@@ -16,9 +16,8 @@ class JobLog:
     def __init__(self, state: SensorState, gateway_count: int) -> None:
         self._state = state
         self._parts: list[Records] = [np.empty(0, JOB_DTYPE)]
-        self._slot_gateways = np.full(len(state.relay_gateways), -1)  # By sensor: of its offload.
-        # A sensor keeps its slots at the gateways of replaced offers. A farm's gateways are consecutive.
-        self._has_slot = np.zeros((len(state.relay_gateways), MAX_GATEWAYS_PER_FARM), bool)
+        # The gateways at which each sensor has a slot, or -1. A farm's gateways have consecutive indexes.
+        self._slot_gateways = np.full((len(state.relay_gateways), MAX_GATEWAYS_PER_FARM), -1, np.int32)
         self._released_counts = np.zeros(gateway_count + 1, np.int64)  # The last is for gateway -1.
 
     def record_reports(self, reports: Reports, sent_s: Floats) -> None:
@@ -33,8 +32,8 @@ class JobLog:
         sensors = jobs["sensor"].copy()
         gateways = jobs["gateway"].copy()
         is_offload = jobs["mode"] == Mode.OFFLOAD.value
-        has_slot = is_offload & self._has_slot[sensors, gateways % MAX_GATEWAYS_PER_FARM]
-        self._slot_gateways[sensors[is_offload]] = gateways[is_offload]
+        columns = gateways % MAX_GATEWAYS_PER_FARM
+        has_slot = is_offload & (self._slot_gateways[sensors, columns] == gateways)
         self._parts.append(
             build_records(
                 JOB_DTYPE,
@@ -55,7 +54,7 @@ class JobLog:
         np.add.at(self._released_counts, gateways[has_slot], 1)
         self._parts[-1]["released_count"] = self._released_counts[gateways]
         # An offer that crosses the report of a hand-over has the same slot, and the gateway drops it.
-        self._has_slot[sensors, gateways % MAX_GATEWAYS_PER_FARM] |= is_offload
+        self._slot_gateways[sensors[is_offload], columns[is_offload]] = gateways[is_offload]
 
     def get_jobs(self) -> Records:
         """Return JOB_DTYPE rows. `ended_s` is infinite for those that a sensor may have been told to run."""
@@ -63,4 +62,4 @@ class JobLog:
 
     def _free_slots(self, sensors: Indexes) -> None:
         np.add.at(self._released_counts, self._slot_gateways[sensors], 1)
-        self._slot_gateways[sensors], self._has_slot[sensors] = -1, False
+        self._slot_gateways[sensors] = -1
