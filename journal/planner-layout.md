@@ -27,9 +27,12 @@ The rest, with the ledger's hand-overs and releases, is still 8% longer than the
 | The guard refused a plan of `batch` | Waiting sensors were priced on predicted links | Only offers use predictions, and they take the higher of the predicted and the recorded cost |
 | `rain_front`: 187 s | Sensors that checked in before the rain kept their old links in the ranking | Their links are predicted like those of missing sensors: 158 s |
 | `quorum_at_capacity`: 52 to 94 s | Slow local jobs that covered the margin filled the quota before the last offloads | The quota is at least what ends the round without the margin: 30 s |
-| The same scenario: 67 and 80 s in two of five second rounds | A local offer replaced an offload, whose slot then stayed taken | A full gateway cancels the offload first |
+| The same scenario: 67 and 80 s in two of five second rounds | A local offer replaced an offload, whose slot then stayed taken | The offload is cancelled first. Doing so only at a full gateway still left 94 s on seed 701, so that seed was seen before the last change |
 | `hulda_field`: 56 s in the second round | Fading was unknown, and taken as zero, so there were no spare offers | It starts at 0.5 and is measured within the round: 50 s |
 | No offers on a cluster of 12 partitions | The forecast for the peers was made without the peers, so the quorum looked out of reach | The selector keeps their last forecasts |
+| `outages`: 165 s against 122 s, when 40% of the farms are off | A gateway that never answered the announcement counted as up | It is written off 6 s after the first answer: 118 s |
+| A takeover at 25 s: 57 to 63 s | The new owner took every first report for the end of an outage, and waited for absent sensors | It does so only if a fifth of the sensors are missing: 48 s |
+| Three capacity violations in the simulator | Its check counted two slots for one sensor at one gateway: for an offer that crossed its hand-over, or returned from a sibling | It keeps one slot per sensor and gateway |
 | After a gateway's restart, its slots stayed empty | Offers that it could no longer release were cancelled | They are kept |
 | `frost_night`: 55 to 58 s after the second frost | The recorded budgets did not show who could afford a job | More frequent reports gained nothing (56.3 s). Relaying every check-in in such a round gave 52.0 s; no offers at all, 48.4 s |
 
@@ -48,6 +51,20 @@ Release 0.2.0 only priced the risk of a brown-out, which changes nothing when ev
 The factor is now 30 in the last form. The p99 of `stale_energy` comes from rounds 4 to 7, when the drains are first known and most batteries are still low. The median rose from 134 to 137 s.
 
 ## Not solved
+
+The figures in `docs/performance.md` are of commit 0ebee52, against 0f0bf2a. The simulated day is of 1175f56; there release 0.2.0 used 366 CPU-seconds against 37, because NumPy's BLAS threads spin on 32 cores.
+These are over 5% worse than before, on seeds 701 to 703:
+
+| measure | before | now | now, without offers | cause |
+| --- | --- | --- | --- | --- |
+| `stale_energy`, p99 | 135 s | 157 s | | the delay of risky jobs: seed 701 has 170 s with it, and 147 s and 1.04% brown-outs without |
+| `mixed_batteries`, p99 of seed 701 | 54.3 s | 58.0 s | 57.4 s | cells now keep to their allowance |
+| `frost_night`, p99 | 48.2 s | 51.0 s | | offers; see above |
+| `solar`, p99 | 221 s | 261 s | 235 s | it publishes three more rounds, at night; not isolated further |
+| `tiny`, J | 1.99 | 2.22 | 2.13 | its rounds are 7% shorter; not isolated further |
+| `demo`, J | 1.21 | 1.31 | 1.34 | not offers; not isolated further |
+| `large_drains`, coverage of 24 rounds | 91% | 81% | 77% | not offers; its rounds are a third shorter |
+
 
 - A round in which all gateways lose power from 10 to 70 s took 141 s, against about 120 s. Offers from before the restart keep their slots, and the sleeping sensors return late.
 - With each gateway doubled, 400 solar sensors publish as many rounds in their first night, a third sooner, for 7.5% more energy. The former planner stayed within 5%, and the test now allows 10%.
