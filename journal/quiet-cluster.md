@@ -73,3 +73,13 @@ Polls had hidden these faults by repeating. No fault schedule found them, since 
 | After a second failover, the round's end reached the gateways 8 s late, in four runs. | We blamed the 8 s between heartbeat requests. A trace of the client showed that its backoff counted from the subscription's first interruption, a minute earlier. | The backoff restarts after an attempt of over 5 s. |
 | At a million sensors, a leader that froze as it published left over 1% of the gateways without the version for 72 s. | By reading: the election failed the survivors' reads, so gateways moved to their backup, the frozen replica. Their fetches were held, so nothing was overdue. | Reads wait through an election. A new primary is probed after 1 s, and a newer version ends a hold. |
 | Every announcement cost two probes per gateway. | The owner gathers reports for 2 s, and a reply was overdue after 1 s. | The client allows for that time. |
+
+Round delays afterwards, in seconds, at 40,000 sensors and 97bae87. Each row is one run of consecutive faults of the leader, without a healthy takeover.
+The freeze at a million sensors was not repeated here.
+
+| partitions | fault at 15 s | fault within 2 s of the quorum |
+| --- | --- | --- |
+| 1 | | kill 48.1, 48.3; freeze 52.2, 50.9 |
+| 3, on 1 Gbit/s links | kill and return 45.9; cut 46.9 | freeze 48.5; cut 48.3 |
+
+In the slowest round, requests waited up to 3.9 s instead of 2.3 s, and the version took 1.75 s to send. We did not isolate why.
