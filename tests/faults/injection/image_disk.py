@@ -38,8 +38,8 @@ class ImageDisk(Disk):
         subprocess.run(["umount", "--lazy", self.directory], check=True)
         self._image.unlink()
 
-    def restore_copy(self) -> None:
-        super().restore_copy()
+    def restore_copy(self, path: Path | None = None) -> None:
+        super().restore_copy(path)
         subprocess.run(["sync", "--file-system", self.directory], check=True)
 
     def drop_unsynced_writes(self, generator: random.Random) -> None:
