@@ -63,3 +63,33 @@ reused for arrays, and freed arrays for new connections, until all 1.9 GB of buf
 | `malloc_trim` while connections open (chosen; the same runs) | 0.82; 1.17 GB, against 0.90 GB in the first round without it |
 
 Reaching 1.3 GB would need the warm standby or the gateways' second stream to go. Both shorten a failover, which counts for more.
+
+## Results
+
+`docs/performance.md` has the runs: a million sensors at 7d6bed0, Hulda and two million at b672e83, and the dense round at 0fd31fc, where e5677ab alternately took 1.73, 1.27 and 1.75 s.
+
+| goal | result | cause of a miss |
+| --- | --- | --- |
+| 0.15 idle cores | 0.06 | |
+| survivors at 40%; 51 s with a kill in the storm | 35 to 39%; 50.1 to 50.9 s | |
+| 1.5 s from the quorum; 2.5 s with a replica down | 1.46 to 1.56 s; 2.1 to 2.4 s | The publication takes 0.3 s, and sending the version 1.2. |
+| 65 CPU-seconds a round | 80 to 92 | The flat remainder above, of which planning is the largest part. The event loops take 65 to 75 s, and etcd 10 to 11. |
+| a round in 48 s | 49.2 to 49.6 s | The quorum itself is reached at 47.8 to 48.1 s. |
+| 51 s with a fault at the quorum | 56.3 to 57.3 s | Measured only in the second round, which takes 54.4 s without a fault. The fault adds 2 to 3 s. Why that round is slower than the first and third is not isolated. |
+| three million sensors in 55 s with a kill | two million in 58.8 s; three million not run | Two million were published at 52.3 s, and sending the version took 6.5 s. They used 197 CPU-seconds, so three million would exceed the 220 that four cores have in 55 s. |
+| 1.3 GB per replica | 1.9 to 2.1 GB, and 0.26 GB more than e5677ab without a fault | See "Memory". It was still growing by 0.2 GB a round in the third round, the last of each healthy run. |
+| Hulda's period at a quarter | 0.49 to 0.51 | Three idle etcd members take 0.048 cores, or 43 s of a period. A quarter is 33 s. |
+| dense round at 0.4 of Flower's | 0.37, 0.39, 0.49 | All batches are sent within 0.3 s. One event loop then needs about 1 s to receive, validate, replicate and sum them. |
+
+The release's generator injected its faults at 99% of the quorum and did not record when, so its rounds with those faults (51.2 to 52.3 s) are not comparable.
+
+At 82864f0, on a busy machine, a cut in the storm gave 52.8 s, and a replica that returned in mid-round 52.6 s with a slowest wait of 16 s. A freeze just after the publication left over 1% of the gateways without
+the version for 72 s, which led to 4f64902. That exact timing, and a freeze in the storm, were not measured again at a million sensors.
+
+The first dense runs on the gateway's core took 2.2 to 3.1 s. Their rounds followed each other before the gateways' last reports were due, and most had no offers. The benchmark now waits for those reports.
+With `aiofastnet`, four dense rounds took 1.52 to 1.54 s against 1.18 to 2.09 s, on a busy machine.
+
+## Separate machines
+
+The question is whether the gains survive real latency, separate disks and a returning replica. It was to be asked only once one machine met the goals, so no such run was made.
+`wake_storm.py --cluster` can drive it, and has been tried only against a local replica.
