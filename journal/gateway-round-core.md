@@ -101,6 +101,8 @@ and 0.736 J per update. The simulator, without a kill, gives a median of 47.1 s 
 | 314 | 43.8; 45.8; 44.0 s | 32.8; 34.1 | 33.4; 33.2 |
 | 315 | 47.1; 46.9; 46.6 s | 35.8; 29.6 | 36.3; 29.0 |
 
+Two more mixed runs of seed 314, without our eleven other fleets beside them, both gave 41.7 s. So the shared cores move these delays by several seconds.
+
 Two earlier series are discarded. At time scales 3 and 4, and then in real time beside parameter sweeps, rounds of both old and new code took up to 135 s or were abandoned, at load averages of 60 to 190.
 The demo's overload warning stayed silent in the first series. The runs above raised their scheduling weight.
 
