@@ -75,8 +75,13 @@ The first run never converted the pilot. It waited 15 s after a round for the fe
 | 3 | 680,000 | 4 | 53.0 s | 53.8 s |
 | 3 | 850,000 | 6 (`--partitions`) | 57.1 s | 54.4 s |
 | 5 | 1,360,000 | 8 | 53.6 s | 57.3 s |
+| 3, with `--seed 2` | 850,000 | 6 | 54.9 s | 54.6 s |
+| 5, with `--seed 2` | 1,360,000 | 8 | 57.6 s | 56.8 s |
 
-Four survivors do not serve twice what two do, because every replica stores everything: per CPU-second of a survivor, five served 41,000 sensors, and three 24,000 to 26,000.
+The goal was 1.6 times the sensors within 55 s. The first pair meets it, and the second does not (both on commit b672e83). In the second, the generator of five replicas lagged
+by 5.2 s instead of 0.8 s, and the survivors used only 43% of their cores, so we suspect other work on the generator's cores. We did not repeat it, so the goal is not established.
+
+Four survivors do not serve twice what two do, because every replica stores everything: per CPU-second of a survivor, five served, with seed 1, 41,000 sensors, and three 24,000 to 26,000.
 The busiest survivor sets the limit, so with over three replicas `cluster init` rounds the partition count up to a multiple of the survivors. We did not measure that rule by itself.
 
 ## What we assume of etcd
