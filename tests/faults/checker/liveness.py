@@ -63,6 +63,7 @@ def list_eligible_reports(evidence: Evidence, round_id: int) -> Iterator[Report]
         if (
             decision.reason in _INELIGIBLE_REASONS
             or not check_in.has_labels
+            or not check_in.goodput_bps.get(exchange.gateway_id)
             or evidence.may_be_stale(reports[-1])
         ):
             continue

@@ -115,7 +115,7 @@ def _compute_airtime(evidence: Evidence, report: Report) -> float:
     """Return the duration of a whole upload to the job's gateway, or without a job to the relaying one."""
     goodput_bps = report.check_in.goodput_bps.get(report.decision.gateway_id or report.exchange.gateway_id)
     raw_bytes = evidence.find_profile(report.check_in).raw_bytes
-    return raw_bytes and 8 * raw_bytes / goodput_bps
+    return raw_bytes and (8 * raw_bytes / goodput_bps if goodput_bps else float("inf"))
 
 
 def _get_time_left(evidence: Evidence, report: Report) -> float:
