@@ -62,7 +62,7 @@ def main() -> None:
         "--kinds", nargs="+", choices=CLUSTER_KINDS + MEMBER_KINDS, metavar="KIND", help="default: all"
     )
     parser.add_argument("--replicas", type=int, choices=(3, 5), default=3)
-    parser.add_argument("--parallel", type=int, default=1, help="schedules at once; each uses about one core")
+    parser.add_argument("--parallel", type=int, default=1, help="schedules at once; each uses two cores")
     parser.add_argument("--disk-images", action="store_true", help="one ext4 image per disk; needs root")
     parser.add_argument("--planted-bug", choices=[*PLANTED_BUGS, *CORE_BUGS], default="")
     parser.add_argument("--output-directory", type=Path, help="default: a new temporary directory")

@@ -64,3 +64,18 @@ A timed-out schedule lists no later rounds, so 20704 also reported lost rounds, 
 | `quarantine_farm` | After the release it waits for an accepted update, not for a job. | A handed-over job is in no reply. |
 | `test_unreplaced_lost_jobs_are_reported` | Its gateways take no offers. | Spare offers replaced the lost jobs, so that the bug needed 58 s to show. |
 | `test_missing_fence_is_reported` | The owner is deposed at a segment with three batches. | Most segments now have only reports, and one run needed 220 s. |
+
+## The final check, on 3d53d4a
+
+| command | result |
+| --- | --- |
+| `fault_schedules.py --disk-images --seeds 21000-21063 --parallel 8`, on 14 cores | no violation; 63 passed, and 21006 stalled |
+| `fault_schedules.py --replicas 5 --seeds 21100-21125 --parallel 4`, on 10 cores | 26 passed |
+| `pytest tests/deployment/test_upgrade.py tests/compatibility` | 62 passed |
+
+Ten of the 64 were run again after exceptions of the harness: a disk image could not restore a chosen copy (nine), and the checker assumed that a report names a link to its gateway (one).
+
+In seed 21006, a lying farm withheld every update under policy `batch`, and 24 rounds in a row were abandoned. The last six each had exactly 130 jobs, and 87 to 94 updates of 100.
+That limit was documented, but it may have become worse. In another schedule with such a farm, e5677ab assigned 131 to 157 jobs, and lost at most three rounds in a row. The cause of the difference is not isolated.
+
+The suite explores the start gate's clean stops and unreadable disks separately. Together they give 317,538 states, with no lost write and none that cannot recover.
