@@ -75,9 +75,9 @@ Reaching 1.3 GB would need the warm standby or the gateways' second stream to go
 | 1.5 s from the quorum; 2.5 s with a replica down | 1.46 to 1.56 s; 2.1 to 2.4 s | The publication takes 0.3 s, and sending the version 1.2. |
 | 65 CPU-seconds a round | 80 to 92 | The flat remainder above, of which planning is the largest part. The event loops take 65 to 75 s, and etcd 10 to 11. |
 | a round in 48 s | 49.2 to 49.6 s | The quorum itself is reached at 47.8 to 48.1 s. |
-| 51 s with a fault at the quorum | 56.3 to 57.3 s | Measured only in the second round, which takes 54.4 s without a fault. The fault adds 2 to 3 s. Why that round is slower than the first and third is not isolated. |
+| 51 s with a fault at the quorum | 56.3 to 57.3 s | Measured only in the second round, which takes 54.4 s without a fault. The fault adds 2 to 3 s. In simulation it takes 50.8 s against 47.3 s for later rounds, and 49.5 s if the attendance is known in advance. The rest is not isolated. |
 | three million sensors in 55 s with a kill | two million in 58.8 s; three million not run | Two million were published at 52.3 s, and sending the version took 6.5 s. They used 197 CPU-seconds, so three million would exceed the 220 that four cores have in 55 s. |
-| 1.3 GB per replica | 1.9 to 2.1 GB, and 0.26 GB more than e5677ab without a fault | See "Memory". It was still growing by 0.2 GB a round in the third round, the last of each healthy run. |
+| 1.3 GB per replica | 1.9 to 2.1 GB, and 0.26 GB more than e5677ab without a fault | See "Memory". It was still growing by 0.2 GB a round in the third round, the last of each healthy run. With 170,000 sensors it grew by another 7% until round 6, and by 0.6% more until round 9. |
 | Hulda's period at a quarter | 0.49 to 0.51 | Three idle etcd members take 0.048 cores, or 43 s of a period. A quarter is 33 s. |
 | dense round at 0.4 of Flower's | 0.37, 0.39, 0.49 | All batches are sent within 0.3 s. One event loop then needs about 1 s to receive, validate, replicate and sum them. |
 

@@ -60,7 +60,7 @@ These are over 5% worse than before, on seeds 701 to 703:
 | `stale_energy`, p99 | 135 s | 157 s | | the delay of risky jobs: seed 701 has 170 s with it, and 147 s and 1.04% brown-outs without |
 | `mixed_batteries`, p99 of seed 701 | 54.3 s | 58.0 s | 57.4 s | cells now keep to their allowance |
 | `frost_night`, p99 | 48.2 s | 51.0 s | | offers; see above |
-| `solar`, p99 | 221 s | 261 s | 235 s | it publishes three more rounds, at night; not isolated further |
+| `solar`, p99 | 221 s | 261 s | 235 s | it publishes three more rounds, at night. Over the rounds that both publish, each has 221 s |
 | `tiny`, J | 1.99 | 2.22 | 2.13 | its rounds are 7% shorter; not isolated further |
 | `demo`, J | 1.21 | 1.31 | 1.34 | the scenario gained new observations, whose sensors go first |
 | `large_drains`, coverage of 24 rounds | 91% | 81% | 77% | not offers; its rounds are a third shorter |
