@@ -61,6 +61,7 @@ These are over 5% worse than before, on seeds 701 to 703:
 | `mixed_batteries`, p99 of seed 701 | 54.3 s | 58.0 s | 57.4 s | cells now keep to their allowance |
 | `frost_night`, p99 | 48.2 s | 51.0 s | | offers; see above |
 | `solar`, p99 | 221 s | 261 s | 235 s | it publishes three more rounds, at night. Over the rounds that both publish, each has 221 s |
+| `solar_autumn`, p99 of seed 702 | 172 s | 185 s | 170 s | offers; without the last-resort rule it is 185 s too |
 | `tiny`, J | 1.99 | 2.22 | 2.13 | its rounds are 7% shorter; not isolated further |
 | `demo`, J | 1.21 | 1.31 | 1.34 | the scenario gained new observations, whose sensors go first |
 | `large_drains`, coverage of 24 rounds | 91% | 81% | 77% | not offers; its rounds are a third shorter |
