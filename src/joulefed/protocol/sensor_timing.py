@@ -1,4 +1,4 @@
-"""When a sensor sends its next request. The real devices and the simulator share these rules.
+"""When a sensor sends its next request. Gateways, the planner and the simulator share these rules.
 
 A gateway never holds a check-in until the coordinator answers, since the sensor would listen meanwhile. It
 names a time to poll. Each function takes floats, or arrays of them.
@@ -21,6 +21,15 @@ MAX_RETRY_DELAY_S = 120.0
 MIN_RETRY_CHARGE = 0.25  # A lower charge lengthens the delay no further.
 # RFC 7252 retransmits a lost datagram after 2 to 3 s. Each block of an upload restarts this timeout.
 UPLOAD_IDLE_TIMEOUT_S = 4.0
+# A sensor requests airtime this long, plus this fraction of its wait, before its booked turn. The channel
+# then stays busy when earlier uploads end early, and local jobs can pass the offloads that still sleep.
+REQUEST_LEAD_S = 2.0
+REQUEST_LEAD_FRACTION = 0.15
+MAX_DOWNLOAD_WAIT_S = 2 * REQUEST_LEAD_S  # Of a local job, behind the uploads that have reserved the channel.
+# Airtime on an idle channel is otherwise lost, so there an upload ranks as this fraction of its airtime.
+# The fraction rises to 1 at a backlog of REQUEST_LEAD_S.
+IDLE_PRIORITY_SCALE = 0.65
+DURATION_MARGIN = 1.25  # A job should start this multiple of its duration before the round closes.
 
 
 def update_latency(latency_s: SecondsT, sample_s: SecondsT) -> SecondsT:

@@ -14,13 +14,13 @@ from typing import NamedTuple
 
 from joulefed.protocol.messages import CheckIn, GatewayProfile, Offer, OfferTerms, SensorProfile
 from joulefed.protocol.outcomes import Mode
-
-# An upload on an idle channel delays nobody, so it counts less against `max_airtime_s`.
-BACKLOGS_S, AIRTIME_WEIGHTS = (0.0, 2.0), (0.65, 1.0)
-# A sensor asks for airtime before its booked turn, so that a lost upload leaves no gap.
-WAIT_FRACTION, WAIT_MARGIN_S = 0.85, 2.0
-MAX_DOWNLOAD_WAIT_S = 4.0  # Uploads that are booked for later have not yet reserved the channel.
-TRAINING_MARGIN = 1.25
+from joulefed.protocol.sensor_timing import (
+    DURATION_MARGIN,
+    IDLE_PRIORITY_SCALE,
+    MAX_DOWNLOAD_WAIT_S,
+    REQUEST_LEAD_FRACTION,
+    REQUEST_LEAD_S,
+)
 
 
 class JobPrice(NamedTuple):
@@ -85,7 +85,7 @@ class JobQueues:
         self._cores_free_s.append(begin_s + self.success_rate * self._job_cpu_s)
         self._uploading_ids.add(sensor_id)
         self.offload_count += 1
-        return max(WAIT_FRACTION * backlog_s - WAIT_MARGIN_S, 0.0)
+        return max((1 - REQUEST_LEAD_FRACTION) * backlog_s - REQUEST_LEAD_S, 0.0)
 
     def record_upload(self, sensor_id: str, is_complete: bool) -> None:
         """Replace the expected CPU time of a booked offload with its real one."""
@@ -109,7 +109,9 @@ class TimedTerms(NamedTuple):
         if price.cost_j * offer.priority_scale > terms.max_price_j:
             return False
         if offer.mode is Mode.OFFLOAD:
-            weight = _interpolate_value(queues.get_backlog(now_s), BACKLOGS_S, AIRTIME_WEIGHTS)
+            weight = _interpolate_value(
+                queues.get_backlog(now_s), (0.0, REQUEST_LEAD_S), (IDLE_PRIORITY_SCALE, 1.0)
+            )
             if price.airtime_s * offer.priority_scale * weight > terms.max_airtime_s:
                 return False
         finish_s = queues.predict_finish(offer.mode, price.airtime_s, train_s, now_s)
@@ -119,7 +121,7 @@ class TimedTerms(NamedTuple):
         """A faster sensor polls sooner, and any sensor polls while it could still train locally."""
         terms = self.terms
         delay_s = _interpolate_value(offload_airtime_s, terms.poll_airtimes_s, terms.poll_after_s)
-        slack_s = self.close_at_s - TRAINING_MARGIN * train_s - now_s
+        slack_s = self.close_at_s - DURATION_MARGIN * train_s - now_s
         return min(self.origin_s + delay_s, now_s + slack_s / 2 if slack_s > 0 else self.close_at_s)
 
 

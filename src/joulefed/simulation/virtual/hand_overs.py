@@ -4,11 +4,17 @@ from typing import NamedTuple
 
 import numpy as np
 
-from joulefed.gateway.round import hand_over
 from joulefed.gateway.round.core import FETCH_LEAD_S, MAX_UNAFFORDABLE_COUNT
 from joulefed.planner.arrays import build_records, overwrite_records, rank_within_groups
 from joulefed.planner.types import OFFER_DTYPE, TERMS_DTYPE, Floats, Indexes, Mask, Records
 from joulefed.protocol.outcomes import Mode
+from joulefed.protocol.sensor_timing import (
+    DURATION_MARGIN,
+    IDLE_PRIORITY_SCALE,
+    MAX_DOWNLOAD_WAIT_S,
+    REQUEST_LEAD_FRACTION,
+    REQUEST_LEAD_S,
+)
 from joulefed.simulation.reporting.statistics import order_integers
 from joulefed.simulation.virtual.due_queue import DueQueue
 from joulefed.simulation.world.model import World
@@ -184,9 +190,7 @@ class OfferHolders:
             fractions = (airtime_s - knots_s[index - 1]) / (knots_s[index] - knots_s[index - 1])
             poll_s += (times_s[index] - times_s[index - 1]) * np.minimum(np.maximum(fractions, 0), 1)
         slack_s = (
-            self._close_at_s
-            - hand_over.TRAINING_MARGIN * self._world.train_s[requests.sensors]
-            - requests.asked_s
+            self._close_at_s - DURATION_MARGIN * self._world.train_s[requests.sensors] - requests.asked_s
         )
         first_poll_s: Floats = np.minimum(
             poll_s, np.where(slack_s > 0, requests.asked_s + slack_s / 2, self._close_at_s)
@@ -266,9 +270,9 @@ class OfferHolders:
             begin_s = np.where(is_queued[rows], np.maximum(sent_s, self._cores_free_s[cores]), sent_s)
             finish_s = begin_s + cpu_s[rows]
             if has_local_jobs:
-                unqueued_s = jobs.train_s[rows] - np.maximum(backlog_s - hand_over.MAX_DOWNLOAD_WAIT_S, 0.0)
+                unqueued_s = jobs.train_s[rows] - np.maximum(backlog_s - MAX_DOWNLOAD_WAIT_S, 0.0)
                 finish_s = np.where(jobs.is_local[rows], sent_s + np.maximum(unqueued_s, 0.0), finish_s)
-            weights = np.interp(backlog_s, hand_over.BACKLOGS_S, hand_over.AIRTIME_WEIGHTS)
+            weights = np.interp(backlog_s, (0.0, REQUEST_LEAD_S), (IDLE_PRIORITY_SCALE, 1.0))
             fits = (finish_s <= jobs.finish_by_s[rows]) & (
                 jobs.airtime_s[rows] * weights <= jobs.max_airtime_s[rows]
             )
@@ -288,9 +292,7 @@ class OfferHolders:
                 self.needs_repair[gateways[counts == MAX_UNAFFORDABLE_COUNT]] = True
         indexes = order[is_booked & is_queued]
         self._booked_gateways[requests.sensors[indexes]] = requests.gateways[indexes]
-        waits_s = (
-            np.maximum(hand_over.WAIT_FRACTION * backlogs_s - hand_over.WAIT_MARGIN_S, 0.0) * ~jobs.is_local
-        )
+        waits_s = np.maximum((1 - REQUEST_LEAD_FRACTION) * backlogs_s - REQUEST_LEAD_S, 0.0) * ~jobs.is_local
         start_s[order] = np.where(is_booked, all_asked_s + waits_s, np.inf)
         return start_s
 
