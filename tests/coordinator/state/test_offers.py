@@ -116,11 +116,11 @@ async def test_only_a_measurement_that_certainly_follows_the_deadline_settles_an
     assert decision.budget_j == 15.0 - offer.limit_j * (situation != "unused")
 
 
-def test_restarted_gateway_gets_no_offload_above_its_new_capacity(log):
+def test_restarted_gateway_gets_local_offers_instead_of_offloads_above_its_new_capacity(log):
     assert {offer.mode for offer in send_report(log, 1).offers} == {Mode.OFFLOAD}
     number = log.connect_gateway()
     log.send_request(Declare(number, 1, replace(GATEWAY_PROFILE, capacity=0)))
-    assert all(offer.mode is Mode.LOCAL for offer in send_report(log, 1, number).offers)
+    assert {offer.mode for offer in send_report(log, 1, number).offers} == {Mode.LOCAL}
 
 
 class UnreliableFarm:

@@ -90,6 +90,7 @@ class TermsBuilder:
         is_late = (np.bincount(relays, surplus, len(is_exhausted)) < -0.1)[offers["holder"]]
         is_late &= state.arrivals.table.wake_s[sensors] == np.inf
         has_slot = (jobs.phase[sensors] == JobPhase.OFFERED.value) & (jobs.mode[sensors] == Mode.OFFLOAD)
+        has_slot &= state.ledger.charges.resolver[sensors] >= 0
         is_late &= is_exhausted[offers["holder"]]
         is_blocking: Mask = np.where(offers["mode"] == Mode.OFFLOAD.value, is_late, has_slot)
         return is_blocking
