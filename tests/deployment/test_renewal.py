@@ -158,6 +158,16 @@ async def test_expired_certificate_gets_only_its_renewal_and_a_revoked_one_nothi
     assert recipients == ["away"]
 
 
+async def test_open_connection_ends_when_its_certificate_expires(deployment, operator):
+    path = deployment.get_client_config_path()
+    deployment.authority.issue_certificate(path.parent, Role.OPERATOR, "brief", validity_days=2 / DAY_S)
+    async with OperatorClient(load_config(path, ClientConfig), timeout_s=0) as client:
+        with pytest.raises(UnavailableError):
+            async with asyncio.timeout(TIMEOUT_S):
+                while await client.get_fleet():  # Each request reuses the first one's connection.
+                    await asyncio.sleep(0.1)
+
+
 async def test_gateway_installs_only_a_longer_certificate_of_its_authority_and_key(deployment, tmp_path):
     config, other = (ship_gateway(deployment, name, 5) for name in ("own", "other"))
     (certificate,), (other_certificate,) = (

@@ -1,6 +1,7 @@
 """Authorization of HTTP requests and streams by the role in the client's certificate."""
 
 import asyncio
+import time
 from collections.abc import Collection
 
 from aiohttp import web
@@ -12,6 +13,7 @@ from joulefed.tls import parse_identity
 
 PEER_PATH_PREFIX = "/v1/peer/"
 MIN_SWEEP_SIZE = 64
+EXPIRY_CHECK_INTERVAL_S = 1.0
 
 
 class AccessDeniedError(Exception):
@@ -35,7 +37,7 @@ def get_allowed_roles(method: str, route_path: str) -> Collection[Role]:
 
 
 class AccessControl:
-    """Parses each connection's certificate once, and closes the connection if the certificate is revoked."""
+    """Parses each connection's certificate once, and closes the connection if that is revoked or expires."""
 
     def __init__(self) -> None:
         self._identities: dict[asyncio.Transport, Identity] = {}
@@ -85,3 +87,14 @@ class AccessControl:
         for transport, identity in self._identities.items():
             if identity.serial in serials and not transport.is_closing():
                 transport.abort()
+
+    async def close_expiring_connections(self) -> None:
+        """Run until cancelled. A connection that began after its expiry only carries a renewal, and stays."""
+        checked_unix_s = 0.0
+        while True:
+            now_unix_s = time.time()
+            for transport, identity in self._identities.items():
+                if checked_unix_s < identity.expiry_unix_s <= now_unix_s and not transport.is_closing():
+                    transport.abort()
+            checked_unix_s = now_unix_s
+            await asyncio.sleep(EXPIRY_CHECK_INTERVAL_S)

@@ -110,6 +110,7 @@ class Server:
         service = GatewayService(worker)
         self._apis = (GatewayApi(service, self._pacer), OperatorApi(worker))
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._access.close_expiring_connections())
             tasks.create_task(self._renewals.send_renewals(worker.tracker, worker.blobs.read_blob))
             await self._follow_view(worker, service)
 
