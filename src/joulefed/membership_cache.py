@@ -7,7 +7,6 @@ data directory with an old copy. The addresses in the configuration file only se
 from typing import TypeVar
 
 import msgspec
-import structlog
 from blake3 import blake3
 from msgspec.structs import replace
 
@@ -20,7 +19,12 @@ from joulefed.runtime.output_files import write_output_file
 CACHE_FILE_NAME = "members.json"
 MAX_FILE_BYTES = 2**20
 ConfigT = TypeVar("ConfigT", bound=ClientConfig)
-logger = structlog.get_logger()
+
+
+def _log_warning(event: str, **fields: str) -> None:
+    import structlog  # Here, because the import would add 0.1 s to every command.
+
+    structlog.get_logger().warning(event, **fields)
 
 
 class _CacheFile(msgspec.Struct):
@@ -48,7 +52,7 @@ class MembershipCache:
                 self._write_file()
             except (OSError, InputError) as error:
                 if is_newer:
-                    logger.warning("member_list_not_stored", error=str(error))
+                    _log_warning("member_list_not_stored", error=str(error))
         return is_newer
 
     def _read_file(self) -> Membership | None:
@@ -60,7 +64,7 @@ class MembershipCache:
         except FileNotFoundError:
             return None
         except (OSError, ValueError, msgspec.DecodeError, RecursionError) as error:
-            logger.warning("member_list_ignored", path=str(self.path), error=str(error))
+            _log_warning("member_list_ignored", path=str(self.path), error=str(error))
             return None
         return content.membership
 

@@ -64,12 +64,13 @@ def test_help_and_version_are_printed(run_main, arguments, expected_text):
     assert expected_text in stdout
 
 
-def test_help_imports_no_command():
-    command = [sys.executable, "-X", "importtime", "-m", "joulefed", "--help"]
+@pytest.mark.parametrize(("words", "unused_name"), [([], "aiohttp"), (["rounds"], "structlog")])
+def test_command_imports_no_slow_package_that_it_does_not_use(words, unused_name):
+    command = [sys.executable, "-X", "importtime", "-m", "joulefed", *words, "--help"]
     imports = subprocess.run(command, capture_output=True, text=True, check=True).stderr
     assert "typer" in imports
     assert "numpy" not in imports
-    assert "aiohttp" not in imports
+    assert unused_name not in imports
 
 
 def test_failed_write_to_standard_output_is_one_line():

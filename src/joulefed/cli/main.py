@@ -1,6 +1,7 @@
 """Command discovery and error reporting."""
 
 import ast
+import gc
 import importlib
 import io
 import os
@@ -95,8 +96,13 @@ def main() -> None:
     arguments = sys.argv[1:]
     if all(argument in GROUP_HELP for argument in arguments):
         arguments.append("--help")
+    # Imported objects are never garbage. Scanning them, also at exit, would take a fifth of a short command.
+    gc.disable()
+    app = build_app(arguments)
+    gc.freeze()
+    gc.enable()
     try:
-        exit_code = build_app(arguments)(arguments, prog_name="joulefed", standalone_mode=False)
+        exit_code = app(arguments, prog_name="joulefed", standalone_mode=False)
         print(end="", flush=True)
     except typer.TyperException as error:
         _exit_with_error(error.format_message().replace("Value error, ", ""), error.exit_code)

@@ -8,8 +8,6 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
-import structlog
-
 # Larger files are rarely read again. Reusing their pages costs less than new ones (journal/scaling.md).
 MAX_CACHED_BYTES = 2**17
 
@@ -17,6 +15,8 @@ MAX_CACHED_BYTES = 2**17
 def exit_after_failed_fsync(path: Path | str, error: Exception) -> NoReturn:
     """End the process: the kernel may have dropped the dirty pages, and a retry would report success."""
     try:
+        import structlog  # Here, because the import would add 0.1 s to every command.
+
         structlog.get_logger().critical("fsync_failed", path=str(path), error=str(error))
     finally:
         os._exit(os.EX_IOERR)

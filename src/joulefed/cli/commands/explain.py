@@ -5,7 +5,6 @@ from typing import Annotated
 import msgspec
 import typer
 
-from joulefed.archive.reader import explain_sensor_in_round
 from joulefed.cli.connection import call_cluster
 from joulefed.cli.output import ConfigOption, JsonOption, print_json, print_table
 
@@ -23,6 +22,8 @@ def run_command(
     if round_id is None:
         explanation = call_cluster(config, lambda client: client.explain_sensor(sensor, farm))
     else:
+        from joulefed.archive.reader import explain_sensor_in_round  # It imports NumPy and the planner.
+
         explanation = call_cluster(
             config, lambda client: explain_sensor_in_round(client, round_id, sensor, farm)
         )

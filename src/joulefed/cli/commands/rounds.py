@@ -5,13 +5,13 @@ from typing import Annotated
 
 import typer
 
-from joulefed.archive.reader import explain_round
 from joulefed.cli.connection import call_cluster
 from joulefed.cli.output import ConfigOption, JsonOption, print_json, print_table
 from joulefed.errors import InputError
 from joulefed.protocol.operator import RoundExplanation, RoundHistory, RoundSummary
 from joulefed.protocol.quality import Quality
 
+HISTORY_HEADER = "round,opened (UTC),outcome,version,jobs,updates,quorum,delay_s,loss,note"
 EXPLANATION_HEADER = "farm,gateway,limit,check-ins/usual,jobs,offloads/capacity,updates,lost,late,sat out"
 
 
@@ -29,6 +29,8 @@ def run_command(
     if round_id is not None:
         if before is not None:
             raise InputError("--round and --before exclude each other")
+        from joulefed.archive.reader import explain_round  # It imports NumPy and the planner.
+
         explanation = call_cluster(config, lambda client: explain_round(client, round_id))
         (print_json if as_json else _print_explanation)(explanation)
         return
@@ -36,19 +38,7 @@ def run_command(
     if as_json:
         print_json(RoundHistory(rounds))
     else:
-        header = [
-            "round",
-            "opened (UTC)",
-            "outcome",
-            "version",
-            "jobs",
-            "updates",
-            "quorum",
-            "delay_s",
-            "loss",
-            "note",
-        ]
-        print_table(header, map(_format_row, rounds))
+        print_table(HISTORY_HEADER.split(","), map(_format_row, rounds))
         if quality := next((summary.quality for summary in rounds if summary.quality), None):
             _print_quality(quality)
 
