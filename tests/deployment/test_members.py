@@ -16,6 +16,7 @@ from joulefed.client.transport import GatewayTransport
 from joulefed.config import ReplicaConfig, load_config
 from joulefed.deployment.backup import write_backup
 from joulefed.deployment.certificates import get_identity
+from joulefed.deployment.doctor import diagnose_config
 from joulefed.deployment.members import follow_change
 from joulefed.errors import InputError, UnavailableError
 from joulefed.membership_cache import MembershipCache
@@ -172,6 +173,8 @@ async def test_five_replicas_survive_two_lost_disks_and_an_old_disk_while_one_is
             await operator.remove_replica("replica-1")
             while "replica-1" not in (await operator.get_membership()).removed_names:
                 await asyncio.sleep(0.2)
+            (finding,) = await asyncio.to_thread(diagnose_config, cluster.get_config_path("replica-1"))
+            assert finding.detail == "replica-1 was removed from the cluster"
             for saved in (first_saved, second_saved):
                 await check_receipt(gateway, *saved)
             assert (await operator.get_status()).model_version == 2

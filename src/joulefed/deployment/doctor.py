@@ -26,7 +26,7 @@ from joulefed.gateway.certificate import COPY_BUNDLE_FIX, RENEWAL_FIX, find_cert
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.connection_faults import classify_error
 from joulefed.isolation.loading import load_trainer
-from joulefed.membership_cache import apply_cached_membership
+from joulefed.membership_cache import MembershipCache, apply_cached_membership
 from joulefed.protocol.endpoints import HEALTH
 from joulefed.protocol.identity import Role
 from joulefed.protocol.operator import Parameters
@@ -54,6 +54,9 @@ def diagnose_config(path: Path) -> list[Finding]:
         path, GatewayConfig if kind.gateway_id else ReplicaConfig if kind.name else ClientConfig
     )
     config = apply_cached_membership(config)
+    if isinstance(config, ReplicaConfig) and asyncio.run(_is_removed(config)):
+        fix = "stop it, and delete its bundle; to use this machine again, run `joulefed replica add`"
+        return [Finding("member", Severity.FAILED, f"{config.name} was removed from the cluster", fix)]
     findings = [_check_certificate(config)]
     if findings[0].status is not Severity.FAILED:
         findings += [_check_key_permissions(config.tls.key), *asyncio.run(_check_replicas(config))]
@@ -66,6 +69,16 @@ def diagnose_config(path: Path) -> list[Finding]:
     elif any(item.check.startswith("replica ") and item.status is Severity.OK for item in findings):
         findings += asyncio.run(check_fleet(config, path)) + asyncio.run(check_partition_count(config))
     return findings
+
+
+async def _is_removed(config: ReplicaConfig) -> bool:
+    """Also ask the other replicas, since one that was down during its removal has not heard of it."""
+    memberships = [MembershipCache(config).membership]
+    with contextlib.suppress(InputError):  # The check "certificate" reports unusable TLS files.
+        async with GateClient(config.tls) as gates:
+            replies = (await gates.fetch_statuses(config.peers)).replies
+        memberships += [reply.membership for reply in replies.values() if reply.membership]
+    return any(config.name in membership.removed_names for membership in memberships)
 
 
 def _check_certificate(config: ClientConfig) -> Finding:
