@@ -10,9 +10,10 @@ from joulefed.audit.auditor import audit_cluster
 from joulefed.client.operator import OperatorClient
 from joulefed.deployment import specification
 from joulefed.deployment.findings import Severity
-from joulefed.deployment.growth import check_partition_count, grow_cluster
+from joulefed.deployment.growth import check_partition_count, choose_target_count, grow_cluster
 from joulefed.errors import InputError
 from joulefed.protocol.codec import compute_partition
+from joulefed.protocol.membership import Member, Membership, ReplicaAddress
 from joulefed.protocol.outcomes import RoundPhase
 from tests.support.live_cluster import SENSOR_IDS, connect_gateway, create_cluster, wait_for_phase
 from tests.support.messages import build_check_ins, build_constant_batch
@@ -87,3 +88,16 @@ async def test_split_keeps_reports_and_receipts_and_serves_outdated_gateways(tmp
         assert (await check_partition_count(cluster.client_config))[0].status is Severity.OK
         report = await audit_cluster(cluster.client_config)
         assert (report.round_count, report.violations) == (2, [])
+
+
+@pytest.mark.parametrize(
+    ("replica_count", "partition_count", "expected"), [(3, 1, 6), (5, 1, 8), (5, 2, 8), (5, 3, 6), (5, 6, 6)]
+)
+def test_growth_to_a_million_sensors_balances_five_replicas_if_it_can(
+    replica_count, partition_count, expected
+):
+    members = tuple(
+        Member(ReplicaAddress(f"r{index}", f"127.0.0.{index + 1}", 7400)) for index in range(replica_count)
+    )
+    membership = Membership(generation=0, partition_count=partition_count, members=members)
+    assert choose_target_count(membership, 1_000_000) == expected

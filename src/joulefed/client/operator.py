@@ -4,17 +4,15 @@ import asyncio
 import time
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import msgspec
-import numpy as np
 from msgspec.structs import astuple, replace
-from numpy.typing import NDArray
 
 from joulefed.client.calls import OutdatedMembershipError, call_endpoint
 from joulefed.client.replicas import inspect_replicas
 from joulefed.config import ClientConfig
-from joulefed.errors import InputError, UnavailableError
+from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol import endpoints, operator
 from joulefed.protocol.endpoints import Endpoint, ParametersT, ResultT
@@ -24,6 +22,9 @@ from joulefed.protocol.settings import ModelLayout
 from joulefed.runtime.closing import AsyncClosable
 from joulefed.runtime.http import create_session
 from joulefed.tls import create_client_context
+
+if TYPE_CHECKING:
+    from joulefed.learning.blocks import Values
 
 FIRST_ATTEMPT_TIMEOUT_S = 3.0
 POLL_INTERVAL_S = 0.1
@@ -142,12 +143,10 @@ class OperatorClient(AsyncClosable):
 
     async def grow_partitions(self, partition_count: int) -> Membership:
         """Raise the partition count to at least `partition_count`, once no round is in progress."""
-        while True:
-            await self.get_status(include_replicas=False)  # It raises if the cluster is unavailable.
-            with suppress(UnavailableError):
-                await self.call_endpoint(endpoints.GROW, operator.Growth(partition_count))
-                await self.get_status(include_replicas=False)  # Its reply has the new member list.
-                return self.membership
+        await self._wait_for_gap()
+        await self.call_endpoint(endpoints.GROW, operator.Growth(partition_count))
+        await self.get_status(include_replicas=False)  # Its reply has the new member list.
+        return self.membership
 
     async def wait_until_ready(self, timeout_s: float = 60.0) -> ClusterStatus:
         """Wait until every replica is ready and every partition has an owner."""
@@ -183,8 +182,10 @@ class OperatorClient(AsyncClosable):
             before_round_id = page[-1].round_id
         return rounds
 
-    async def fetch_model(self, version: int | None = None) -> tuple[int, NDArray[np.float32]]:
+    async def fetch_model(self, version: int | None = None) -> tuple[int, "Values"]:
         """Return a version's number and its read-only weights of shape (block_count, block_size)."""
+        import numpy as np  # Here, because the import would add 0.1 s to every command.
+
         content = await self.call_endpoint(endpoints.MODEL, operator.ModelQuery(version))
         model = msgspec.msgpack.decode(content, type=_ModelReply)
         self._min_version = max(self._min_version, model.version)
@@ -224,7 +225,7 @@ class OperatorClient(AsyncClosable):
     async def roll_back_model(self, version: int) -> ClusterStatus:
         """Republish `version` as the next version, once no round is in progress."""
         await self.fetch_model(version)  # Refuses an unknown version before the wait.
-        status = await self._wait_for_round_end()
+        status = await self._wait_for_gap()
         return await self.call_endpoint(endpoints.ROLLBACK, operator.Rollback(version, status.model_version))
 
     async def prune_models(self, before_version: int) -> ClusterStatus:
@@ -245,6 +246,11 @@ class OperatorClient(AsyncClosable):
             [replica.name for replica in replicas if replica.is_ready]
         )
         return replace(status, replicas=tuple(replicas), tolerated_failure_count=max(count, 0))
+
+    async def _wait_for_gap(self) -> ClusterStatus:
+        with suppress(JoulefedError):  # Most rounds leave a gap without a hold.
+            await self.call_endpoint(endpoints.HOLD, Parameters())
+        return await self._wait_for_round_end()
 
     async def _wait_for_round_end(self) -> ClusterStatus:
         while not (status := await self.get_status(include_replicas=False)).phase.has_ended:

@@ -16,6 +16,15 @@ CONNECT_TIMEOUT_S = 5.0
 MAX_UNFORCED_FACTOR = 10  # With an extra zero, any count that needs growth exceeds it.
 
 
+def choose_target_count(membership: Membership, sensor_count: int) -> int:
+    """Return the partition count that `cluster init` would choose, if a split is needed and can reach it."""
+    count = choose_grown_count(membership, choose_partition_count(sensor_count))
+    balanced_count = choose_partition_count(sensor_count, len(membership.members))
+    if count > membership.partition_count and balanced_count % membership.partition_count == 0:
+        return choose_grown_count(membership, balanced_count)
+    return count
+
+
 async def grow_cluster(
     client: OperatorClient, sensor_count: int, report_progress: Callable[[str], None], force: bool = False
 ) -> Membership:
@@ -25,7 +34,7 @@ async def grow_cluster(
             f"--sensors {sensor_count:,} exceeds {max_count:,}, which {MAX_PARTITION_COUNT} partitions suit"
         )
     membership = await client.get_membership()
-    count = choose_grown_count(membership, choose_partition_count(sensor_count))
+    count = choose_target_count(membership, sensor_count)
     if count > MAX_UNFORCED_FACTOR * membership.partition_count and not force:
         raise InputError(
             f"--sensors {sensor_count:,} would raise the partition count from {membership.partition_count} "

@@ -139,3 +139,14 @@ async def test_rollback_stores_no_version_outside_partition_0(cluster):
     body = json.dumps({"version": version, "newest_version": version}).encode()
     status, content = await send_raw_request(cluster.client_config, "/v1/model/rollback", body, partition=1)
     assert status == 400 and b"partition 0" in content
+
+
+async def test_rollback_and_growth_succeed_when_rounds_leave_no_gap(tmp_path):
+    with create_cluster(tmp_path, replica_count=1, partition_count=1) as cluster:
+        cluster.start()
+        async with OperatorClient(cluster.client_config) as operator:
+            await operator.wait_until_ready()
+            await operator.update_settings({"period_s": 0.02, "deadline_s": 0.02})
+            await operator.resume(0.0)
+            assert (await operator.roll_back_model(0)).model_version == 1
+            assert (await operator.grow_partitions(2)).partition_count == 2

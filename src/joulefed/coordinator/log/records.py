@@ -127,6 +127,7 @@ class Control(Stored, frozen=True, kw_only=True):
     former_partition_counts: tuple[int, ...] = ()  # Before each `cluster grow`.
     former_farm_count: int = 0  # Before the last one.
     renewals: tuple[BlobRef, ...] = ()  # The gateways' renewed certificates.
+    hold: tuple[int, float] | None = None  # The newest round's id, and the time, at the last `hold_round`.
 
 
 class Counts(msgspec.Struct, frozen=True, array_like=True):

@@ -59,6 +59,7 @@ def build_grown_values(view: View, membership: Membership) -> dict[str, msgspec.
         partition_count=partition_count,
         former_partition_counts=former_counts,
         former_farm_count=count_farms(view),
+        hold=None,
     )
     values: dict[str, msgspec.Struct] = {CONTROL_KEY: control, MEMBERS_KEY: membership}
     for index in range(len(view.heads), partition_count):

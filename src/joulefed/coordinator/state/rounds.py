@@ -16,6 +16,7 @@ from joulefed.storage.refs import BlobRef
 MAX_LATENESS_FRACTION = 0.1
 OVERDUE_POLL_S = 2.0
 ANNOUNCEMENT_LEAD_S = 20.0  # Enough for a failover, and then a plan for a million sensors.
+HOLD_S = 10.0  # For one command that must run between two rounds.
 
 
 def build_initial_round(
@@ -41,14 +42,16 @@ def build_initial_round(
 def get_announcement_time(view: View) -> float:
     """Return when the leader fixes the round after the ended one, so that the owners can make offers.
 
-    It leaves half of the gap between the rounds for the checkpoints, and for commands such as a rollback.
+    It leaves half of the gap between the rounds for the checkpoints. A slow round leaves no gap, so a
+    command that needs one, such as a rollback, sets `control.hold`. Unlike a pause, that ends by itself.
     """
     entry, has_sensors = view.round, any(head.sensor_count for head in view.heads)
-    if not has_sensors or view.control.settings.policy is not PolicyName.INCREMENTAL:
-        return entry.next_open_at_s
-    return entry.next_open_at_s - min(
-        ANNOUNCEMENT_LEAD_S, max(entry.next_open_at_s - entry.closed_at_s, 0) / 2
-    )
+    time_s = entry.next_open_at_s
+    if has_sensors and view.control.settings.policy is PolicyName.INCREMENTAL:
+        time_s -= min(ANNOUNCEMENT_LEAD_S, max(time_s - entry.closed_at_s, 0) / 2)
+    if (hold := view.control.hold) and hold[0] == entry.round_id:
+        return max(time_s, max(entry.closed_at_s, hold[1]) + HOLD_S)
+    return time_s
 
 
 def is_announcement_due(view: View, now_s: float) -> bool:

@@ -1,7 +1,6 @@
 """The operator API's changes. Each public docstring's first line is its OpenAPI summary."""
 
 import asyncio
-import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 
@@ -37,7 +36,6 @@ from joulefed.storage.metadata import MEMBERS_KEY
 from joulefed.storage.refs import BlobKind
 
 PORT_PROBE_S = 20.0
-ROUND_END_WAIT_S = 2.0
 
 
 class Controls:
@@ -73,6 +71,13 @@ class Controls:
             return values
 
         return await self._update_values(build_values)
+
+    async def hold_round(self, _: operator.Parameters) -> ClusterStatus:
+        """Announce no round for 10 s after the one in progress closes, or else from now."""
+        now_s = self._tracker.clock.get_time()
+        return await self._update_values(
+            lambda view: {CONTROL_KEY: replace(view.control, hold=(view.round.round_id, now_s))}
+        )
 
     async def update_settings(self, change: operator.SettingsChange) -> ClusterStatus:
         """Change round settings, from the next round on."""
@@ -141,7 +146,6 @@ class Controls:
 
     async def grow_partitions(self, growth: operator.Growth) -> ClusterStatus:
         """Split the partitions into at least `partition_count`; 503 while a round is in progress."""
-        deadline_s = time.monotonic() + ROUND_END_WAIT_S
         while True:
             view, membership = self._get_authorized_view(), self._worker.membership
             if (count := choose_grown_count(membership, growth.partition_count)) == len(view.heads):
@@ -149,10 +153,6 @@ class Controls:
             if member := membership.changing_member:
                 raise InputError(f"{member.name} is {member.state}: wait until that change has ended")
             if not view.round.has_ended:
-                # The gap between two rounds can be shorter than the interval of a client's retries.
-                await self._tracker.wait_for_change(view, ROUND_KEY, timeout_s=deadline_s - time.monotonic())
-                if time.monotonic() < deadline_s:
-                    continue
                 raise UnavailableError(f"round {view.round.round_id} is in progress")
             values = build_grown_values(view, membership.build_successor(partition_count=count))
             expected = view.select_revisions(

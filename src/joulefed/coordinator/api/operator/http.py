@@ -35,6 +35,7 @@ PUBLIC_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
     endpoints.BLOB: Queries.get_blob,
     endpoints.PAUSE: Controls.pause_rounds,
     endpoints.RESUME: Controls.resume_rounds,
+    endpoints.HOLD: Controls.hold_round,
     endpoints.SETTINGS: Controls.update_settings,
     endpoints.ROLLBACK: Controls.roll_back_model,
     endpoints.PRUNE: Controls.prune_models,
