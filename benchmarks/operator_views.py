@@ -83,7 +83,7 @@ def explain_faults(scenario_name: str, directory: Path, result: dict, options: a
 
 
 def compare_export(scenario_name: str, directory: Path, result: dict, options: argparse.Namespace) -> None:
-    """`true_fleet` simulates the demo's own scenario, which separates the simulator's error from the export's."""
+    """`true_fleet` simulates the demo's own scenario, and so has only the simulator's error."""
     sensors, gateways, scenario = run_command(
         "fleet", "export", directory / "export", "--config", directory / "client.toml"
     )["files"]
