@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 import signal
 import time
 from collections import Counter
@@ -15,7 +16,8 @@ from load.command_line import report_progress
 from load.links import drop_generator_packets
 
 RESTART_DELAY_S = 10.0
-QUORUM_FRACTION = 0.9  # The last updates come in one burst, and the fault must precede the publication.
+# The last updates come in one burst, and a fault at the `quorum` must precede the publication.
+QUORUM_FRACTIONS = {"quorum": 0.9, "publication": math.inf}
 FAULT_KINDS = {
     "kill": "kill the leader",
     "restart": f"kill the leader, to start it {RESTART_DELAY_S:g} s later,",
@@ -26,21 +28,24 @@ FAULT_KINDS = {
 
 class LeaderFault(NamedTuple):
     kind: str
-    after_s: float | None  # From the opening. None stands for the time of the quorum.
+    after_s: float = 0.0  # From the opening.
+    quorum_fraction: float = 0.0  # The fault also waits for this fraction of the quorum, or the publication.
 
 
 def parse_fault(kind: str, text: str) -> LeaderFault:
-    return LeaderFault(kind, None if text == "quorum" else float(text))
+    if text in QUORUM_FRACTIONS:
+        return LeaderFault(kind, quorum_fraction=QUORUM_FRACTIONS[text])
+    return LeaderFault(kind, float(text))
 
 
 async def wait_for_fault_time(
     operator: OperatorClient, fault: LeaderFault, round_id: int, opening_s: float
 ) -> None:
-    await asyncio.sleep(opening_s + (fault.after_s or 0.0) - time.monotonic())
-    while fault.after_s is None:
+    await asyncio.sleep(opening_s + fault.after_s - time.monotonic())
+    while fault.quorum_fraction:
         status = await operator.get_status(include_replicas=False)
         fraction = status.update_count / status.quorum if status.round_id == round_id else 0.0
-        if fraction >= QUORUM_FRACTION or (fraction and status.phase.has_ended):
+        if fraction >= fault.quorum_fraction or (fraction and status.phase.has_ended):
             return
         await asyncio.sleep(1.0 if fraction < 0.4 else 0.1)
 
