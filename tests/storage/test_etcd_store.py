@@ -1,8 +1,10 @@
 """The request timeout of `EtcdStore`, on a virtual clock."""
 
 import asyncio
+import json
 import math
 import ssl
+from contextlib import aclosing, nullcontext
 from types import SimpleNamespace
 
 import pytest
@@ -55,3 +57,27 @@ async def test_responses_that_arrive_after_the_timeout_raise_it(monkeypatch, sto
         responses.put_nowait((200, b"{}"))
         await wait_until(responses.empty)
     assert store.timeout_s == 3.0
+
+
+async def test_event_of_a_new_term_fails_the_swap_that_the_election_dropped(monkeypatch, store):
+    lines = asyncio.StreamReader()
+    monkeypatch.setattr(etcd_store, "send_http_request", lambda *_, **__: asyncio.Future())
+    monkeypatch.setattr(etcd_store, "REQUEST_TIMEOUT_S", etcd_store.MAX_REQUEST_TIMEOUT_S)
+    monkeypatch.setattr(
+        "aiohttp.ClientSession.post", lambda *_, **__: nullcontext(SimpleNamespace(content=lines))
+    )
+
+    async def deliver_event(raft_term):
+        events = [{"kv": {"key": "YQ==", "mod_revision": "1"}}]
+        result = {"header": {"raft_term": str(raft_term)}, "events": events}
+        lines.feed_data(json.dumps({"result": result}).encode() + b"\n")
+        await anext(watch)
+
+    async with aclosing(store.watch_changes(0)) as watch:
+        swap = asyncio.create_task(store.compare_and_swap({}, {"a": b""}))
+        for _ in range(2):
+            await deliver_event(2)
+            assert not (await asyncio.wait([swap], timeout=2 * etcd_store.NEW_LEADER_TIMEOUT_S))[0]
+        await deliver_event(3)
+        with pytest.raises(UnavailableError, match="raft_term=3"):
+            await swap

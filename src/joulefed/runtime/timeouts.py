@@ -11,28 +11,28 @@ TICK_COUNT = 10
 class _Countdown:
     """A recursive closure would form a cycle, which keeps the task's result until a garbage collection."""
 
-    def __init__(self, timeout: asyncio.Timeout, tick_s: float) -> None:
+    def __init__(self, timeout: asyncio.Timeout, tick_s: float, tick_count: int) -> None:
         self._timeout = timeout
         self._tick_s = tick_s
-        self._count_tick(0)
+        self._count_tick(tick_count)
 
-    def _count_tick(self, tick_count: int) -> None:
+    def _count_tick(self, remaining_count: int) -> None:
         loop = asyncio.get_running_loop()
-        if tick_count == TICK_COUNT:
+        if remaining_count == 0:
             self._timeout.reschedule(loop.time())
         else:
-            self.timer = loop.call_later(self._tick_s, self._count_tick, tick_count + 1)
+            self.timer = loop.call_later(self._tick_s, self._count_tick, remaining_count - 1)
 
 
 @asynccontextmanager
-async def limit_wait(timeout_s: float) -> AsyncIterator[None]:
-    """Raise `TimeoutError` after `TICK_COUNT` consecutive timers that add up to `timeout_s`.
+async def limit_wait(timeout_s: float, tick_count: int = TICK_COUNT) -> AsyncIterator[None]:
+    """Raise `TimeoutError` after `tick_count` consecutive timers that add up to `timeout_s`.
 
     After a stall, `asyncio.timeout` fires before the loop reads a response that arrived in time. Here
     a stall of any length consumes one timer.
     """
     async with asyncio.timeout(None) as timeout:
-        countdown = _Countdown(timeout, timeout_s / TICK_COUNT)
+        countdown = _Countdown(timeout, timeout_s / tick_count, tick_count)
         try:
             yield
         finally:

@@ -26,6 +26,8 @@ TIMEOUT_LATENCY_FACTOR = 2.0
 LATENCY_SAMPLE_COUNT = 8
 # Longer than an election, during which every member fails.
 PREFERRED_MEMBER_TIMEOUT_S = 3.0
+# After the first event of a new leader. A proposal that has survived the election precedes that event.
+NEW_LEADER_TIMEOUT_S = 0.05
 WATCH_BUFFER_BYTES = 2**22  # A response is one line, whose length aiohttp limits.
 
 ALL_KEYS = {"key": b"\0", "range_end": b"\0"}
@@ -58,7 +60,12 @@ class _Event(msgspec.Struct):
     kv: _KeyValue
 
 
+class _Header(msgspec.Struct):
+    raft_term: int = 0
+
+
 class _WatchResponse(msgspec.Struct):
+    header: _Header = msgspec.field(default_factory=_Header)
     events: list[_Event] = []
     canceled: bool = False
 
@@ -77,6 +84,8 @@ class EtcdStore:
         self._sample: asyncio.Task[bytes] | None = None
         self._tasks = BackgroundTasks()
         self._failing_since_s: float | None = None
+        self._raft_term = 0
+        self._interruptions: set[asyncio.Timeout] = set()  # Of the requests that were sent in that term.
         self._session = create_session(ssl_context)
 
     def set_urls(self, urls: Sequence[str]) -> None:
@@ -117,6 +126,7 @@ class EtcdStore:
                     result = msgspec.json.decode(line, type=_WatchLine, strict=False).result
                     if result is None or result.canceled:
                         break
+                    self._record_term(result.header.raft_term)
                     if result.events:
                         yield _build_snapshot([event.kv for event in result.events])
         except (aiohttp.ClientError, HttpProcessingError, OSError, ValueError, msgspec.DecodeError) as error:
@@ -160,9 +170,17 @@ class EtcdStore:
 
     async def _post_request(self, url: str, body: Mapping[str, Any], timeout_s: float) -> bytes:
         headers = _REQUIRE_LEADER if "/v3/kv/" in url else None
-        status, content = await send_http_request(
-            self._session, url, timeout_s, msgspec.json.encode(body), headers=headers
-        )
+        try:
+            async with asyncio.timeout(None) as interruption:
+                if headers:
+                    self._interruptions.add(interruption)
+                status, content = await send_http_request(
+                    self._session, url, timeout_s, msgspec.json.encode(body), headers=headers
+                )
+        except TimeoutError:
+            raise UnavailableError(f"{url}: no response before raft_term={self._raft_term}") from None
+        finally:
+            self._interruptions.discard(interruption)
         if status != 200:
             raise UnavailableError(f"{url}: {content.decode(errors='replace').strip()}")
         return content
@@ -182,6 +200,12 @@ class EtcdStore:
                 return await asyncio.shield(self._sample)
         except TimeoutError:
             raise UnavailableError(f"{url}: no response within {timeout_s:g} s") from None
+
+    def _record_term(self, raft_term: int) -> None:
+        """Fail the requests that an election has dropped, without waiting for their timeouts."""
+        while 0 < self._raft_term < raft_term and self._interruptions:
+            self._interruptions.pop().reschedule(asyncio.get_running_loop().time() + NEW_LEADER_TIMEOUT_S)
+        self._raft_term = max(self._raft_term, raft_term)
 
     def _record_failure(self, started_at_s: float) -> None:
         if self._failing_since_s is None:

@@ -137,3 +137,13 @@ def test_successor_follows_the_log_only_while_a_further_failure_is_survivable(ow
         "".join(name for name in names if TakeoverPolicy(name, 0, 2.0).is_warm_standby(view, names))
         == expected
     )
+
+
+@pytest.mark.parametrize(("probe_failed_at_s", "expected_s"), [(10.7, [11.0, 13.5]), (9.9, [12.5, 13.5])])
+def test_failed_probe_after_the_last_write_shortens_the_timeout_of_the_first_standby(
+    probe_failed_at_s, expected_s
+):
+    policies, view = [TakeoverPolicy(name, 0, 2.0) for name in "bc"], build_view("a")
+    assert [
+        item.schedule_failover(view, NAMES, 10.0, 11.9, probe_failed_at_s) for item in policies
+    ] == expected_s

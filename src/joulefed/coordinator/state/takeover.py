@@ -12,6 +12,10 @@ All processes see the same writes in the same order, so each can tell since when
 outstanding, without comparing clocks. The owner sends a heartbeat after a fraction of the failover timeout,
 and a standby takes over after all of it. A process that no longer serves a partition omits it from its
 record, so its other partitions do not hide the failure.
+
+Most of that timeout is an allowance for a busy owner. So when a heartbeat is overdue, a standby *probes* the
+supervisor of the owner's replica, which is idle under any load. If that is silent too, the machine is down or
+cut off, and the first standby takes over after half of the timeout.
 """
 
 import math
@@ -27,6 +31,8 @@ LIVENESS_KEY_PREFIX = "liveness/"
 HEARTBEAT_REQUEST_KEY = "heartbeat-request"
 
 # Multiples of the failover timeout.
+PROBE_FACTOR = 0.35  # An owner sends its heartbeat shortly before.
+UNREACHABLE_FACTOR = 0.5  # The timeout after a failed probe.
 RANK_DELAY_FACTOR = 0.5  # Each further standby's additional wait.
 RECOVERY_GRACE_FACTOR = 0.3  # The owner's time for a heartbeat after an outage of the metadata store.
 
@@ -89,7 +95,12 @@ class TakeoverPolicy(NamedTuple):
         return self.name == ranking[0] or (is_failure_survivable and self.name == successors[0])
 
     def schedule_failover(
-        self, view: View, owner_names: list[str], silent_since_s: float, available_since_s: float
+        self,
+        view: View,
+        owner_names: list[str],
+        silent_since_s: float,
+        available_since_s: float,
+        probe_failed_at_s: float = -math.inf,
     ) -> float:
         """Return when to replace the owner, given that the store has been available since that time."""
         ranking = rank_replicas(owner_names, self.partition, len(view.heads))
@@ -99,6 +110,8 @@ class TakeoverPolicy(NamedTuple):
         if self.name == owner or (self.name == ranking[0] and owner not in ranking):
             return -math.inf
         rank = [name for name in ranking if name != (owner or ranking[0])].index(self.name)
+        if rank == 0 and probe_failed_at_s > silent_since_s:
+            return silent_since_s + UNREACHABLE_FACTOR * self.timeout_s
         return rank * RANK_DELAY_FACTOR * self.timeout_s + max(
             silent_since_s + self.timeout_s, available_since_s + RECOVERY_GRACE_FACTOR * self.timeout_s
         )

@@ -10,6 +10,7 @@ owner then keeps its queue, and claims the head again to learn whether its last 
 """
 
 import asyncio
+import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -26,23 +27,33 @@ from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, View, get_h
 from joulefed.coordinator.log.replay import replay_log
 from joulefed.coordinator.log.writer import LogWriter, OwnershipLostError
 from joulefed.coordinator.state.partition import Partition
-from joulefed.coordinator.state.takeover import FETCH_PERIOD_S, HEARTBEAT_REQUEST_KEY, TakeoverPolicy
+from joulefed.coordinator.state.takeover import (
+    FETCH_PERIOD_S,
+    HEARTBEAT_REQUEST_KEY,
+    PROBE_FACTOR,
+    UNREACHABLE_FACTOR,
+    TakeoverPolicy,
+)
 from joulefed.coordinator.worker.leader import Leader
 from joulefed.coordinator.worker.owner import PartitionOwner
 from joulefed.coordinator.worker.quality_monitor import QualityMonitor
 from joulefed.coordinator.worker.sums import SumsCollector
 from joulefed.coordinator.worker.views import RETRY_INTERVAL_S, MetadataUnavailableError, ViewTracker
 from joulefed.errors import UnavailableError
-from joulefed.protocol.endpoints import PARTITION_FIGURES, Endpoint, ParametersT, ResultT
+from joulefed.protocol.endpoints import GATE_STATUS_PATH, PARTITION_FIGURES, Endpoint, ParametersT, ResultT
 from joulefed.protocol.membership import Membership
 from joulefed.protocol.operator import Parameters
 from joulefed.runtime.tasks import wait_for_first
+from joulefed.runtime.timeouts import limit_wait
 from joulefed.storage.metadata import MEMBERS_KEY
 from joulefed.storage.refs import LOG_KINDS, BlobKind
 from joulefed.storage.replication import ReplicatedBlobStore
 
 CLAIM_ATTEMPT_COUNT = 5
 FIGURES_TIMEOUT_S = 2.0
+PROBE_TICK_COUNT = (
+    30  # A handshake and a request need fewer iterations of the event loop, however busy it is.
+)
 
 logger = structlog.get_logger()
 
@@ -68,6 +79,7 @@ class Worker:
         self._partition: Partition | None = None
         self._head_key = get_head_key(index)
         self._takeover = TakeoverPolicy(config.name, index, config.failover_timeout_s, config.time_scale)
+        self._probed_at_s = self._probe_failed_at_s = -math.inf
         self._seed_membership = config.seed_membership
         self._ready_since_s = time.monotonic()  # Since then, this standby has been able to own the partition.
 
@@ -137,22 +149,42 @@ class Worker:
 
     async def _watch_owner(self) -> None:
         """Return when a takeover is due. That takes a fresh read: this process may have stalled."""
-        tracker = self.tracker
+        tracker, probe_delay_s = self.tracker, PROBE_FACTOR * self.config.failover_timeout_s
         while (due_s := self._schedule_takeover()) >= tracker.current_at_s:
-            if (delay_s := due_s - time.monotonic()) <= 0:
+            time_s, membership = time.monotonic(), self.membership
+            probe_s = max(tracker.liveness.silent_since_s[self.index], self._probed_at_s) + probe_delay_s
+            if due_s <= time_s:
                 await tracker.read_view(due_s)
-                continue
-            membership = self.membership
-            keys = (self._head_key, ROUND_KEY, HEARTBEAT_REQUEST_KEY, MEMBERS_KEY)
-            await tracker.wait_for_change(tracker.view, *keys, timeout_s=delay_s)
+            elif probe_s <= time_s:
+                self._probed_at_s = time_s
+                if not await self._probe_owner():
+                    self._probe_failed_at_s = time_s
+            else:
+                keys = (self._head_key, ROUND_KEY, HEARTBEAT_REQUEST_KEY, MEMBERS_KEY)
+                await tracker.wait_for_change(tracker.view, *keys, timeout_s=min(due_s, probe_s) - time_s)
             if self.membership != membership:
                 self._ready_since_s = time.monotonic()
+
+    async def _probe_owner(self) -> bool:
+        """Return False if the partition has an owner whose supervisor does not respond."""
+        if member := self.membership.find_member(self.tracker.view.heads[self.index].owner):
+            timeout_s = (UNREACHABLE_FACTOR - PROBE_FACTOR) * self.config.failover_timeout_s
+            try:
+                async with limit_wait(timeout_s, PROBE_TICK_COUNT):
+                    (await self._session.head(member.address.supervisor_url + GATE_STATUS_PATH)).release()
+            except (aiohttp.ClientError, OSError):
+                return False
+        return True
 
     def _schedule_takeover(self) -> float:
         tracker, liveness, names = self.tracker, self.tracker.liveness, self.membership.owner_names
         return min(
             self._takeover.schedule_failover(
-                tracker.view, names, liveness.silent_since_s[self.index], tracker.recovered_at_s
+                tracker.view,
+                names,
+                liveness.silent_since_s[self.index],
+                tracker.recovered_at_s,
+                self._probe_failed_at_s,
             ),
             self._takeover.schedule_rebalancing(
                 tracker.view, names, liveness.round_changed_at_s, self._ready_since_s
