@@ -63,8 +63,8 @@ class Replay:
         observe_calls(self.forwarder, "record_close", self.record_close)
         observe_calls(self.forwarder, "add_events", self.record_losses)
         observe_calls(holders, "correct_queues", lambda _, now_s: setattr(self, "corrected_s", now_s))
-        observe_calls(holders.uploads, "pop_due", partial(self.record_uploads, True))
-        observe_calls(holders.lost_uploads, "pop_due", partial(self.record_uploads, False))
+        observe_calls(holders.queues.uploads, "pop_due", partial(self.record_uploads, True))
+        observe_calls(holders.queues.lost_uploads, "pop_due", partial(self.record_uploads, False))
 
     def run_events(self):
         for time_s, handle_event in sorted(self.events, key=lambda event: event[0]):
@@ -122,12 +122,12 @@ class Replay:
             self.answers[sensor, asked_s] = ("poll", poll_s)
 
     def check_answer(self, sensor, gateway, now_s):
-        world, row = self.world, self.forwarder.rows[sensor]
+        world, row = self.world, self.forwarder.reports.build_rows(self.world.all_sensors[[sensor]])[0]
         first_gateway = world.farms.first_gateway[world.sensors.farm[sensor]]
         links_bps = world.get_goodput(world.all_sensors[[sensor]], self.round_index, now_s)[0].tolist()
         check_in = messages.CheckIn(
             sensor_id=str(sensor),
-            age_s=now_s - self.forwarder.times.measured_s[sensor],
+            age_s=now_s - self.forwarder.reports.times.measured_s[sensor],
             goodput_bps=dict(zip(world.gateways.ids[first_gateway:], links_bps, strict=False)),
             profile=messages.SensorProfile(*self.profiles[sensor].item()),
             **{
@@ -147,7 +147,7 @@ class Replay:
     def record_repair(self, _, batch, repair):
         for gateway in batch.reports.senders:
             rows = batch.reports.rows[batch.reports.rows["gateway"] == gateway]
-            holders = self.forwarder.holders.offers["holder"]
+            holders = self.forwarder.holders.gateways
             expected = [
                 rows["sensor"],
                 [sensor for sensor in batch.reports.hand_overs["sensor"] if holders[sensor] == gateway],

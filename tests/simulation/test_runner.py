@@ -222,7 +222,7 @@ def test_dropout_spends_part_of_the_energy_and_is_reported_to_the_planner(link_s
     events = f"event = [{{kind = 'link_scale', value = {link_scale}}}]"
     _, jobs = run_exact_round(f"sensor.dropout_probability = 1\n{events}", planner=planner)
     assert jobs["actual_j"] == pytest.approx(
-        0.01 + 5 / link_scale * build_world(EXACT_WORLD).draw_job_noise(0).dropout_point
+        0.01 + 5 / link_scale * build_world(EXACT_WORLD).draw_dropout_points(np.arange(4), 0)
     )
     assert planner.lost_sensors == [0, 1, 2, 3]
 

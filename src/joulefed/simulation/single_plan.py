@@ -66,8 +66,7 @@ def _decide_jobs(fleet: ImportedFleet) -> Records:
     planner.declare_gateways(world.build_gateway_profiles(0.0))
     planner.declare_sensors(world.build_sensor_profiles())
     planner.open_round(RoundSpec(1, 0.0, settings.quorum, settings))
-    rows = world.build_reports(0.0)
-    rows["sensor"] = world.all_sensors
+    rows = world.build_reports(world.all_sensors, 0.0)
     rows["gateway"] = world.nearest_gateways
     rows["energy_j"] = fleet.energy_j
     rows["age_s"] = fleet.report_age_s

@@ -20,10 +20,11 @@ def test_reference_fleet_has_uneven_farms_and_sensors_uniform_in_the_disc():
 
 def test_noise_is_independent_across_streams_rounds_and_sensors():
     world = build_world()
-    first, second = world.draw_job_noise(0), world.draw_job_noise(1)
-    draws = [first.dropout_draw, np.roll(first.dropout_draw, 1), second.dropout_draw, first.cost_factor]
+    first, second = (world.draw_dropout_points(world.all_sensors, index) for index in (0, 1))
+    cost_factors = world.draw_cost_factors(world.all_sensors, 0)
+    draws = [first, np.roll(first, 1), second, cost_factors]
     assert np.abs(np.corrcoef(draws) - np.eye(4)).max() < 0.02
-    assert np.log(first.cost_factor).std() == pytest.approx(0.1, rel=0.02)
+    assert np.log(cost_factors).std() == pytest.approx(0.1, rel=0.02)
 
 
 def test_goodput_falls_with_the_square_of_distance_within_its_limits():

@@ -9,12 +9,12 @@ from dataclasses import dataclass, field
 import numpy as np
 from msgspec.structs import asdict
 
-from joulefed.planner.types import Records
 from joulefed.protocol.operator import RoundSummary
 from joulefed.simulation.processes.reports import JobRecord, Report, Stage, Usage
 from joulefed.simulation.processes.scenario_clock import ScenarioClock
 from joulefed.simulation.reporting.measures import (
     JOB_DTYPE,
+    JobColumns,
     MeasureRecorder,
     Measures,
     Outcome,
@@ -131,7 +131,7 @@ class Collector:
             held_s[gateway] = opened_s + (unix_s - summary.opened_unix_s) * self._clock.time_scale
         return compute_round_delay(self._world, opened_s, opened_s + publish_delay_s, held_s)
 
-    def _build_job_table(self, jobs: list[JobRecord]) -> Records:
+    def _build_job_table(self, jobs: list[JobRecord]) -> JobColumns:
         table = np.zeros(len(jobs), JOB_DTYPE)
         table["sensor"] = [self._sensors[job.sensor_id] for job in jobs]
         table["gateway"] = [self._gateways[str(job.decision.gateway_id)] for job in jobs]
@@ -140,7 +140,7 @@ class Collector:
             table[name] = [getattr(job.decision, name) for job in jobs]
         for name in ("outcome", "reported_j", "measured_s", "reported_s", "charge", "ended_s", "actual_j"):
             table[name] = [getattr(job, name) for job in jobs]
-        return table
+        return {name: table[name] for name in JOB_DTYPE.names or ()}
 
     def _find_capacity(self, gateway: int, job: JobRecord) -> int:
         """Return the highest capacity that can have applied between the job's report and its decision."""

@@ -32,7 +32,6 @@ class SensorGroup:
         self.reporter = reporter
         self._profiles = self.world.build_sensor_profiles()
         self.draw_report_times = lru_cache(CACHED_ROUND_COUNT)(self.world.draw_report_times)
-        self.draw_job_noise = lru_cache(CACHED_ROUND_COUNT)(self.world.draw_job_noise)
         self.draw_attendance = lru_cache(CACHED_ROUND_COUNT)(self.world.draw_attendance)
         self.draw_goodput = lru_cache(CACHED_ROUND_COUNT)(
             partial(self.world.draw_goodput, self.world.all_sensors)

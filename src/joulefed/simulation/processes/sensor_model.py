@@ -137,11 +137,10 @@ class SimulatedHardware:
         report = (self._reported_j, self._measured_s, self._reported_s, self._charge)
         self.job = JobRecord(round_id, self._sensor_id, decision, *report, started_s=now_s, ended_s=now_s)
         self._get_usage().first_reply_job_count += self._reply_count == 1
-        noise = self._group.draw_job_noise(round_id - 1)
         goodput_bps = np.array([self._get_goodput(str(decision.gateway_id))])
         nominal_s = self._world.compute_phase_durations(self._rows, decision.mode is Mode.LOCAL, goodput_bps)
-        durations_s, fractions = self._world.apply_job_noise(noise, self._rows, nominal_s, now_s)
-        self._durations_s, self._dropout_fractions = durations_s[0].tolist(), fractions[0].tolist()
+        durations_s, fractions = self._world.apply_job_noise(self._rows, round_id - 1, nominal_s, now_s)
+        self._durations_s, self._dropout_fractions = durations_s[:, 0].tolist(), fractions[:, 0].tolist()
 
     def end_job(self, round_id: int, state: JobState) -> None:
         assert self.job is not None
@@ -181,7 +180,7 @@ class SimulatedHardware:
         assert self.job is not None
         if rate_scale > 0:
             active_s = self._durations_s[phase] / rate_scale * min(self._dropout_fractions[phase], 1)
-            await self._spend_energy(active_s, self._world.phase_power_w.item(self._row, phase))
+            await self._spend_energy(active_s, self._world.phase_power_w.item(phase, self._row))
         if rate_scale == 0 or self._dropout_fractions[phase] < 1:
             self.job.outcome = Outcome.DROPOUT
             raise JobLostError("the job dropped out")

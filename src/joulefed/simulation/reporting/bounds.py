@@ -7,13 +7,10 @@ from dataclasses import dataclass
 import msgspec
 import numpy as np
 
+from joulefed.planner.arrays import find_group_starts, sort_within_groups
 from joulefed.planner.fifo import FifoQueues
 from joulefed.planner.types import Floats, Indexes
-from joulefed.simulation.reporting.statistics import (
-    compute_percentile,
-    count_earlier_duplicates,
-    order_by_group,
-)
+from joulefed.simulation.reporting.statistics import compute_percentile
 from joulefed.simulation.world.energy import EnergyLedger
 from joulefed.simulation.world.model import World
 
@@ -43,29 +40,29 @@ def compute_publish_delay_bound(world: World, round_index: int, quorum: int) -> 
     most its most possible offloads plus its possible local jobs, and at most one update per sensor.
     """
     opened_s, columns = round_index * world.period_s, world.sensors
-    noise = world.draw_job_noise(round_index)
     probabilities = world.events.dropout_probability.list_values(opened_s, opened_s + world.period_s)
-    probability = probabilities.min(axis=0)[columns.farm]
-    sensors = np.flatnonzero((noise.dropout_draw >= probability) & world.draw_attendance(round_index))
+    is_lost = world.draw_dropouts(world.all_sensors, round_index, probabilities.min(axis=0)[columns.farm])
+    sensors = np.flatnonzero(~is_lost & world.draw_attendance(round_index))
     if len(sensors) < quorum:
         return None
-    wake_s = world.draw_wake_offsets(round_index)
-    sensors = sensors[order_by_group(columns.farm[sensors], wake_s[sensors])]
-    farms, wake_s = columns.farm[sensors], wake_s[sensors]
-    local_s = wake_s + (world.train_s * noise.cost_factor)[sensors]
+    offsets_s = world.draw_wake_offsets(round_index)
+    sensors = sensors[sort_within_groups(columns.farm[sensors], offsets_s[sensors])]
+    farms, wake_s = columns.farm[sensors], offsets_s[sensors]
     cpu_s = np.minimum.reduceat(world.gateways.job_cpu_s, world.farms.first_gateway)[farms]
     offload_farms, offload_s = _compute_offload_times(world, opened_s, farms, wake_s, cpu_s)
     if len(offload_s) >= quorum:
         offloaded_s = np.partition(offload_s, quorum - 1).item(quorum - 1)
-        if offloaded_s <= local_s.min():
+        slack_s = offloaded_s - offsets_s
+        if np.all(world.draw_training_times(round_index, slack_s) >= slack_s):
             return offloaded_s
+    local_s = wake_s + world.draw_training_times(round_index, np.inf)[sensors]
     # Both arrays hold, per farm, a lower bound on the time of its first, second, ... update.
     unqueued_s = np.minimum(local_s, wake_s + cpu_s)
-    unqueued_s = unqueued_s[order_by_group(farms, unqueued_s)]
+    unqueued_s = unqueued_s[sort_within_groups(farms, unqueued_s)]
     pooled_s, pooled_farms = np.concatenate((local_s, offload_s)), np.concatenate((farms, offload_farms))
     earlier_offload_counts = offload_farms.searchsorted(np.arange(len(world.farms.ids)))[farms]
     pooled_s = pooled_s[
-        order_by_group(pooled_farms, pooled_s)[earlier_offload_counts + np.arange(len(farms))]
+        sort_within_groups(pooled_farms, pooled_s)[earlier_offload_counts + np.arange(len(farms))]
     ]
     return float(np.partition(np.maximum(unqueued_s, pooled_s), quorum - 1)[quorum - 1])
 
@@ -79,7 +76,8 @@ def _compute_offload_times(
     times_s = [opened_s, *world.events.capacity_override.list_changes(opened_s, opened_s + world.period_s)]
     capacity = np.max([world.get_capacity(gateways, time_s) for time_s in times_s], axis=0)
     cores = FifoQueues(np.minimum(np.add.reduceat(world.gateways.core_count, first_gateways), sensor_counts))
-    rows = np.flatnonzero(count_earlier_duplicates(farms) < np.add.reduceat(capacity, first_gateways)[farms])
+    ranks = np.arange(len(farms)) - find_group_starts(farms)
+    rows = np.flatnonzero(ranks < np.add.reduceat(capacity, first_gateways)[farms])
     return farms[rows], cores.schedule_jobs(farms[rows], wake_s[rows], cpu_s[rows])[1]
 
 

@@ -5,10 +5,13 @@ from collections import deque
 from dataclasses import dataclass
 from enum import IntEnum
 from functools import cached_property
+from typing import Any
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
+from joulefed.planner.arrays import build_records
 from joulefed.planner.types import Floats, Indexes, Records
 from joulefed.protocol.outcomes import Mode
 from joulefed.simulation.reporting.observations import ObservationDelays
@@ -48,6 +51,7 @@ JOB_DTYPE = np.dtype(
         ("actual_j", "<f8"),
     ]
 )
+JobColumns = dict[str, NDArray[Any]]  # The fields of JOB_DTYPE, which are faster to scan as separate arrays.
 
 
 @dataclass(frozen=True)
@@ -57,7 +61,7 @@ class RoundResult:
     publish_delay_s: float | None  # None if the round was abandoned.
     round_delay_s: float | None
     message_energy_j: float  # Sensor energy that no job's `actual_j` includes: check-ins, polls, listening.
-    committed_jobs: Records  # JOB_DTYPE, in order of assignment. It includes those that no sensor received.
+    committed_jobs: JobColumns  # In order of assignment. It includes those that no sensor received.
     wake_count: int
     sensor_message_count: int
     backhaul_request_count: int
@@ -65,9 +69,15 @@ class RoundResult:
     first_reply_job_count: int = 0  # Jobs given in the reply to a sensor's first request.
 
     @cached_property
-    def jobs(self) -> Records:
+    def job_columns(self) -> JobColumns:
         """The jobs that a sensor was told to run."""
-        return self.committed_jobs.compress(self.committed_jobs["ended_s"] > -np.inf)
+        rows = (self.committed_jobs["ended_s"] > -np.inf).nonzero()[0]
+        return {name: column[rows] for name, column in self.committed_jobs.items()}
+
+    @cached_property
+    def jobs(self) -> Records:
+        """`job_columns` as JOB_DTYPE rows."""
+        return build_records(JOB_DTYPE, len(self.job_columns["sensor"]), **self.job_columns)
 
 
 class RoundMeasures(msgspec.Struct, frozen=True):
@@ -170,13 +180,14 @@ class MeasureRecorder:
         self._cell_energy_j = np.zeros(len(world.cell_sensors))
 
     def add_round(self, result: RoundResult) -> None:
-        jobs, committed = result.jobs, result.committed_jobs
-        committed_offloads = committed.compress(committed["mode"] == Mode.OFFLOAD)
-        earlier_counts = count_earlier_duplicates(committed_offloads["gateway"])
-        earlier_counts -= committed_offloads["released_count"]
-        applied = jobs.compress(jobs["outcome"] == Outcome.APPLIED)
-        offloads = jobs.compress(jobs["mode"] == Mode.OFFLOAD)
-        job_counts = np.bincount(offloads["gateway"], minlength=len(self._world.gateways.ids))
+        jobs, committed = result.job_columns, result.committed_jobs
+        rows = (committed["mode"] == Mode.OFFLOAD.value).nonzero()[0]
+        earlier_counts = (
+            count_earlier_duplicates(committed["gateway"][rows]) - committed["released_count"][rows]
+        )
+        sensors, applied = jobs["sensor"], (jobs["outcome"] == Outcome.APPLIED.value).nonzero()[0]
+        offload_gateways = jobs["gateway"][jobs["mode"] == Mode.OFFLOAD.value]
+        job_counts = np.bincount(offload_gateways, minlength=len(self._world.gateways.ids))
         if self._job_counts is not None:
             changes = np.abs(job_counts - self._job_counts) / np.maximum(self._world.gateways.capacity, 1)
             self._oscillations.append(float(changes.mean()))
@@ -188,12 +199,12 @@ class MeasureRecorder:
                 publish_delay_s=result.publish_delay_s,
                 round_delay_s=result.round_delay_s,
                 energy_j=float(result.message_energy_j + jobs["actual_j"].sum()),
-                assigned_count=len(jobs),
-                offload_count=len(offloads),
+                assigned_count=len(sensors),
+                offload_count=len(offload_gateways),
                 applied_count=len(applied),
                 job_brownout_count=int(np.sum(jobs["outcome"] == Outcome.BROWNOUT)),
                 budget_violation_count=self._count_budget_violations(committed),
-                capacity_violation_count=int(np.sum(earlier_counts >= committed_offloads["capacity"])),
+                capacity_violation_count=int(np.sum(earlier_counts >= committed["capacity"][rows])),
                 max_gateway_job_count=int(earlier_counts.max(initial=-1)) + 1,
                 wake_count=result.wake_count,
                 sensor_message_count=result.sensor_message_count,
@@ -202,12 +213,15 @@ class MeasureRecorder:
             )
         )
         self._add_totals(result)
-        self._has_run_job[jobs["sensor"]] |= jobs["actual_j"] > 0
+        self._has_run_job[sensors] |= jobs["actual_j"] > 0
         self._cell_energy_j = result.cell_energy_j
         self._recent_jobs.append(np.zeros((2, len(self._world.all_sensors))))
-        self._recent_jobs[-1][:, jobs["sensor"]] = jobs["ended_s"], jobs["estimated_j"]
-        self._has_applied[applied["sensor"]] = True
-        self._observation_delays.record_updates(applied["sensor"], applied["reported_s"], result.round_index)
+        ended_s, estimated_j = self._recent_jobs[-1]
+        ended_s[sensors], estimated_j[sensors] = jobs["ended_s"], jobs["estimated_j"]
+        self._has_applied[sensors[applied]] = True
+        self._observation_delays.record_updates(
+            sensors[applied], jobs["reported_s"][applied], result.round_index
+        )
         if len(self.rounds) % ROUNDS_PER_DAY == 0:
             self._coverages += self._compute_coverage(ROUNDS_PER_DAY)
             self._has_applied[:] = False
@@ -254,7 +268,7 @@ class MeasureRecorder:
         )
 
     def _add_totals(self, result: RoundResult) -> None:
-        totals, jobs = self._totals, result.jobs
+        totals, jobs = self._totals, result.job_columns
         totals.wake_count += result.wake_count
         totals.sensor_message_count += result.sensor_message_count
         totals.running_gateway_count += count_running_gateways(self._world, result.round_index)
@@ -272,10 +286,10 @@ class MeasureRecorder:
             np.sum(self._has_run_job[cells] & (self._cell_energy_j < remaining_round_counts * round_j))
         )
 
-    def _count_budget_violations(self, jobs: Records) -> int:
+    def _count_budget_violations(self, jobs: JobColumns) -> int:
         """Count the jobs that exceed the stated budget, or the one that follows from the sensor's history."""
-        world, sensors = self._world, jobs["sensor"].copy()
-        unreported_j = np.zeros(len(jobs))
+        world, sensors = self._world, jobs["sensor"]
+        unreported_j = np.zeros(len(sensors))
         for ended_s, estimated_j in self._recent_jobs:
             unreported_j += estimated_j[sensors] * (ended_s[sensors] > jobs["measured_s"])
         idle_j = world.sensors.idle_j[sensors] * (jobs["reported_s"] - jobs["measured_s"]) / world.period_s

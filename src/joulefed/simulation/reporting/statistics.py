@@ -19,12 +19,6 @@ def order_integers(values: Indexes | Floats) -> Indexes:
     return values.astype(np.min_scalar_type(int(values.max(initial=0)))).argsort(kind="stable")
 
 
-def order_by_group(groups: Indexes, values: Floats) -> Indexes:
-    """Return an order by (group, value), several times faster than `np.lexsort`. Ties are in any order."""
-    order = values.argsort()
-    return order[order_integers(groups[order])]
-
-
 def count_earlier_duplicates(groups: Indexes) -> Indexes:
     """Return, for each element, the number of earlier elements with the same value."""
     order = order_integers(groups)

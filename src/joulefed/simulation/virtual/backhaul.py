@@ -3,7 +3,7 @@
 import numpy as np
 
 from joulefed.planner.types import Floats, Indexes
-from joulefed.protocol.sensor_timing import INITIAL_LATENCY_S, choose_poll_time
+from joulefed.protocol.sensor_timing import INITIAL_LATENCY_S
 from joulefed.simulation.world.model import World
 
 CHECK_IN_BYTES = 60
@@ -43,10 +43,6 @@ class VirtualBackhaul:
         self.request_count += len(gateways)
         arrival_s = self._send_messages(self._uplink_free_s, gateways, byte_counts, now_s)
         return self._world.events.find_coordinator_time(arrival_s, self._world.scenario.coordinator.commit_s)
-
-    def predict_poll_times(self, send_by_s: Floats, now_s: Floats) -> Floats:
-        """Return when each gateway expects the reply to a report that it sends by `send_by_s`."""
-        return choose_poll_time(send_by_s, self.decision_latency_s, now_s)
 
     def count_batch_bytes(self, member_counts: Indexes) -> Floats:
         block_bytes = self._block_bytes + BLOCK_HEADER_BYTES

@@ -10,8 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from joulefed.planner.arrays import overwrite_records
-from joulefed.planner.types import Floats, Indexes, Mask, Plan, Records
+from joulefed.planner.types import Floats, Indexes, Mask, Plan
 from joulefed.protocol.outcomes import Mode
 from joulefed.protocol.sensor_timing import choose_poll_time, update_latency
 from joulefed.simulation.virtual.backhaul import (
@@ -21,10 +20,11 @@ from joulefed.simulation.virtual.backhaul import (
     TERMS_BYTES,
     VirtualBackhaul,
 )
-from joulefed.simulation.virtual.batch_queue import BatchIntervals
-from joulefed.simulation.virtual.hand_overs import Offers, Requests, build_no_terms
+from joulefed.simulation.virtual.hand_overs import Offers
+from joulefed.simulation.virtual.job_log import Jobs
+from joulefed.simulation.virtual.queues import BatchIntervals, Requests
 from joulefed.simulation.virtual.report_forwarder import CHECK_IN, HAND_OVER, ReportBatch, ReportForwarder
-from joulefed.simulation.virtual.sensor_messages import CheckInSender
+from joulefed.simulation.virtual.sensors import CheckInSender
 
 
 class Repair(NamedTuple):
@@ -40,7 +40,7 @@ class StartedJobs(NamedTuple):
     sensors: Indexes
     collected_s: Floats
     start_s: Floats
-    hand_overs: Records | None = None  # OFFER_DTYPE. The other jobs are known from their decisions.
+    hand_overs: Jobs | None = None  # The other jobs are known from their decisions.
 
 
 class CheckInRelay:
@@ -71,65 +71,36 @@ class CheckInRelay:
         self.has_job = np.zeros(sensor_count, dtype=np.bool_)
         self.first_reply_job_count = 0
         self._previous_latency_s = backhaul.decision_latency_s.copy()  # By gateway: until its newest reply.
-        first = Requests(*sender.send_requests(sensors, forwarder.times.wake_s[sensors]))
-        self._request_s[sensors] = forwarder.times.wake_s[sensors]
+        self._request_s[sensors] = wake_s = forwarder.reports.times.wake_s[sensors]
+        first = sender.send_requests(sensors, wake_s)
         self._first_requests = first.select_rows(first.asked_s.argsort())  # Those not yet answered.
+        # The first time at which a request can affect the coordinator; and that of each poll for a decision.
         self._effect_s: float | None = None
+        self._poll_effect_s = np.full(sensor_count, np.inf)
 
     def receive_repair(self, batch: ReportBatch, repair: Repair) -> None:
-        (plan, offers, planned_s, committed_s) = repair
-        senders = batch.reports.senders
-        backhaul = self._backhaul
-        sensors = plan.decisions["sensor"]
-        gateways = batch.reports.rows["gateway"]
-        gateway_count = len(backhaul.latency_s)
-        decision_counts = np.bincount(gateways, minlength=gateway_count)
-        byte_counts = DECISION_BYTES * decision_counts + OFFER_BYTES * np.bincount(
-            offers.rows["holder"], minlength=gateway_count
-        )
-        byte_counts += EVENT_BYTES * np.bincount(
-            self._holders.offers["holder"][plan.cancelled], minlength=gateway_count
-        )
-        byte_counts[plan.terms["gateway"]] += TERMS_BYTES
-        received_s = np.zeros(gateway_count)
-        received_s[senders] = backhaul.send_replies(senders, byte_counts[senders], committed_s)
-        latency_s, relays = backhaul.decision_latency_s, decision_counts.nonzero()[0]
-        self._previous_latency_s[senders] = latency_s[senders]
-        latency_s[relays] = update_latency(latency_s[relays], (received_s - self._forwarder.sent_s)[relays])
-
-        terms = build_no_terms(senders)
-        overwrite_records(terms, senders.searchsorted(plan.terms["gateway"]), plan.terms)
-        self._forwarder.receive_terms(terms, received_s[senders], plan.cancelled)
-        if len(offers.rows) or len(plan.cancelled):
+        (plan, offers, planned_s, _), (sensors, gateways, _) = repair, batch.check_ins
+        forwarder, senders = self._forwarder, batch.reports.senders
+        forwarder.receive_terms(senders, self._send_replies(batch, repair), plan.terms)
+        if len(offers.rows):
             rows = (~self.has_job[offers.rows["sensor"]]).nonzero()[0]
-            self._holders.receive_offers(Offers._make(column.take(rows) for column in offers), plan.cancelled)
+            self._holders.receive_offers(Offers._make(column.take(rows) for column in offers))
+        if len(plan.cancelled):
+            forwarder.release_offers(plan.cancelled, self._holders.received_s)
         self._holders.drop_offers(plan.assignments["sensor"])
-        self._decided_s[sensors] = received_s[gateways]
-        self._wake_s[sensors] = received_s[gateways] + np.maximum(plan.decisions["wake_at_s"] - planned_s, 0)
+        self._decided_s[sensors] = decided_s = forwarder.received_s[gateways]
+        self._wake_s[sensors] = decided_s + np.maximum(plan.decisions["wake_at_s"] - planned_s, 0)
         self._modes[sensors], self._job_gateways[sensors] = plan.decisions["mode"], plan.decisions["gateway"]
-        self._effect_s = None
+        self._update_poll_effects(sensors)
 
     def get_next_time(self, is_open: bool) -> float:
         """Return when `answer_requests` is due. After a failure, any request can yield a new report."""
-        first = self._first_requests
-        request_s = min(
-            self._sender.requests.next_due_s, first.asked_s[0] if len(first.sensors) else math.inf
-        )
+        first_s = self._first_requests.asked_s
+        request_s = min(self._sender.requests.next_due_s, first_s.item(0) if len(first_s) else math.inf)
         if self._sender.has_failures:
             return request_s
         if self._effect_s is None:
-            self._effect_s = np.maximum(first.asked_s, self._forwarder.report_at_s[first.gateways]).min(
-                initial=np.inf
-            )
-            if is_open:
-                offered = (self._holders.held_from_s < np.inf).nonzero()[0]
-                report_at_s = self._forwarder.report_at_s[self._holders.offers["holder"][offered]]
-                offered_s = self._request_s[offered]
-                effect_s = np.clip(report_at_s, offered_s, offered_s + self._job_lookahead_s)
-                decided_s = np.maximum(self._wake_s, self._request_s) + self._job_lookahead_s * (
-                    self._modes != 0
-                )
-                self._effect_s = min(self._effect_s, effect_s.min(initial=np.inf), decided_s.min())
+            self._effect_s = self._find_effect_time(is_open)
         return max(request_s, self._effect_s)
 
     def answer_requests(self, now_s: float, closed_s: Floats) -> Iterator[StartedJobs]:
@@ -137,62 +108,99 @@ class CheckInRelay:
         forwarder, sender, first = self._forwarder, self._sender, self._first_requests
         self._holders.correct_queues(now_s)
         if count := int(first.asked_s.searchsorted(now_s, "right")):
-            self._first_requests, self._effect_s = Requests._make(column[count:] for column in first), None
-            yield from self._answer_requests(
-                Requests._make(column[:count] for column in first), None, closed_s
-            )
+            self._first_requests, self._effect_s = first.select_rows(slice(count, None)), None
+            for jobs in self._answer_requests(
+                first.select_rows(slice(count)), np.ones(count, bool), closed_s
+            ):
+                self.first_reply_job_count += len(jobs.sensors)
+                yield jobs
         while sender.requests.next_due_s <= now_s:
-            polls = Requests(
-                *sender.send_requests(*sender.requests.pop_due(now_s), may_rekey=sender.has_failures)
-            )
-            is_known, self._effect_s = np.ones(len(polls.sensors), dtype=np.bool_), None
+            polls = sender.send_requests(*sender.requests.pop_due(now_s), may_rekey=sender.has_failures)
+            is_new = np.zeros(len(polls.sensors), dtype=np.bool_)
             if sender.has_failures:
-                is_known = forwarder.gateways[polls.sensors] == polls.gateways
-                is_known &= polls.asked_s < forwarder.outage_s[polls.sensors]
-            yield from self._answer_requests(polls, is_known, closed_s)
-        if self._effect_s is None:
-            self._request_s[sender.has_browned_out] = np.inf
+                is_new = forwarder.gateways[polls.sensors] != polls.gateways
+                is_new |= polls.asked_s >= forwarder.outage_s[polls.sensors]
+            yield from self._answer_requests(polls, is_new, closed_s)
+            self._update_poll_effects(polls.sensors)
+        if self._effect_s is None and len(off := sender.has_browned_out.nonzero()[0]):
+            self._request_s[off] = self._poll_effect_s[off] = np.inf
 
-    def _answer_requests(
-        self, requests: Requests, is_known: Mask | None, closed_s: Floats
-    ) -> Iterator[StartedJobs]:
-        """`is_known` is true where the gateway has the sensor's earlier check-in; None stands for nowhere."""
+    def _send_replies(self, batch: ReportBatch, repair: Repair) -> Floats:
+        """Return when each sender of `batch` receives its reply, and update its estimate of the latency."""
+        senders, latency_s = batch.reports.senders, self._backhaul.decision_latency_s
+
+        def count_rows(gateways: Indexes) -> Indexes:
+            return np.bincount(gateways, minlength=len(latency_s))[senders]
+
+        decision_counts = count_rows(batch.check_ins.gateways)
+        byte_counts = DECISION_BYTES * decision_counts + OFFER_BYTES * count_rows(
+            repair.offers.rows["holder"]
+        )
+        byte_counts += EVENT_BYTES * count_rows(self._holders.gateways[repair.plan.cancelled])
+        byte_counts += TERMS_BYTES * count_rows(repair.plan.terms["gateway"])
+        received_s = self._backhaul.send_replies(senders, byte_counts, repair.committed_s)
+        self._previous_latency_s[senders] = latency_s[senders]
+        relays = senders[rows := decision_counts.nonzero()[0]]
+        latency_s[relays] = update_latency(
+            latency_s[relays], received_s[rows] - self._forwarder.sent_s[relays]
+        )
+        return received_s
+
+    def _update_poll_effects(self, sensors: Indexes) -> None:
+        lookahead_s = self._job_lookahead_s * (self._modes[sensors] != Mode.SIT_OUT.value)
+        self._poll_effect_s[sensors] = (
+            np.maximum(self._wake_s[sensors], self._request_s[sensors]) + lookahead_s
+        )
+        self._effect_s = None
+
+    def _find_effect_time(self, is_open: bool) -> float:
+        """Return the first time at which an unanswered request enters a report, or its job has a result."""
+        first, report_at_s, holders = self._first_requests, self._forwarder.report_at_s, self._holders
+        effect_s = float(self._poll_effect_s.min())
+        # No request has an effect before it is sent, so each step reads only those before `effect_s`.
+        if is_open:
+            is_held = holders.held_from_s < np.inf
+            offered_s = self._request_s.compress(is_held).min(initial=np.inf)
+            effect_s = min(effect_s, offered_s + self._job_lookahead_s)
+            if report_at_s.min() < effect_s:
+                sensors = (is_held & (self._request_s < effect_s)).nonzero()[0]
+                reported_s = np.maximum(self._request_s[sensors], report_at_s[holders.gateways[sensors]])
+                effect_s = reported_s.min(initial=effect_s)
+        first = first.select_rows(slice(first.asked_s.searchsorted(effect_s)))
+        return float(np.maximum(first.asked_s, report_at_s[first.gateways]).min(initial=effect_s))
+
+    def _answer_requests(self, requests: Requests, is_new: Mask, closed_s: Floats) -> Iterator[StartedJobs]:
+        """`is_new` is false where the gateway has the sensor's earlier check-in."""
         forwarder, is_open = self._forwarder, requests.asked_s < closed_s[requests.gateways]
-        is_first = np.ones(len(is_open), bool) if is_known is None else ~is_known
-        forwarder.hold_reports(requests.select_rows(is_first.nonzero()[0]))
+        forwarder.hold_reports(requests.filter_rows(is_new))
         self._request_s[requests.sensors], is_unanswered = np.inf, np.ones(len(is_open), bool)
-        rows = self._holders.find_offered_rows(requests)
-        if len(rows := rows[is_open[rows]]):
-            indexes, jobs = self._holders.use_offers(requests.select_rows(rows))
+        if len(rows := self._holders.find_offered_rows(requests, is_open)):
+            indexes, jobs, start_s = self._holders.use_offers(requests.select_rows(rows))
             handed = requests.select_rows(rows := rows[indexes])
             is_unanswered[rows] = False
-            self.has_job[handed.sensors] = True
-            forwarder.poll_s[handed.sensors] = np.inf
-            overwrite_records(self._holders.offers, handed.sensors, jobs)
+            self.has_job[handed.sensors], forwarder.poll_s[handed.sensors] = True, np.inf
             forwarder.add_events(HAND_OVER, handed)
             forwarder.add_events(CHECK_IN, handed)
-            self.first_reply_job_count += len(rows) * (is_known is None)
-            yield StartedJobs(handed.sensors, handed.asked_s, jobs["limit_j"].copy(), jobs)
-        if len(rows := (is_first & is_unanswered).nonzero()[0]):
+            yield StartedJobs(handed.sensors, handed.asked_s, start_s, jobs)
+        if len(rows := (is_new & is_unanswered).nonzero()[0]):
             self._answer_check_ins(requests.select_rows(rows), is_open[rows])
-        if len(rows := (~is_first & is_unanswered & is_open).nonzero()[0]):
+        if len(rows := (~is_new & is_unanswered & is_open).nonzero()[0]):
             yield from self._answer_polls(requests.select_rows(rows))
 
     def _answer_check_ins(self, requests: Requests, is_open: Mask) -> None:
-        forwarder, sensors = self._forwarder, requests.sensors
-        forwarder.poll_s[sensors] = self._decided_s[sensors] = self._wake_s[sensors] = np.inf
-        earliest_s = (
-            self._holders.choose_first_poll_times(requests) if self._holders.has_terms else requests.asked_s
-        )
+        forwarder, sensors, earliest_s = self._forwarder, requests.sensors, requests.asked_s
+        if self._sender.has_failures:  # The sensor may have checked in before, at another gateway.
+            forwarder.poll_s[sensors] = self._decided_s[sensors] = self._wake_s[sensors] = np.inf
+        if self._holders.has_terms:
+            earliest_s = self._holders.choose_first_poll_times(requests)
         is_urgent = is_open & (earliest_s <= requests.asked_s)
-        forwarder.add_events(CHECK_IN, requests.select_rows((~is_urgent).nonzero()[0]))
-        forwarder.add_urgent_check_ins(requests.select_rows(is_urgent.nonzero()[0]))
-        due_s = np.where(is_urgent, -np.inf, forwarder.report_at_s[requests.gateways])
-        requests = requests.select_rows(rows := is_open.nonzero()[0])
-        self._predict_send_times(requests, due_s[rows])
-        forwarder.poll_s[requests.sensors] = (
-            self._schedule_polls(requests, earliest_s[rows]) * ~is_urgent[rows]
+        forwarder.add_events(CHECK_IN, requests.filter_rows(~is_urgent))
+        forwarder.add_urgent_check_ins(requests.filter_rows(is_urgent))
+        requests, is_urgent = requests.filter_rows(is_open), is_urgent[is_open]
+        self._predict_send_times(
+            requests, np.where(is_urgent, -np.inf, forwarder.report_at_s[requests.gateways])
         )
+        forwarder.poll_s[requests.sensors] = self._schedule_polls(requests, earliest_s[is_open]) * ~is_urgent
 
     def _answer_polls(self, requests: Requests) -> Iterator[StartedJobs]:
         sensors, _, asked_s = requests

@@ -10,15 +10,33 @@ from joulefed.coordinator.state import rounds
 from joulefed.planner.types import Floats, Indexes, Records, RoundSpec
 from joulefed.protocol.settings import RoundSettings
 from joulefed.simulation.virtual.check_ins import Repair
-from joulefed.simulation.virtual.due_queue import DueQueue
 from joulefed.simulation.virtual.hand_overs import Offers
 from joulefed.simulation.virtual.partition import VirtualPartition
-from joulefed.simulation.virtual.registry import SensorRegistry
+from joulefed.simulation.virtual.queues import DueQueue
 from joulefed.simulation.virtual.report_forwarder import ReportBatch
 from joulefed.simulation.world.model import World
 from joulefed.storage.refs import BlobKind, BlobRef
 
 _NO_BLOB = BlobRef(0, BlobKind.MODEL, 0, "")
+
+
+class SensorRegistry:
+    """Maps the world's sensors to the planner's, which a real cluster numbers in order of first check-in."""
+
+    def __init__(self, profiles: Records) -> None:
+        self._profiles = profiles
+        self._declared_count = 0
+        self.planner_indexes: Indexes = np.full(len(profiles), -1)
+        self.world_indexes: Indexes = np.full(len(profiles), -1)
+
+    def declare_sensors(self, planner: VirtualPartition, sensors: Indexes) -> None:
+        """Declare to `planner` the world's `sensors`, which it does not know."""
+        profiles = self._profiles.take(sensors)
+        profiles["sensor"] = indexes = self._declared_count + np.arange(len(sensors))
+        self._declared_count += len(sensors)
+        self.planner_indexes[sensors] = indexes
+        self.world_indexes[indexes] = sensors
+        planner.declare_sensors(profiles)
 
 
 class VirtualRound:
@@ -76,18 +94,20 @@ class VirtualRound:
         """Commit `batch`. `last_job_round_ids` is by sensor, and only sums the offers' charges."""
         planner, registry, reports = self._planner, self._registry, batch.reports
         committed_s = batch.arrival_s + self._latencies.commit_s
-        if len(new := reports.rows.compress(registry.planner_indexes[reports.rows["sensor"]] < 0)):
-            registry.declare_sensors(planner, new["sensor"])
+        new = batch.check_ins.filter_rows(registry.planner_indexes[batch.check_ins.sensors] < 0)
+        if len(new.sensors):
+            registry.declare_sensors(planner, new.sensors)
             # A profile takes a commit of its own.
-            committed_s[reports.senders.searchsorted(new["gateway"])] += self._latencies.commit_s
-        for records in (reports.rows, reports.hand_overs):
-            records["sensor"] = registry.planner_indexes[records["sensor"]]
+            committed_s[reports.senders.searchsorted(new.gateways)] += self._latencies.commit_s
+        reports.rows["sensor"] = registry.planner_indexes[batch.check_ins.sensors]
+        reports.hand_overs["sensor"] = registry.planner_indexes[reports.hand_overs["sensor"]]
         reports = reports._replace(releases=registry.planner_indexes[reports.releases])
         is_open = now_s < self.closed_s
         lost_sensors = registry.planner_indexes[batch.lost_sensors if is_open else slice(0)]
         plan = planner.commit_reports(reports, now_s, lost_sensors=lost_sensors, is_open=is_open)
         offers = self._complete_offers(plan.offers, last_job_round_ids)
-        for records in (plan.assignments, plan.decisions, plan.offers):
+        plan.decisions["sensor"] = batch.check_ins.sensors
+        for records in (plan.assignments, plan.offers):
             records["sensor"] = registry.world_indexes[records["sensor"]]
         return Repair(
             plan._replace(cancelled=registry.world_indexes[plan.cancelled]), offers, now_s, committed_s

@@ -60,14 +60,14 @@ class EnergyMeter:
         return lost_s
 
     def settle_activities(self) -> None:
-        self._settle_messages(np.flatnonzero(self._unsettled_j), 0.0)
+        self._settle_messages(np.flatnonzero(self._unsettled_j > 0), 0.0)
         activities = np.concatenate(self._activities, axis=1)
         sensors = activities[0].astype(np.int64)
         ranks = np.where(self._is_at_risk[sensors], -1, count_earlier_duplicates(sensors))
         for rank in range(ranks.max(initial=-1) + 1):
             columns = np.flatnonzero(ranks == rank)
             self.spent_j[sensors[columns]] += self.ledger.consume_energy(
-                sensors[columns], *activities[1:, columns]
+                sensors[columns], *activities[1:].take(columns, axis=1)
             )[0]
 
     def _could_brown_out(self, sensors: Indexes, cost_j: Floats | float) -> Mask:

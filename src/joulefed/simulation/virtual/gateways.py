@@ -5,10 +5,9 @@ import numpy as np
 from joulefed.planner.fifo import FifoQueues
 from joulefed.planner.types import Floats, Indexes, Mask
 from joulefed.simulation.virtual.backhaul import VirtualBackhaul
-from joulefed.simulation.virtual.batch_queue import BatchIntervals, BatchQueue
 from joulefed.simulation.virtual.coordinator import VirtualRound
-from joulefed.simulation.virtual.hand_overs import Requests
 from joulefed.simulation.virtual.outboxes import Outboxes
+from joulefed.simulation.virtual.queues import BatchIntervals, BatchQueue, Requests
 from joulefed.simulation.virtual.report_forwarder import LOSS, ReportForwarder
 from joulefed.simulation.world.model import World
 
@@ -73,7 +72,7 @@ class VirtualGateways:
 
     def queue_offloads(self, sensors: Indexes, uploaded_s: Floats, outage_s: Floats) -> None:
         """Queue uploads, sorted by gateway and time, for the cores. A job must end before `outage_s`."""
-        self._forwarder.holders.uploads.push_events(sensors, uploaded_s)
+        self._forwarder.holders.queues.uploads.push_events(sensors, uploaded_s)
         gateways = self.job_gateways[sensors]
         ready_s, job_s = np.maximum(uploaded_s, self.model_ready_s[gateways]), self._job_s[gateways]
         start_s = self.reserve_time(self._cores, gateways, ready_s, job_s, outage_s)
@@ -93,7 +92,7 @@ class VirtualGateways:
         return self._irrevocable_s < self.get_close_times(self.job_gateways)
 
     def report_lost_jobs(self, sensors: Indexes, detected_s: Floats) -> None:
-        self._forwarder.holders.lost_uploads.push_events(sensors, detected_s)
+        self._forwarder.holders.queues.lost_uploads.push_events(sensors, detected_s)
         self._forwarder.add_events(LOSS, Requests(sensors, self.job_gateways[sensors], detected_s))
 
     def send_batches(self, now_s: float) -> None:

@@ -5,8 +5,8 @@ from typing import NamedTuple
 import numpy as np
 
 from joulefed.gateway.round.core import FETCH_LEAD_S, MAX_UNAFFORDABLE_COUNT
-from joulefed.planner.arrays import build_records, overwrite_records, rank_within_groups
-from joulefed.planner.types import OFFER_DTYPE, TERMS_DTYPE, Floats, Indexes, Mask, Records
+from joulefed.planner.arrays import build_records, find_group_starts, overwrite_records, sort_within_groups
+from joulefed.planner.types import HAND_OVER_DTYPE, OFFER_DTYPE, TERMS_DTYPE, Floats, Indexes, Mask, Records
 from joulefed.protocol.outcomes import Mode
 from joulefed.protocol.sensor_timing import (
     DURATION_MARGIN,
@@ -16,8 +16,21 @@ from joulefed.protocol.sensor_timing import (
     REQUEST_LEAD_S,
 )
 from joulefed.simulation.reporting.statistics import order_integers
-from joulefed.simulation.virtual.due_queue import DueQueue
+from joulefed.simulation.virtual.job_log import Jobs
+from joulefed.simulation.virtual.queues import DueQueue, Requests
+from joulefed.simulation.virtual.sensors import SensorReports
 from joulefed.simulation.world.model import World
+
+MAX_AIRTIME_S = 1e12  # Stands for a missing link.
+# Under this row, a gateway behaves as it does without terms.
+NO_TERMS = build_records(
+    TERMS_DTYPE,
+    1,
+    **dict.fromkeys(("finish_by_s", "max_airtime_s", "max_price_j", "report_by_s"), np.inf),
+    success_rate=1.0,
+    report_at_s=-np.inf,
+    poll_airtimes_s=np.arange(4),
+)
 
 
 class Offers(NamedTuple):
@@ -29,282 +42,261 @@ class Offers(NamedTuple):
     pending_j: Floats  # Of the charges that the sensor's report of this round does not settle.
 
 
-class Requests(NamedTuple):
-    """Requests of distinct sensors, each with the gateway that answers it."""
+class Bookings(NamedTuple):
+    """Jobs that ask for room in the queues of their gateways, sorted by gateway and time."""
 
     sensors: Indexes
     gateways: Indexes
     asked_s: Floats
-
-    def select_rows(self, rows: Indexes) -> "Requests":
-        return Requests(self.sensors[rows], self.gateways[rows], self.asked_s[rows])
-
-
-class _Jobs(NamedTuple):
-    """Jobs that ask for room in their relays' queues."""
-
-    is_local: Mask
-    is_own: Mask  # False for a job at a sibling.
+    is_offload: Mask
     airtime_s: Floats
-    train_s: Floats
-    max_airtime_s: Floats
-    finish_by_s: Floats  # Minus infinity for a job that is refused anyway.
+    success_rates: Floats
+    max_backlog_s: Floats  # Of the channel.
+    core_free_by_s: Floats
 
 
-class OfferHolders:
-    """Every state array is indexed by sensor or by gateway."""
+class BookedQueues:
+    """When each gateway expects its channel and cores to be free: the array form of `JobQueues`."""
 
-    def __init__(self, world: World, round_index: int, reports: Records, measured_s: Floats) -> None:
-        """`reports` (REPORT_DTYPE) has the report that each sensor sends in this round."""
-        self._world, self._round_index, self._reports, self._measured_s = (
-            world,
-            round_index,
-            reports,
-            measured_s,
-        )
-        sensor_count, gateway_count = len(reports), len(world.gateways.ids)
-        self._settings = world.scenario.build_round_settings()
-        self._close_at_s = round_index * world.period_s + self._settings.close_after_s
-        self.offers = np.zeros(sensor_count, OFFER_DTYPE)
-        self._cost_scales, self._pending_j = np.ones(sensor_count), np.zeros(sensor_count)
-        self.held_from_s = np.full(sensor_count, np.inf)
-        self._cancelled_s = np.full(sensor_count, np.inf)
-        self._is_released = np.zeros(sensor_count, bool)  # And not yet reported.
-        # The terms of each gateway's previous reply, and then those of the newest, from `_received_s`.
-        self._terms = build_no_terms(np.arange(2 * gateway_count))
-        self._received_s = np.zeros(gateway_count)
-        self.has_terms = False
-        self.needs_repair = np.zeros(gateway_count, bool)
-        self._unaffordable_counts = np.zeros(gateway_count, np.int64)
+    def __init__(self, world: World) -> None:
+        self._world = world
+        columns = world.gateways
         self.uploads, self.lost_uploads = DueQueue(), DueQueue()  # By the time that the gateway knows.
-        self._booked_gateways = np.full(sensor_count, -1)
-        self._offload_counts = np.zeros(gateway_count, np.int64)
-        self._channel_free_s = np.full(gateway_count, -np.inf)
-        self._core_counts = np.minimum(
-            world.gateways.core_count, world.farms.sensor_count[world.gateways.farm]
-        ).clip(1)
+        self._booked_gateways = np.full(len(world.all_sensors), len(columns.ids))  # By sensor.
+        self._offload_counts = np.zeros(len(columns.ids), np.int64)
+        self._channel_free_s = np.full(len(columns.ids), -np.inf)
+        self._core_counts = np.minimum(columns.core_count, world.farms.sensor_count[columns.farm]).clip(1)
         self._first_cores = self._core_counts.cumsum() - self._core_counts
         self._cores_free_s = np.full(self._core_counts.sum(), -np.inf)
 
-    def receive_terms(self, terms: Records, received_s: Floats) -> None:
-        gateways, gateway_count = terms["gateway"], len(self._received_s)
-        overwrite_records(self._terms, gateways, self._terms.take(gateway_count + gateways))
-        overwrite_records(self._terms, gateway_count + gateways, terms)
-        self._received_s[gateways] = received_s
-        self.has_terms |= bool((terms["report_by_s"] < np.inf).any())
+    def book_jobs(self, jobs: Bookings) -> Floats:
+        """Book the jobs that fit. Return the channel's backlog before each of them, or else infinity."""
+        ranks = np.arange(len(jobs.gateways)) - find_group_starts(jobs.gateways)
+        order = order_integers(ranks)
+        jobs = Bookings._make(column[order] for column in jobs)
+        cpu_s = jobs.success_rates * self._world.gateways.job_cpu_s[jobs.gateways]
+        capacities = self._world.get_capacity(jobs.gateways, jobs.asked_s)
+        capacities[~jobs.is_offload] = len(self._booked_gateways) + 1
+        backlogs_s, is_booked, end = np.empty(len(order)), np.empty(len(order), np.bool_), 0
+        for count in np.bincount(ranks).tolist():  # Each step has one job of each gateway.
+            rows, end = slice(end, end + count), end + count
+            gateways, now_s = jobs.gateways[rows], jobs.asked_s[rows]
+            offload_counts, channel_free_s = self._offload_counts[gateways], self._channel_free_s[gateways]
+            cores = self._first_cores[gateways] + offload_counts % self._core_counts[gateways]
+            core_free_s = self._cores_free_s[cores]
+            backlogs_s[rows] = backlog_s = np.maximum(channel_free_s, now_s) - now_s
+            fits = (backlog_s <= jobs.max_backlog_s[rows]) & (core_free_s <= jobs.core_free_by_s[rows])
+            is_booked[rows] = fits = fits & (offload_counts < capacities[rows])
+            sent_s, takes_core = now_s + backlog_s + jobs.airtime_s[rows], fits & jobs.is_offload[rows]
+            np.putmask(channel_free_s, fits, sent_s)
+            np.putmask(core_free_s, takes_core, np.maximum(sent_s, core_free_s) + cpu_s[rows])
+            self._channel_free_s[gateways], self._cores_free_s[cores] = channel_free_s, core_free_s
+            self._offload_counts[gateways] = offload_counts + takes_core
+        offloads = (is_booked & jobs.is_offload).nonzero()[0]
+        self._booked_gateways[jobs.sensors[offloads]] = jobs.gateways[offloads]
+        backlogs_s[order] = np.where(is_booked, backlogs_s, np.inf)
+        return backlogs_s
 
-    def receive_offers(self, offers: Offers, cancelled: Indexes) -> None:
-        """Hold `offers`, and release `cancelled`, from the time that their holders receive their terms."""
-        sensors = offers.rows["sensor"].copy()
-        is_replacement = (self.held_from_s[sensors] < np.inf) & (
-            self.offers["holder"][sensors] == offers.rows["holder"]
-        )
-        overwrite_records(self.offers, sensors, offers.rows)
-        self.held_from_s[sensors[~is_replacement]] = self._received_s[offers.rows["holder"][~is_replacement]]
-        has_rebooted = offers.boot_counts != self._reports["boot_count"][sensors]
-        self._cost_scales[sensors] = offers.cost_scales
+    def record_uploads(self, now_s: float, success_rates: Floats) -> None:
+        """Replace the expected CPU time of the offloads whose uploads have ended with the real one."""
+        for queue, result in ((self.uploads, 1.0), (self.lost_uploads, 0.0)):
+            if queue.next_due_s <= now_s:
+                gateways = self._booked_gateways[queue.pop_due(now_s)[0]]
+                counts = np.bincount(gateways, minlength=len(success_rates) + 1)[:-1]
+                shifts_s = counts * (result - success_rates) * self._world.gateways.job_cpu_s
+                self._cores_free_s += (shifts_s / self._core_counts).repeat(self._core_counts)
+
+
+class OfferHolders:
+    def __init__(self, world: World, round_index: int, reports: SensorReports) -> None:
+        self._world = world
+        self._round_index = round_index
+        self._reports = reports
+        self._settings = world.scenario.build_round_settings()
+        self._close_at_s = round_index * world.period_s + self._settings.close_after_s
+        self.queues = BookedQueues(world)
+        self.has_terms = False
+        sensor_count, gateway_count = len(world.all_sensors), len(world.gateways.ids)
+        # By sensor.
+        self._offers = np.zeros(sensor_count, OFFER_DTYPE)
+        self.gateways: Indexes = self._offers["holder"]
+        self._cost_scales, self._pending_j, self._start_s = np.empty((3, sensor_count))
+        self.held_from_s = np.full(sensor_count, np.inf)
+        self._released_s = np.full(sensor_count, np.inf)  # Infinite again once the release is reported.
+        # By gateway. The terms of the previous replies precede the newest, which hold from `received_s`.
+        self._terms = NO_TERMS.repeat(2 * gateway_count)
+        self.newest_terms = self._terms[gateway_count:]
+        self.received_s = np.zeros(gateway_count)
+        self.needs_repair = np.zeros(gateway_count, np.bool_)
+        self._unaffordable_counts = np.zeros(gateway_count, np.int64)  # In a row.
+
+    def receive_terms(self, gateways: Indexes, received_s: Floats, terms: Records) -> None:
+        """`gateways` receive replies, of which some have a row in `terms` (TERMS_DTYPE)."""
+        overwrite_records(self._terms, gateways, self.newest_terms.take(gateways))
+        overwrite_records(self.newest_terms, gateways, NO_TERMS)
+        overwrite_records(self.newest_terms, terms["gateway"], terms)
+        self.received_s[gateways] = received_s
+        self.has_terms = self.has_terms or bool((terms["report_by_s"] < np.inf).any())
+
+    def receive_offers(self, offers: Offers) -> None:
+        """Hold `offers` from the time that their holders receive their terms."""
+        sensors, holders = offers.rows["sensor"].copy(), offers.rows["holder"].copy()
+        new = ((self.held_from_s[sensors] == np.inf) | (self.gateways[sensors] != holders)).nonzero()[0]
+        overwrite_records(self._offers, sensors, offers.rows)
+        self.held_from_s[sensors[new]] = self.received_s[holders[new]]
+        has_rebooted = offers.boot_counts != self._reports.boot_count[sensors]
         self._pending_j[sensors] = np.where(has_rebooted, np.inf, offers.pending_j)
-        self._is_released[sensors], self._cancelled_s[sensors] = False, np.inf
-        self._cancelled_s[cancelled] = self._received_s[self.offers["holder"][cancelled]]
+        self._cost_scales[sensors], self._released_s[sensors] = offers.cost_scales, np.inf
+
+    def release_offers(self, sensors: Indexes, released_s: Floats) -> None:
+        """Have each gateway release, at its `released_s`, the offers that it still holds for `sensors`."""
+        sensors = sensors[self.held_from_s[sensors] < np.inf]
+        self._released_s[sensors] = np.minimum(self._released_s[sensors], released_s[self.gateways[sensors]])
 
     def drop_offers(self, sensors: Indexes) -> None:
         """`sensors` have a job, so their offers get no release."""
-        self.held_from_s[sensors], self._is_released[sensors] = np.inf, False
+        self.held_from_s[sensors] = self._released_s[sensors] = np.inf
 
-    def take_releases(self, is_sender: Mask, now_s: float, has_closed: Mask) -> Indexes:
-        """Return the sensors whose offers the reports at `now_s` release. The masks are by gateway."""
-        sensors = (self._is_released | (self.held_from_s < np.inf)).nonzero()[0]
-        holders = self.offers["holder"][sensors]
-        is_released = self._is_released[sensors] | (self._cancelled_s[sensors] <= now_s) | has_closed[holders]
-        released: Indexes = sensors[is_released & is_sender[holders]]
-        self.drop_offers(released)
-        return released
+    def take_releases(self, is_sender: Mask, now_s: float) -> Requests:
+        """Remove and return the releases until `now_s` of the gateways in the mask `is_sender`."""
+        sensors = (self._released_s <= now_s).nonzero()[0]
+        releases = Requests(sensors, self.gateways[sensors], self._released_s[sensors])
+        releases = releases.filter_rows(is_sender[releases.gateways])
+        self.drop_offers(releases.sensors)
+        return releases
 
-    def get_terms(self, requests: Requests, name: str) -> Floats:
-        """Return the field `name` of the terms that hold at each of `requests`."""
-        is_newest = requests.asked_s >= self._received_s[requests.gateways]
-        values: Floats = self._terms[name].take(requests.gateways + len(self._received_s) * is_newest, axis=0)
-        return values
+    def build_hand_overs(self, sensors: Indexes) -> Records:
+        offers = self._offers.take(sensors)
+        columns = {name: offers[name] for name in ("sensor", "mode", "gateway", "estimated_j")}
+        return build_records(HAND_OVER_DTYPE, len(sensors), wake_at_s=self._start_s[sensors], **columns)
 
     def get_fetch_times(self) -> Floats:
         """Return, by gateway, when its newest terms have it ask for the round's version."""
-        terms = self._terms[len(self._received_s) :]
+        terms = self.newest_terms
         return np.where(terms["report_by_s"] < np.inf, terms["hold_until_s"] - FETCH_LEAD_S, np.inf)
 
-    def find_offered_rows(self, requests: Requests) -> Indexes:
-        rows = (self.held_from_s[requests.sensors] <= requests.asked_s).nonzero()[0]
+    def find_offered_rows(self, requests: Requests, is_open: Mask) -> Indexes:
+        rows = ((self.held_from_s[requests.sensors] <= requests.asked_s) & is_open).nonzero()[0]
         sensors, gateways, asked_s = requests.select_rows(rows)
-        offered: Indexes = rows[
-            (self.offers["holder"][sensors] == gateways) & (asked_s < self._cancelled_s[sensors])
-        ]
+        offered: Indexes = rows[(self.gateways[sensors] == gateways) & (asked_s < self._released_s[sensors])]
         return offered
 
-    def use_offers(self, requests: Requests) -> tuple[Indexes, Records]:
-        """Hand over or release the offers of `requests`. Return the rows and OFFER_DTYPE of the hand-overs.
-
-        Their `estimated_j` and `budget_j` are those of the fresh report, and `limit_j` has the start time.
-        """
+    def use_offers(self, requests: Requests) -> tuple[Indexes, Jobs, Floats]:
+        """Hand over or release the offers of `requests`. Return the hand-overs' rows, jobs and starts."""
         sensors, gateways, asked_s = requests
-        offers, world = self.offers.take(sensors), self._world
-        is_local, is_own = offers["mode"] == Mode.LOCAL.value, offers["gateway"] == gateways
-        cost_j, airtime_s = self._compute_prices(requests, offers["gateway"], is_local)
-        cost_j *= self._cost_scales[sensors]
-        idle_j = world.idle_power_w[sensors] * (asked_s - self._measured_s[sensors])
-        budget_j = self._reports["energy_j"][sensors] - idle_j - self._pending_j[sensors]
-        is_affordable = cost_j <= np.minimum(
-            offers["limit_j"], budget_j - self._settings.reserve_j - offers["headroom_j"]
+        offers, world, terms = self._offers.take(sensors), self._world, self._terms
+        is_local, term_rows = offers["mode"] == Mode.LOCAL.value, self._find_term_rows(requests)
+        airtime_s = self._compute_airtimes(requests, offers["gateway"], is_local)
+        cost_j = self._compute_costs(sensors, airtime_s, is_local) * self._cost_scales[sensors]
+        idle_j = world.idle_power_w[sensors] * (asked_s - self._reports.times.measured_s[sensors])
+        budget_j = self._reports.energy_j[sensors] - idle_j - self._pending_j[sensors]
+        spendable_j = budget_j - self._settings.reserve_j - offers["headroom_j"]
+        is_affordable = cost_j <= np.minimum(offers["limit_j"], spendable_j)
+        is_cheap = cost_j * offers["priority_scale"] <= terms["max_price_j"][term_rows]
+
+        # The tests of `TimedTerms.admits_job`, solved for the state of the queues.
+        core_free_by_s = terms["finish_by_s"][term_rows] - world.gateways.job_cpu_s[gateways] * ~is_local
+        max_backlog_s = core_free_by_s - asked_s - airtime_s
+        max_airtime_s = terms["max_airtime_s"][term_rows] / offers["priority_scale"]
+        if len(rows := ((airtime_s > max_airtime_s) & ~is_local).nonzero()[0]):
+            fractions = (max_airtime_s[rows] / airtime_s[rows] - IDLE_PRIORITY_SCALE) / (
+                1 - IDLE_PRIORITY_SCALE
+            )
+            max_backlog_s[rows] = np.minimum(max_backlog_s[rows], fractions * REQUEST_LEAD_S)
+        if len(rows := is_local.nonzero()[0]):
+            max_wait_s, core_free_by_s[rows] = max_backlog_s[rows] - world.train_s[sensors[rows]], np.inf
+            max_backlog_s[rows] = np.where(max_wait_s < MAX_DOWNLOAD_WAIT_S, max_wait_s, max_backlog_s[rows])
+
+        order = sort_within_groups(gateways, asked_s)
+        self._count_unaffordable_offers(gateways[order], is_affordable[order])
+        may_fit = is_affordable & is_cheap & (max_backlog_s >= 0)
+        backlog_s = np.where(may_fit, 0.0, np.inf)  # A sibling's queues count as empty.
+        order = order[(may_fit & (offers["gateway"] == gateways))[order]]
+        columns = (~is_local, airtime_s, terms["success_rate"][term_rows], max_backlog_s, core_free_by_s)
+        backlog_s[order] = self.queues.book_jobs(
+            Bookings._make(column[order] for column in requests + columns)
         )
-        is_cheap = cost_j * offers["priority_scale"] <= self.get_terms(requests, "max_price_j")
-        jobs = _Jobs(
-            is_local,
-            is_own,
-            np.minimum(airtime_s, 1e12),
-            world.train_s[sensors],
-            np.where(is_local, np.inf, self.get_terms(requests, "max_airtime_s") / offers["priority_scale"]),
-            np.where(is_affordable & is_cheap, self.get_terms(requests, "finish_by_s"), -np.inf),
-        )
-        start_s = self._book_jobs(requests, jobs, is_affordable)
-        self.held_from_s[sensors], self._is_released[sensors] = np.inf, start_s == np.inf
-        offers["estimated_j"], offers["budget_j"], offers["limit_j"] = cost_j, budget_j, start_s
-        rows = (start_s < np.inf).nonzero()[0]
-        return rows, offers.take(rows)
+
+        self.held_from_s[sensors], self._released_s[sensors] = np.inf, -np.inf
+        rows = (backlog_s < np.inf).nonzero()[0]
+        jobs = Jobs._make(column[rows] for column in (sensors, offers["gateway"], is_local, cost_j, budget_j))
+        wait_s = np.maximum((1 - REQUEST_LEAD_FRACTION) * backlog_s[rows] - REQUEST_LEAD_S, 0.0)
+        self._start_s[jobs.sensors] = start_s = asked_s[rows] + wait_s * ~jobs.is_local
+        self._released_s[jobs.sensors], self._offers["estimated_j"][jobs.sensors] = np.inf, jobs.estimated_j
+        return rows, jobs, start_s
 
     def book_decided_jobs(self, requests: Requests, job_gateways: Indexes, is_local: Mask) -> None:
         """Add the jobs that `requests` collect from the coordinator's decisions to the queues."""
         if self.has_terms:
-            airtime_s = np.minimum(self._compute_prices(requests, job_gateways, is_local)[1], 1e12)
-            unlimited = np.full(len(airtime_s), np.inf)
-            jobs = _Jobs(
-                is_local, job_gateways == requests.gateways, airtime_s, airtime_s, unlimited, unlimited
+            order = sort_within_groups(requests.gateways, requests.asked_s)
+            order = order[(job_gateways == requests.gateways)[order]]
+            airtime_s = self._compute_airtimes(requests, job_gateways, is_local)
+            rates = self._terms["success_rate"][self._find_term_rows(requests)]
+            columns = (
+                ~is_local,
+                np.minimum(airtime_s, MAX_AIRTIME_S),
+                rates,
+                *np.full((2, len(rates)), np.inf),
             )
-            self._book_jobs(requests, jobs, None)
-
-    def choose_first_poll_times(self, requests: Requests) -> Floats:
-        _, airtime_s = self._compute_prices(requests, requests.gateways, np.zeros(1, bool))
-        knots_s, times_s = (
-            self.get_terms(requests, "poll_airtimes_s").T,
-            self.get_terms(requests, "poll_at_s").T,
-        )
-        poll_s = times_s[0].copy()
-        for index in range(1, len(knots_s)):
-            fractions = (airtime_s - knots_s[index - 1]) / (knots_s[index] - knots_s[index - 1])
-            poll_s += (times_s[index] - times_s[index - 1]) * np.minimum(np.maximum(fractions, 0), 1)
-        slack_s = (
-            self._close_at_s - DURATION_MARGIN * self._world.train_s[requests.sensors] - requests.asked_s
-        )
-        first_poll_s: Floats = np.minimum(
-            poll_s, np.where(slack_s > 0, requests.asked_s + slack_s / 2, self._close_at_s)
-        )
-        return first_poll_s
+            self.queues.book_jobs(Bookings._make(column[order] for column in requests + columns))
 
     def correct_queues(self, now_s: float) -> None:
-        """Replace the expected CPU time of the offloads whose uploads have ended with the real one."""
-        gateway_count = len(self._received_s)
-        for queue, result in ((self.uploads, 1.0), (self.lost_uploads, 0.0)):
-            if self.has_terms and queue.next_due_s <= now_s:
-                counts = np.bincount(
-                    self._booked_gateways[queue.pop_due(now_s)[0]] + 1, None, gateway_count + 1
-                )[1:]
-                shifts_s = (
-                    counts
-                    * (result - self._terms["success_rate"][gateway_count:])
-                    * self._world.gateways.job_cpu_s
-                )
-                self._cores_free_s += (shifts_s / self._core_counts).repeat(self._core_counts)
+        if self.has_terms:
+            self.queues.record_uploads(now_s, self.newest_terms["success_rate"])
 
-    def _compute_prices(
-        self, requests: Requests, job_gateways: Indexes, is_local: Mask
-    ) -> tuple[Floats, Floats]:
-        """Return the energy and the airtime of each job, by the sensor's declarations."""
+    def choose_first_poll_times(self, requests: Requests) -> Floats:
+        """See `TimedTerms.choose_first_poll_time`."""
+        airtime_s, rows = self._compute_airtimes(requests, requests.gateways), self._find_term_rows(requests)
+        knots_s, times_s = (
+            self._terms[name].T.take(rows, axis=1) for name in ("poll_airtimes_s", "poll_at_s")
+        )
+        fractions = (airtime_s - knots_s[:-1]) / (knots_s[1:] - knots_s[:-1])
+        poll_s = sum((times_s[1:] - times_s[:-1]) * fractions.clip(0.0, 1.0), times_s[0])
+        train_s = self._world.train_s[requests.sensors]
+        slack_s = self._close_at_s - DURATION_MARGIN * train_s - requests.asked_s
+        latest_s = np.where(slack_s > 0, requests.asked_s + slack_s / 2, self._close_at_s)
+        first_poll_s: Floats = np.minimum(poll_s, latest_s)
+        return first_poll_s
+
+    def _find_term_rows(self, requests: Requests) -> Indexes:
+        """Return the rows of `_terms` that hold at `requests`."""
+        is_newest = requests.asked_s >= self.received_s[requests.gateways]
+        return requests.gateways + len(self.received_s) * is_newest
+
+    def _compute_airtimes(
+        self, requests: Requests, job_gateways: Indexes, is_local: Mask | None = None
+    ) -> Floats:
+        """Return the airtime of each job, by the sensor's declarations. By default, all are offloads."""
         world, columns, sensors = self._world, self._world.sensors, requests.sensors
-        goodput_bps = world.get_goodput(sensors, self._round_index, requests.asked_s)
-        cells = np.arange(len(sensors)) * goodput_bps.shape[1] + world.gateways.slot[job_gateways]
-        byte_s = 8 / np.maximum(goodput_bps.take(cells), 1e-30)
-        upload_bytes = columns.raw_bytes[sensors]
+        byte_counts = columns.raw_bytes[sensors]
         if world.scenario.sensor.reading_bytes is not None:
-            missing_bytes = np.minimum(self._reports["missing_bytes"][sensors], upload_bytes)
-            upload_bytes = np.where(job_gateways == requests.gateways, missing_bytes, upload_bytes)
-        airtime_s = upload_bytes * byte_s
+            missing_bytes = np.minimum(self._reports.missing_bytes[sensors], byte_counts)
+            byte_counts = np.where(job_gateways == requests.gateways, missing_bytes, byte_counts)
+        if is_local is not None:
+            byte_counts[is_local] = 2 * columns.slice_bytes[sensors[is_local]]
+        goodput_bps = self._reports.get_link_goodput(sensors, job_gateways)
+        if world.events.link_scale.change_times_s:
+            goodput_bps *= world.events.link_scale.get_values(columns.farm[sensors], requests.asked_s)
+        airtime_s: Floats = byte_counts * (8 / (goodput_bps + 1e-30))
+        return airtime_s
+
+    def _compute_costs(self, sensors: Indexes, airtime_s: Floats, is_local: Mask) -> Floats:
+        columns = self._world.sensors
         cost_j = columns.tx_power_w[sensors] * airtime_s
-        if len(rows := is_local.nonzero()[0]):
-            sensors = sensors[rows]
-            slice_s = columns.slice_bytes[sensors] * byte_s[rows]
-            cost_j[rows] = (
-                columns.train_j[sensors]
-                + (columns.tx_power_w[sensors] + columns.rx_power_w[sensors]) * slice_s
-            )
-            airtime_s[rows] = 2 * slice_s
-        return cost_j, airtime_s
+        if len(local := sensors[is_local]):
+            power_w = columns.tx_power_w[local] + columns.rx_power_w[local]
+            cost_j[is_local] = columns.train_j[local] + power_w * airtime_s[is_local] / 2
+        return cost_j
 
-    def _book_jobs(self, requests: Requests, jobs: _Jobs, is_affordable: Mask | None) -> Floats:
-        """Test and book each gateway's jobs in order of request. Return their starts, or infinity."""
-        ranks = rank_within_groups(requests.gateways, requests.asked_s)
-        order = order_integers(ranks)
-        rates, (_, all_gateways, all_asked_s) = (
-            self.get_terms(requests, "success_rate")[order],
-            requests.select_rows(order),
+    def _count_unaffordable_offers(self, gateways: Indexes, is_affordable: Mask) -> None:
+        """Extend or end the runs of unaffordable offers. The offers are sorted by gateway and time."""
+        if is_affordable.all():
+            self._unaffordable_counts[gateways] = 0
+            return
+        rows, starts = np.arange(len(gateways)), find_group_starts(gateways)
+        last_rows = np.maximum.accumulate(np.where(is_affordable, rows, -1))  # Of an affordable offer.
+        counts = rows - np.where(
+            last_rows < starts, starts - 1 - self._unaffordable_counts[gateways], last_rows
         )
-        jobs, cpu_s = (
-            _Jobs._make(column[order] for column in jobs),
-            self._world.gateways.job_cpu_s[all_gateways],
-        )
-        capacities = self._world.get_capacity(all_gateways, all_asked_s)
-        is_queued, start_s = jobs.is_own & ~jobs.is_local, np.empty(len(order))
-        backlogs_s, is_booked, end = np.empty(len(order)), np.empty(len(order), bool), 0
-        has_local_jobs, is_unaffordable = (
-            jobs.is_local.any(),
-            None if is_affordable is None else ~is_affordable[order],
-        )
-        for count in np.bincount(ranks).tolist():
-            rows, end = slice(end, end + count), end + count
-            gateways, now_s, job_counts = (
-                all_gateways[rows],
-                all_asked_s[rows],
-                self._offload_counts[all_gateways[rows]],
-            )
-            cores = self._first_cores[gateways] + job_counts % self._core_counts[gateways]
-            backlogs_s[rows] = backlog_s = (
-                np.maximum(self._channel_free_s[gateways] - now_s, 0.0) * jobs.is_own[rows]
-            )
-            sent_s = now_s + backlog_s + jobs.airtime_s[rows]
-            begin_s = np.where(is_queued[rows], np.maximum(sent_s, self._cores_free_s[cores]), sent_s)
-            finish_s = begin_s + cpu_s[rows]
-            if has_local_jobs:
-                unqueued_s = jobs.train_s[rows] - np.maximum(backlog_s - MAX_DOWNLOAD_WAIT_S, 0.0)
-                finish_s = np.where(jobs.is_local[rows], sent_s + np.maximum(unqueued_s, 0.0), finish_s)
-            weights = np.interp(backlog_s, (0.0, REQUEST_LEAD_S), (IDLE_PRIORITY_SCALE, 1.0))
-            fits = (finish_s <= jobs.finish_by_s[rows]) & (
-                jobs.airtime_s[rows] * weights <= jobs.max_airtime_s[rows]
-            )
-            fits &= (job_counts < capacities[rows]) | ~is_queued[rows]
-            is_booked[rows], booked, queued = (
-                fits,
-                fits & jobs.is_own[rows],
-                (fits & is_queued[rows]).nonzero(),
-            )
-            self._channel_free_s[gateways[booked]] = sent_s[booked]
-            self._cores_free_s[cores[queued]] = (begin_s + rates[rows] * cpu_s[rows])[queued]
-            self._offload_counts[gateways[queued]] += 1
-            if is_unaffordable is not None:
-                self._unaffordable_counts[gateways] = counts = (
-                    self._unaffordable_counts[gateways] + 1
-                ) * is_unaffordable[rows]
-                self.needs_repair[gateways[counts == MAX_UNAFFORDABLE_COUNT]] = True
-        indexes = order[is_booked & is_queued]
-        self._booked_gateways[requests.sensors[indexes]] = requests.gateways[indexes]
-        waits_s = np.maximum((1 - REQUEST_LEAD_FRACTION) * backlogs_s - REQUEST_LEAD_S, 0.0) * ~jobs.is_local
-        start_s[order] = np.where(is_booked, all_asked_s + waits_s, np.inf)
-        return start_s
-
-
-def build_no_terms(gateways: Indexes) -> Records:
-    """Return the TERMS_DTYPE rows under which `gateways` behave as they do without terms."""
-    return build_records(
-        TERMS_DTYPE,
-        len(gateways),
-        gateway=gateways,
-        **dict.fromkeys(("finish_by_s", "max_airtime_s", "max_price_j", "report_by_s"), np.inf),
-        success_rate=1.0,
-        report_at_s=-np.inf,
-        poll_airtimes_s=np.arange(4),
-    )
+        self._unaffordable_counts[gateways] = counts  # The last write to a gateway wins.
+        self.needs_repair[gateways[counts == MAX_UNAFFORDABLE_COUNT]] = True

@@ -2,18 +2,19 @@
 
 import numpy as np
 
-from joulefed.planner.types import Floats, Indexes, Mask, Records
-from joulefed.protocol.outcomes import Mode
+from joulefed.planner.types import Floats, Indexes, Mask
 from joulefed.protocol.sensor_timing import (
     UPLOAD_IDLE_TIMEOUT_S,
     compute_upload_timeout,
     increase_retry_delay,
 )
 from joulefed.simulation.reporting.measures import Outcome
-from joulefed.simulation.virtual.due_queue import DueQueue
+from joulefed.simulation.reporting.statistics import order_integers
 from joulefed.simulation.virtual.energy_meter import EnergyMeter
 from joulefed.simulation.virtual.gateways import VirtualGateways
-from joulefed.simulation.virtual.sensor_state import SensorState
+from joulefed.simulation.virtual.job_log import Jobs
+from joulefed.simulation.virtual.queues import DueQueue
+from joulefed.simulation.virtual.sensors import SensorReports, SensorState
 from joulefed.simulation.world.model import DOWNLOAD, TRAINING, UPLOAD, World
 
 
@@ -29,14 +30,15 @@ class JobRunner:
         world: World,
         round_index: int,
         state: SensorState,
+        reports: SensorReports,
         meter: EnergyMeter,
         gateways: VirtualGateways,
         end_s: float,
     ) -> None:
         self._world = world
-        self._noise = world.draw_job_noise(round_index)
         self._round_index = round_index
         self._state = state
+        self._reports = reports
         self._meter = meter
         self._gateways = gateways
         self._end_s = end_s
@@ -46,13 +48,12 @@ class JobRunner:
         self._link_changes_s = world.events.link_scale.list_changes(round_index * world.period_s, end_s)
         self._first_requests, self._later_requests, self._downloads = DueQueue(), DueQueue(), DueQueue()
         self._collected = DueQueue()  # The jobs that are not yet prepared.
-        train_s = world.train_s * self._noise.cost_factor
+        train_s = world.draw_training_times(round_index, UPLOAD_IDLE_TIMEOUT_S)
         self.lookahead_s = float(min(world.gateways.job_cpu_s.min(), train_s.min(), UPLOAD_IDLE_TIMEOUT_S))
         sensor_count = len(world.all_sensors)
         self._is_local = np.zeros(sensor_count, dtype=np.bool_)
         self._next_transfer = np.zeros(sensor_count, dtype=np.int8)
-        self._durations_s = np.zeros((sensor_count, 3))
-        self._dropout_fractions = np.zeros((sensor_count, 3))
+        self._durations_s, self._dropout_fractions = np.empty((2, 3, sensor_count))  # By phase and sensor.
         self._retry_delay_s = np.zeros(sensor_count)
         self._link_cut_s = np.full(sensor_count, np.inf)
         self.outage_s = np.full(sensor_count, np.inf)  # The start of the next outage of the job's gateway.
@@ -63,14 +64,14 @@ class JobRunner:
         start_s = min(self._first_requests.next_due_s, self._downloads.next_due_s)
         return min(start_s + self.lookahead_s, self._later_requests.next_due_s)
 
-    def record_assignments(self, assignments: Records) -> None:
-        """Record the mode and gateway of `assignments` (DECISION_DTYPE), which start when collected."""
-        world, sensors, gateways = self._world, assignments["sensor"], assignments["gateway"]
+    def record_assignments(self, jobs: Jobs) -> None:
+        """Record the mode and gateway of `jobs`, which start when collected."""
+        world, sensors, gateways = self._world, jobs.sensors, jobs.gateways
         is_foreign = (world.gateways.farm[gateways] != world.sensors.farm[sensors]) | (gateways < 0)
         if is_foreign.any():
             raise ValueError(f"sensors {sensors[is_foreign]} were assigned gateways outside their farms")
         self._gateways.job_gateways[sensors] = gateways
-        self._is_local[sensors] = assignments["mode"] == Mode.LOCAL.value
+        self._is_local[sensors] = jobs.is_local
 
     def start_jobs(self, sensors: Indexes, collected_s: Floats, start_s: Floats) -> None:
         """Start the jobs that `sensors` collect at `collected_s`, and wake for at `start_s`."""
@@ -94,14 +95,14 @@ class JobRunner:
         gateways, is_local = self._gateways.job_gateways[sensors], self._is_local[sensors]
         farms = world.sensors.farm[sensors]
         self._next_transfer[sensors] = np.where(is_local, DOWNLOAD, UPLOAD)
-        links = np.arange(len(sensors)), world.gateways.slot[gateways]
-        goodput_bps = world.draw_goodput(sensors, self._round_index)[links]
+        goodput_bps = self._reports.get_link_goodput(sensors, gateways)
         missing_bytes = self._state.uploads.count_missing_bytes(sensors, gateways, self._round_index)
         durations_s = world.compute_phase_durations(sensors, is_local, goodput_bps, missing_bytes)
-        durations_s, fractions = world.apply_job_noise(self._noise, sensors, durations_s, collected_s)
-        self._durations_s[sensors], self._dropout_fractions[sensors] = durations_s, fractions
-        cost_j = np.einsum("ij,ij->i", durations_s, world.phase_power_w.take(sensors, axis=0))
-        cost_j /= self._lowest_link_scale[farms]
+        durations_s, fractions = world.apply_job_noise(sensors, self._round_index, durations_s, collected_s)
+        for phase in (DOWNLOAD, TRAINING, UPLOAD) if is_local.any() else (UPLOAD,):
+            self._durations_s[phase][sensors] = durations_s[phase]
+            self._dropout_fractions[phase][sensors] = fractions[phase]
+        cost_j = world.compute_job_energy(sensors, durations_s) / self._lowest_link_scale[farms]
         outage_s = world.events.gateway_power.find_next_zero(gateways, collected_s, self._end_s)
         self.outage_s[sensors] = outage_s
         may_retry = (outage_s < np.inf) | (is_local & (collected_s < self._gateways.model_ready_s[gateways]))
@@ -127,15 +128,16 @@ class JobRunner:
             self._retry_requests(sensors[must_retry], request_s[must_retry])
             is_granted &= ~must_retry
         phases = self._next_transfer[sensors]
-        airtime_s = self._durations_s[sensors, phases] / np.where(is_granted, scales, 1)
+        airtime_s = self._durations_s[phases, sensors] / np.where(is_granted, scales, 1)
         is_granted &= request_s + airtime_s <= self._deadline_s
-        order = np.lexsort((request_s, gateways))
+        order = request_s.argsort(kind="stable")
+        order = order[order_integers(gateways[order])]
         rows = order[is_granted[order]]
         sensors, phases, airtime_s = sensors[rows], phases[rows], airtime_s[rows]
         if self._link_changes_s:
             start_s = np.array(list(map(self._reserve_varying_airtime, sensors, request_s[rows])))
         else:
-            self._durations_s[sensors, phases] = airtime_s
+            self._durations_s[phases, sensors] = airtime_s
             start_s = self._gateways.reserve_time(
                 self._gateways.channels, gateways[rows], request_s[rows], airtime_s, self.outage_s[sensors]
             )
@@ -156,8 +158,8 @@ class JobRunner:
         free_s, gateway = self._gateways.channels.free_at_s, self._gateways.job_gateways[sensor]
         phase = self._next_transfer[sensor]
         start_s: float = max(request_s, free_s[gateway])
-        finish_s = scale.find_finish_time(farm, start_s, self._durations_s[sensor, phase])
-        self._durations_s[sensor, phase] = finish_s - start_s
+        finish_s = scale.find_finish_time(farm, start_s, self._durations_s[phase, sensor])
+        self._durations_s[phase, sensor] = finish_s - start_s
         self._link_cut_s[sensor] = cut_s = scale.find_next_zero(np.array([farm]), request_s, self._end_s)[0]
         free_s[gateway] = min(finish_s, cut_s, self.outage_s[sensor])
         return start_s
@@ -179,14 +181,14 @@ class JobRunner:
                 offloaded, self._gateways.job_gateways[offloaded], self._round_index
             )
             self._gateways.queue_offloads(offloaded, self.ended_s[offloaded], self.outage_s[offloaded])
-        detected_s = start_s + compute_upload_timeout(self._durations_s[sensors, UPLOAD])
+        detected_s = start_s + compute_upload_timeout(self._durations_s[UPLOAD][sensors])
         is_detected = ~(is_complete | is_local) & (detected_s < self.outage_s[sensors])
         self._gateways.report_lost_jobs(sensors[is_detected], detected_s[is_detected])
 
     def _run_phase(self, sensors: Indexes, phase: int, start_s: Floats) -> Mask:
         """Run one phase of each job until it ends or the job is lost, and return whether it ended."""
         start_s = np.minimum(start_s, self._end_s)
-        duration_s, fractions = self._durations_s[sensors, phase], self._dropout_fractions[sensors, phase]
+        duration_s, fractions = self._durations_s[phase][sensors], self._dropout_fractions[phase][sensors]
         dropout_after_s = np.where(fractions < 1, fractions * duration_s, np.inf)
         if phase != TRAINING:
             cut_s = np.minimum(self.outage_s[sensors], self._link_cut_s[sensors])
@@ -195,7 +197,7 @@ class JobRunner:
         is_dropped = active_s == dropout_after_s
         self.outcomes[sensors[is_dropped]] = Outcome.DROPOUT.value
         is_live = self._charge_activities(
-            sensors, start_s, active_s, self._world.phase_power_w[sensors, phase], 0.0
+            sensors, start_s, active_s, self._world.phase_power_w[phase][sensors], 0.0
         )
         is_complete: Mask = is_live & ~is_dropped & (active_s == duration_s)
         return is_complete

@@ -5,12 +5,12 @@ from typing import NamedTuple
 import numpy as np
 
 from joulefed.gateway.round.core import IDLE_REPORT_INTERVAL_S
-from joulefed.planner.types import HAND_OVER_DTYPE, SEQUENCE_BITS, Floats, Indexes, Mask, Records, Reports
+from joulefed.planner.types import SEQUENCE_BITS, Floats, Indexes, Mask, Records, Reports
+from joulefed.protocol.sensor_timing import choose_poll_time
 from joulefed.simulation.virtual.backhaul import CHECK_IN_BYTES, EVENT_BYTES, VirtualBackhaul
-from joulefed.simulation.virtual.batch_queue import BatchIntervals
-from joulefed.simulation.virtual.hand_overs import OfferHolders, Requests
-from joulefed.simulation.virtual.sensor_state import SensorState
-from joulefed.simulation.world.energy import EnergyLedger
+from joulefed.simulation.virtual.hand_overs import OfferHolders
+from joulefed.simulation.virtual.queues import BatchIntervals, GatewayQueue, Requests
+from joulefed.simulation.virtual.sensors import SensorReports, SensorState
 from joulefed.simulation.world.model import World
 
 CHECK_IN, HAND_OVER, LOSS, RELEASE = range(4)  # The kinds of event in a report.
@@ -20,31 +20,9 @@ class ReportBatch(NamedTuple):
     """The reports of one commit, with the world's sensor indexes."""
 
     reports: Reports
+    check_ins: Requests  # By row of `reports`.
     lost_sensors: Indexes
     arrival_s: Floats  # By sender.
-
-
-class _Events:
-    """Events of one kind, each of which its gateway sends in the first report from a given time."""
-
-    def __init__(self) -> None:
-        self._parts = [Requests(np.empty(0, np.int64), np.empty(0, np.int64), np.empty(0))]
-
-    def add_events(self, events: Requests) -> None:
-        self._parts.append(events)
-
-    def get_events(self) -> Requests:
-        if len(self._parts) > 1:
-            self._parts = [Requests._make(map(np.concatenate, zip(*self._parts, strict=True)))]
-        return self._parts[0]
-
-    def take_events(self, is_selected: Mask, now_s: float) -> Requests:
-        """Remove and return the events until `now_s` of the gateways in the mask `is_selected`."""
-        if not len((events := self.get_events()).sensors):
-            return events
-        is_taken = is_selected[events.gateways] & (events.asked_s <= now_s)
-        self._parts = [events.select_rows((~is_taken).nonzero()[0])]
-        return events.select_rows(is_taken.nonzero()[0])
 
 
 class ReportForwarder:
@@ -54,7 +32,7 @@ class ReportForwarder:
         self,
         world: World,
         state: SensorState,
-        ledger: EnergyLedger,
+        reports: SensorReports,
         backhaul: VirtualBackhaul,
         intervals: BatchIntervals,
         round_index: int,
@@ -67,18 +45,12 @@ class ReportForwarder:
         sensors, gateway_count = world.all_sensors, len(world.gateways.ids)
         self.gateways = np.full(len(sensors), -1)  # By sensor: the gateway that holds its report.
         self.outage_s = np.full(len(sensors), np.inf)  # When that next loses power, and with it the report.
-        self.poll_s = np.zeros(len(sensors))  # The poll that a check-in announces; 0 if it awaits the reply.
-        self.times = world.draw_report_times(round_index)
-        ledger.advance_time(sensors, self.times.wake_s)
-        self.rows = rows = world.build_reports(round_index * world.period_s)
-        self.reported_j, rows["last_job_round_id"] = ledger.get_report(sensors, round_index)
-        rows["sensor"], rows["energy_j"] = sensors, self.reported_j
-        rows["boot_count"], rows["sequence"] = ledger.boot_count, round_index + 1
-        rows["observation_tag"] = world.count_observations(sensors, self.times.wake_s)
-        self.holders = OfferHolders(world, round_index, rows, self.times.measured_s)
-        self._urgent = _Events()
-        self._unsent = [_Events() for _ in range(RELEASE)]
-        self._in_flight = [_Events() for _ in range(RELEASE + 1)]
+        self.poll_s = np.full(len(sensors), np.inf)  # As a check-in announces it; 0 if it awaits the reply.
+        self.reports = reports
+        self.holders = OfferHolders(world, round_index, reports)
+        self._urgent = GatewayQueue()
+        self._unsent = [GatewayQueue() for _ in range(RELEASE)]
+        self._in_flight = [GatewayQueue() for _ in range(RELEASE + 1)]
         # By gateway.
         self.sent_s = np.full(gateway_count, -np.inf)
         self.received_s = np.full(gateway_count, -np.inf)  # Of the reply; infinite until it is known.
@@ -86,25 +58,27 @@ class ReportForwarder:
         self._report_by_s = np.full(gateway_count, -np.inf)  # A report is due then, even without events.
         self._event_s = np.full(gateway_count, np.inf)  # Of the first unsent event.
         self._urgent_s = np.full(gateway_count, np.inf)
-        self._arrival_s = np.full(gateway_count, np.inf)
+        self._arrival_s: Floats = np.full(gateway_count, np.inf)
         self._closed_s = np.full(gateway_count, np.inf)  # When it learns of the close.
         self._is_up = np.ones(gateway_count, bool)
         self._due_s: Floats | None = None
 
     def get_send_time(self) -> float:
-        return float(self._get_due_times().min())
+        due_s = self._get_due_times()
+        return due_s.item(due_s.argmin())
 
     def get_arrival_time(self) -> float:
-        return float(self._arrival_s.min())
+        return self._arrival_s.item(self._arrival_s.argmin())
 
     def hold_reports(self, requests: Requests) -> None:
         """Give the gateways the reports that they first hear in `requests`."""
         (sensors, gateways, asked_s), power = requests, self._world.events.gateway_power
         self.gateways[sensors] = gateways
-        self.outage_s[sensors] = power.find_next_zero(gateways, asked_s, self._intervals.end_s)
+        if power.change_times_s:
+            self.outage_s[sensors] = power.find_next_zero(gateways, asked_s, self._intervals.end_s)
         if self._world.scenario.sensor.reading_bytes is not None:
             missing_bytes = self._state.uploads.count_missing_bytes(sensors, gateways, self._round_index)
-            self.rows["missing_bytes"][sensors] = np.maximum(missing_bytes, 1)  # 0 stands for `raw_bytes`.
+            self.reports.missing_bytes[sensors] = np.maximum(missing_bytes, 1)  # 0 stands for `raw_bytes`.
 
     def add_events(self, kind: int, events: Requests) -> None:
         """Have `events` wait for the gateways' next reports."""
@@ -119,23 +93,26 @@ class ReportForwarder:
         np.minimum.at(self._urgent_s, check_ins.gateways, check_ins.asked_s)
         self._due_s = None
 
-    def receive_terms(self, terms: Records, received_s: Floats, cancelled: Indexes) -> None:
-        gateways = terms["gateway"]
+    def receive_terms(self, gateways: Indexes, received_s: Floats, terms: Records) -> None:
+        """`gateways` receive replies, of which some have a row in `terms` (TERMS_DTYPE)."""
+        self.holders.receive_terms(gateways, received_s, terms)
         self.received_s[gateways], self._due_s = received_s, None
-        is_open = received_s < self._closed_s[gateways]
-        self.report_at_s[gateways] = np.where(
-            is_open, terms["report_at_s"], received_s + IDLE_REPORT_INTERVAL_S
-        )
+        terms, is_open = self.holders.newest_terms.take(gateways), received_s < self._closed_s[gateways]
+        idle_s = received_s + IDLE_REPORT_INTERVAL_S
+        self.report_at_s[gateways] = np.where(is_open, terms["report_at_s"], idle_s)
         self._report_by_s[gateways] = np.where(is_open, terms["report_by_s"], np.inf)
-        self._event_s[self.holders.offers["holder"][cancelled]] = -np.inf
-        self.holders.receive_terms(terms, received_s)
+
+    def release_offers(self, sensors: Indexes, released_s: Floats) -> None:
+        """Have each gateway release its offers for `sensors` at its `released_s`, and report that."""
+        self._event_s[self.holders.gateways[sensors]], self._due_s = -np.inf, None
+        self.holders.release_offers(sensors, released_s)
 
     def record_close(self, closed_s: Floats) -> None:
         """The gateways learn at `closed_s` that the round has closed, and release their offers."""
         self._closed_s, self._due_s = closed_s, None
-        self._event_s[self.holders.offers["holder"][self.holders.held_from_s < np.inf]] = -np.inf
+        self.release_offers((self.holders.held_from_s < np.inf).nonzero()[0], closed_s)
         self.report_at_s, self._report_by_s[:] = closed_s + IDLE_REPORT_INTERVAL_S, np.inf
-        self._urgent, self._urgent_s[:] = _Events(), np.inf
+        self._urgent, self._urgent_s[:] = GatewayQueue(), np.inf
 
     def record_power(self, is_up: Mask, now_s: float) -> None:
         """A gateway loses its events with its power. After a restart, it reports on a new connection."""
@@ -154,12 +131,11 @@ class ReportForwarder:
         if not len(senders := (is_sender := self._get_due_times() <= now_s + 1e-6).nonzero()[0]):
             return
         urgent = self._urgent.take_events(is_sender, now_s + 1e-6)
-        urgent = urgent.select_rows((self.gateways[urgent.sensors] == urgent.gateways).nonzero()[0])
-        released = self.holders.take_releases(is_sender, now_s, self._closed_s <= now_s)
+        urgent = urgent.filter_rows(self.gateways[urgent.sensors] == urgent.gateways)
         parts = [
             (CHECK_IN, urgent),
             *((kind, events.take_events(is_sender, now_s)) for kind, events in enumerate(self._unsent)),
-            (RELEASE, Requests(released, self.holders.offers["holder"][released], np.zeros(len(released)))),
+            (RELEASE, self.holders.take_releases(is_sender, now_s)),
         ]
         byte_counts = np.zeros(len(is_sender))
         for kind, events in parts:
@@ -185,37 +161,29 @@ class ReportForwarder:
         check_ins, hand_overs, losses, releases = (
             events.take_events(is_sender, np.inf) for events in self._in_flight
         )
-        # A sensor that has asked again can have two check-ins in transit.
-        indexes = np.empty(len(self.gateways), np.int64)
-        indexes[check_ins.sensors] = positions = np.arange(len(check_ins.sensors))
-        sensors, gateways, asked_s = check_ins.select_rows(
-            indexes[np.sort(check_ins.sensors[indexes[check_ins.sensors] == positions])]
-        )
-        rows, sent_s = self.rows.take(sensors), self.sent_s[gateways]
-        rows["gateway"] = gateways
-        rows["age_s"] = sent_s - self.times.measured_s[sensors]
-        rows["waited_s"] = sent_s - asked_s
-        reply_s = self._backhaul.predict_poll_times(
-            self.sent_s + self._intervals.interval_s, self.sent_s.clip(0)
-        )
-        rows["poll_after_s"] = np.where(
-            self.poll_s[sensors] > reply_s[gateways], self.poll_s[sensors] - sent_s, 0.0
-        )
-        offers = self.holders.offers.take(hand_overs.sensors)
-        jobs = np.zeros(len(hand_overs.sensors), HAND_OVER_DTYPE)
-        for name in ("sensor", "mode", "gateway", "estimated_j"):
-            jobs[name] = offers[name]
-        jobs["wake_at_s"] = offers["limit_j"]
+        # A sensor that has asked again can have two check-ins in transit, of which the later counts.
+        positions = np.full(len(self.gateways), -1, np.int32)
+        positions[check_ins.sensors] = np.arange(len(check_ins.sensors), dtype=np.int32)
+        check_ins = check_ins.select_rows(positions.compress(positions >= 0).astype(np.int64))
+        sensors, gateways, asked_s = check_ins
+        rows, recorded = self.reports.build_rows(sensors), self._state.recorded
+        recorded["reported_j"][sensors] = self.reports.energy_j[sensors]
+        recorded["reported_s"][sensors] = sent_s = self.sent_s[gateways]
+        recorded["measured_s"][sensors] = measured_s = self.reports.times.measured_s[sensors]
+        rows["gateway"], rows["age_s"], rows["waited_s"] = gateways, sent_s - measured_s, sent_s - asked_s
+        send_by_s, poll_s = self.sent_s + self._intervals.interval_s, self.poll_s[sensors]
+        reply_s = choose_poll_time(send_by_s, self._backhaul.decision_latency_s, np.maximum(self.sent_s, 0.0))
+        rows["poll_after_s"] = np.where(poll_s > reply_s[gateways], poll_s - sent_s, 0.0)
         reports = Reports(
             rows,
             self._world.get_goodput(sensors, self._round_index, asked_s),
             senders,
             self._backhaul.takes_offers[senders],
-            jobs,
+            self.holders.build_hand_overs(hand_overs.sensors),
             releases.sensors,
             self._backhaul.report_numbers[senders],
         )
-        return ReportBatch(reports, losses.sensors, arrival_s)
+        return ReportBatch(reports, check_ins, losses.sensors, arrival_s)
 
     def _get_due_times(self) -> Floats:
         if self._due_s is None:

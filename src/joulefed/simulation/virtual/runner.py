@@ -3,26 +3,19 @@
 import numpy as np
 
 from joulefed.coordinator.state.rounds import ANNOUNCEMENT_LEAD_S
-from joulefed.planner.types import Records
-from joulefed.protocol.outcomes import Mode, PolicyName
-from joulefed.simulation.reporting.measures import (
-    Outcome,
-    RoundResult,
-    compute_round_delay,
-)
+from joulefed.protocol.outcomes import PolicyName
+from joulefed.simulation.reporting.measures import JobColumns, Outcome, RoundResult, compute_round_delay
 from joulefed.simulation.virtual.backhaul import VirtualBackhaul
-from joulefed.simulation.virtual.batch_queue import BatchIntervals
 from joulefed.simulation.virtual.check_ins import CheckInRelay
-from joulefed.simulation.virtual.coordinator import VirtualRound
+from joulefed.simulation.virtual.coordinator import SensorRegistry, VirtualRound
 from joulefed.simulation.virtual.energy_meter import EnergyMeter
 from joulefed.simulation.virtual.gateways import VirtualGateways
-from joulefed.simulation.virtual.job_log import JobLog
+from joulefed.simulation.virtual.job_log import JobLog, Jobs, extract_jobs
 from joulefed.simulation.virtual.jobs import JobRunner
 from joulefed.simulation.virtual.partition import VirtualPartition
-from joulefed.simulation.virtual.registry import SensorRegistry
+from joulefed.simulation.virtual.queues import BatchIntervals
 from joulefed.simulation.virtual.report_forwarder import ReportBatch, ReportForwarder
-from joulefed.simulation.virtual.sensor_messages import CheckInSender
-from joulefed.simulation.virtual.sensor_state import SensorState
+from joulefed.simulation.virtual.sensors import CheckInSender, SensorReports, SensorState
 from joulefed.simulation.world.energy import EnergyLedger
 from joulefed.simulation.world.model import World
 
@@ -87,10 +80,11 @@ class RoundRunner:
         )
         self._meter = EnergyMeter(world, ledger, round_index)
         self._sender = CheckInSender(world, state, self._meter, round_index)
-        self._forwarder = ReportForwarder(world, state, ledger, backhaul, intervals, round_index)
+        self._reports = reports = SensorReports(world, ledger, round_index)
+        self._forwarder = ReportForwarder(world, state, reports, backhaul, intervals, round_index)
         self._forwarder.record_power(simulation.is_up, opened_s)
         self._gateways = VirtualGateways(world, backhaul, self._round, self._forwarder, intervals)
-        self._job_runner = JobRunner(world, round_index, state, self._meter, self._gateways, end_s)
+        self._job_runner = JobRunner(world, round_index, state, reports, self._meter, self._gateways, end_s)
         self._charges = ledger.energy_j / world.sensors.storage_j
         self._awake = np.flatnonzero(ledger.is_live & world.draw_attendance(round_index))
         self._check_ins = CheckInRelay(
@@ -99,7 +93,7 @@ class RoundRunner:
         functions = world.events.capacity_override, world.events.gateway_power
         changes_s = [time_s for function in functions for time_s in function.list_changes(opened_s, end_s)]
         self._profile_changes_s = sorted([*changes_s, np.inf])
-        self._job_log = JobLog(state, len(world.gateways.ids))
+        self._job_log = JobLog(world, state, simulation.gateway_profiles["capacity"])
 
     def run_to_end(self) -> RoundResult:
         simulation, round_, forwarder = self._simulation, self._round, self._forwarder
@@ -140,7 +134,7 @@ class RoundRunner:
         self._meter.settle_activities()
         # The next announcement must not precede a report that the planner has already seen.
         ended_s = round_.closed_s + self._world.scenario.coordinator.publish_s
-        simulation.ended_s = float(simulation.sensor_state.recorded_sent_s.max(initial=ended_s))
+        simulation.ended_s = float(simulation.sensor_state.recorded["reported_s"].max(initial=ended_s))
         jobs = self._finish_jobs()
         simulation.ledger.advance_time(self._world.cell_sensors, end_s)
         return RoundResult(
@@ -179,26 +173,25 @@ class RoundRunner:
         self._job_runner.advance_time(now_s)
 
     def _answer_reports(self, batch: ReportBatch, now_s: float) -> None:
-        self._job_log.record_reports(batch.reports, self._forwarder.sent_s)
-        repair = self._round.answer_reports(batch, self._forwarder.rows["last_job_round_id"], now_s)
-        jobs, _, offers, _, terms = repair.plan
-        capacities = self._simulation.gateway_profiles["capacity"]
-        if len(jobs := jobs.compress(~self._check_ins.has_job[jobs["sensor"]])):
-            self._record_jobs(jobs)
-            gateways = jobs["gateway"][jobs["mode"] == Mode.OFFLOAD.value]
-            self._gateways.count_offloads(gateways, capacities[gateways])
-            self._gateways.outboxes.set_holds(jobs["gateway"], jobs["hold_until_s"])
+        self._job_log.release_offers(batch.reports.releases)
+        repair = self._round.answer_reports(batch, self._reports.last_job_round_id, now_s)
+        rows, offers, terms = repair.plan.assignments, repair.plan.offers, repair.plan.terms
+        if len(rows := rows.compress(~self._check_ins.has_job[rows["sensor"]])):
+            self._record_jobs(jobs := extract_jobs(rows, "estimated_j"))
+            gateways = jobs.gateways[~jobs.is_local]
+            self._gateways.count_offloads(gateways, self._simulation.gateway_profiles["capacity"][gateways])
+            self._gateways.outboxes.set_holds(jobs.gateways, rows["hold_until_s"])
         if len(offers):
-            self._job_log.add_jobs(offers, capacities, is_offer=True)
+            self._job_log.add_jobs(extract_jobs(offers, "limit_j"), is_offer=True)
         if len(terms):
             self._gateways.outboxes.set_holds(terms["gateway"], terms["hold_until_s"])
         self._check_ins.receive_repair(batch, repair)
 
-    def _record_jobs(self, jobs: Records) -> None:
+    def _record_jobs(self, jobs: Jobs) -> None:
         self._job_runner.record_assignments(jobs)
-        self._job_log.add_jobs(jobs, self._simulation.gateway_profiles["capacity"])
+        self._job_log.add_jobs(jobs)
 
-    def _finish_jobs(self) -> Records:
+    def _finish_jobs(self) -> JobColumns:
         """Return the round's jobs with their outcomes. A job that no other outcome fits was cancelled."""
         outcomes, ended_s = self._job_runner.outcomes, self._job_runner.ended_s
         is_interrupted = self._job_runner.outage_s < self._round.closed_s
@@ -208,20 +201,17 @@ class RoundRunner:
         is_abandoned = self._round.published_s is None
         outcomes[self._round.is_accepted] = Outcome.ABANDONED if is_abandoned else Outcome.APPLIED
         self._simulation.ledger.last_job_round_id[np.isfinite(ended_s)] = self._simulation.round_index + 1
-        jobs = self._job_log.get_jobs()
-        rows = (jobs["ended_s"] == np.inf).nonzero()[0]
-        sensors, times = jobs["sensor"][rows], self._forwarder.times
-        for name, column in (
-            ("outcome", outcomes),
-            ("reported_j", self._forwarder.reported_j),
-            ("measured_s", times.measured_s),
-            ("reported_s", times.wake_s),
-            ("ended_s", ended_s),
-            ("actual_j", self._meter.spent_j),
-            ("charge", self._charges),
-        ):
-            jobs[name][rows] = column[sensors]
-        return jobs
+        return self._job_log.finish_jobs(
+            {
+                "outcome": outcomes,
+                "reported_j": self._reports.energy_j,
+                "measured_s": self._reports.times.measured_s,
+                "reported_s": self._reports.times.wake_s,
+                "ended_s": ended_s,
+                "actual_j": self._meter.spent_j,
+                "charge": self._charges,
+            }
+        )
 
     def _distribute_version(self, published_s: float) -> float:
         """Have the gateways fetch the new version, and return the round delay."""

@@ -165,7 +165,7 @@ def draw_sensors(
         installed_s=np.zeros(len(farms)),
         **{key: sampler.draw_range(key, getattr(scenario.sensor, key)) for key in SENSOR_KEYS},
     )
-    _draw_cells(scenario, sensors, sampler.select_rows("cell", scenario.sensor.cell_fraction))
+    _draw_cells(scenario, sensors, sampler.draw_mask("cell", scenario.sensor.cell_fraction).nonzero()[0])
     return sensors
 
 

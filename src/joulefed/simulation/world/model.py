@@ -18,7 +18,7 @@ from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM
 from joulefed.simulation.weather import load_weather
 from joulefed.simulation.world.devices import Devices, draw_devices
 from joulefed.simulation.world.events import EventSchedule
-from joulefed.simulation.world.sampling import Sampler
+from joulefed.simulation.world.sampling import MAX_SIGMA_COUNT, Sampler
 from joulefed.simulation.world.scenario import Scenario, get_bounds
 
 HOUR_S = 3600.0
@@ -31,15 +31,6 @@ DOWNLOAD, TRAINING, UPLOAD = range(3)  # The phases of a sensor's part of a job.
 class ReportTimes:
     wake_s: Floats
     measured_s: Floats
-
-
-@dataclass(frozen=True, slots=True)
-class JobNoise:
-    """What happens to each sensor's job in one round, if it gets one."""
-
-    cost_factor: Floats  # Multiplies the duration, and so the energy, of the sensor's transfers and training.
-    dropout_draw: Floats  # The job is lost if this is below the dropout probability when it is assigned.
-    dropout_point: Floats  # The fraction of the sensor's active time after which a lost job stops.
 
 
 class World:
@@ -67,16 +58,16 @@ class World:
 
     def draw_attendance(self, round_index: int) -> Mask:
         """Return whether each sensor wakes for the round, provided that it has power."""
-        return self._sampler.draw_uniform(f"absence/{round_index}") >= self.scenario.fleet.absence_probability
+        return ~self._sampler.draw_mask(f"absence/{round_index}", self.scenario.fleet.absence_probability)
 
     def read_gauges(self, sensors: Indexes, stored_j: Floats, round_index: int) -> Floats:
         """Return what the gauges of `sensors`, which hold `stored_j`, read for the round's report."""
         columns = self.sensors
         reading_j = stored_j + columns.gauge_bias_j[sensors]
         if self.scenario.sensor.gauge_noise_j:
-            sampler = Sampler(self.scenario.seed, columns.fleet_index[sensors])
+            sampler = self._sampler.select_rows(sensors)
             reading_j += columns.gauge_noise_j[sensors] * sampler.draw_normal(f"gauge/{round_index}", 1.0)
-        if len(rows := columns.gauge_step_j[sensors].nonzero()[0]):
+        if len(rows := (columns.gauge_step_j[sensors] > 0).nonzero()[0]):
             step_j, storage_j = columns.gauge_step_j[sensors[rows]], columns.storage_j[sensors[rows]]
             reading_j[rows] = np.minimum(np.rint(reading_j[rows] / step_j) * step_j, storage_j)
         return np.maximum(reading_j, 0)
@@ -96,19 +87,33 @@ class World:
         age_s = self._sampler.draw_range(f"age/{round_index}", self.scenario.sensor.report_age_s)
         return ReportTimes(wake_s, wake_s - age_s)
 
-    def draw_job_noise(self, round_index: int) -> JobNoise:
-        return JobNoise(
-            self._sampler.draw_log_normal(f"cost/{round_index}", self.scenario.sensor.cost_sigma),
-            self._sampler.draw_uniform(f"dropout/{round_index}"),
-            self._sampler.draw_uniform(f"dropout_point/{round_index}"),
-        )
+    def draw_cost_factors(self, sensors: Indexes, round_index: int) -> Floats:
+        """Return the factor on the duration, and so the energy, of each sensor's transfers and training."""
+        sigma = self.scenario.sensor.cost_sigma
+        return self._sampler.select_rows(sensors).draw_log_normal(f"cost/{round_index}", sigma)
+
+    def draw_training_times(self, round_index: int, limit_s: Floats | float) -> Floats:
+        """Return each sensor's seconds of training, with noise. Those above `limit_s` may be infinite."""
+        max_factor = math.exp(MAX_SIGMA_COUNT * self.scenario.sensor.cost_sigma)
+        sensors = (self.train_s <= limit_s * max_factor).nonzero()[0]
+        train_s = np.full(len(self.train_s), np.inf)
+        train_s[sensors] = self.train_s[sensors] * self.draw_cost_factors(sensors, round_index)
+        return train_s
+
+    def draw_dropouts(self, sensors: Indexes, round_index: int, probabilities: Floats) -> Mask:
+        """Return whether the job of each of `sensors` is lost."""
+        return self._sampler.select_rows(sensors).draw_mask(f"dropout/{round_index}", probabilities)
+
+    def draw_dropout_points(self, sensors: Indexes, round_index: int) -> Floats:
+        """Return the fraction of each sensor's active time after which its job stops, if it is lost."""
+        return self._sampler.select_rows(sensors).draw_uniform(f"dropout_point/{round_index}")
 
     def draw_drains(self, round_index: int) -> list[tuple[Indexes, Floats | float, Floats | float]]:
         """Return the (sensors, times, joules) of unplanned drains and drain events in a round's period."""
         table = self.scenario.sensor
         start_s, end_s = round_index * self.period_s, (round_index + 1) * self.period_s
-        sensors = self._sampler.select_rows(f"drain/{round_index}", table.drain_probability)
-        sampler = Sampler(self.scenario.seed, self.sensors.fleet_index[sensors])
+        sensors = self._sampler.draw_mask(f"drain/{round_index}", table.drain_probability).nonzero()[0]
+        sampler = self._sampler.select_rows(sensors)
         times_s = sampler.draw_range(f"drain_time/{round_index}", (start_s, end_s))
         return [
             (sensors, times_s, sampler.draw_range(f"drain_j/{round_index}", table.drain_j)),
@@ -139,6 +144,11 @@ class World:
             goodput_bps *= self.events.link_scale.get_values(self.sensors.farm[sensors], times_s)[:, None]
         return goodput_bps
 
+    def find_links(self, sensors: Indexes, gateways: Indexes) -> Indexes:
+        """Return the flat index of each pair in an array of shape (sensor_count, slot_count)."""
+        slot_count: int = self.sensors.goodput_bps.shape[1]
+        return sensors if slot_count == 1 else sensors * slot_count + self.gateways.slot[gateways]
+
     @cached_property
     def nearest_gateways(self) -> Indexes:
         """The gateway to which each sensor has the best link."""
@@ -154,44 +164,44 @@ class World:
         goodput_bps: Floats,
         missing_bytes: Indexes | None = None,
     ) -> Floats:
-        """Return the nominal seconds (n, 3) of the download, training and upload of each sensor's job.
+        """Return the nominal seconds (3, n) of the download, training and upload of each sensor's job.
 
         An offload radios `missing_bytes`; by default, all of `raw_bytes`.
         """
         columns = self.sensors
         upload_bytes = columns.raw_bytes[sensors] if missing_bytes is None else missing_bytes
         slice_s = 8 * columns.slice_bytes[sensors] / goodput_bps
-        durations_s = np.empty((len(sensors), 3))
-        durations_s[:, DOWNLOAD] = is_local * slice_s
-        durations_s[:, TRAINING] = is_local * self.train_s[sensors]
-        durations_s[:, UPLOAD] = np.where(is_local, slice_s, 8 * upload_bytes / goodput_bps)
-        return durations_s
+        upload_s = np.where(is_local, slice_s, 8 * upload_bytes / goodput_bps)
+        return np.array((is_local * slice_s, is_local * self.train_s[sensors], upload_s))
 
     def apply_job_noise(
-        self, noise: JobNoise, sensors: Indexes, nominal_s: Floats, started_s: Floats | float
+        self, sensors: Indexes, round_index: int, nominal_s: Floats, started_s: Floats | float
     ) -> tuple[Floats, Floats]:
-        """Return the real seconds (n, 3) of the jobs' phases, before `link_scale` events.
+        """Return the real seconds (3, n) of the jobs' phases, before `link_scale` events.
 
-        Also return the fraction (n, 3) of each phase after which its job drops out; 1 or more if it does not.
+        Also return the fraction (3, n) of each phase after which its job drops out; 1 or more if it does not.
         """
-        durations_s = nominal_s * noise.cost_factor[sensors, None]
+        durations_s = nominal_s * self.draw_cost_factors(sensors, round_index)
         probabilities = self.events.dropout_probability.get_values(self.sensors.farm[sensors], started_s)
-        rows = (noise.dropout_draw[sensors] < probabilities).nonzero()[0]
-        lengths_s = np.maximum(durations_s[rows], (0.0, 0.0, MIN_UPLOAD_S))
-        ends_s = lengths_s.cumsum(axis=1)
-        remaining_s = noise.dropout_point[sensors[rows], None] * ends_s[:, -1:] - (ends_s - lengths_s)
+        rows = self.draw_dropouts(sensors, round_index, probabilities).nonzero()[0]
+        lengths_s = durations_s.take(rows, axis=1)
+        lengths_s[UPLOAD] = np.maximum(lengths_s[UPLOAD], MIN_UPLOAD_S)
+        ends_s = lengths_s.cumsum(axis=0)
+        remaining_s = self.draw_dropout_points(sensors[rows], round_index) * ends_s[-1] - (ends_s - lengths_s)
         fractions = np.ones(durations_s.shape)
-        fractions[rows] = np.divide(remaining_s, lengths_s, out=fractions[rows], where=lengths_s > 0)
+        fractions[:, rows] = np.divide(remaining_s, lengths_s, out=np.ones(ends_s.shape), where=lengths_s > 0)
         return durations_s, fractions
 
     @cached_property
     def phase_power_w(self) -> Floats:
-        """The watts (n, 3) that each sensor really draws during its download, training and upload."""
+        """The watts (3, n) that each sensor really draws during its download, training and upload."""
         columns = self.sensors
-        return (
-            np.stack([columns.rx_power_w, columns.train_power_w, columns.tx_power_w], 1)
-            * columns.cost_scale[:, None]
-        )
+        return np.stack([columns.rx_power_w, columns.train_power_w, columns.tx_power_w]) * columns.cost_scale
+
+    def compute_job_energy(self, sensors: Indexes, durations_s: Floats) -> Floats:
+        """Return the joules of jobs whose phases take `durations_s` (3, n)."""
+        energy_j: Floats = (durations_s * self.phase_power_w.take(sensors, axis=1)).sum(axis=0)
+        return energy_j
 
     @cached_property
     def unanswered_request_j(self) -> Floats:
@@ -204,8 +214,8 @@ class World:
         linked = np.flatnonzero(goodput_bps)
         job_s, job_j = np.full((2, len(goodput_bps)), np.inf)
         durations_s = self.compute_phase_durations(linked, is_local, goodput_bps[linked])
-        job_s[linked] = durations_s.sum(axis=1)
-        job_j[linked] = np.vecdot(durations_s, self.phase_power_w[linked])
+        job_s[linked] = durations_s.sum(axis=0)
+        job_j[linked] = self.compute_job_energy(linked, durations_s)
         return job_s, job_j
 
     @cached_property
@@ -273,13 +283,20 @@ class World:
             profiles[name] = getattr(self.gateways, name)
         return profiles
 
-    def build_reports(self, time_s: float) -> Records:
-        """Return a report (REPORT_DTYPE) of each sensor, with only what its gateway adds at `time_s`."""
-        columns, reports = self.sensors, np.zeros(len(self.all_sensors), dtype=REPORT_DTYPE)
-        reports["has_labels"] = 1
-        reports["battery_kind"] = np.where(columns.service_life_s, BatteryKind.CELL, BatteryKind.ORDINARY)
-        reports["gauge_step_j"] = columns.gauge_step_j
-        reports["remaining_life_s"] = np.maximum(columns.installed_s + columns.service_life_s - time_s, 0)
+    def build_reports(self, sensors: Indexes, time_s: float) -> Records:
+        """Return a report (REPORT_DTYPE) of each of `sensors`, with what its gateway adds at `time_s`."""
+        columns, reports = self.sensors, np.zeros(len(sensors), dtype=REPORT_DTYPE)
+        reports["sensor"], reports["has_labels"], reports["battery_kind"] = (
+            sensors,
+            1,
+            BatteryKind.ORDINARY.value,
+        )
+        if len(self.cell_sensors):
+            cells = sensors[rows := (columns.service_life_s[sensors] > 0).nonzero()[0]]
+            end_s = columns.installed_s[cells] + columns.service_life_s[cells]
+            reports["battery_kind"][rows] = BatteryKind.CELL.value
+            reports["gauge_step_j"][rows] = columns.gauge_step_j[cells]
+            reports["remaining_life_s"][rows] = np.maximum(end_s - time_s, 0)
         return reports
 
     def build_sensor_profiles(self) -> Records:

@@ -9,8 +9,10 @@ from dataclasses import dataclass
 import numpy as np
 from blake3 import blake3
 
-from joulefed.planner.types import Floats, Indexes
+from joulefed.planner.types import Floats, Indexes, Mask
 from joulefed.simulation.world.scenario import Range, get_bounds
+
+MAX_SIGMA_COUNT = 8.6  # Bounds `draw_normal`, because a uniform value has 53 bits.
 
 
 @dataclass(frozen=True, slots=True)
@@ -19,6 +21,9 @@ class Sampler:
 
     seed: int
     indexes: Indexes
+
+    def select_rows(self, rows: Indexes) -> "Sampler":
+        return Sampler(self.seed, self.indexes[rows])
 
     def draw_uniform(self, stream: str) -> Floats:
         """Return values in [0, 1): the outputs at `indexes` of a SplitMix64 generator."""
@@ -32,9 +37,11 @@ class Sampler:
         values: Floats = (state >> np.uint64(11)).view(np.int64) * np.float64(2.0**-53)
         return values
 
-    def select_rows(self, stream: str, probability: float) -> Indexes:
-        """Return each row of `indexes` with the given `probability`."""
-        return np.flatnonzero(probability > 0 and self.draw_uniform(stream) < probability)
+    def draw_mask(self, stream: str, probability: Floats | float) -> Mask:
+        """Return values that are true with the given `probability`."""
+        if not np.any(probability > 0):
+            return np.zeros(self.indexes.shape, np.bool_)
+        return self.draw_uniform(stream) < probability
 
     def draw_range(self, stream: str, value: Range) -> Floats:
         low, high = get_bounds(value)

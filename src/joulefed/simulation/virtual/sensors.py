@@ -1,13 +1,60 @@
-"""The sensors' side of check-ins and polls during one round, in virtual time."""
+"""The sensors' persistent state, and their side of check-ins and polls, in virtual time."""
 
 import numpy as np
 
-from joulefed.planner.types import Floats, Indexes, Mask
+from joulefed.planner.types import Floats, Indexes, Mask, Records
 from joulefed.protocol.sensor_timing import increase_retry_delay
-from joulefed.simulation.virtual.due_queue import DueQueue
 from joulefed.simulation.virtual.energy_meter import EnergyMeter
-from joulefed.simulation.virtual.sensor_state import SensorState
+from joulefed.simulation.virtual.queues import DueQueue, Requests
+from joulefed.simulation.world.energy import EnergyLedger
 from joulefed.simulation.world.model import World
+from joulefed.simulation.world.uploads import UploadHistory
+
+
+class SensorState:
+    """Every array is indexed by sensor."""
+
+    def __init__(self, world: World) -> None:
+        self.relay_gateways = world.nearest_gateways.copy()  # The gateway that last answered a check-in.
+        self.keyed_boot_counts = np.full(len(world.all_sensors), -1)  # The boot in which it last rekeyed.
+        self.retry_delay_s = np.zeros(len(world.all_sensors))  # 0 unless its last check-in failed.
+        self.retry_ranks = np.zeros_like(world.all_sensors)  # Of the gateway at which its next retry begins.
+        # The newest report that has reached the coordinator, as fields of JOB_DTYPE.
+        self.recorded = {
+            name: np.zeros(len(world.all_sensors)) for name in ("reported_j", "measured_s", "reported_s")
+        }
+        self.uploads = UploadHistory(world)
+
+    def reset_retries(self, sensors: Indexes | slice) -> None:
+        self.retry_delay_s[sensors] = self.retry_ranks[sensors] = 0
+
+
+class SensorReports:
+    """What each sensor reports in one round. The arrays are named after fields of REPORT_DTYPE."""
+
+    def __init__(self, world: World, ledger: EnergyLedger, round_index: int) -> None:
+        """Advance `ledger` to the wake times."""
+        self._world = world
+        self._round_index = round_index
+        sensors = world.all_sensors
+        self.times = ledger.draw_report_times(round_index)
+        ledger.advance_time(sensors, self.times.wake_s)
+        self.energy_j, self.last_job_round_id = ledger.get_report(sensors, round_index)
+        self.boot_count = ledger.boot_count.copy()
+        self.observation_tag = world.count_observations(sensors, self.times.wake_s)
+        self.missing_bytes = np.zeros(len(sensors), np.int64)  # The gateway sets it.
+        self._goodput_bps = world.draw_goodput(sensors, round_index)
+
+    def get_link_goodput(self, sensors: Indexes, gateways: Indexes) -> Floats:
+        """Return the goodput from each of `sensors` to its entry in `gateways`, before events."""
+        return self._goodput_bps.take(self._world.find_links(sensors, gateways))
+
+    def build_rows(self, sensors: Indexes) -> Records:
+        rows = self._world.build_reports(sensors, self._round_index * self._world.period_s)
+        rows["sequence"] = self._round_index + 1
+        for name in ("boot_count", "energy_j", "last_job_round_id", "missing_bytes", "observation_tag"):
+            rows[name] = getattr(self, name)[sensors]
+        return rows
 
 
 class CheckInSender:
@@ -22,14 +69,12 @@ class CheckInSender:
         scales = world.events.link_scale, world.events.backhaul_scale
         self.has_failures = any(scale.has_zero(*period) for scale in scales)
         if not self.has_failures:
-            state.reset_retries(world.all_sensors)
+            state.reset_retries(slice(None))
         self.requests = DueQueue()
         self.has_browned_out = np.zeros(len(world.all_sensors), dtype=np.bool_)
 
-    def send_requests(
-        self, sensors: Indexes, sent_s: Floats, may_rekey: bool = True
-    ) -> tuple[Indexes, Indexes, Floats]:
-        """Send one request of each of `sensors`. Return the sensor, gateway and time of each answered one."""
+    def send_requests(self, sensors: Indexes, sent_s: Floats, may_rekey: bool = True) -> Requests:
+        """Send one request of each of `sensors`, and return those that a gateway answers."""
         state = self._state
         is_answered, message_counts = np.ones(len(sensors), dtype=np.bool_), np.ones_like(sensors)
         listening_j: Floats | float = 0.0
@@ -49,7 +94,7 @@ class CheckInSender:
             rows = rows[~self.has_browned_out[sensors[rows]]]
             self.requests.push_events(sensors[rows], sent_s[rows] + state.retry_delay_s[sensors[rows]])
             sensors, sent_s = sensors[is_answered], sent_s[is_answered]
-        return sensors, state.relay_gateways[sensors], sent_s
+        return Requests(sensors, state.relay_gateways[sensors], sent_s)
 
     def _try_gateways(self, sensors: Indexes, sent_s: Floats) -> tuple[Mask, Indexes, Floats]:
         """Make one attempt as `Sensor._check_in` does.
