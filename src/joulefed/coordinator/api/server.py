@@ -1,10 +1,9 @@
 """A worker's TLS server. It serves its peers from the start, and clients once it has caught up."""
 
 import asyncio
-import itertools
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from functools import partial
-from typing import Any, cast
+from typing import Any
 from weakref import WeakSet
 
 import msgspec
@@ -32,33 +31,14 @@ from joulefed.protocol.messages import Rejected
 from joulefed.protocol.operator import ErrorBody
 from joulefed.protocol.outcomes import ErrorCode
 from joulefed.protocol.streams import HANDSHAKE_TIMEOUT_S, PEER_PROTOCOL_NAME
-from joulefed.runtime.limits import trim_heap
+from joulefed.runtime.tls_server import TlsAcceptor
 from joulefed.storage.metadata import MEMBERS_KEY
 from joulefed.tls import VERIFY_NO_CHECK_TIME, create_server_context, has_expired
 
 LISTEN_BACKLOG = 4096
 EXPIRED_STREAM_TIMEOUT_S = 60.0
-CONNECTIONS_PER_TRIM = 128
 MAX_JSON_BYTES = 2**20
 STREAM_ROLES = {STREAM_PROTOCOL_NAME: Role.GATEWAY, PEER_PROTOCOL_NAME: Role.REPLICA}  # By ALPN protocol.
-
-_connection_numbers = itertools.count(1)
-
-
-class _ProtocolSelector(asyncio.Protocol):
-    """After the TLS handshake, passes the connection to the protocol that `create_protocol` returns."""
-
-    def __init__(self, create_protocol: Callable[[asyncio.Transport], asyncio.BaseProtocol]) -> None:
-        self._create_protocol = create_protocol
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        # uvloop allocates 256 KiB per TLS connection, of which a gateway uses a few. Taken from pages that
-        # arrays have used before, the whole buffer would stay resident (journal/capacity.md).
-        if next(_connection_numbers) % CONNECTIONS_PER_TRIM == 0:
-            trim_heap()
-        protocol = self._create_protocol(cast(asyncio.Transport, transport))
-        transport.set_protocol(protocol)
-        protocol.connection_made(transport)
 
 
 class Server:
@@ -83,7 +63,7 @@ class Server:
         runner = web.AppRunner(app, access_log=None, auto_decompress=False)
         await runner.setup()
 
-        def create_protocol(transport: asyncio.Transport) -> asyncio.BaseProtocol:
+        def create_protocol(transport: asyncio.Transport) -> asyncio.Protocol | GatewayStream:
             role = STREAM_ROLES.get(transport.get_extra_info("ssl_object").selected_alpn_protocol())
             if has_expired(transport.get_extra_info("peercert")):
                 return self._create_expired_stream(transport, role)
@@ -97,12 +77,10 @@ class Server:
         context.verify_flags |= VERIFY_NO_CHECK_TIME
         with translate_errors(OSError, f"cannot listen on {host}:{port}", JoulefedError):
             await asyncio.get_running_loop().create_server(
-                partial(_ProtocolSelector, create_protocol),
+                partial(TlsAcceptor, context, create_protocol, HANDSHAKE_TIMEOUT_S),
                 host,
                 port,
-                ssl=context,
                 backlog=LISTEN_BACKLOG,
-                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
             )
 
     async def serve_clients(self, worker: Worker) -> None:

@@ -13,7 +13,7 @@ from joulefed.protocol.codec import encode_message
 from joulefed.protocol.messages import ModelBlocks, Reply, Step
 from joulefed.runtime.http import split_chunks
 
-# A TLS connection keeps a buffer as large as its largest write, which thousands of connections multiply.
+# A gateway on a slow link leaves up to two chunks unsent, which thousands of connections multiply.
 CHUNK_BYTES = 2**15
 
 _EMPTY_BINARY = encode_message(b"")

@@ -54,8 +54,7 @@ class GatewayStream(FrameProtocol):
 
     def resume_writing(self) -> None:
         self._is_writable = True
-        # The transport calls this method during its own write.
-        asyncio.get_running_loop().call_soon(self._write_unsent_replies)
+        self._write_unsent_replies()
 
     def handle_message(self, request_id: int, message: memoryview) -> None:
         if request_id == NOTICE_ID and not message:

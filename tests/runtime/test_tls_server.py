@@ -1,0 +1,167 @@
+import asyncio
+import os
+import socket
+import struct
+from functools import partial
+
+import pytest
+import uvloop
+
+from joulefed.deployment.certificates import Authority
+from joulefed.protocol.identity import Role
+from joulefed.runtime import tls_server
+from joulefed.runtime.tls_server import TlsAcceptor
+from joulefed.tls import create_client_context, create_server_context
+from tests.support.waiting import TIMEOUT_S, wait_until
+
+HOST = "127.0.0.1"
+LARGE_DATA = os.urandom(2**20) * 12  # More than the kernel's socket buffers hold.
+
+
+class RecordingProtocol(asyncio.Protocol):
+    def __init__(self, transport):
+        self.transport = transport
+        self.received = bytearray()
+        self.events = []
+
+    def data_received(self, data):
+        self.received += data
+
+    def pause_writing(self):
+        self.events.append("paused")
+
+    def resume_writing(self):
+        self.events.append("resumed")
+
+    def connection_lost(self, exc):
+        self.events.append("lost")
+
+
+class Listener:
+    """Runs on uvloop, as a worker does: it reports socket errors differently from asyncio's loop."""
+
+    def __init__(self, files):
+        self.protocols = []
+        self._files = files
+
+    def run_test(self, test, handshake_timeout_s=TIMEOUT_S):
+        async def run_server():
+            loop, context = asyncio.get_running_loop(), create_server_context(self._files)
+            loop.set_exception_handler(lambda _, details: errors.append(details.get("exception")))
+            create_acceptor = partial(TlsAcceptor, context, self._create_protocol, handshake_timeout_s)
+            server = await loop.create_server(create_acceptor, HOST, 0)
+            self.address = server.sockets[0].getsockname()
+            await asyncio.wait_for(test(), TIMEOUT_S)
+            server.close()
+
+        errors = []
+        uvloop.run(run_server())
+        return errors
+
+    async def open_connection(self):
+        count = len(self.protocols)
+        reader, writer = await asyncio.open_connection(*self.address, ssl=create_client_context(self._files))
+        await wait_until(lambda: len(self.protocols) > count)
+        return reader, writer, self.protocols[-1]
+
+    def _create_protocol(self, transport):
+        self.protocols.append(RecordingProtocol(transport))
+        return self.protocols[-1]
+
+
+@pytest.fixture
+def listener(tmp_path):
+    authority = Authority.create(tmp_path / "authority")
+    return Listener(authority.issue_certificate(tmp_path, Role.REPLICA, "replica", host=HOST))
+
+
+def test_large_data_arrives_intact_in_both_directions_with_flow_control(listener):
+    async def exchange_data():
+        reader, writer, protocol = await listener.open_connection()
+        protocol.transport.pause_reading()
+        writer.write(LARGE_DATA)
+        protocol.transport.write(LARGE_DATA)
+        protocol.transport.write(buffer := bytearray(b"end"))
+        buffer.clear()
+        assert protocol.events == ["paused"]
+        assert await reader.readexactly(len(LARGE_DATA) + 3) == LARGE_DATA + b"end"
+        assert protocol.events == ["paused", "resumed"] and not protocol.received
+        protocol.transport.resume_reading()
+        writer.close()
+        await wait_until(lambda: "lost" in protocol.events)
+        assert protocol.received == LARGE_DATA
+
+    assert not listener.run_test(exchange_data)
+
+
+def test_close_delivers_buffered_data_to_a_peer_that_is_still_sending(listener):
+    async def close_connection():
+        reader, writer, protocol = await listener.open_connection()
+        writer.write(LARGE_DATA)
+        protocol.transport.write(LARGE_DATA)
+        protocol.transport.close()
+        protocol.transport.write(b"discarded")
+        assert await reader.read() == LARGE_DATA
+        writer.close()
+        await wait_until(lambda: "lost" in protocol.events)
+        assert not protocol.received
+
+    assert not listener.run_test(close_connection)
+
+
+def test_close_times_out_if_the_peer_does_not_read(listener, monkeypatch):
+    monkeypatch.setattr(tls_server, "CLOSE_TIMEOUT_S", 0.01)
+
+    async def close_connection():
+        _, writer, protocol = await listener.open_connection()
+        protocol.transport.write(LARGE_DATA)
+        protocol.transport.close()
+        await wait_until(lambda: protocol.events == ["paused", "lost"])
+        writer.transport.abort()
+
+    assert not listener.run_test(close_connection)
+
+
+@pytest.mark.parametrize("record_count", [0, 1, 3 * tls_server.MAX_RECORDS_PER_READ])
+@pytest.mark.parametrize("is_sending", [False, True])
+def test_reset_after_unread_records_closes_the_socket(listener, record_count, is_sending):
+    async def reset_connection():
+        _, writer, protocol = await listener.open_connection()
+        protocol.transport.pause_reading()
+        for _ in range(record_count):
+            writer.write(b"record")
+        await asyncio.sleep(0)  # uvloop writes at the end of an iteration.
+        protocol.transport.write(LARGE_DATA if is_sending else b"")
+        writer.get_extra_info("socket").setsockopt(
+            socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)
+        )
+        writer.transport.abort()
+        await writer.wait_closed()
+        protocol.transport.resume_reading()
+        await wait_until(lambda: protocol.events.count("lost") == 1)
+        assert protocol.transport.get_extra_info("socket").fileno() == -1
+
+    assert not listener.run_test(reset_connection)
+
+
+@pytest.mark.parametrize("data", [b"", b"\x16\x03\x01", b"GET / HTTP/1.1\r\n\r\n"])
+def test_incomplete_or_malformed_handshake_closes_the_connection(listener, data):
+    async def send_data():
+        reader, writer = await asyncio.open_connection(*listener.address)
+        writer.write(data)
+        await asyncio.gather(reader.read(), return_exceptions=True)
+        writer.close()
+
+    assert not listener.run_test(send_data, handshake_timeout_s=0.01)
+    assert not listener.protocols
+
+
+def test_error_in_the_protocol_is_logged_and_closes_the_connection(listener):
+    async def send_data():
+        _, writer, protocol = await listener.open_connection()
+        protocol.received = None
+        writer.write(b"request")
+        await wait_until(lambda: protocol.events == ["lost"])
+        writer.close()
+
+    assert list(map(type, listener.run_test(send_data))) == [TypeError]
