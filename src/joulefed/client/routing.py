@@ -177,14 +177,14 @@ class Router:
                 yield from self._schedule_backup_checks()
 
     def _schedule_probe(self, primary: _StreamState, size_bytes: int) -> float:
-        """Return when a reply is overdue. The gaps between the probes for one request double."""
+        """Return when a reply is overdue. The gaps between the probes for one request triple."""
         probe_at_s = math.inf
         if self._exchanges and primary.received_at_s < self._primary_since_s:
             probe_at_s = self._primary_since_s + REPLY_DELAY_S  # Held requests would not test a new primary.
         for exchange in sorted(self._exchanges, key=attrgetter("due_at_s")):
             size_bytes += exchange.size_bytes
             silent_since_s = max(primary.received_at_s, exchange.due_at_s)
-            backoff_s = min(silent_since_s - exchange.due_at_s, IDLE_TIMEOUT_S)
+            backoff_s = min(2 * (silent_since_s - exchange.due_at_s), IDLE_TIMEOUT_S)
             probe_at_s = min(probe_at_s, silent_since_s + max(self.link.bound_latency(size_bytes), backoff_s))
         return probe_at_s
 
