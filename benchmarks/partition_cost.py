@@ -22,7 +22,7 @@ import zlib
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import numpy as np
@@ -36,7 +36,7 @@ from joulefed.coordinator.log.records import Control, Head, View, encode_stored
 from joulefed.coordinator.log.replay import replay_log
 from joulefed.coordinator.state import rounds
 from joulefed.coordinator.state.partition import Partition
-from joulefed.coordinator.state.segments import build_registration, build_segment
+from joulefed.coordinator.state.segments import build_registration, propose_segment
 from joulefed.errors import UnavailableError
 from joulefed.gateway.round.core import RoundCore
 from joulefed.planner.types import RoundSpec
@@ -79,9 +79,11 @@ class Owner:
             registration = build_registration(self.partition, requests, now_s)
         if not registration.is_empty:
             self._commit_segment(registration)
-        with self._measure_phase("build_segment"):
-            segment, replies = build_segment(self.partition, self.view, requests, now_s)
-        self._commit_segment(segment)
+        with ExitStack() as stack:
+            with self._measure_phase("build_segment"):
+                proposal = propose_segment(self.partition, self.view, requests, now_s)
+                segment, replies = stack.enter_context(proposal)
+            self._commit_segment(segment)
         with self._measure_phase("encode_replies"):
             encoded_replies = list(map(encode_message, replies))
         self.reply_checksum = zlib.crc32(b"".join(encoded_replies), self.reply_checksum)

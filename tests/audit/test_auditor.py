@@ -6,11 +6,10 @@ from joulefed.audit.auditor import audit_log
 from joulefed.client.operator import OperatorClient
 from joulefed.coordinator.log.formats import AcceptedBatch, PlanEntry
 from joulefed.coordinator.state.exclusions import end_quarantine, start_exclusions
-from joulefed.coordinator.state.segments import build_segment
 from joulefed.planner.types import Plan
 from joulefed.protocol.outcomes import Mode, RoundPhase
 from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
-from tests.support.memory_log import GATEWAY, start_round
+from tests.support.memory_log import GATEWAY, build_segment, start_round
 from tests.support.messages import build_check_ins, build_constant_batch
 
 

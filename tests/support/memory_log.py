@@ -11,7 +11,7 @@ from joulefed.coordinator.log.records import Control, Head, RoundEntry, View, en
 from joulefed.coordinator.log.replay import merge_partitions, read_correction
 from joulefed.coordinator.state import rounds
 from joulefed.coordinator.state.partition import Partition
-from joulefed.coordinator.state.segments import build_registration, build_segment
+from joulefed.coordinator.state.segments import build_registration, propose_segment
 from joulefed.planner.types import RoundSpec
 from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.messages import Connect, Declare
@@ -23,6 +23,12 @@ from joulefed.storage.refs import BlobKind, BlobRef
 from tests.support.messages import GATEWAY_PROFILE, MODEL, build_check_ins
 
 GATEWAY = Identity(Role.GATEWAY, "g", "farm", "1")
+
+
+def build_segment(*arguments):
+    """Return the segment and the replies of a proposal that is then undone."""
+    with propose_segment(*arguments) as proposal:
+        return proposal
 
 
 class MemoryLog:
@@ -82,9 +88,9 @@ class MemoryLog:
         pairs = [(sender, request) for request in requests]
         if not (registration := build_registration(self.partition, pairs, self.now_s)).is_empty:
             self.commit_segment(registration)
-        segment, replies = build_segment(self.partition, self.view, pairs, self.now_s)
-        if not segment.is_empty:
-            self.commit_segment(segment)
+        with propose_segment(self.partition, self.view, pairs, self.now_s) as (segment, replies):
+            if not segment.is_empty:
+                self.commit_segment(segment)
         if error := self.partition.planner.pop_error():
             raise error
         return replies

@@ -8,10 +8,10 @@ from itertools import takewhile
 import numpy as np
 
 from joulefed.coordinator.log.blob_cache import cache_blobs
-from joulefed.coordinator.log.formats import BlobReader, Checkpoint, PlanEntry, RoundRecord, Segment
+from joulefed.coordinator.log.formats import BlobReader, Checkpoint, RoundRecord, Segment
 from joulefed.coordinator.log.records import Exclusion, View, decode_stored
 from joulefed.coordinator.log.replay import list_log, read_segment
-from joulefed.coordinator.state.partition import Partition, record_updates
+from joulefed.coordinator.state.partition import Partition, record_inputs
 from joulefed.learning.farm_weights import PartitionAccumulator
 from joulefed.learning.validation import find_batch_errors
 from joulefed.planner.ledger.guard import BudgetViolationError, check_plan
@@ -84,7 +84,7 @@ class LogChecker:
         return first_round_id
 
     def _check_segment(self, partition: Partition, segment: Segment, ref: BlobRef) -> None:
-        causes = list(self._check_plan(partition, segment, segment.plan)) if segment.plan else []
+        causes = list(self._check_plan(partition, segment))
         if segment.batches:
             causes += self._check_batches(partition, segment)
         causes += self._check_revocations(partition, segment)
@@ -101,12 +101,12 @@ class LogChecker:
             ):
                 yield item
 
-    def _check_plan(self, partition: Partition, segment: Segment, entry: PlanEntry) -> Iterator[str]:
-        ledger, (reports, plan) = partition.ledger, entry.unpack_arrays()
+    def _check_plan(self, partition: Partition, segment: Segment) -> Iterator[str]:
+        ledger = partition.ledger
         with ledger.trial():
-            record_updates(ledger, segment.batches, segment.now_s)
-            ledger.record_reports(reports, segment.now_s)
-            ledger.record_lost_jobs(np.array(segment.lost_sensors, np.int64), segment.now_s)
+            if not (arrays := record_inputs(ledger, segment)):
+                return
+            _, plan = arrays
             try:
                 check_plan(ledger, plan, segment.now_s)
             except BudgetViolationError as error:

@@ -3,9 +3,10 @@
 from typing import Any, ClassVar, NamedTuple
 
 import numpy as np
-from numpy.typing import DTypeLike, NDArray
+from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 Columns = dict[str, NDArray[Any]]
+UndoLog = list[tuple[NDArray[Any], NDArray[np.int64], NDArray[Any]]]  # (column, rows, overwritten values)
 
 
 class _Column(NamedTuple):
@@ -26,6 +27,7 @@ class Table:
     """
 
     COLUMNS: ClassVar[dict[str, _Column]]
+    undo_log: UndoLog | None = None  # Covers only `write_rows` and `write_records`.
 
     def __init_subclass__(cls) -> None:
         cls.COLUMNS = {name: value for name, value in vars(cls).items() if isinstance(value, _Column)}
@@ -58,18 +60,21 @@ class Table:
         for name, column in self.COLUMNS.items():
             getattr(self, name)[rows] = column.default
 
-    def read_rows(self, rows: NDArray[np.int64]) -> Columns:
-        return {name: buffer.take(rows, axis=0) for name, buffer in self._buffers.items()}
-
-    def write_rows(self, rows: NDArray[np.int64], columns: Columns) -> None:
+    def write_rows(self, rows: NDArray[np.int64], **columns: ArrayLike) -> None:
         for name, values in columns.items():
-            self._buffers[name][rows] = values
+            column = getattr(self, name)
+            if self.undo_log is not None:
+                self.undo_log.append((column, rows, column.take(rows, axis=0)))
+            if column.ndim > 1:  # NumPy assigns opaque rows three times faster.
+                row_dtype = f"V{column.itemsize * column.shape[1]}"
+                column.view(row_dtype).put(rows, np.ascontiguousarray(values, column.dtype).view(row_dtype))
+            else:
+                column[rows] = values
 
     def write_records(self, rows: NDArray[np.int64], records: NDArray[np.void]) -> None:
         """Write each field of `records` that is a column of this table."""
-        self.write_rows(
-            rows, {name: records[name] for name in records.dtype.names or () if name in self.COLUMNS}
-        )
+        names = self.COLUMNS.keys() & (records.dtype.names or ())
+        self.write_rows(rows, **{name: records[name] for name in names})
 
     def get_columns(self) -> Columns:
         return {name: getattr(self, name) for name in self.COLUMNS}

@@ -8,13 +8,12 @@ from joulefed.coordinator.log import staging
 from joulefed.coordinator.log.replay import read_segment, replay_log
 from joulefed.coordinator.log.staging import BatchStager
 from joulefed.coordinator.state.partition import Partition
-from joulefed.coordinator.state.segments import build_segment
 from joulefed.errors import UnavailableError
 from joulefed.protocol.settings import MAX_PARAMETER_COUNT, ModelLayout
 from joulefed.storage.backlog import Backlog
 from joulefed.storage.blobs import compute_digest
 from joulefed.storage.refs import BlobKind, BlobRef
-from tests.support.memory_log import GATEWAY, start_round
+from tests.support.memory_log import GATEWAY, build_segment, start_round
 from tests.support.messages import build_constant_batch
 
 BATCH = build_constant_batch(1, 0, "ab")

@@ -6,10 +6,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from joulefed.coordinator.state.segments import build_segment
 from joulefed.protocol.messages import CheckIn, CheckIns
 from joulefed.protocol.outcomes import DecisionReason, Mode
-from tests.support.memory_log import GATEWAY, MemoryLog, start_round
+from tests.support.memory_log import GATEWAY, MemoryLog, build_segment, start_round
 from tests.support.messages import SENSOR_PROFILE, build_check_ins
 
 SENDERS = [GATEWAY, replace(GATEWAY, name="second"), replace(GATEWAY, farm_id="other")]

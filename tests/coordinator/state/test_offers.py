@@ -19,7 +19,7 @@ from joulefed.planner.ledger.ledger import Ledger
 from joulefed.protocol.codec import decode_reply, encode_message
 from joulefed.protocol.messages import Accepted, CheckIn, CheckIns, Declare, HandOver, Release
 from joulefed.protocol.outcomes import Mode, RefusalReason
-from tests.support.memory_log import GATEWAY, MemoryLog, start_round
+from tests.support.memory_log import GATEWAY, MemoryLog, build_segment, start_round
 from tests.support.messages import (
     GATEWAY_PROFILE,
     MODEL,
@@ -155,6 +155,10 @@ class UnreliableFarm:
                 if self.random.random() < 0.8:
                     self.cores[name].record_reply(reply, self.log.now_s)
                     return
+            else:  # The commit fails.
+                expected = encode_ledger(self.log.partition.ledger)
+                build_segment(self.log.partition, self.log.view, [(SENDERS[name], report)], self.log.now_s)
+                assert encode_ledger(self.log.partition.ledger) == expected
             self.cores[name].record_failure("timeout", self.log.now_s)
 
     def repeat_report(self, _):
@@ -181,6 +185,7 @@ class UnreliableFarm:
         for sensor_id, job in dict(reversed(self.jobs)).items():
             batch = build_constant_batch(log.entry.round_id, log.entry.version, sensor_id)
             assert isinstance(log.send_request(batch, SENDERS[job.gateway_id]), Accepted)
+        await fail_over(log)
         await log.end_round()
 
     def verify_jobs(self):

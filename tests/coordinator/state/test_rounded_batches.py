@@ -3,10 +3,9 @@ import pytest
 from msgspec.structs import replace
 
 from joulefed.audit.auditor import audit_log
-from joulefed.coordinator.state.segments import build_segment
 from joulefed.learning.block_sums import round_batch
 from joulefed.protocol.messages import Accepted
-from tests.support.memory_log import GATEWAY, MemoryLog
+from tests.support.memory_log import GATEWAY, MemoryLog, build_segment
 from tests.support.messages import MODEL, build_check_ins, build_constant_batch
 
 

@@ -4,7 +4,6 @@ from joulefed.coordinator.log.replay import replay_log, sum_round_updates
 from joulefed.coordinator.state import declarations
 from joulefed.coordinator.state.inspection import explain_sensors
 from joulefed.coordinator.state.partition import Partition
-from joulefed.coordinator.state.segments import build_segment
 from joulefed.planner.ledger.checkpoint import encode_ledger
 from joulefed.planner.selector import Selector
 from joulefed.protocol.messages import (
@@ -19,7 +18,7 @@ from joulefed.protocol.messages import (
 from joulefed.protocol.operator import SensorQuery
 from joulefed.protocol.outcomes import DecisionReason, ErrorCode
 from joulefed.protocol.settings import ModelLayout
-from tests.support.memory_log import GATEWAY, MemoryLog, start_round
+from tests.support.memory_log import GATEWAY, MemoryLog, build_segment, start_round
 from tests.support.messages import (
     CONNECT,
     GATEWAY_PROFILE,

@@ -20,8 +20,7 @@ from joulefed.coordinator.log.records import Control, View
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.reports import ResolvedCheckIns, build_reports, find_lost_sensors
 from joulefed.coordinator.state.rounds import OVERDUE_POLL_S, build_round_status, is_opening_overdue
-from joulefed.planner.ledger.ledger import Ledger
-from joulefed.planner.types import DECISION_DTYPE, Indexes, Plan, Records, Reports
+from joulefed.planner.types import Indexes, Plan, Records, Reports
 from joulefed.protocol.decision_reasons import UNREGISTERED_DECISION
 from joulefed.protocol.messages import NO_POLL_S, Decision, Decisions, Offer, OfferTerms
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
@@ -38,7 +37,7 @@ class PlannedCheckIns(NamedTuple):
     replies: Sequence[Decisions] = ()  # In the order of the requests.
     entry: PlanEntry | None = None
     first_check_in_count: int = 0  # Sensors that had not yet checked in during the round.
-    assignments: Records = np.empty(0, DECISION_DTYPE)
+    arrays: tuple[Reports, Plan] | None = None  # The content of `entry`.
     lost_sensors: tuple[int, ...] = ()
     planner_error: str | None = None
 
@@ -52,30 +51,34 @@ def plan_check_ins(
     ledger = partition.ledger
     reports, received, report_rows = build_reports(ledger, view, requests, now_s)
     sensors = reports.rows["sensor"]
-    exclusions = _find_exclusions(ledger, view.control, requests, reports.rows, now_s)
+    exclusions = _find_exclusions(view.control, requests, reports.rows, now_s)
     # For the selector, an excluded sensor has nothing to train on, so no forecast counts on it either.
     reports.rows["has_labels"][exclusions >= 0] = False
-    ledger.gateways.is_disabled[partition.registry.list_excluded_gateways(view.control)] = True
     lost_sensors = find_lost_sensors(ledger, requests if view.round.phase is RoundPhase.OPEN else ())
     asleep = sensors[ledger.reports.woke_at_s[sensors] == np.inf]
-    ledger.record_reports(reports, now_s)
+    is_outdated = ledger.record_reports(reports, now_s)
+    exclusions[is_outdated & (exclusions < 0)] = DecisionReason.STALE_REPORT.value
     ledger.record_lost_jobs(lost_sensors, now_s)
     first_check_in_count = int(np.count_nonzero(ledger.reports.woke_at_s[asleep] < np.inf))
 
-    plan, planner_error = _build_plan(partition, view, reports, now_s)
-    reasons = plan.decisions["reason"]
-    np.copyto(reasons, exclusions, where=(exclusions >= 0) & (reasons == DecisionReason.NO_LABELS.value))
-    # While a failover delays the opening, sensors poll instead of sleeping through the round.
-    default_wait_s = OVERDUE_POLL_S if is_opening_overdue(view, now_s) else None
-    decisions = _build_decisions(partition, plan.decisions, received, report_rows, now_s, default_wait_s)
+    with ledger.trial():  # The log does not record `control`, so its effect must not remain in the ledger.
+        excluded = np.array(partition.registry.list_excluded_gateways(view.control), np.int64)
+        ledger.gateways.write_rows(excluded, is_disabled=True)
+        plan, planner_error = _build_plan(partition, view, reports, now_s)
+        reasons = plan.decisions["reason"]
+        np.copyto(reasons, exclusions, where=(exclusions >= 0) & (reasons == DecisionReason.NO_LABELS.value))
+        # While a failover delays the opening, sensors poll instead of sleeping through the round.
+        default_wait_s = OVERDUE_POLL_S if is_opening_overdue(view, now_s) else None
+        decisions = _build_decisions(partition, plan.decisions, received, report_rows, now_s, default_wait_s)
+        replies = _build_replies(partition, view, requests, reports, plan, decisions, now_s)
     is_logged = not (view.control.is_paused and view.round.has_ended) or first_check_in_count > 0
     # Retention deletes whole rounds, so repeated check-ins would grow a paused cluster's log without bound.
     is_logged = is_logged or len(reports.releases) + len(reports.hand_overs) > 0 or _has_profile(requests)
     return PlannedCheckIns(
-        _build_replies(partition, view, requests, reports, plan, decisions, now_s),
+        replies,
         PlanEntry.pack_arrays(reports, plan) if is_logged else None,
         first_check_in_count,
-        plan.assignments,
+        (reports, plan) if is_logged else None,
         tuple(lost_sensors.tolist()),
         planner_error,
     )
@@ -86,10 +89,10 @@ def _has_profile(requests: Sequence[ResolvedCheckIns]) -> bool:
 
 
 def _find_exclusions(
-    ledger: Ledger, control: Control, requests: Sequence[ResolvedCheckIns], rows: Records, now_s: float
+    control: Control, requests: Sequence[ResolvedCheckIns], rows: Records, now_s: float
 ) -> Indexes:
     """Return the DecisionReason for which each report in `rows` may get no job, or -1."""
-    is_stale = ledger.compare_counters(rows, now_s)[1] | (now_s - rows["age_s"] < control.restored_at_s)
+    is_stale = now_s - rows["age_s"] < control.restored_at_s
     reasons = np.where(is_stale, DecisionReason.STALE_REPORT.value, -1)
     if relays := [item.gateway for item in requests if item.entry.farm_id in control.quarantined_farm_ids]:
         reasons[np.isin(rows["gateway"], relays)] = DecisionReason.QUARANTINED.value

@@ -22,7 +22,7 @@ from joulefed.learning.block_sums import BatchDecoder
 from joulefed.learning.farm_weights import PartitionAccumulator
 from joulefed.planner.ledger.checkpoint import decode_ledger, encode_ledger
 from joulefed.planner.ledger.ledger import Ledger
-from joulefed.planner.types import RoundSpec
+from joulefed.planner.types import Plan, Reports, RoundSpec
 from joulefed.protocol.messages import Receipt
 from joulefed.protocol.outcomes import Mode
 from joulefed.protocol.settings import ModelLayout
@@ -55,6 +55,16 @@ def record_updates(ledger: Ledger, batches: Sequence[StoredBatch], now_s: float)
         ledger.record_updates(sensors, now_s, np.array([accepted.gateway for accepted in batches]))
 
 
+def record_inputs(ledger: Ledger, segment: StoredSegment) -> tuple[Reports, Plan] | None:
+    """Record the updates, reports and losses on which `segment` was planned. Return its arrays, if any."""
+    record_updates(ledger, segment.batches, segment.now_s)
+    if arrays := segment.plan.unpack_arrays() if segment.plan else None:
+        ledger.record_reports(arrays[0], segment.now_s)
+    if segment.lost_sensors:
+        ledger.record_lost_jobs(np.array(segment.lost_sensors), segment.now_s)
+    return arrays
+
+
 class Partition:
     def __init__(self, index: int, layout: ModelLayout) -> None:
         self.index = index
@@ -66,6 +76,8 @@ class Partition:
         self.retained_rounds: dict[int, RetainedRound] = {}
         self.update_sizes = UpdateSizes(layout)
         self.segment_count = 0  # Since the last checkpoint.
+        # While the owner commits a plan: its segment, whose inputs the ledger's trial holds, and its arrays.
+        self.proposal: tuple[StoredSegment, tuple[Reports, Plan]] | None = None
         # The state of one round, from its opening until the checkpoint that follows its end.
         self.spec: RoundSpec | None = None
         self.receipts: dict[int, Receipt] = {}
@@ -110,15 +122,11 @@ class Partition:
             ledger.open_round(segment.opened)
         if segment.batches:
             self._apply_batches(segment)
-        if segment.plan is not None:
-            reports, plan = segment.plan.unpack_arrays()
-            ledger.record_reports(reports, now_s)
+        if arrays := self._keep_proposal(segment) or record_inputs(ledger, segment):
+            reports, plan = arrays
+            ledger.record_plan(plan, now_s)
             for gateway in np.bincount(reports.rows["gateway"]).nonzero()[0].tolist():
                 self.registry.last_check_in_at_s[gateway] = now_s
-        if segment.lost_sensors:
-            ledger.record_lost_jobs(np.array(segment.lost_sensors), now_s)
-        if segment.plan is not None:
-            ledger.record_plan(plan, now_s)
         if segment.gateways:
             ledger.declare_gateways(rows := self.registry.register_gateways(segment.gateways))
             ledger.gateways.contact_at_s[rows["gateway"]] = now_s
@@ -134,6 +142,14 @@ class Partition:
             ledger.dispute_profiles(np.array(segment.disputed_sensors))
         if segment.ended is not None:
             ledger.end_round(segment.ended.is_published)
+
+    def _keep_proposal(self, segment: StoredSegment) -> tuple[Reports, Plan] | None:
+        if self.proposal is None:
+            return None
+        (proposed, arrays), self.proposal = self.proposal, None
+        assert proposed is segment
+        self.ledger.keep_trial()
+        return arrays
 
     def _apply_batches(self, segment: StoredSegment) -> None:
         sensors: list[int] = []
@@ -153,7 +169,6 @@ class Partition:
         self.decoder.clear()
         for sensor in sensors:
             self.registry.saved_round_ids[sensor] = segment.round_id
-        record_updates(self.ledger, segment.batches, segment.now_s)
 
     def build_receipts(self) -> RoundReceipts:
         groups = groupby(self.receipts, self.receipts.__getitem__)

@@ -1,6 +1,7 @@
-"""Step 1 of a group commit: decide on the waiting requests without changing the partition."""
+"""Step 1 of a group commit: decide on the waiting requests."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager
 
 from joulefed.coordinator.log.formats import Segment
 from joulefed.coordinator.log.records import Counts, View
@@ -40,15 +41,19 @@ def build_registration(
     )
 
 
-def build_segment(
+@contextmanager
+def propose_segment(
     partition: Partition,
     view: View,
     requests: Sequence[tuple[Identity, LoggedRequest]],
     now_s: float,
     batch_digests: Mapping[int, bytes] = {},
     restored_key_ids: Mapping[str, int] = {},
-) -> tuple[Segment, list[Reply]]:
-    """Return the segment for `requests` and one reply each, which holds only if the segment commits.
+) -> Iterator[tuple[Segment, list[Reply]]]:
+    """Yield the segment for `requests` and one reply each, which holds only if the segment commits.
+
+    Within the block, the ledger already has the updates and reports on which the segment was planned, though
+    none of the new jobs. They are undone unless the block applies the segment, and it may apply no other.
 
     The planner needs a sensor's profile before its report, so `build_registration` is committed first.
     `batch_digests` has those that staging has already computed, by index in `requests`.
@@ -81,30 +86,39 @@ def build_segment(
     if batches:
         digests = map(batch_digests.get, batches)
         replies.update(zip(batches, validator.decide_batches(list(batches.values()), digests), strict=True))
-    with partition.ledger.trial():
+    with ExitStack() as trial:
+        trial.enter_context(partition.ledger.trial())
         record_updates(partition.ledger, validator.accepted, now_s)
         planned = plan_check_ins(partition, view, list(check_ins.values()), now_s)
         counts = _count_totals(partition, view, planned) if planned.entry or validator.accepted else None
-    replies.update(zip(check_ins, planned.replies, strict=True))
-    segment = Segment(
-        round_id=partition.position.round_id,
-        previous=partition.position.newest,
-        now_s=now_s,
-        plan=planned.entry,
-        counts=counts,
-        batches=tuple(validator.accepted),
-        lost_sensors=planned.lost_sensors,
-        gateways=tuple(declarations.gateways.values()),
-        planner_error=planned.planner_error,
-    )
-    return segment, [replies[index] for index in range(len(requests))]
+        replies.update(zip(check_ins, planned.replies, strict=True))
+        segment = Segment(
+            round_id=partition.position.round_id,
+            previous=partition.position.newest,
+            now_s=now_s,
+            plan=planned.entry,
+            counts=counts,
+            batches=tuple(validator.accepted),
+            lost_sensors=planned.lost_sensors,
+            gateways=tuple(declarations.gateways.values()),
+            planner_error=planned.planner_error,
+        )
+        if planned.arrays:
+            partition.proposal = (segment, planned.arrays)
+        else:
+            trial.close()  # It may hold check-ins that the segment omits.
+        try:
+            yield segment, [replies[index] for index in range(len(requests))]
+        finally:
+            partition.proposal = None
 
 
 def _count_totals(partition: Partition, view: View, planned: PlannedCheckIns) -> Counts:
     """Return the round's totals, which its close freezes. The ledger has all of the segment but its plan."""
-    counts, modes = partition.position.counts, planned.assignments["mode"].tolist()
+    counts = partition.position.counts
     if view.round.phase is not RoundPhase.OPEN:
         return counts
+    modes = planned.arrays[1].assignments["mode"].tolist() if planned.arrays else []
     job_count, offload_count = partition.ledger.count_started_jobs()
     return Counts(
         counts.check_in_count + planned.first_check_in_count,

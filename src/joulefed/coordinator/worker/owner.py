@@ -25,7 +25,7 @@ from joulefed.coordinator.log.writer import LogWriter, ViewChangedError
 from joulefed.coordinator.state import scheduling
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.scheduling import Action, CommitPacer, OwnerState, QueueLoad, Wait
-from joulefed.coordinator.state.segments import LoggedRequest, build_registration, build_segment
+from joulefed.coordinator.state.segments import LoggedRequest, build_registration, propose_segment
 from joulefed.coordinator.worker.queueing import RequestQueue
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.planner.types import RoundSpec
@@ -204,10 +204,9 @@ class PartitionOwner:
             if not registration.is_empty:
                 await self.log.commit_segment(registration, view)
             digests = {index: queued.digest for index, queued in enumerate(taken) if queued.digest}
-            segment, replies = build_segment(
-                self.partition, view, requests, now_s, digests, self._restored_key_ids
-            )
-            await self.log.commit_segment(segment, view)
+            proposal = propose_segment(self.partition, view, requests, now_s, digests, self._restored_key_ids)
+            with proposal as (segment, replies):
+                await self.log.commit_segment(segment, view)
         except BaseException:
             self._queue.restore_requests(taken)
             raise

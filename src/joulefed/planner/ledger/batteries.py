@@ -90,7 +90,7 @@ class BatteryTable(Table):
             cell_columns, usable_j = self._compute_allowances(sensors, new, elapsed_s, job_j, standing_w)
             new |= {name: np.where(new["is_cell"], values, 0.0) for name, values in cell_columns.items()}
             np.minimum(reading_j, usable_j, out=reading_j, where=new["is_cell"])
-        self.write_rows(sensors, new)
+        self.write_rows(sensors, **new)
         return reading_j
 
     def find_last_resorts(self, sensors: Indexes, idle_power_w: Floats) -> Mask:

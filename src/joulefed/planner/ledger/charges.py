@@ -54,10 +54,10 @@ class ExpiryTable(Table):
         ]
         return round_ids
 
-    def find_expired_rounds(self, measured_at_s: Floats, age_s: Floats) -> Indexes:
+    def find_expired_rounds(self, now_s: float, age_s: Floats) -> Indexes:
         """Return the id of the newest round that has expired for each measurement; 0 if none."""
         by_count = ROUND_HISTORY_LENGTH - EXPIRY_ROUND_COUNT - age_s * (2 / self.period_s.min())
-        ends = np.minimum(self.expires_at_s.searchsorted(measured_at_s), np.maximum(by_count, 1))
+        ends = np.minimum(self.expires_at_s.searchsorted(now_s - age_s), np.maximum(by_count, 1))
         round_ids: Indexes = self.round_id[ends.astype(np.int64) - 1]
         return round_ids
 
@@ -79,19 +79,19 @@ class ChargeTable(Table):
         """Append a charge of 0 J."""
         round_ids, costs_j = self.job_round_ids.take(sensors, 0), self.job_costs_j.take(sensors, 0)
         costs_j[:, 1] += costs_j[:, 0]
-        round_ids[:, :-1], costs_j[:, :-1] = round_ids[:, 1:], costs_j[:, 1:]
-        round_ids[:, -1], costs_j[:, -1] = round_id, 0.0
-        self.job_round_ids[sensors], self.job_costs_j[sensors] = round_ids, costs_j
-        self.offer_bits[sensors] <<= 1
+        round_ids, costs_j = np.roll(round_ids, -1), np.roll(costs_j, -1)  # Without an axis, it is one copy.
+        round_ids[:, -1], costs_j[:, -1], bits = round_id, 0.0, self.offer_bits[sensors] << 1
+        self.write_rows(sensors, job_round_ids=round_ids, job_costs_j=costs_j, offer_bits=bits)
 
     def remove_newest_charges(self, sensors: Indexes) -> None:
-        for column in (self.job_round_ids, self.job_costs_j):
-            values = column.take(sensors, 0)
-            values[:, 1:] = values[:, :-1]
-            values[:, 0] = 0
-            column[sensors] = values
-        self.offer_bits[sensors] >>= 1
-        self.resolver[sensors] = -1
+        round_ids = np.roll(self.job_round_ids.take(sensors, 0), 1)
+        costs_j = np.roll(self.job_costs_j.take(sensors, 0), 1)
+        round_ids[:, 0], costs_j[:, 0], bits = 0, 0.0, self.offer_bits[sensors] >> 1
+        self.write_rows(sensors, job_round_ids=round_ids, job_costs_j=costs_j, offer_bits=bits, resolver=-1)
+
+    def confirm_offers(self, sensors: Indexes) -> None:
+        """Turn the newest charge of `sensors` into that of a job."""
+        self.write_rows(sensors, offer_bits=self.offer_bits[sensors] & 0xFE)
 
     def find_offers(self, sensors: Indexes) -> Mask:
         """Return whether the newest charge of each of `sensors` is an unresolved offer."""
@@ -107,6 +107,6 @@ class ChargeTable(Table):
         rows = self.offer_bits[sensors].nonzero()[0]
         is_job = self.offer_bits[sensors[rows], None] & _BITS == 0
         is_pending[rows] &= is_job | (round_ids.take(rows, 0) > ended_round_ids[rows, None])
-        self.resolver[sensors[~is_pending[:, -1]]] = -1
+        self.write_rows(sensors[~is_pending[:, -1]], resolver=-1)
         pending_j: Floats = (self.job_costs_j.take(sensors, 0) * is_pending) @ _ONES
         return pending_j

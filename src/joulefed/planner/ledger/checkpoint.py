@@ -61,7 +61,7 @@ def decode_ledger(data: bytes) -> Ledger:
                 table.load_columns(stored[name])
     except (msgspec.DecodeError, zlib.error, KeyError, TypeError, ValueError) as error:
         raise InputError(f"invalid planner checkpoint: {error}") from error
-    for table in ledger.get_sensor_tables().values():
+    for table in ledger.get_sensor_tables():
         table.ensure_rows(ledger.sensors.row_count)
     if version == 1:
         ledger.update_profile_tags(np.arange(ledger.sensors.row_count))
@@ -95,7 +95,8 @@ def select_farms(source: Ledger, farms: Indexes, gateways: Indexes, sensors: Ind
     )
     selections = {"farms": farms, "gateways": gateways, "expiries": np.arange(source.expiries.row_count)}
     for name, table in source.get_tables().items():
-        ledger.get_tables()[name].load_columns(table.read_rows(selections.get(name, sensors)))
+        rows = selections.get(name, sensors)
+        ledger.get_tables()[name].load_columns({key: item[rows] for key, item in table.get_columns().items()})
     gateway_columns = (ledger.farms.gateways, ledger.reports.relay, ledger.reports.gateway)
     for rows, table, columns in (
         (farms, source.farms, [ledger.gateways.farm, ledger.sensors.farm]),

@@ -1,11 +1,13 @@
 """Energy and airtime of each way in which a sensor can produce an update."""
 
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 
-from joulefed.planner.ledger.ledger import Balances, Ledger
 from joulefed.planner.types import Floats, Indexes, Mask
+
+if TYPE_CHECKING:
+    from joulefed.planner.ledger.ledger import Balances, Ledger
 
 MIN_GOODPUT_BPS = 1e-3  # A slower link counts as no link, which keeps every quotient finite.
 
@@ -21,7 +23,12 @@ class Costs(NamedTuple):
     local_airtime_s: Floats  # Download and upload together.
 
 
-def compute_costs(ledger: Ledger, balances: Balances, is_live: Mask) -> Costs:
+def compute_upload_bytes(raw_bytes: Floats, missing_bytes: Indexes, is_relay: Mask) -> Floats:
+    """Return the size of an offload. Only the gateway that relayed the report holds the older readings."""
+    return np.where(is_relay & (missing_bytes > 0), np.minimum(missing_bytes, raw_bytes), raw_bytes)
+
+
+def compute_costs(ledger: "Ledger", balances: "Balances", is_live: Mask) -> Costs:
     """A gateway for which `is_live` is false counts as out of reach."""
     table, sensors = ledger.sensors, balances.sensors
     farms, goodput_bps = table.farm[sensors], balances.goodput_bps
@@ -31,10 +38,8 @@ def compute_costs(ledger: Ledger, balances: Balances, is_live: Mask) -> Costs:
         column[sensors][:, None]
         for column in (table.tx_power_w, table.rx_power_w, table.train_j, table.raw_bytes, table.slice_bytes)
     )
-    offload_bytes, missing_bytes = np.broadcast_to(raw_bytes, gateways.shape), balances.missing_bytes[:, None]
-    if missing_bytes.any():
-        is_incremental = (gateways == balances.relays[:, None]) & (missing_bytes > 0)
-        offload_bytes = np.where(is_incremental, np.minimum(missing_bytes, raw_bytes), raw_bytes)
+    is_relay = gateways == balances.relays[:, None]
+    offload_bytes = compute_upload_bytes(raw_bytes, balances.missing_bytes[:, None], is_relay)
     raw_s, slice_s, scales = offload_bytes * byte_s, slice_bytes * byte_s, balances.cost_scales[:, None]
     local_j, offload_j = (train_j + (tx_power_w + rx_power_w) * slice_s) * scales, tx_power_w * raw_s * scales
     is_usable = np.append(is_live & ~ledger.gateways.is_disabled, False)  # The last entry is for gateway -1.

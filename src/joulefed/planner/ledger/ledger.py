@@ -2,8 +2,9 @@
 
     budget = reported energy - idle use since the measurement - charges of jobs that may run after it
 
-A commit records updates, reports, losses and a plan, in that order. The owner must plan before it may change
-anything, so it records the first three in a `trial`, plans and checks on the result, and rolls back.
+A commit records updates, reports, losses and a plan, in that order. The owner must plan before it knows that
+the commit succeeds, so it records the first three in a `trial`, which it keeps only then. Those three
+therefore change columns only through `Table.write_rows`, which logs the old values.
 
 A sensor runs at most one job in a round, but it can have had several offers: the owner replaces one when the
 links change or the sensor appears at another gateway, without knowing whether it was handed over. So the
@@ -13,12 +14,14 @@ sensor is charged the largest limit, and keeps a slot at each gateway, until one
 import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
 from joulefed.planner.ledger.batteries import BatteryTable, compute_standing_power
 from joulefed.planner.ledger.charges import EXPIRY_ROUND_COUNT, ROUND_HISTORY_LENGTH, ChargeTable, ExpiryTable
+from joulefed.planner.ledger.costs import compute_upload_bytes
 from joulefed.planner.ledger.energy import EnergyTable, Measurements
 from joulefed.planner.ledger.tables import (
     UNDECLARED,
@@ -29,7 +32,7 @@ from joulefed.planner.ledger.tables import (
     ReportTable,
     SensorTable,
 )
-from joulefed.planner.table import Columns, Table
+from joulefed.planner.table import Table, UndoLog
 from joulefed.planner.types import (
     DECISION_DTYPE,
     OFFER_DTYPE,
@@ -51,7 +54,7 @@ DRAIN_HISTORY_LENGTH = 7
 _DEFAULT_PERIOD_S = RoundSettings(quorum=1).period_s
 _PROFILE_FIELDS = SensorProfile.__struct_fields__
 _EXPLAINED_FIELDS = DECISION_DTYPE[["sensor", "mode", "reason", "gateway", "budget_j"]]
-_RUNNING = JobPhase.RUNNING.value
+_RUNNING, _OFFLOAD = JobPhase.RUNNING.value, Mode.OFFLOAD.value
 
 
 class Balances(NamedTuple):
@@ -84,20 +87,12 @@ class Ledger:
         self.jobs = JobTable()
         self.energy = EnergyTable()
         self.batteries = BatteryTable()
-        self._undo_log: list[tuple[Table, Indexes, Columns]] | None = None
-
-    def get_sensor_tables(self) -> dict[str, Table]:
-        return {
-            name: getattr(self, name)
-            for name in ("sensors", "reports", "charges", "jobs", "energy", "batteries")
-        }
 
     def get_tables(self) -> dict[str, Table]:
-        return {
-            "farms": self.farms,
-            "gateways": self.gateways,
-            "expiries": self.expiries,
-        } | self.get_sensor_tables()
+        return {name: value for name, value in vars(self).items() if isinstance(value, Table)}
+
+    def get_sensor_tables(self) -> tuple[Table, ...]:
+        return self.sensors, self.reports, self.charges, self.jobs, self.energy, self.batteries
 
     @property
     def farm_count(self) -> int:
@@ -105,19 +100,25 @@ class Ledger:
 
     @contextmanager
     def trial(self) -> Iterator[None]:
-        """Undo the `record_updates`, `record_reports` and `record_lost_jobs` of the block when it ends."""
-        self._undo_log, accepted_count = [], self.accepted_count
-        self._save_rows(np.arange(self.gateways.row_count), self.gateways)
+        """Undo the block's `record_updates`, `record_reports` and `record_lost_jobs`. Trials may nest."""
+        outer_log, accepted_count, undo_log = self.jobs.undo_log, self.accepted_count, UndoLog()
+        self._set_undo_log(undo_log)
         try:
             yield
         finally:
-            for table, rows, columns in reversed(self._undo_log):
-                table.write_rows(rows, columns)
-            self._undo_log, self.accepted_count = None, accepted_count
+            if self.jobs.undo_log is undo_log:
+                for column, rows, values in reversed(undo_log):
+                    column[rows] = values
+                self._set_undo_log(outer_log)
+                self.accepted_count = accepted_count
 
-    def _save_rows(self, rows: Indexes, *tables: Table) -> None:
-        if self._undo_log is not None:
-            self._undo_log += [(table, rows, table.read_rows(rows)) for table in tables]
+    def keep_trial(self) -> None:
+        """End the trial without undoing it."""
+        self._set_undo_log(None)
+
+    def _set_undo_log(self, undo_log: UndoLog | None) -> None:
+        for table in self.get_tables().values():
+            table.undo_log = undo_log
 
     # Declarations
 
@@ -131,7 +132,7 @@ class Ledger:
     def declare_sensors(self, rows: Records) -> None:
         """Insert or replace `rows` (SENSOR_DTYPE). A sensor is declared before its first report."""
         sensors, reports = rows["sensor"].copy(), self.reports
-        for table in self.get_sensor_tables().values():
+        for table in self.get_sensor_tables():
             table.ensure_rows(int(sensors.max(initial=-1)) + 1)
         self.dispute_profiles(sensors[self.find_changed_profiles(rows)])
         self.energy.cost_scale[
@@ -168,13 +169,19 @@ class Ledger:
 
     def forget_sensors(self, sensors: Indexes) -> None:
         """Free the indexes of silent `sensors` for other sensors."""
-        for table in self.get_sensor_tables().values():
+        for table in self.get_sensor_tables():
             table.reset_rows(sensors)
 
     def _upsert_rows(self, table: Table, rows: Records, indexes: Indexes) -> None:
         table.ensure_rows(int(indexes.max(initial=-1)) + 1)
         self.farms.ensure_rows(int(rows["farm"].max(initial=-1)) + 1)
         table.write_records(indexes, rows)
+        vars(self).pop("_sensors_by_farm", None)
+
+    @cached_property
+    def _sensors_by_farm(self) -> list[Indexes]:
+        ends = np.bincount(self.sensors.farm, minlength=self.farms.row_count).cumsum()
+        return np.split(self.sensors.farm.argsort(), ends)
 
     # Rounds
 
@@ -248,6 +255,11 @@ class Ledger:
     def get_cost_scales(self, sensors: Indexes) -> Floats:
         return self.energy.estimate_cost_scales(sensors, self.reports.boot_count[sensors])
 
+    def get_upload_bytes(self, sensors: Indexes, gateways: Indexes) -> Floats:
+        """Return the size of each sensor's offload to its gateway, by the recorded reports."""
+        raw_bytes, table = self.sensors.raw_bytes[sensors], self.reports
+        return compute_upload_bytes(raw_bytes, table.missing_bytes[sensors], gateways == table.relay[sensors])
+
     def find_last_resorts(self, sensors: Indexes) -> Mask:
         """Return which of `sensors` may get a job only if the round would otherwise be lost."""
         return self.batteries.find_last_resorts(sensors, self.sensors.idle_power_w)
@@ -267,87 +279,86 @@ class Ledger:
         steps: Indexes = (rows["boot_count"] - self.reports.boot_count[sensors]) << 32
         steps += rows["sequence"] - self.reports.sequence[sensors]
         if (is_outdated := steps < 0).any():
-            expired_round_ids = self.expiries.find_expired_rounds(now_s - rows["age_s"], rows["age_s"])
+            expired_round_ids = self.expiries.find_expired_rounds(now_s, rows["age_s"])
             is_outdated &= self.reports.recorded_round_id[sensors] >= expired_round_ids
         return steps, is_outdated
 
-    def record_reports(self, reports: Reports, now_s: float) -> None:
+    def record_reports(self, reports: Reports, now_s: float) -> Mask:
+        """Return which of `reports.rows` are outdated."""
         self._record_senders(reports, now_s)
         if len(reports.releases):
             self._release_offers(reports.releases)
-        if len(reports.rows):
-            self._record_check_ins(reports.rows, reports.goodput_bps, now_s)
+        is_outdated = self._record_check_ins(*reports[:2], now_s) if len(reports.rows) else np.empty(0, bool)
         if len(reports.hand_overs):
             self._record_hand_overs(reports.hand_overs)
+        return is_outdated
 
     def _record_senders(self, reports: Reports, now_s: float) -> None:
         table, senders, numbers = self.gateways, reports.senders, reports.report_numbers
-        table.contact_at_s[senders] = table.contact_at_s[reports.rows["gateway"]] = now_s
-        table.takes_offers[senders] = reports.takes_offers
+        table.write_rows(np.append(senders, reports.rows["gateway"]), contact_at_s=now_s)
+        table.write_rows(senders, takes_offers=reports.takes_offers)
         if not len(numbers):
             return
         reconnected = senders[numbers >> SEQUENCE_BITS > table.report_number[senders] >> SEQUENCE_BITS]
-        table.numbered_at_s[senders[numbers > table.report_number[senders]]] = now_s
-        table.report_number[senders] = numbers
-        if len(reconnected):
-            # The earlier connection may have handed these over, so the new one gets them but cannot release.
-            offered = (self.jobs.phase == JobPhase.OFFERED.value).nonzero()[0]
-            offered = offered[np.isin(self.jobs.holder[offered], reconnected)]
-            self._save_rows(offered, self.charges)
-            self.charges.resolver[offered] = -1
-            self.charges.report_number[offered] = table.report_number[self.jobs.holder[offered]]
+        table.write_rows(senders[numbers > table.report_number[senders]], numbered_at_s=now_s)
+        table.write_rows(senders, report_number=numbers)
+        # The earlier connection may have handed these over, so the new one gets them but cannot release.
+        if len(held := self.find_held_offers(reconnected)):
+            numbers = table.report_number[self.jobs.holder[held]]
+            self.charges.write_rows(held, resolver=-1, report_number=numbers)
 
-    def _record_check_ins(self, rows: Records, goodput_bps: Floats, now_s: float) -> None:
+    def _record_check_ins(self, rows: Records, goodput_bps: Floats, now_s: float) -> Mask:
         table, sensors = self.reports, rows["sensor"].copy()
-        self._save_rows(sensors, table, self.charges, self.batteries)
         steps, is_outdated = self.compare_counters(rows, now_s)
-        table.seen_round_number[sensors] = self.round_number
         will_poll, requested_at_s = rows["poll_after_s"] < MAX_QUANTITY, now_s - rows["waited_s"]
-        table.poll_at_s[sensors] = np.where(will_poll, now_s + rows["poll_after_s"], np.inf)
         if self.spec:  # A report may hold the final check-in of a sensor that woke after the previous close.
             requested_at_s[~will_poll & (requested_at_s < self.spec.opened_at_s)] = np.inf
-        table.woke_at_s[sensors] = np.minimum(table.woke_at_s[sensors], requested_at_s)
-        # The recorded report may not describe the device that sends an outdated one.
-        table.has_labels[sensors] = (rows["has_labels"] != 0) & ~is_outdated
+        table.write_rows(
+            sensors,
+            seen_round_number=self.round_number,
+            poll_at_s=np.where(will_poll, now_s + rows["poll_after_s"], np.inf),
+            woke_at_s=np.minimum(table.woke_at_s[sensors], requested_at_s),
+            # The recorded report may not describe the device that sends an outdated one.
+            has_labels=(rows["has_labels"] != 0) & ~is_outdated,
+        )
         if is_outdated.any():
             kept = (~is_outdated).nonzero()[0]
             rows, goodput_bps, sensors, steps = rows[kept], goodput_bps[kept], sensors[kept], steps[kept]
 
         # A poll may repeat the measurement while its links and labels have changed.
-        slot_count = min(table.goodput_bps.shape[1], goodput_bps.shape[1])
-        for slot, column in enumerate(table.goodput_bps.T):
-            column[sensors] = goodput_bps[:, slot] if slot < slot_count else 0.0
-        table.relay[sensors], table.missing_bytes[sensors] = rows["gateway"], rows["missing_bytes"]
+        links_bps = np.zeros((len(rows), table.goodput_bps.shape[1]))
+        links_bps[:, : goodput_bps.shape[1]] = goodput_bps[:, : links_bps.shape[1]]
         tags = np.where(rows["observation_tag"], rows["observation_tag"], table.observation_tag[sensors])
+        table.write_rows(sensors, goodput_bps=links_bps, observation_tag=tags)
+        table.write_rows(sensors, relay=rows["gateway"], missing_bytes=rows["missing_bytes"])
         is_first = table.served_observation_tag[sensors] == -1
-        table.observation_tag[sensors], table.served_observation_tag[sensors[is_first]] = tags, tags[is_first]
+        table.write_rows(sensors[is_first], served_observation_tag=tags[is_first])
         if len(repeated := (steps == 0).nonzero()[0]):
             # A repetition never adds energy. It can show less, if the device was erased since.
-            np.minimum.at(table.energy_j, sensors[repeated], rows["energy_j"][repeated])
+            energy_j = np.minimum(table.energy_j[sensors[repeated]], rows["energy_j"][repeated])
+            table.write_rows(sensors[repeated], energy_j=energy_j)
             rows = rows.compress(steps != 0)
         if len(rows):
             self._record_measurements(rows, now_s)
+        return is_outdated
 
     def _record_measurements(self, rows: Records, now_s: float) -> None:
-        table, sensors, measured_at_s = self.reports, rows["sensor"].copy(), now_s - rows["age_s"]
+        table, sensors, age_s = self.reports, rows["sensor"].copy(), rows["age_s"].copy()
         pending_j = self.charges.settle_charges(
             sensors,
-            np.maximum(
-                rows["last_job_round_id"], self.expiries.find_expired_rounds(measured_at_s, rows["age_s"])
-            ),
-            self.expiries.find_ended_rounds(now_s, rows["age_s"] + rows["max_delay_s"]),
+            np.maximum(rows["last_job_round_id"], self.expiries.find_expired_rounds(now_s, age_s)),
+            self.expiries.find_ended_rounds(now_s, age_s + rows["max_delay_s"]),
         )
-        table.energy_j[sensors] = self.batteries.record_reports(
+        energy_j = self.batteries.record_reports(
             rows,
-            elapsed_s=measured_at_s - table.measured_at_s[sensors],
+            elapsed_s=now_s - age_s - table.measured_at_s[sensors],
             job_j=table.pending_j[sensors] - pending_j,
             standing_w=self.compute_standing_power(sensors),
             storage_j=self.sensors.storage_j[sensors],
         )
-        table.pending_j[sensors], table.age_s[sensors] = pending_j, rows["age_s"]
-        table.measured_at_s[sensors], table.recorded_round_id[sensors] = measured_at_s, self.round_id
-        table.last_job_round_id[sensors] = rows["last_job_round_id"]
-        table.boot_count[sensors], table.sequence[sensors] = rows["boot_count"], rows["sequence"]
+        table.write_records(sensors, rows[["boot_count", "sequence", "last_job_round_id"]])
+        table.write_rows(sensors, energy_j=energy_j, pending_j=pending_j, recorded_round_id=self.round_id)
+        table.write_rows(sensors, measured_at_s=now_s - age_s, age_s=age_s)
 
     # Jobs and offers
 
@@ -377,7 +388,8 @@ class Ledger:
 
     def record_updates(self, sensors: Indexes, now_s: float, gateways: Indexes | None = None) -> None:
         """Record the accepted updates of the distinct `sensors`, by default from their jobs' gateways."""
-        self.gateways.contact_at_s[self.jobs.gateway[sensors] if gateways is None else gateways] = now_s
+        senders = self.jobs.gateway[sensors] if gateways is None else gateways
+        self.gateways.write_rows(senders, contact_at_s=now_s)
         self.accepted_count += self._end_jobs(sensors, JobPhase.ACCEPTED, now_s)
 
     def record_lost_jobs(self, sensors: Indexes, now_s: float) -> None:
@@ -412,23 +424,27 @@ class Ledger:
         is_valid &= offer_numbers >> SEQUENCE_BITS == report_numbers >> SEQUENCE_BITS
         return np.asarray(is_valid & (offer_numbers < report_numbers))
 
+    def find_held_offers(self, holders: Indexes) -> Indexes:
+        """Return the sensors, in order, with an offer at one of `holders`. It reads only their farms."""
+        if not len(holders):
+            return holders
+        farms = set(self.gateways.farm[holders].tolist())
+        sensors = np.concatenate([self._sensors_by_farm[farm] for farm in farms])
+        sensors = sensors[self.jobs.phase[sensors] == JobPhase.OFFERED.value]
+        is_holder = np.bincount(holders, minlength=self.gateways.row_count) > 0
+        return np.sort(sensors[is_holder[self.jobs.holder[sensors]]])
+
     def find_undelivered_offers(self, holders: Indexes) -> Records:
         """Return the recorded offers (OFFER_DTYPE) that answer the newest reports of `holders`.
 
         There are some if such a report is a retry, or the first of a new connection. They omit the offers
         that a new profile or a lower capacity has overtaken.
         """
-        jobs, table = self.jobs, self.gateways
-        numbers = np.full(table.row_count, -1)
-        numbers[holders] = table.report_number[holders]
-        sensors = (jobs.phase == JobPhase.OFFERED.value).nonzero()[0]
-        sensors = sensors[self.charges.report_number[sensors] == numbers[jobs.holder[sensors]]]
-        offers = self.get_jobs(
-            sensors[self.reports.has_labels[sensors] & ~jobs.is_withdrawn[sensors]], OFFER_DTYPE
-        )
-        is_full = (table.job_count > table.capacity)[offers["gateway"]] & (
-            offers["mode"] == Mode.OFFLOAD.value
-        )
+        jobs, table, sensors = self.jobs, self.gateways, self.find_held_offers(holders)
+        sensors = sensors[self.charges.report_number[sensors] == table.report_number[jobs.holder[sensors]]]
+        sensors = sensors[self.reports.has_labels[sensors] & ~jobs.is_withdrawn[sensors]]
+        offers = self.get_jobs(sensors, OFFER_DTYPE)
+        is_full = (table.job_count > table.capacity)[offers["gateway"]] & (offers["mode"] == _OFFLOAD)
         return offers.compress(~is_full & ~table.is_disabled[offers["gateway"]])
 
     def find_earlier_charges(self, sensors: Indexes) -> tuple[Indexes, Floats]:
@@ -440,12 +456,12 @@ class Ledger:
     def count_started_jobs(self) -> tuple[int, int]:
         """Return how many jobs of the newest round have started, and how many of those are offloads."""
         modes = self.jobs.mode * (self.jobs.phase >= _RUNNING)
-        return int(np.count_nonzero(modes)), int(np.count_nonzero(modes == Mode.OFFLOAD.value))
+        return int(np.count_nonzero(modes)), int(np.count_nonzero(modes == _OFFLOAD))
 
     def find_new_offloads(self, jobs: Records) -> Mask:
         """Return which of `jobs` need a slot that their sensor does not have yet."""
         is_new: Mask = self.jobs.offload_slots[jobs["sensor"]] >> self.gateways.slot[jobs["gateway"]] & 1 == 0
-        is_new &= jobs["mode"] == Mode.OFFLOAD.value
+        is_new &= jobs["mode"] == _OFFLOAD
         return is_new
 
     def _assign_jobs(self, sensors: Indexes, rows: Records, limits_j: Floats) -> None:
@@ -461,61 +477,58 @@ class Ledger:
 
     def _change_charges(self, sensors: Indexes, charge_j: Floats) -> None:
         """Change the newest charge of `sensors`, which is pending."""
-        costs_j, pending_j = self.charges.job_costs_j[:, -1], self.reports.pending_j
-        pending_j[sensors] = np.maximum(pending_j[sensors] - costs_j[sensors], 0.0) + charge_j
-        costs_j[sensors] = charge_j
-        self.jobs.charge_j[sensors] = charge_j * (self.jobs.update_slots[sensors] != 0)
+        costs_j = self.charges.job_costs_j.take(sensors, axis=0)
+        pending_j = np.maximum(self.reports.pending_j[sensors] - costs_j[:, -1], 0.0) + charge_j
+        costs_j[:, -1] = charge_j
+        self.reports.write_rows(sensors, pending_j=pending_j)
+        self.charges.write_rows(sensors, job_costs_j=costs_j)
+        self.jobs.write_rows(sensors, charge_j=charge_j * (self.jobs.update_slots[sensors] != 0))
 
     def _start_jobs(self, sensors: Indexes) -> None:
         """Record that `sensors`, which have had a job or an offer in this round, were told to run one."""
-        jobs = self.jobs
-        self.charges.offer_bits[sensors] &= 0xFE
-        jobs.phase[sensors] = np.maximum(jobs.phase[sensors], _RUNNING)
-        jobs.observation_tag[sensors] = self.reports.observation_tag[sensors]
-        self.reports.poll_at_s[sensors] = np.inf
+        phases, tags = np.maximum(self.jobs.phase[sensors], _RUNNING), self.reports.observation_tag[sensors]
+        self.charges.confirm_offers(sensors)
+        self.jobs.write_rows(sensors, phase=phases, observation_tag=tags)
+        self.reports.write_rows(sensors, poll_at_s=np.inf)
         self.reports.record_decisions(self.get_jobs(sensors, _EXPLAINED_FIELDS), self.round_id)
 
     def _record_hand_overs(self, rows: Records) -> None:
-        sensors, jobs = rows["sensor"].copy(), self.jobs
-        self._save_rows(sensors, jobs, self.charges, self.reports, self.energy)
-        self.charges.offer_bits[sensors] &= 0xFE
-        rows, sensors = rows.compress(is_current := ~rows["is_of_earlier_round"]), sensors[is_current]
+        self.charges.confirm_offers(rows["sensor"].copy())
+        rows, jobs = rows.compress(~rows["is_of_earlier_round"]), self.jobs
+        sensors = rows["sensor"].copy()
+        rows["estimated_j"] = costs_j = np.minimum(rows["estimated_j"], jobs.charge_j[sensors])
         jobs.write_records(sensors, rows)
-        jobs.estimated_j[sensors] = costs_j = np.minimum(rows["estimated_j"], jobs.charge_j[sensors])
         is_resolved = self.charges.resolver[sensors] >= 0
         self._change_charges(sensors[is_resolved], costs_j[is_resolved])
-        self.charges.resolver[sensors] = -1
+        self.charges.write_rows(sensors, resolver=-1)
         # The gateway priced the upload from the check-in that it reports with the hand-over.
-        is_incremental = (rows["mode"] == Mode.OFFLOAD.value) & (
-            rows["gateway"] == self.reports.relay[sensors]
-        )
-        jobs.upload_limit_bytes[sensors] = self.reports.missing_bytes[sensors] * is_incremental
+        upload_bytes = self.get_upload_bytes(sensors, rows["gateway"])
+        jobs.write_rows(sensors, upload_limit_bytes=upload_bytes * (rows["mode"] == _OFFLOAD))
         if self.spec is None:  # `end_round` did not know of these jobs.
-            self.energy.spent_j[sensors] += costs_j * (jobs.phase[sensors] < _RUNNING)
+            spent_j = self.energy.spent_j[sensors] + costs_j * (jobs.phase[sensors] < _RUNNING)
+            self.energy.write_rows(sensors, spent_j=spent_j)
         self._start_jobs(sensors)
 
     def _release_offers(self, sensors: Indexes) -> None:
         """Release the offer behind the newest charge of `sensors`, which may be of an earlier round."""
         jobs, sensors = self.jobs, sensors[self.charges.find_offers(sensors)]
-        self._save_rows(sensors, jobs, self.charges, self.reports)
-        jobs.phase[sensors] = JobPhase.NONE.value
+        jobs.write_rows(sensors, phase=JobPhase.NONE.value)
         sensors = sensors[self.charges.resolver[sensors] >= 0]
         self._change_charges(sensors, np.zeros(len(sensors)))
         self.charges.remove_newest_charges(sensors)
         gateways = self.farms.gateways.take(self.sensors.farm[sensors], axis=0)
-        has_slot = jobs.offload_slots[sensors, None] >> np.arange(gateways.shape[1]) & 1 != 0
-        np.subtract.at(self.gateways.job_count, gateways[has_slot], 1)
-        jobs.offload_slots[sensors] = jobs.update_slots[sensors] = 0
+        gateways = gateways[jobs.offload_slots[sensors, None] >> np.arange(gateways.shape[1]) & 1 != 0]
+        job_counts = self.gateways.job_count[gateways] - np.bincount(gateways)[gateways]
+        self.gateways.write_rows(gateways, job_count=job_counts)
+        jobs.write_rows(sensors, offload_slots=0, update_slots=0)
 
     def _end_jobs(self, sensors: Indexes, phase: JobPhase, now_s: float) -> int:
         """Return how many jobs enter `phase`. An update overrides a loss, and either implies a hand-over."""
         jobs, previous = self.jobs, self.jobs.phase[sensors]
         is_final = (previous == JobPhase.ACCEPTED.value) | (previous == phase.value)
         sensors = sensors[(jobs.update_slots[sensors] != 0) & ~is_final]
-        self._save_rows(sensors, jobs)
         if len(offered := sensors[jobs.phase[sensors] < _RUNNING]):
-            self._save_rows(offered, self.charges, self.reports)
-            jobs.wake_at_s[offered] = now_s
+            jobs.write_rows(offered, wake_at_s=now_s)
             self._start_jobs(offered)
-        jobs.phase[sensors], jobs.ended_at_s[sensors] = phase.value, now_s
+        jobs.write_rows(sensors, phase=phase.value, ended_at_s=now_s)
         return len(sensors)

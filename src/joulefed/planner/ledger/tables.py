@@ -91,16 +91,19 @@ class ReportTable(Table):
         sensors = decisions["sensor"].copy()
         is_first = self.decided_round_id[sensors] != round_id
         first = sensors[is_first]
-        self.previous_round_id[first] = self.decided_round_id[first]
-        self.previous_mode[first] = self.mode[first]
-        self.previous_reason[first] = self.reason[first]
-        self.previous_budget_j[first] = self.decided_budget_j[first]
-        self.decided_round_id[first] = round_id
+        self.write_rows(
+            first,
+            previous_round_id=self.decided_round_id[first],
+            previous_mode=self.mode[first],
+            previous_reason=self.reason[first],
+            previous_budget_j=self.decided_budget_j[first],
+            decided_round_id=round_id,
+        )
         # A poll after the round has closed does not replace that round's decision.
         if not (is_kept := is_first | (decisions["reason"] != DecisionReason.ROUND_NOT_OPEN.value)).all():
             decisions, sensors = decisions.compress(is_kept), sensors[is_kept]
-        self.mode[sensors], self.reason[sensors] = decisions["mode"], decisions["reason"]
-        self.gateway[sensors], self.decided_budget_j[sensors] = decisions["gateway"], decisions["budget_j"]
+        self.write_records(sensors, decisions)
+        self.write_rows(sensors, decided_budget_j=decisions["budget_j"])
 
 
 class JobPhase(IntEnum):
