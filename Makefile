@@ -6,8 +6,10 @@ export PATH := $(CURDIR)/.venv/bin:$(CURDIR)/.tools/bin:$(PATH)
 demo: setup
 	.venv/bin/joulefed demo $(DEMO_ARGS)
 
+# Under PYTHONDONTWRITEBYTECODE, each of the tests' 600 processes would otherwise compile the package again.
 test: lint
-	.venv/bin/pytest --numprocesses 3 --dist loadfile $(PYTEST_ARGS)
+	.venv/bin/python -m compileall -q src tests
+	.venv/bin/pytest --numprocesses 3 --dist loadfile --no-loadscope-reorder $(PYTEST_ARGS)
 
 lint: setup-test
 	.venv/bin/ruff check .

@@ -66,7 +66,8 @@ async def test_pilot_grows_to_three_and_its_first_machine_is_removed_for_good(tm
         await gateway.send_request(Declare(connection_number, 0, GATEWAY_PROFILE, LabelPolicy.RANDOMIZED))
         await gateway.send_request(build_check_ins(SENSOR_IDS))
         saved = await publish_round(operator, gateway)
-        shutil.copytree(pilot.data_directory, tmp_path / "pilot-disk")
+        unfinished_writes = shutil.ignore_patterns("*.partial")  # The running pilot may rename one meanwhile.
+        shutil.copytree(pilot.data_directory, tmp_path / "pilot-disk", ignore=unfinished_writes)
 
         assert await machines.add_replica() == "replica-2"
         with pytest.raises(InputError, match="fewer than two"):

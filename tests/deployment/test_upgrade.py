@@ -1,6 +1,7 @@
 """The upgrade guide, followed on real processes of each release."""
 
 import asyncio
+import compileall
 import contextlib
 import json
 import os
@@ -32,6 +33,7 @@ def extract_release(release, output_directory):
         pytest.skip(f"this checkout lacks commit {commit}")
     assert archive.returncode == 0, archive.stderr
     subprocess.run(["tar", "--extract"], cwd=output_directory, input=archive.stdout, check=True)
+    compileall.compile_dir(output_directory / release, quiet=1)
     return output_directory / release
 
 
