@@ -8,12 +8,13 @@ from aiohttp import web
 
 from joulefed.protocol.endpoints import GATEWAY_PATH
 from joulefed.protocol.identity import Identity, Role
+from joulefed.runtime.timeouts import wait_for_event
 from joulefed.storage.refs import LOG_KINDS
 from joulefed.tls import parse_identity
 
 PEER_PATH_PREFIX = "/v1/peer/"
 MIN_SWEEP_SIZE = 64
-EXPIRY_CHECK_INTERVAL_S = 1.0
+MAX_EXPIRY_CHECK_INTERVAL_S = 60.0  # The wall clock can jump.
 
 
 class AccessDeniedError(Exception):
@@ -43,6 +44,7 @@ class AccessControl:
         self._identities: dict[asyncio.Transport, Identity] = {}
         self._revoked_serials: frozenset[str] = frozenset()
         self._sweep_size = MIN_SWEEP_SIZE
+        self._has_earlier_expiry = asyncio.Event()
 
     def authorize_request(self, request: web.Request) -> Identity:
         identity = self._get_valid_identity(request.transport)
@@ -80,6 +82,8 @@ class AccessControl:
                 self._identities[transport] = parse_identity(transport.get_extra_info("peercert"))
             except (KeyError, ValueError) as error:
                 raise AccessDeniedError("the certificate's subject has no valid role and name") from error
+            if self._identities[transport].expiry_unix_s < time.time() + MAX_EXPIRY_CHECK_INTERVAL_S:
+                self._has_earlier_expiry.set()
         return self._identities[transport]
 
     def set_revoked_serials(self, serials: frozenset[str]) -> None:
@@ -92,9 +96,12 @@ class AccessControl:
         """Run until cancelled. A connection that began after its expiry only carries a renewal, and stays."""
         checked_unix_s = 0.0
         while True:
-            now_unix_s = time.time()
+            now_unix_s, delay_s = time.time(), MAX_EXPIRY_CHECK_INTERVAL_S
             for transport, identity in self._identities.items():
-                if checked_unix_s < identity.expiry_unix_s <= now_unix_s and not transport.is_closing():
+                if identity.expiry_unix_s > now_unix_s:
+                    delay_s = min(delay_s, identity.expiry_unix_s - now_unix_s)
+                elif identity.expiry_unix_s > checked_unix_s and not transport.is_closing():
                     transport.abort()
             checked_unix_s = now_unix_s
-            await asyncio.sleep(EXPIRY_CHECK_INTERVAL_S)
+            self._has_earlier_expiry.clear()
+            await wait_for_event(self._has_earlier_expiry, delay_s)
