@@ -75,7 +75,7 @@ class Replica:
 
 @pytest.fixture
 async def replicas(tmp_path: Path, monkeypatch) -> AsyncIterator[list[Replica]]:
-    for name in ("REPAIR_INTERVAL_S", "IN_FLIGHT_DELAY_S", "SCRUB_INTERVAL_S"):
+    for name in ("REPAIR_INTERVAL_S", "IN_FLIGHT_DELAY_S", "SCRUB_INTERVAL_S", "MIN_SCRUB_SLEEP_S"):
         monkeypatch.setattr(repair, name, 0.01)
     monkeypatch.setattr(replication, "MIN_WRITE_TIMEOUT_S", replication.MAX_WRITE_TIMEOUT_S)
     monkeypatch.setattr("joulefed.runtime.retries.RETRY_INTERVAL_S", 0.01)

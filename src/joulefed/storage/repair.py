@@ -34,6 +34,7 @@ SCRUB_INTERVAL_S = 60.0
 SCRUB_SLOWDOWN_FACTOR = 5.0  # During a round.
 SCRUB_BYTES_PER_S = 250e3  # Per partition: one pass over the default quota takes about a day.
 SCRUB_BLOBS_PER_S = 1.5  # A week of the reference fleet has about 100,000 blobs.
+MIN_SCRUB_SLEEP_S = 10.0  # Waking an idle process costs more than verifying a small blob.
 
 logger = structlog.get_logger()
 
@@ -46,6 +47,7 @@ class Repairer:
         self._peer_set = peer_set
         self._has_differences = True  # Whether a peer may have blobs that this replica lacks.
         self._throttled_until_s = 0.0
+        self._scrub_delay_s = 0.0
 
     async def catch_up(self, is_disk_complete: bool) -> None:
         """Retry until the live rounds' blobs, and all that lack a majority of the peers, are durable here.
@@ -176,7 +178,10 @@ class Repairer:
                 with suppress(UnavailableError):
                     await self._copy_blob(self._get_peers(), ref)
             delay_s = 1 / SCRUB_BLOBS_PER_S + size_bytes / SCRUB_BYTES_PER_S
-            await asyncio.sleep(delay_s * (SCRUB_SLOWDOWN_FACTOR if self._local.is_round_active() else 1.0))
+            self._scrub_delay_s += delay_s * (SCRUB_SLOWDOWN_FACTOR if self._local.is_round_active() else 1.0)
+            if self._scrub_delay_s >= MIN_SCRUB_SLEEP_S:
+                await asyncio.sleep(self._scrub_delay_s)
+                self._scrub_delay_s = 0.0
 
     async def _compare_rounds(
         self, peers: Sequence[PeerReplica], round_ids: Iterable[int]

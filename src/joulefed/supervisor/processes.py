@@ -7,6 +7,7 @@ import signal
 import sys
 
 PR_SET_PDEATHSIG = 1
+PR_SET_TIMERSLACK = 29
 STOP_TIMEOUT_S = 3.0
 _prctl = ctypes.CDLL(None).prctl if sys.platform == "linux" else None
 
@@ -15,6 +16,12 @@ def set_parent_death_signal() -> None:
     """Have Linux kill the calling process when its parent ends. Pass it as `preexec_fn`."""
     if _prctl is not None:
         _prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+def set_timer_slack(slack_s: float) -> None:
+    """Let Linux end each sleep of the calling process up to `slack_s` late. The setting survives `exec`."""
+    if _prctl is not None:
+        _prctl(PR_SET_TIMERSLACK, ctypes.c_ulong(round(slack_s * 1e9)))
 
 
 async def stop_process(process: asyncio.subprocess.Process) -> None:

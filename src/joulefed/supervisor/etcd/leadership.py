@@ -13,7 +13,7 @@ from joulefed.errors import UnavailableError
 from joulefed.storage.etcd_store import EtcdStore
 
 PROBE_INTERVAL_S = 2.0
-IDLE_PROBE_INTERVAL_S = 10.0
+IDLE_PROBE_INTERVAL_S = 30.0  # A round is active from its announcement, well before it opens.
 SLOW_READ_S = 0.25
 COMPARISON_COUNT = 8
 COMPARISON_INTERVAL_S = 0.05

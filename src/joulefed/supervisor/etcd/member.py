@@ -17,11 +17,20 @@ from joulefed.supervisor.etcd.command import (
     build_member_command,
 )
 from joulefed.supervisor.etcd.data import EtcdData, find_exit_cause
-from joulefed.supervisor.processes import set_parent_death_signal, stop_process
+from joulefed.supervisor.processes import set_parent_death_signal, set_timer_slack, stop_process
 from joulefed.supervisor.start_gate.gate import Signal
 
 LOG_TAIL_BYTES = 65536
+# Each timer or message wakes Go's monitor thread, which then polls every 20 µs until the process is idle
+# again: 40% of an idle member's CPU time (journal/quiet-cluster.md). Go itself tolerates polls 10 ms apart.
+TIMER_SLACK_S = 0.005
+
 logger = structlog.get_logger()
+
+
+def _prepare_process() -> None:
+    set_parent_death_signal()
+    set_timer_slack(TIMER_SLACK_S)
 
 
 class EtcdMember:
@@ -69,7 +78,7 @@ class EtcdMember:
             stdin=asyncio.subprocess.DEVNULL,
             stderr=asyncio.subprocess.PIPE,
             pass_fds=[self._lock_descriptor],
-            preexec_fn=set_parent_death_signal,
+            preexec_fn=_prepare_process,
         )
 
     async def stop(self) -> None:

@@ -44,10 +44,10 @@ class MemberChanges:
         while True:
             await asyncio.sleep(STEP_INTERVAL_S)
             membership = self._driver.membership
-            # A pilot first moves to etcd.
-            if len(membership.owner_names) < len(membership.members) and isinstance(
-                self._driver.store, EtcdStore
-            ):
+            if len(membership.owner_names) == len(membership.members):
+                self._driver.membership_changed.clear()
+                await self._driver.membership_changed.wait()
+            elif isinstance(self._driver.store, EtcdStore):  # A pilot first moves to etcd.
                 with contextlib.suppress(UnavailableError):
                     await self._take_step(self._driver.store)
 

@@ -54,6 +54,7 @@ class GateDriver(ABC):
         self.is_round_active = False
         self.revoked_serials: frozenset[str] = frozenset()
         self.other_releases: dict[str, str] = {}  # Of the reachable peers that do not run this release.
+        self.membership_changed = asyncio.Event()
         self._workers = workers
         self._metadata_revision = 0
         self._cache = MembershipCache(config)
@@ -103,6 +104,7 @@ class GateDriver(ABC):
         if self._cache.adopt_membership(membership):
             # The holders of a peer's tokens were a majority of the earlier list.
             self.state = replace(self.state, stop_tokens=frozenset())
+            self.membership_changed.set()
             states = {member.name: member.state.value for member in self.membership.members}
             logger.info("members_changed", generation=self.membership.generation, members=states)
         if self.config.name in self.membership.removed_names:
