@@ -1,6 +1,7 @@
 import numpy as np
 import pytest
 
+from joulefed.coordinator.state.batteries import estimate_drain_power
 from joulefed.planner.ledger.batteries import BatteryKind, BatteryTable
 from joulefed.planner.types import REPORT_DTYPE
 from joulefed.protocol.sensor_energy import DAY_S
@@ -33,7 +34,7 @@ class ReportingSensor:
         return self.table.find_last_resorts(SENSORS, self.standing_w).item()
 
     def estimate_daily_loss(self):
-        return DAY_S * self.table.estimate_drain_power(SENSORS, self.standing_w).item()
+        return DAY_S * estimate_drain_power(self.table, SENSORS, self.standing_w).item()
 
 
 GAUGES = {

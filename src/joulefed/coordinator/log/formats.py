@@ -181,7 +181,7 @@ class PlanEntry(Row, frozen=True):
 class LogEntry(Stored, frozen=True, kw_only=True):
     """The fields that link segments and checkpoints into a partition's log."""
 
-    format_version: int = 2
+    format_version: int = 3
     round_id: int
     previous: BlobRef | None
 
@@ -231,8 +231,9 @@ class Checkpoint(LogEntry, frozen=True, kw_only=True):
 
     position: LogPosition
     retained_rounds: dict[int, RetainedRound]
+    ledger: memoryview | None = None  # A view of the blob, since a standby that is up to date never reads it.
     registry: bytes
-    planner: bytes  # The ledger.
+    planner: bytes = b""  # The ledger, until format version 2.
     estimates: bytes = b""  # The selector's. A successor can do without them.
     is_compressed: bool = False  # The three fields above are then Zstandard frames.
 

@@ -3,11 +3,12 @@
 import numpy as np
 
 from joulefed.coordinator.state.partition import Partition
-from joulefed.planner.ledger.batteries import BatteryTable
+from joulefed.planner.ledger.batteries import BatteryTable, bound_cell_charges
 from joulefed.planner.types import Floats, Indexes
 from joulefed.protocol.operator import BatteryList, BatteryQuery, BatteryState, BatteryStatus
 from joulefed.protocol.sensor_energy import DAY_S
 
+RECOVERY_DAY_COUNT = 3  # A loss that so many days of harvest restore is weather, not a trend.
 MAX_DAYS_LEFT = 36_500  # A slower loss is the noise of a steady charge.
 
 
@@ -40,9 +41,12 @@ def build_battery_statuses(
     daily_loss_j, days_left = _estimate_lifetimes(partition, sensors, now_s)
     remaining_s = table.remaining_life_s[sensors]
     required_j = ledger.compute_standing_power(sensors) * remaining_s
+    least_j = bound_cell_charges(
+        table.lowest_reading_j[sensors], table.gauge_step_j[sensors], table.counted_j[sensors]
+    )
     conditions = {
         BatteryState.LAST_RESORT: ledger.find_last_resorts(sensors),
-        BatteryState.NO_SURPLUS: table.is_cell[sensors] & (table.bound_cell_charges(sensors) <= required_j),
+        BatteryState.NO_SURPLUS: table.is_cell[sensors] & (least_j <= required_j),
         BatteryState.BUDGETED: remaining_s > 0,
         BatteryState.FALLING: days_left < np.inf,
         BatteryState.STEADY: np.ones(len(sensors), bool),
@@ -85,11 +89,32 @@ def _compute_charges(table: BatteryTable, sensors: Indexes) -> Floats:
     return percents
 
 
+def estimate_drain_power(table: BatteryTable, sensors: Indexes, standing_w: Floats) -> Floats:
+    """Return the watts that each of `sensors` loses in the long run; 0 if its harvest keeps up.
+
+    It is the declared use plus the jobs, corrected as far as the gauge contradicts that.
+    """
+    observed_s, step_j = table.observed_s[sensors].astype(float), table.gauge_step_j[sensors]
+    loss_j = -table.change_j[sensors]
+    job_j = table.job_j[sensors]
+    low_w, high_w = (loss_j - job_j + np.array([-step_j, step_j])) / np.maximum(observed_s, 1.0)
+    is_cell, is_falling = (
+        table.is_cell[sensors],
+        loss_j + step_j > RECOVERY_DAY_COUNT * table.daily_recovery_j[sensors],
+    )
+    # Jobs come in bursts, which end when the budget does, so they are spread over at least a day.
+    drain_w = np.clip(standing_w, low_w, np.where(is_cell, np.inf, high_w)) + job_j / np.maximum(
+        observed_s, DAY_S
+    )
+    limited_w: Floats = drain_w.clip(0) * (is_cell | is_falling)
+    return limited_w
+
+
 def _estimate_lifetimes(partition: Partition, sensors: Indexes, now_s: float) -> tuple[Floats, Floats]:
     """Return the joules that each of `sensors` loses a day, and its days left; infinity if it is steady."""
     ledger = partition.ledger
-    daily_loss_j = DAY_S * ledger.batteries.estimate_drain_power(
-        sensors, ledger.compute_standing_power(sensors)
+    daily_loss_j = DAY_S * estimate_drain_power(
+        ledger.batteries, sensors, ledger.compute_standing_power(sensors)
     )
     age_days = np.fmax(now_s - ledger.reports.measured_at_s[sensors], 0.0) / DAY_S
     days_left = ledger.batteries.reading_j[sensors] / daily_loss_j.clip(1e-12) - age_days

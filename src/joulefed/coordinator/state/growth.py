@@ -30,7 +30,9 @@ from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import RegisteredFarm, Registry
 from joulefed.coordinator.state.rounds import count_farms
 from joulefed.errors import InputError, translate_errors
-from joulefed.planner.ledger.checkpoint import encode_ledger, select_farms
+from joulefed.planner.ledger.checkpoint import encode_ledger
+from joulefed.planner.ledger.ledger import Ledger
+from joulefed.planner.types import Indexes
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.membership import MAX_PARTITION_COUNT, Membership, check_addresses
 from joulefed.storage.metadata import MEMBERS_KEY
@@ -91,7 +93,7 @@ def build_split(partition: Partition, view: View) -> Checkpoint:
     new.last_check_in_at_s = [old.last_check_in_at_s[gateway] for gateway in gateways]
     new.update_counts = {index: old.update_counts.get(gateway, 0) for index, gateway in enumerate(gateways)}
     new.saved_round_ids = [old.saved_round_ids[sensor] for sensor in sensors]
-    ledger = select_farms(
+    ledger = _select_farms(
         partition.ledger, *(np.array(rows, np.int64) for rows in (farms, gateways, sensors))
     )
 
@@ -110,8 +112,37 @@ def build_split(partition: Partition, view: View) -> Checkpoint:
         position=replace(_omit_totals(position) if is_new else position, split_count=len(former_counts)),
         retained_rounds=rounds,
         registry=msgspec.msgpack.encode(new),
-        planner=encode_ledger(ledger),
+        ledger=memoryview(encode_ledger(ledger)),
     ).compress_state()
+
+
+def _select_farms(source: Ledger, farms: Indexes, gateways: Indexes, sensors: Indexes) -> Ledger:
+    """Return a ledger between rounds with only `farms` and their devices, renumbered in the given order."""
+    ledger = Ledger()
+    ledger.round_id, ledger.round_number, ledger.drain_rates = (
+        source.round_id,
+        source.round_number,
+        source.drain_rates,
+    )
+    selections = {"farms": farms, "gateways": gateways, "expiries": np.arange(source.expiries.row_count)}
+    for name, table in source.get_tables().items():
+        rows = selections.get(name, sensors)
+        ledger.get_tables()[name].load_columns({key: item[rows] for key, item in table.get_columns().items()})
+    gateway_columns = (ledger.farms.gateways, ledger.reports.relay, ledger.reports.gateway)
+    for rows, table, columns in (
+        (farms, source.farms, [ledger.gateways.farm, ledger.sensors.farm]),
+        (
+            gateways,
+            source.gateways,
+            [*gateway_columns, ledger.charges.resolver, ledger.jobs.gateway, ledger.jobs.holder],
+        ),
+    ):
+        new_indexes = np.full(table.row_count + 1, -1)  # The last entry keeps -1, which stands for none.
+        new_indexes[rows] = np.arange(len(rows))
+        for column in columns:
+            column[:] = new_indexes[column]
+    ledger.gateways.ensure_rows(1)
+    return ledger
 
 
 def _omit_totals(position: LogPosition) -> LogPosition:

@@ -82,7 +82,7 @@ class Partition:
         self.spec: RoundSpec | None = None
         self.receipts: dict[int, Receipt] = {}
         self.accumulator = PartitionAccumulator(layout)
-        self.has_all_sums = True  # False if a replay has skipped a staged batch.
+        self.has_all_sums = True  # False if a replay has skipped a staged batch, or the round has ended.
         self.decoder = BatchDecoder(layout)
 
     @property
@@ -102,7 +102,10 @@ class Partition:
     def _load_state(self, checkpoint: Checkpoint) -> None:
         state, self.position = checkpoint.decompress_state(), checkpoint.position
         self.registry, profile_orders = decode_registry(state.registry, checkpoint.round_id)
-        self.ledger, self.update_sizes = decode_ledger(state.planner), UpdateSizes(self.layout)
+        self.ledger, self.update_sizes = (
+            decode_ledger(state.ledger or state.planner),
+            UpdateSizes(self.layout),
+        )
         self.planner = GuardedPlanner(self.ledger, seed=self.index)
         if profile_orders:
             # Earlier releases kept the profile of an erased sensor, whose counters are now below its own.
@@ -141,6 +144,7 @@ class Partition:
         if segment.disputed_sensors:
             ledger.dispute_profiles(np.array(segment.disputed_sensors))
         if segment.ended is not None:
+            self.accumulator, self.has_all_sums = PartitionAccumulator(self.layout), False
             ledger.end_round(segment.ended.is_published)
 
     def _keep_proposal(self, segment: StoredSegment) -> tuple[Reports, Plan] | None:
@@ -186,7 +190,7 @@ class Partition:
             position=replace(self.position, retained_round_id=retained_round_id),
             retained_rounds=rounds,
             registry=msgspec.msgpack.encode(self.registry),
-            planner=encode_ledger(self.ledger),
+            ledger=memoryview(encode_ledger(self.ledger)),
             estimates=self.planner.export_estimates(),
         ).compress_state()
 

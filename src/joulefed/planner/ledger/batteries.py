@@ -30,7 +30,6 @@ TREND_WINDOW_S = 30 * DAY_S  # A time constant. It spans a few steps of a cell's
 # A rise by more than the second between two reports is a new or recharged battery.
 GAUGE_RECOVERY_FRACTION = 0.05
 REPLACEMENT_FRACTION = 0.5
-RECOVERY_DAY_COUNT = 3  # A loss that so many days of harvest restore is weather, not a trend.
 
 
 class BatteryKind(IntEnum):
@@ -107,32 +106,6 @@ class BatteryTable(Table):
         is_low[rows] = ~will_recover & (self.remaining_life_s[low] <= 0)
         return is_low
 
-    def bound_cell_charges(self, sensors: Indexes) -> Floats:
-        """Return the joules that each of `sensors`, if it has a cell, holds at least."""
-        return _bound_charges(
-            self.lowest_reading_j[sensors], self.gauge_step_j[sensors], self.counted_j[sensors]
-        )
-
-    def estimate_drain_power(self, sensors: Indexes, standing_w: Floats) -> Floats:
-        """Return the watts that each of `sensors` loses in the long run; 0 if its harvest keeps up.
-
-        It is the declared use plus the jobs, corrected as far as the gauge contradicts that.
-        """
-        observed_s, step_j = self.observed_s[sensors].astype(float), self.gauge_step_j[sensors]
-        loss_j = -self.change_j[sensors]
-        job_j = self.job_j[sensors]
-        low_w, high_w = (loss_j - job_j + np.array([-step_j, step_j])) / np.maximum(observed_s, 1.0)
-        is_cell, is_falling = (
-            self.is_cell[sensors],
-            loss_j + step_j > RECOVERY_DAY_COUNT * self.daily_recovery_j[sensors],
-        )
-        # Jobs come in bursts, which end when the budget does, so they are spread over at least a day.
-        drain_w = np.clip(standing_w, low_w, np.where(is_cell, np.inf, high_w)) + job_j / np.maximum(
-            observed_s, DAY_S
-        )
-        limited_w: Floats = drain_w.clip(0) * (is_cell | is_falling)
-        return limited_w
-
     def _compute_trends(
         self, sensors: Indexes, new: Columns, elapsed_s: Floats, job_j: Floats
     ) -> dict[str, Floats]:
@@ -171,7 +144,9 @@ class BatteryTable(Table):
         restarts_count = is_new_cell | (reading_j < lowest_j) | (reading_j > lowest_j + tolerance_j)
         counted_j = np.where(restarts_count, 0.0, self.counted_j[sensors] + standing_w * elapsed_s + job_j)
         lowest_j = np.where(restarts_count, reading_j, lowest_j)
-        surplus_j = np.maximum(_bound_charges(lowest_j, step_j, counted_j) - standing_w * remaining_s, 0.0)
+        surplus_j = np.maximum(
+            bound_cell_charges(lowest_j, step_j, counted_j) - standing_w * remaining_s, 0.0
+        )
         allowance_j = np.where(is_new_cell, 0.0, self.allowance_j[sensors] - job_j)
         released_fraction = np.where(is_new_cell, DAY_S, elapsed_s) / np.maximum(remaining_s, 1.0)
         allowance_j += np.maximum(surplus_j - allowance_j, 0.0) * np.minimum(released_fraction, 1.0)
@@ -183,8 +158,8 @@ class BatteryTable(Table):
         return columns, np.clip(allowance_j, 0.0, surplus_j)
 
 
-def _bound_charges(reading_j: Floats, gauge_step_j: Floats, counted_j: Floats) -> Floats:
-    """A gauge may round up, and one that is stuck has missed more than a step."""
+def bound_cell_charges(reading_j: Floats, gauge_step_j: Floats, counted_j: Floats) -> Floats:
+    """Return the least that cells hold. A gauge may round up, and a stuck one has missed more than a step."""
     charge_j: Floats = reading_j - np.maximum(gauge_step_j, counted_j)
     return charge_j
 

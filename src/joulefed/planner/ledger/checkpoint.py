@@ -1,23 +1,24 @@
-"""Serialization of the ledger."""
+"""Serialization of the ledger. Columns are compressed one by one, so it is never in memory twice."""
 
 import zlib
 
 import msgspec
 import numpy as np
+import zstandard
 from msgspec.structs import astuple
 
 from joulefed.errors import InputError
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.table import Columns, Table
-from joulefed.planner.types import Indexes
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 
 
 class _Column(msgspec.Struct, array_like=True):
     dtype: str
     shape: tuple[int, ...]
-    data: memoryview  # The values in C order, or one value if all are equal. The log compresses them.
+    data: memoryview  # The values in C order, or one value if all are equal.
+    is_compressed: bool = False  # With Zstandard. Format version 1 used zlib.
 
 
 StoredTable = dict[str, _Column]
@@ -45,21 +46,21 @@ def encode_ledger(ledger: Ledger) -> bytes:
     return msgspec.msgpack.encode(_Checkpoint(FORMAT_VERSION, statistics, tables))
 
 
-def decode_ledger(data: bytes) -> Ledger:
+def decode_ledger(data: bytes | memoryview) -> Ledger:
     try:
         version = msgspec.msgpack.decode(data, type=_Header).format_version
         if not 1 <= version <= FORMAT_VERSION:
             raise ValueError(f"format_version={version}, expected at most {FORMAT_VERSION}")
         checkpoint = msgspec.msgpack.decode(data, type=_Checkpoint)
-        stored = {name: decode_table(columns, version) for name, columns in checkpoint.tables.items()}
+        stored = checkpoint.tables
         if version == 1:  # Until release 0.2.0, two other tables had the columns of these two.
             stored["reports"] = stored["charges"] = stored["reports"] | stored["history"]
         ledger = Ledger()
         ledger.round_id, ledger.round_number, ledger.drain_rates = astuple(checkpoint.statistics)
         for name, table in ledger.get_tables().items():
             if name in stored:
-                table.load_columns(stored[name])
-    except (msgspec.DecodeError, zlib.error, KeyError, TypeError, ValueError) as error:
+                table.load_columns(decode_table(stored[name], version))
+    except (msgspec.DecodeError, zlib.error, zstandard.ZstdError, KeyError, TypeError, ValueError) as error:
         raise InputError(f"invalid planner checkpoint: {error}") from error
     for table in ledger.get_sensor_tables():
         table.ensure_rows(ledger.sensors.row_count)
@@ -72,43 +73,16 @@ def encode_table(table: Table) -> StoredTable:
     columns = {}
     for name, values in table.get_columns().items():
         flat = values.reshape(-1)
-        stored = flat[:1] if (flat == flat[:1]).all() else flat
-        columns[name] = _Column(values.dtype.str, values.shape, stored.view(np.uint8).data)
+        data = zstandard.compress((flat[:1] if (flat == flat[:1]).all() else flat).data, level=1)
+        # The copy frees the buffer of `data`, which has the uncompressed size.
+        columns[name] = _Column(values.dtype.str, values.shape, memoryview(bytearray(data)), True)
     return columns
 
 
 def decode_table(columns: StoredTable, version: int = FORMAT_VERSION) -> Columns:
     arrays = {}
     for name, column in columns.items():
-        flat = np.frombuffer(zlib.decompress(column.data) if version == 1 else column.data, column.dtype)
+        data = zstandard.decompress(column.data) if column.is_compressed else column.data
+        flat = np.frombuffer(zlib.decompress(data) if version == 1 else data, column.dtype)
         arrays[name] = np.broadcast_to(flat, column.shape) if len(flat) == 1 else flat.reshape(column.shape)
     return arrays
-
-
-def select_farms(source: Ledger, farms: Indexes, gateways: Indexes, sensors: Indexes) -> Ledger:
-    """Return a ledger between rounds with only `farms` and their devices, renumbered in the given order."""
-    ledger = Ledger()
-    ledger.round_id, ledger.round_number, ledger.drain_rates = (
-        source.round_id,
-        source.round_number,
-        source.drain_rates,
-    )
-    selections = {"farms": farms, "gateways": gateways, "expiries": np.arange(source.expiries.row_count)}
-    for name, table in source.get_tables().items():
-        rows = selections.get(name, sensors)
-        ledger.get_tables()[name].load_columns({key: item[rows] for key, item in table.get_columns().items()})
-    gateway_columns = (ledger.farms.gateways, ledger.reports.relay, ledger.reports.gateway)
-    for rows, table, columns in (
-        (farms, source.farms, [ledger.gateways.farm, ledger.sensors.farm]),
-        (
-            gateways,
-            source.gateways,
-            [*gateway_columns, ledger.charges.resolver, ledger.jobs.gateway, ledger.jobs.holder],
-        ),
-    ):
-        new_indexes = np.full(table.row_count + 1, -1)  # The last entry keeps -1, which stands for none.
-        new_indexes[rows] = np.arange(len(rows))
-        for column in columns:
-            column[:] = new_indexes[column]
-    ledger.gateways.ensure_rows(1)
-    return ledger

@@ -1,11 +1,10 @@
 """Learns what jobs really cost, and how often stores lose energy, from consecutive reports."""
 
-from typing import NamedTuple
-
 import numpy as np
 
+from joulefed.planner.ledger.tables import JobPhase, JobTable, ReportTable, SensorTable
 from joulefed.planner.table import Table, add_column
-from joulefed.planner.types import Floats, Indexes, Mask
+from joulefed.planner.types import Floats, Indexes, RoundSpec
 
 GAUGE_ERROR_FRACTION = 0.05  # Of `storage_j`. A job that costs much less says little about its cost.
 GAIN = 0.5  # The weight of the newest sample.
@@ -14,18 +13,6 @@ MAX_COST_RATIO = 3.0
 COST_DECAY = 0.001  # Per round, so that a job that seems unaffordable is measured again within weeks.
 COST_ERROR_PROBABILITY = 0.02  # That a job costs more than its estimate; weighed against the risk of a drain.
 SHORTFALL_GRID_J = np.geomspace(1e-3, 1e3, 61)
-
-
-class Measurements(NamedTuple):
-    """Every sensor's newest report, and its declarations, at the end of a round."""
-
-    energy_j: Floats
-    measured_at_s: Floats
-    boot_count: Indexes
-    pending_j: Floats  # Estimated cost of the jobs that had not ended at the measurement.
-    assigned_j: Floats  # Estimated cost of the round's job.
-    storage_j: Floats
-    idle_power_w: Floats
 
 
 class EnergyTable(Table):
@@ -49,39 +36,45 @@ class EnergyTable(Table):
             scales[rows[is_brownout]] *= stored_j[is_brownout] / spent_j[is_brownout]
         return scales
 
-    def learn_round(self, new: Measurements, opened_at_s: float, period_s: float) -> Floats | None:
+    def learn_round(
+        self, new: ReportTable, profiles: SensorTable, jobs: JobTable, spec: RoundSpec
+    ) -> Floats | None:
         """Learn from the reports since the last round's end. Return their drain rates, if they show any."""
+        # Costs are learned from the jobs that have started, not from the limits that were charged.
+        assigned_j = jobs.estimated_j * (jobs.phase >= JobPhase.RUNNING.value)
+        pending_j = np.where(new.pending_j > 0, new.pending_j - (jobs.charge_j - assigned_j), 0.0)
         has_rebooted = new.boot_count > self.boot_count
-        is_usable = has_rebooted | (new.pending_j <= new.assigned_j + 1e-9)
+        is_usable = has_rebooted | (pending_j <= assigned_j + 1e-9)
         is_usable &= new.measured_at_s != self.measured_at_s
-        unmeasured_j = np.minimum(new.pending_j, new.assigned_j)
-        spent_j = self.spent_j + (new.assigned_j - unmeasured_j)
-        np.copyto(self.spent_at_s, opened_at_s, where=self.spent_j == 0)
+        unmeasured_j = np.minimum(pending_j, assigned_j)
+        spent_j = self.spent_j + (assigned_j - unmeasured_j)
+        np.copyto(self.spent_at_s, spec.opened_at_s, where=self.spent_j == 0)
         has_interval = is_usable & (new.measured_at_s > self.measured_at_s)
 
-        drain_rates = self._learn_income(new, (has_interval & (spent_j == 0)).nonzero()[0], period_s)
+        sensors = (has_interval & (spent_j == 0)).nonzero()[0]
+        rates = self._learn_income(new, profiles, sensors, spec.settings.period_s) if len(sensors) else None
         self.cost_scale[:] += COST_DECAY * (1 - self.cost_scale)
         sensors = (has_interval & (spent_j > 1e-9)).nonzero()[0]
-        self._learn_costs(new, sensors, spent_j[sensors], has_rebooted[sensors], drain_rates)
+        self._learn_costs(new, profiles, sensors, spent_j[sensors], rates)
 
-        self.spent_j[:] = np.where(is_usable, unmeasured_j, self.spent_j + new.assigned_j)
-        np.copyto(self.spent_at_s, opened_at_s, where=is_usable)
+        self.spent_j[:] = np.where(is_usable, unmeasured_j, self.spent_j + assigned_j)
+        np.copyto(self.spent_at_s, spec.opened_at_s, where=is_usable)
         for name in ("energy_j", "measured_at_s", "boot_count"):
             np.copyto(getattr(self, name), getattr(new, name), where=is_usable)
-        return drain_rates
+        return rates
 
-    def _learn_income(self, new: Measurements, sensors: Indexes, period_s: float) -> Floats | None:
+    def _learn_income(
+        self, new: ReportTable, profiles: SensorTable, sensors: Indexes, period_s: float
+    ) -> Floats:
         """Learn from `sensors`, which had no job. Return their rate per second of each grid shortfall."""
-        if not len(sensors):
-            return None
         old_j, new_j = self.energy_j[sensors], new.energy_j[sensors]
         interval_s = new.measured_at_s[sensors] - self.measured_at_s[sensors]
         error_j = new_j - old_j - self.income_w[sensors] * interval_s
         # A full store may have turned away any amount.
-        np.maximum(error_j, 0.0, out=error_j, where=new_j >= compute_full_level(new.storage_j[sensors]))
+        np.maximum(error_j, 0.0, out=error_j, where=new_j >= compute_full_level(profiles.storage_j[sensors]))
         self.income_w[sensors] += error_j / (interval_s + period_s)
 
-        budget_j = old_j - new.idle_power_w[sensors] * interval_s
+        budget_j = old_j - profiles.idle_power_w[sensors] * interval_s
         shortfall_j = budget_j - new_j
         counts = _sum_above_grid(shortfall_j[shortfall_j > SHORTFALL_GRID_J[0]], None)
         if not counts[0]:
@@ -91,27 +84,24 @@ class EnergyTable(Table):
         return rates
 
     def _learn_costs(
-        self,
-        new: Measurements,
-        sensors: Indexes,
-        spent_j: Floats,
-        has_rebooted: Mask,
-        drain_rates: Floats | None,
+        self, new: ReportTable, profiles: SensorTable, sensors: Indexes, spent_j: Floats, rates: Floats | None
     ) -> None:
-        old_j, new_j, storage_j = self.energy_j[sensors], new.energy_j[sensors], new.storage_j[sensors]
+        old_j, new_j, storage_j = self.energy_j[sensors], new.energy_j[sensors], profiles.storage_j[sensors]
         old_at_s, new_at_s = self.measured_at_s[sensors], new.measured_at_s[sensors]
         spent_at_s = np.clip(self.spent_at_s[sensors], old_at_s, new_at_s)
         full_j = compute_full_level(storage_j)
-        income_w = np.maximum(self.income_w[sensors], 0.0) - new.idle_power_w[sensors]
+        income_w = np.maximum(self.income_w[sensors], 0.0) - profiles.idle_power_w[sensors]
         stored_j = np.minimum(old_j + income_w * (spent_at_s - old_at_s), np.maximum(old_j, full_j))
-        is_brownout = has_rebooted & (old_j <= MAX_COST_RATIO * spent_j)
+        is_brownout = (new.boot_count[sensors] > self.boot_count[sensors]) & (
+            old_j <= MAX_COST_RATIO * spent_j
+        )
         real_j = np.where(is_brownout, stored_j, stored_j + income_w * (new_at_s - spent_at_s) - new_j)
         ratios = np.clip(real_j / spent_j, 1 / MAX_COST_RATIO, MAX_COST_RATIO)
 
         gains = GAIN * spent_j**2 / (spent_j**2 + (GAUGE_ERROR_FRACTION * storage_j) ** 2) * (new_j < full_j)
         gains[is_brownout] = 1.0
-        if drain_rates is not None:
-            risks = estimate_drain_risks(drain_rates, real_j - spent_j, new_at_s - old_at_s)
+        if rates is not None:
+            risks = estimate_drain_risks(rates, real_j - spent_j, new_at_s - old_at_s)
             gains /= 1 + risks * (ratios > 1) / COST_ERROR_PROBABILITY
         scales = self.cost_scale[sensors]
         self.cost_scale[sensors] = scales + gains * (ratios * np.maximum(scales, 1.0) - scales)

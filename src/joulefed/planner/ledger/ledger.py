@@ -22,7 +22,7 @@ import numpy as np
 from joulefed.planner.ledger.batteries import BatteryTable, compute_standing_power
 from joulefed.planner.ledger.charges import EXPIRY_ROUND_COUNT, ROUND_HISTORY_LENGTH, ChargeTable, ExpiryTable
 from joulefed.planner.ledger.costs import compute_upload_bytes
-from joulefed.planner.ledger.energy import EnergyTable, Measurements
+from joulefed.planner.ledger.energy import EnergyTable
 from joulefed.planner.ledger.tables import (
     UNDECLARED,
     FarmTable,
@@ -207,20 +207,7 @@ class Ledger:
             reports.served_observation_tag[served] = jobs.observation_tag[served]
         for reason in (DecisionReason.STANDBY, DecisionReason.AWAITING_PLAN):
             reports.reason[reports.reason == reason.value] = DecisionReason.NOT_NEEDED.value
-
-        # Costs are learned from the jobs that have started, not from the limits that were charged.
-        assigned_j = jobs.estimated_j * (jobs.phase >= _RUNNING)
-        pending_j = np.where(reports.pending_j > 0, reports.pending_j - (jobs.charge_j - assigned_j), 0.0)
-        measurements = Measurements(
-            reports.energy_j,
-            reports.measured_at_s,
-            reports.boot_count,
-            pending_j,
-            assigned_j,
-            self.sensors.storage_j,
-            self.sensors.idle_power_w,
-        )
-        rates = self.energy.learn_round(measurements, spec.opened_at_s, spec.settings.period_s)
+        rates = self.energy.learn_round(reports, self.sensors, jobs, spec)
         if rates is not None:
             self.drain_rates = [*self.drain_rates, rates.tolist()][-DRAIN_HISTORY_LENGTH:]
 
