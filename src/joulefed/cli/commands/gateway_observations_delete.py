@@ -1,6 +1,5 @@
 """`joulefed gateway observations delete`."""
 
-import time
 from pathlib import Path
 from typing import Annotated
 
@@ -9,10 +8,9 @@ import typer
 from joulefed.cli.output import JsonOption, print_notes, print_outcome
 from joulefed.cli.sensor_options import GatewayConfigOption
 from joulefed.config import load_config
-from joulefed.csv_files.observations import load_observations
+from joulefed.deployment.sensors import scouting_files
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore
-from joulefed.isolation.loading import load_trainer
 
 
 def run_command(
@@ -22,11 +20,9 @@ def run_command(
 ) -> None:
     """Delete a gateway's scouting results that have the plot and time of a row."""
     gateway = load_config(config, GatewayConfig)
-    value_range = load_trainer(gateway.model).observation_range
     notes: list[str] = []
     with FarmStore(gateway.data_directory) as store:
-        known_ids = {sensor.plot_id for sensor in store.list_sensors()}
-        observations = load_observations(file, gateway.farm_id, value_range, time.time(), known_ids, notes)
+        observations = scouting_files.read_scouting_file(file, gateway, store, notes)
         deleted_count = store.remove_observations(observations)
     print_notes(notes)
     print_outcome(

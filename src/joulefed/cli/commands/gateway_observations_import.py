@@ -9,11 +9,10 @@ import typer
 from joulefed.cli.output import JsonOption, print_json, print_notes
 from joulefed.cli.sensor_options import GatewayConfigOption
 from joulefed.config import load_config
-from joulefed.csv_files.observations import load_observations
-from joulefed.deployment.sensors import label_key_file
+from joulefed.deployment.sensors import scouting_files
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore
-from joulefed.isolation.loading import load_trainer
+from joulefed.gateway.wall_clock import WallClock
 
 MAX_LISTED_PLOT_COUNT = 10
 
@@ -29,17 +28,16 @@ def run_command(
 ) -> None:
     """Store scouting results on a gateway, running or not. A row replaces one of the same plot and time."""
     gateway = load_config(config, GatewayConfig)
-    value_range = load_trainer(gateway.model).observation_range
     notes: list[str] = []
     with FarmStore(gateway.data_directory) as store:
-        known_ids = {sensor.plot_id for sensor in store.list_sensors()}
-        observations = load_observations(file, gateway.farm_id, value_range, time.time(), known_ids, notes)
-        key_path = label_key_file.get_key_path(file, gateway.farm_id)
-        label_key_file.import_label_key(store, key_path)  # First, or a running gateway would create its own.
+        known_ids = store.list_plot_ids()
+        observations = scouting_files.read_scouting_file(file, gateway, store, notes)
+        key_path = scouting_files.get_key_path(file, gateway.farm_id)
+        scouting_files.import_label_key(store, key_path)  # First, or a running gateway would create its own.
         if is_key_lost:
-            label_key_file.replace_lost_key(store, time.time())
+            scouting_files.replace_lost_key(store, WallClock(gateway.data_directory).get_unix_time())
         store.add_observations(observations)
-        notes += label_key_file.export_label_key(store, key_path)
+        notes += scouting_files.export_label_key(store, key_path)
         without_observations = sorted(
             plot_id for plot_id in known_ids if not len(store.read_observations(plot_id).times_s)
         )

@@ -1,6 +1,5 @@
 """`joulefed sensor replace`."""
 
-import time
 from typing import Annotated
 
 import typer
@@ -16,6 +15,7 @@ from joulefed.config import load_config
 from joulefed.deployment.sensors.enrollment import Enrollment
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore
+from joulefed.gateway.wall_clock import WallClock
 
 
 def run_command(
@@ -30,7 +30,9 @@ def run_command(
     with FarmStore(gateway.data_directory) as store:
         enrollment = Enrollment(gateway, store, sensor_directory)
         old_id, new_id = enrollment.resolve_ids([old_id, new_id])
-        other_gateways = enrollment.replace_sensor(old_id, new_id, time.time())
+        other_gateways = enrollment.replace_sensor(
+            old_id, new_id, WallClock(gateway.data_directory).get_unix_time()
+        )
     path = enrollment.files.get_path(new_id)
     if as_json:
         print_json({"sensor_id": new_id, "file": path, "other_gateways": other_gateways})

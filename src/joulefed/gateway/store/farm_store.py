@@ -126,6 +126,9 @@ class FarmStore:
             rows = connection.execute("SELECT record FROM sensors ORDER BY sensor_id")
             return [_decode_record(record) for (record,) in rows]
 
+    def list_plot_ids(self) -> set[str]:
+        return {sensor.plot_id for sensor in self.list_sensors()}
+
     def add_observations(self, observations: Iterable[Observation | tuple[str, int, float]]) -> None:
         """Store `observations`. Each replaces the one of its plot with the same local time, or else time.
 

@@ -1,4 +1,6 @@
+import asyncio
 import time
+from datetime import date
 from pathlib import Path
 
 import pytest
@@ -11,6 +13,7 @@ from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.jobs.job_labels import JobLabels
 from joulefed.gateway.store.farm_store import FarmStore
+from joulefed.gateway.wall_clock import WallClock
 from joulefed.isolation.loading import load_trainer
 from joulefed.learning.labels import LabelKey
 
@@ -109,3 +112,15 @@ def test_one_file_yields_the_same_labels_in_any_time_zone_and_spelling_of_the_pl
     ):
         assert later.times_s.tolist() == (first.times_s - 7200).tolist()
         assert later.values.tolist() == first.values.tolist()
+
+
+def test_import_and_new_key_use_the_clusters_time_when_the_system_clock_is_behind(
+    import_observations, monkeypatch
+):
+    lost_key, _ = import_observations("a"), import_observations("spare", "elsewhere")
+    record_answer("spare", lost_key)
+    now_s = time.time()
+    asyncio.run(WallClock(Path("spare")).adopt_time(now_s, load_config(Path("spare.toml"), GatewayConfig)))
+    monkeypatch.setattr(time, "time", lambda: now_s - 30 * 86400)
+    assert import_observations("spare", "elsewhere", "--new-label-key").start_unix_s > now_s + 86400
+    import_observations("spare", "elsewhere", rows=f"north,{date.fromtimestamp(now_s)},1")

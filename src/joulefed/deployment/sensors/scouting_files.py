@@ -1,21 +1,32 @@
-"""The file that carries a farm's label key between its gateways.
+"""A farm's scouting files, and the file that carries its label key between its gateways.
 
-It is kept beside the farm's scouting files, whose readers know the true labels anyway.
+The key is kept beside the scouting files, whose readers know the true labels anyway.
 """
 
 import secrets
 from pathlib import Path
 
 from joulefed.config import encode_config, load_config
-from joulefed.csv_files.observations import MAX_FUTURE_S
+from joulefed.csv_files.observations import MAX_FUTURE_S, Observation, load_observations
 from joulefed.errors import InputError
+from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore
+from joulefed.gateway.wall_clock import WallClock
+from joulefed.isolation.loading import load_trainer
 from joulefed.learning.labels import LABEL_KEY_BYTES, POLICY_FIXES, LabelKey
 from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.runtime.filenames import encode_file_name
 from joulefed.runtime.fsync import replace_file
 
 MAX_ZONE_ERROR_S = 86400  # How much earlier a gateway with another time zone may have placed an observation.
+
+
+def read_scouting_file(
+    path: Path, gateway: GatewayConfig, store: FarmStore, notes: list[str]
+) -> list[Observation]:
+    value_range = load_trainer(gateway.model).observation_range
+    now_s = WallClock(gateway.data_directory).get_unix_time()
+    return load_observations(path, gateway.farm_id, value_range, now_s, store.list_plot_ids(), notes)
 
 
 def get_key_path(observations_path: Path, farm_id: str) -> Path:
