@@ -10,7 +10,7 @@ from joulefed.deployment.certificates import Authority
 from joulefed.errors import InputError
 from joulefed.supervisor.etcd.executable import find_etcd
 from joulefed.supervisor.processes import stop_process
-from joulefed.supervisor.start_gate.sqlite_driver import SqliteGateDriver
+from joulefed.supervisor.start_gate.driver import SqliteGateDriver
 from tests.support.live_cluster import create_cluster
 
 

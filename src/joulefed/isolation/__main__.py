@@ -9,8 +9,8 @@ from contextlib import suppress
 from multiprocessing.connection import Connection
 from typing import Any
 
-from joulefed.isolation.calls import KILL_DELAY_S, LOAD_METHOD_NAME, PICKLE_PROTOCOL, Call, Failure
 from joulefed.isolation.loading import load_trainer
+from joulefed.isolation.process import KILL_DELAY_S, LOAD_METHOD_NAME, PICKLE_PROTOCOL, Call, Failure
 
 
 class _Timeout(BaseException):

@@ -1,4 +1,4 @@
-"""The parent's handle on one trainer process."""
+"""The messages between a parent and its trainer process, and the handle on that process."""
 
 import os
 import pickle
@@ -8,10 +8,26 @@ import sys
 import tempfile
 import time
 from multiprocessing.connection import Pipe
+from typing import Any, NamedTuple
 
-from joulefed.isolation.calls import KILL_DELAY_S, PICKLE_PROTOCOL, Call, Failure
-
+LOAD_METHOD_NAME = "__init__"  # The first call, whose argument is the ModelSettings.
+KILL_DELAY_S = 1.0  # From a timeout until a process that has not answered is ended.
+PICKLE_PROTOCOL = 4  # Protocol 5 would keep an array read-only.
 MAX_TRACEBACK_BYTES = 8192
+
+
+class Call(NamedTuple):
+    method_name: str
+    arguments: tuple[Any, ...]
+    timeout_s: float  # Real seconds; positive.
+
+    def describe_timeout(self) -> str:
+        return f"did not return in {self.timeout_s:.3g} s"
+
+
+class Failure(NamedTuple):
+    cause: str
+    traceback: str
 
 
 class TrainerProcess:

@@ -11,9 +11,8 @@ from contextvars import ContextVar, copy_context
 from dataclasses import dataclass
 from typing import TypeVar, TypeVarTuple, cast
 
-from joulefed.isolation.calls import LOAD_METHOD_NAME, Call, Failure
 from joulefed.isolation.loading import load_trainer
-from joulefed.isolation.process import TrainerProcess
+from joulefed.isolation.process import LOAD_METHOD_NAME, Call, Failure, TrainerProcess
 from joulefed.learning.trainer import Trainer, TrainerError
 from joulefed.protocol.settings import ModelSettings
 

@@ -24,12 +24,12 @@ class DecisionReason(IntEnum):
 
     FASTEST = 0  # Assigned: the job is among those that finish first.
     FAIRNESS = 1  # Assigned: the sensor is among those that have waited longest.
-    TOP_UP = 2  # Assigned from standby, to replace lost jobs.
+    TOP_UP = 2  # Assigned to a waiting sensor, to replace lost jobs.
     LOW_ENERGY = 3
     NO_CAPACITY = 4
     DEADLINE = 5
     NOT_NEEDED = 6
-    STANDBY = 7
+    STANDBY = 7  # The sensor is waiting. Released programs print this name.
     AWAITING_PLAN = 8
     QUORUM_UNREACHABLE = 9
     NO_LABELS = 10

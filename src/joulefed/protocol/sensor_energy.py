@@ -26,9 +26,7 @@ class EnergyStorage(Settings, frozen=True, kw_only=True):
     cutoff_mv: NonNegative = 0.0  # The capacitor voltage at which the sensor browns out.
     service_life_days: Positive | None = None  # Only for a non-rechargeable cell.
     installed_unix_s: NonNegative | None = None  # Start of the service life.
-    gauge_step_percent: Annotated[float, Meta(ge=0, le=100)] | None = (
-        None  # Default: 1 for a gauge in percent.
-    )
+    gauge_step_percent: Annotated[float, Meta(ge=0, le=100)] | None = None  # Default: 1 if it shows percent.
 
     def __post_init__(self) -> None:
         if self.service_life_days is not None and None in (self.battery_capacity_j, self.installed_unix_s):

@@ -23,9 +23,8 @@ from joulefed.supervisor.members.conversion import (
     wait_until_conversion_is_due,
 )
 from joulefed.supervisor.start_gate.api import GateApi
-from joulefed.supervisor.start_gate.driver import GateDriver
+from joulefed.supervisor.start_gate.driver import GateDriver, SqliteGateDriver
 from joulefed.supervisor.start_gate.etcd_driver import EtcdGateDriver
-from joulefed.supervisor.start_gate.sqlite_driver import SqliteGateDriver
 from joulefed.supervisor.workers import WorkerGroup
 from joulefed.tls import create_server_context
 

@@ -14,8 +14,15 @@ from joulefed.cli.fleet_options import GatewaysOption, QuorumOption, ScenarioArg
 from joulefed.cli.output import JsonOption, print_json, print_notes, print_table
 from joulefed.errors import InputError, JoulefedError
 from joulefed.protocol.outcomes import PolicyName
-from joulefed.simulation.experiment import RoundObserver, Run, compare_policies, run_policy
-from joulefed.simulation.quorum_search import MIN_PUBLISHED_PERCENT, find_largest_quorum, replace_quorum
+from joulefed.simulation.experiment import (
+    MIN_PUBLISHED_PERCENT,
+    RoundObserver,
+    Run,
+    compare_policies,
+    find_largest_quorum,
+    replace_quorum,
+    run_policy,
+)
 from joulefed.simulation.reporting import report
 from joulefed.simulation.reporting.advice import Advice, AdviceRecorder
 from joulefed.simulation.reporting.bounds import compute_bounds

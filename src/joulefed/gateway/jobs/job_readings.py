@@ -1,9 +1,12 @@
-"""Storing the readings in a sensor's requests, and taking a job's readings from the store."""
+"""The readings of a sensor: storing those in its requests, screening them, and selecting those of a job."""
 
 from dataclasses import dataclass, field
 
+import structlog
+
 from joulefed.gateway.store.farm_store import SensorRecord
 from joulefed.gateway.store.readings import ReadingsStore
+from joulefed.learning.plausibility import compute_screening_span, screen_readings
 from joulefed.learning.series import (
     MAX_TIME_S,
     Observations,
@@ -14,10 +17,15 @@ from joulefed.learning.series import (
     encode_readings,
     merge_readings,
 )
+from joulefed.learning.trainer import Trainer
 from joulefed.protocol.sensor_messages import CheckInRequest, JobRefusedError, JobState, ReadingsUpload
 from joulefed.protocol.sensor_readings import StoredReadings
 
 UNKNOWN_MISSING_BYTES = 2**31 - 1  # The planner then budgets the sensor's `raw_bytes`.
+# A repaired sensor that sends readings only in offloads needs a job to show that it works.
+FAULT_EXPIRY_S = 24 * 3600
+
+logger = structlog.get_logger()
 
 
 @dataclass(frozen=True)
@@ -77,3 +85,27 @@ class JobReadings:
             sensor_id, expected.oldest_unix_s - 1, expected.newest_unix_s, self.max_bytes
         )
         return rows if describe_readings(rows) == expected else None
+
+
+class SensorHealth:
+    """Screens a sensor's readings once per round, and again when a check-in adds to them."""
+
+    def __init__(self, trainer: Trainer, store: ReadingsStore) -> None:
+        self._trainer = trainer
+        self._store = store
+        self._results: dict[str, tuple[int, bool]] = {}  # (round_id, is_faulty)
+
+    def is_faulty(self, sensor_id: str, round_id: int, has_new_readings: bool) -> bool:
+        screened_round_id, was_faulty = self._results.get(sensor_id, (None, False))
+        if screened_round_id == round_id and not has_new_readings:
+            return was_faulty
+        readings = self._store.read_newest(sensor_id, compute_screening_span(self._trainer))
+        screened = screen_readings(self._trainer, readings)
+        is_faulty = not screened.is_usable and (
+            has_new_readings
+            or int(readings.times_s[-1]) > self._store.wall_clock.get_unix_time() - FAULT_EXPIRY_S
+        )
+        if is_faulty and not was_faulty:
+            logger.warning("sensor_faulty", sensor_id=sensor_id, fault=screened.fault)
+        self._results[sensor_id] = (round_id, is_faulty)
+        return is_faulty

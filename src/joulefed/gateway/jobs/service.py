@@ -12,12 +12,10 @@ from joulefed.gateway.backhaul.delivery import UpdateDelivery
 from joulefed.gateway.backhaul.reports import ReportSender
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.config import GatewayConfig
-from joulefed.gateway.jobs.airtime import AirtimeSchedule
+from joulefed.gateway.jobs.airtime import AirtimeSchedule, UploadTimeouts
 from joulefed.gateway.jobs.job_labels import JobLabels
 from joulefed.gateway.jobs.job_pool import JobPool, OffloadedJob
-from joulefed.gateway.jobs.job_readings import UNKNOWN_MISSING_BYTES, JobReadings
-from joulefed.gateway.jobs.sensor_health import SensorHealth
-from joulefed.gateway.jobs.upload_timeouts import UploadTimeouts
+from joulefed.gateway.jobs.job_readings import UNKNOWN_MISSING_BYTES, JobReadings, SensorHealth
 from joulefed.gateway.store.farm_store import SensorRecord
 from joulefed.gateway.store.model_cache import ModelCache
 from joulefed.gateway.store.readings import ReadingsStore

@@ -7,8 +7,13 @@ from joulefed.protocol.outcomes import PolicyName
 from joulefed.simulation.experiment import Run
 from joulefed.simulation.reporting import charts
 from joulefed.simulation.reporting.bounds import Bounds
-from joulefed.simulation.reporting.summary import MEASURE_FORMATS, format_measure, format_measure_rows
-from joulefed.simulation.reporting.terms import POLICY_DEFINITIONS, TERM_DEFINITIONS
+from joulefed.simulation.reporting.summary import (
+    MEASURE_FORMATS,
+    POLICY_DEFINITIONS,
+    TERM_DEFINITIONS,
+    format_measure,
+    format_measure_rows,
+)
 from joulefed.simulation.world.model import World
 
 # One hue each from the Okabe-Ito palette for colour-vision deficiency. Dashes keep coinciding lines visible.

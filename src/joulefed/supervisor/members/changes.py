@@ -70,9 +70,7 @@ class MemberChanges:
         try:
             parameters = msgspec.json.decode(await request.read(), type=endpoint.parameters_type)
             snapshot, membership = await self._read_membership()
-            self._api.authorize_request(
-                request, Role.OPERATOR
-            )  # Against the revocations that were just read.
+            self._api.authorize_request(request, Role.OPERATOR)  # The read has updated the revocations.
             if (following := await build_successor(membership, parameters)) is not membership:
                 await self._commit_membership(snapshot, following)
         except (msgspec.DecodeError, RecursionError, InputError, UnavailableError) as error:

@@ -1,4 +1,13 @@
-"""The loop that runs the start gate's state machine."""
+"""The loop that runs the start gate's state machine, and its I/O for a pilot.
+
+`gate.py` only decides. A driver performs the I/O of the current phase, such as reading the disk or running
+the workers, until that yields an event. A peer's request can change the state meanwhile (`api.py`). The loop
+then cancels the I/O, stops the workers, and begins again with the new state. Each event names the generation
+in which its cause began, so the gate ignores the late result of an earlier phase.
+
+A pilot has no peer to compare its disk with, so it permits its own start. `etcd_driver.py` is for a replica
+with peers.
+"""
 
 import asyncio
 import contextlib
@@ -13,21 +22,33 @@ from msgspec.structs import replace
 from joulefed import __version__
 from joulefed.config import ReplicaAddress, ReplicaConfig
 from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, Control, RoundEntry, decode_stored
-from joulefed.errors import UnavailableError
+from joulefed.errors import InputError, UnavailableError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.membership import Membership
 from joulefed.runtime.retries import Backoff
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.storage.etcd_store import EtcdStore
+from joulefed.storage.factory import SQLITE_FILE_NAME
 from joulefed.storage.metadata import (
+    EPOCH_KEY,
     MEMBERS_KEY,
     MetadataStore,
     Snapshot,
     get_newest_revision,
+    increment_epoch,
     parse_membership,
 )
+from joulefed.storage.sqlite_store import SqliteStore
 from joulefed.supervisor.start_gate.client import GateClient, GateStatus, PeerStatuses
-from joulefed.supervisor.start_gate.gate import Event, GateState, Phase, Signal, apply_event
+from joulefed.supervisor.start_gate.gate import (
+    Disk,
+    Event,
+    GateState,
+    Phase,
+    RaftPosition,
+    Signal,
+    apply_event,
+)
 from joulefed.supervisor.workers import WorkerGroup
 
 # A crash loop is slowed down, because each epoch increment makes the other replicas repeat a commit.
@@ -220,3 +241,36 @@ def _is_behind(snapshot: Snapshot, known: Membership) -> bool:
     """Return whether the store is an old copy, on which the replica started alone."""
     stored = parse_membership(snapshot)
     return ROUND_KEY in snapshot and (stored.generation if stored else 0) < known.generation
+
+
+class SqliteGateDriver(GateDriver):
+    def __init__(self, config: ReplicaConfig, workers: WorkerGroup) -> None:
+        self._path = config.data_directory / SQLITE_FILE_NAME
+        if not self._path.exists():
+            raise InputError(
+                f"data_directory={config.data_directory} holds no cluster: "
+                "run `joulefed cluster bootstrap` for a new one, or `joulefed cluster restore`"
+            )
+        super().__init__(config, workers, SqliteStore(self._path))
+
+    async def run_phase(self, state: GateState) -> Event:
+        match state.phase:
+            case Phase.INSPECTING | Phase.UNREADABLE | Phase.REMOVED:
+                # SQLite opens a truncated file as a new database, which would publish version 0 again.
+                if EPOCH_KEY not in await self.store.read_snapshot():
+                    raise InputError(
+                        f"{self._path} is empty: run `joulefed cluster restore` on an empty directory"
+                    )
+                return Disk(RaftPosition(0, 0, frozenset(), term=0, index=0))
+            case Phase.WAITING:
+                return Signal.START_GRANTED
+            case Phase.STARTING | Phase.JOINING:
+                await increment_epoch(self.store)
+                await self.read_metadata()
+                return Signal.CAUGHT_UP
+            case Phase.SERVING:
+                return await self._supervise_workers()
+
+    async def close(self) -> None:
+        await self.client.close()
+        await self.store.close()

@@ -1,4 +1,13 @@
-"""The start gate's I/O for a replica with an etcd member. `gate.py` explains the rules."""
+"""The start gate's I/O for a replica with an etcd member. `gate.py` explains the rules.
+
+A start goes from INSPECTING, which reads the position of the stopped member's log, to WAITING. There the
+driver polls its peers and tries the rules, cheapest first: its stop tokens (4), a write through running peers
+(1), and a comparison with stopped peers (2). The member then starts on its own data (STARTING), or is erased
+and added again (JOINING). Once it has committed a write, the workers run (SERVING).
+
+A running member that has no quorum would keep rule 2 from ever holding. So `_watch_peers` stops it, but only
+when the reachable peers could permit its next start.
+"""
 
 import asyncio
 import contextlib

@@ -112,9 +112,8 @@ def apply_event(state: GateState, event: Event, generation: int) -> GateState:
     has_data = state.disk.position is not None
     match state.phase, event:
         case Phase.INSPECTING, Disk(position=RaftPosition()) if state.is_disk_complete:
-            return replace(
-                reset, phase=Phase.STARTING, is_disk_complete=True
-            )  # Vouched before the formation.
+            # The operator vouched for the disk before the formation.
+            return replace(reset, phase=Phase.STARTING, is_disk_complete=True)
         case Phase.INSPECTING, Disk() as disk:
             is_lost = state.failure_count >= MAX_FAILURE_COUNT
             return replace(reset, phase=Phase.WAITING, disk=Disk() if is_lost else disk)
