@@ -13,8 +13,8 @@ from joulefed.storage.factory import ETCD_DIRECTORY_NAME
 from joulefed.supervisor.etcd.executable import EtcdExecutable
 
 # A new leader is elected 0.7 to 1.4 s after the old one fails, within the workers' failover timeout.
-HEARTBEAT_INTERVAL_MS = 100
 ELECTION_TIMEOUT_MS = 700
+HEARTBEAT_INTERVAL_MS = ELECTION_TIMEOUT_MS // 5  # The longest that etcd accepts.
 # More threads than its load needs make etcd spend CPU on waking them (journal/scaling.md).
 PARTITIONS_PER_THREAD = 16
 
