@@ -138,6 +138,13 @@ def assign_with_profile_from_before_erasure(history):
     add_check_in(history, 2, JOB, boot_count=0, energy_j=9.0, profile=costlier_profile)
 
 
+def lose_job_before_change_of_profile(history):
+    profile = replace(PROFILE, train_j=2.1)
+    history.measurements["sensor"] = [Measurement(1, 1, 3.5, PROFILE), Measurement(2, 1, 3.5, profile)]
+    add_check_in(history, 1, STANDBY)
+    add_exchange(history, messages.CheckIns(0, [replace(CHECK_IN, boot_count=2, profile=profile)]), None)
+
+
 def store_revoked_batch_without_reply(history):
     batch = replace(BATCH, sums=bytes(8))
     history.revoked_exchanges.append(Exchange("farm", "gateway", "a", batch, 15.0))
@@ -174,6 +181,7 @@ def history():
 BREACHES = [
     ("budget.second_job", lambda history: add_check_in(history, 1, replace(JOB, mode=Mode.LOCAL))),
     ("budget.lost_assignment", lambda history: add_check_in(history, 1, STANDBY)),
+    ("budget.lost_assignment", lose_job_before_change_of_profile),
     (
         "budget.unassigned_job",
         lambda history: history.device_sensors.update(
@@ -294,10 +302,19 @@ def test_round_may_be_abandoned_without_enough_reachable_sensors(history, add_ca
     assert check_history(history) == []
 
 
-@pytest.mark.parametrize(("age_s", "expected_rules"), [(599.0, ["liveness.abandoned"]), (601.0, [])])
-def test_only_a_measurement_after_a_restore_makes_a_sensor_eligible(history, age_s, expected_rules):
+@pytest.mark.parametrize(
+    ("age_s", "reason", "expected_rules"),
+    [
+        (599.0, DecisionReason.STALE_REPORT, ["liveness.abandoned"]),
+        (601.0, DecisionReason.NOT_NEEDED, ["liveness.abandoned"]),
+        (601.0, DecisionReason.STALE_REPORT, []),
+    ],
+)
+def test_only_a_measurement_before_a_restore_may_be_refused_as_stale(history, age_s, reason, expected_rules):
     abandon_round_with_idle_sensors(history)
     history.restored_at_s.append(900.0)
     check_ins = history.exchanges[-1].request.check_ins
     check_ins[:] = [replace(check_in, age_s=age_s) for check_in in check_ins]
+    decisions = history.exchanges[-1].reply.decisions
+    decisions[:] = [replace(decision, reason=reason) for decision in decisions]
     assert [violation.rule for violation in check_history(history)] == expected_rules

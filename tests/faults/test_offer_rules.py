@@ -52,6 +52,11 @@ def hand_over_before_opening(history):
     add_hand_over(history)
 
 
+def offer_again_after_release_and_lower_report(history):
+    add_check_in(history, 2, STANDBY, sequence=2, energy_j=2.5)
+    add_report(history, OFFER, releases=(RELEASE,))
+
+
 def spend_daily_share_twice(history):
     battery = messages.Battery(3500.0, 0.0, history.started_unix_s + 1000 * 86400)
     for round_id in (3, 4):
@@ -90,7 +95,9 @@ BREACHES = [
     ("budget.cell_overspent", spend_daily_share_twice),
     ("budget.exceeded", lambda history: add_report(history, replace(OFFER, limit_j=1.6))),
     ("budget.exceeded", lambda history: add_report(history, OFFER, round_id=3)),
+    ("budget.exceeded", offer_again_after_release_and_lower_report),
     ("budget.low_estimate", lambda history: add_report(history, replace(OFFER, limit_j=0.9))),
+    ("budget.low_estimate", lambda history: add_report(history, replace(OFFER, mode=Mode.LOCAL))),
     ("budget.low_estimate", lambda history: add_hand_over(history, goodput_bps={"gateway": 9e5})),
     ("budget.capacity_exceeded", offer_the_slot_again),
     (

@@ -3,6 +3,9 @@
 import asyncio
 import contextlib
 import random
+import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -10,8 +13,10 @@ from msgspec.structs import replace
 from joulefed.protocol.outcomes import RoundPhase
 from tests.faults.checker import check_history
 from tests.faults.harness import open_harness, record_outcomes
+from tests.faults.injection import planted_bugs
 from tests.faults.injection.control import SEVERAL_BATCHES
 from tests.faults.injection.network import Service
+from tests.faults.kinds import members
 from tests.faults.kinds.disks import leave_majority_with_old_disk
 from tests.faults.kinds.fault import Fault
 from tests.faults.kinds.processes import pause_replica_for_a_round
@@ -74,6 +79,19 @@ async def test_missing_start_gate_is_reported(tmp_path):
             leave_majority_with_old_disk(fault, unblocked_services={Service.WORKER})
         )
         await wait_for_violation(fault.harness, "forward.stale_read")
+
+
+async def test_change_of_members_without_copying_is_reported(tmp_path, monkeypatch):
+    monkeypatch.setattr(members, "UNINTERRUPTED_PROBABILITY", 1.0)
+    async with start_with_bug(tmp_path, "skip_copying_for_new_members", max_inline_sums_bytes=1) as fault:
+        await members.add_replica(fault)
+        await wait_for_violation(fault.harness, "saved.no_majority_after_change")
+
+
+def test_every_bug_wraps_a_method_that_exists():
+    code = f"from {planted_bugs.__name__} import PLANTED_BUGS\n"
+    code += "for plant_bug in PLANTED_BUGS.values(): plant_bug()"
+    subprocess.run([sys.executable, "-c", code], cwd=Path(__file__).parents[2], check=True)
 
 
 async def test_unreplaced_lost_jobs_are_reported(tmp_path):

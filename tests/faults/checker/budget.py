@@ -22,6 +22,7 @@ from tests.faults.checker.evidence import (
     Violation,
     get_counters,
     get_job_terms,
+    may_take_effect_in_round,
 )
 from tests.faults.history import Exchange
 
@@ -40,7 +41,7 @@ def check_single_jobs(evidence: Evidence) -> Iterator[Violation]:
     """While its round is open, every check-in after an assignment gets the same job."""
     for sensor_id, reports in evidence.reports.items():
         for report in reports:
-            check_in, decision, exchange = report
+            _, decision, exchange = report
             job = decision and evidence.firm_jobs[sensor_id].get(exchange.reply.status.round_id)
             if (
                 not job
@@ -56,17 +57,22 @@ def check_single_jobs(evidence: Evidence) -> Iterator[Violation]:
                 _is_unassigned(report)
                 and not _asks_for_profile_after_reboot(report, job)
                 and exchange.sent_at_s > job.exchange.received_at_s
-                and not _has_sent_two_profiles(evidence, check_in.sensor_id, status.round_id)
+                and not _may_be_withdrawn(evidence, report)
             ):
                 yield Violation("budget.lost_assignment", detail)
 
 
 def check_budgets(evidence: Evidence) -> Iterator[Violation]:
     """Recompute each firm job's cost and budget from what the sensor sent and received."""
+
+    def precedes_job(report: Report, round_id: int) -> bool:
+        return precedes_assignment(report, round_id) and (
+            report.exchange.reply.status.round_id < round_id or not _may_be_withdrawn(evidence, report)
+        )
+
     for sensor_id, jobs in evidence.firm_jobs.items():
         for round_id, (_, job, exchange) in jobs.items():
-            may_be_withdrawn = _has_sent_two_profiles(evidence, sensor_id, round_id)
-            is_recorded = partial(precedes_assignment, round_id=round_id, may_be_withdrawn=may_be_withdrawn)
+            is_recorded = partial(precedes_job, round_id=round_id)
             reports = _list_possible_reports(evidence, sensor_id, exchange, is_recorded)
             yield from _check_price(evidence, reports, job, job.estimated_j, exchange, job.budget_j)
 
@@ -100,15 +106,28 @@ def check_offer_budgets(evidence: Evidence) -> Iterator[Violation]:
         )
 
     for sensor_id, offers_by_round in evidence.offers.items():
-        distinct_offers = {}  # A later reply may repeat an offer.
-        for round_id, offers in offers_by_round.items():
-            for held in offers:
-                distinct_offers.setdefault((round_id, held.offer.limit_j), held)
-        for held in distinct_offers.values():
+        for held in chain.from_iterable(map(_select_new_offers, offers_by_round.values())):
             reports = _list_possible_reports(
                 evidence, sensor_id, held.exchange, partial(precedes_offer, held=held)
             )
             yield from _check_price(evidence, reports, held.offer, held.offer.limit_j, held.exchange)
+
+
+def _select_new_offers(offers: list[HeldOffer]) -> Iterator[HeldOffer]:
+    """Omit the repetitions among a sensor's `offers` of one round. A released offer is never repeated."""
+    newest = {}
+    for held in offers:
+        terms = held.offer.mode, held.offer.gateway_id, held.offer.limit_j
+        if terms not in newest or _is_released_by(newest[terms], held.exchange):
+            yield held
+        newest[terms] = held
+
+
+def _is_released_by(held: HeldOffer, exchange: Exchange) -> bool:
+    """A release can be lost with its connection, so only a report of that connection proves its arrival."""
+    connections = {(item.gateway_id, item.request.connection_number) for item in (held.exchange, exchange)}
+    is_later = exchange.request.sequence > held.exchange.request.sequence
+    return len(connections) == 1 and is_later and held.released_at_s <= exchange.sent_at_s
 
 
 def _check_price(
@@ -188,9 +207,11 @@ def check_cell_allowances(evidence: Evidence) -> Iterator[Violation]:
                 costs_j[evidence.find_restore(claim.round_id)][claim.round_id] = claim.cost_j
         times_s = [report.exchange.sent_at_s for report in reports]
         # A measurement seems later by its message's delay, which the next interval can count again.
-        delay_s = sum(
-            item.exchange.received_at_s - item.exchange.sent_at_s for item in reports if item.decision
-        )
+        delays_s = defaultdict(float)
+        for check_in, _, exchange in (item for item in reports if item.decision):
+            counters = get_counters(check_in)
+            delays_s[counters] = max(delays_s[counters], exchange.received_at_s - exchange.sent_at_s)
+        delay_s = sum(delays_s.values())
         released_s = (
             86400 + (max(times_s) - min(times_s) + delay_s) * history.time_scale + history.clock_jump_s
         )
@@ -220,14 +241,16 @@ def _asks_for_profile_after_reboot(report: Report, job: Report) -> bool:
     )
 
 
-def _has_sent_two_profiles(evidence: Evidence, sensor_id: str, round_id: int) -> bool:
-    """Whether the coordinator can have seen a change of profile in the round, which withdraws the job."""
-    reports = (
-        item
-        for item in evidence.reports[sensor_id]
-        if not item.decision or item.exchange.reply.status.round_id == round_id
-    )
-    return len({evidence.find_profile(item.check_in) for item in reports}) > 1
+def _may_be_withdrawn(evidence: Evidence, report: Report) -> bool:
+    """Whether the round can have seen a change of profile, which withdraws a job, before this reply."""
+    exchange = report.exchange
+    profiles = {
+        evidence.find_profile(item.check_in)
+        for item in evidence.reports[report.check_in.sensor_id]
+        if item.exchange.sent_at_s < exchange.received_at_s
+        and may_take_effect_in_round(item.exchange, exchange.reply.status.round_id)
+    }
+    return len(profiles) > 1
 
 
 def find_reserve(evidence: Evidence, round_id: int, time_s: float) -> float:
@@ -253,14 +276,12 @@ def compute_cost(evidence: Evidence, check_in: CheckIn, decision: Decision | Off
     return profile.train_j + (profile.tx_power_w + profile.rx_power_w) * profile.slice_bytes * 8 / goodput_bps
 
 
-def precedes_assignment(report: Report, round_id: int, may_be_withdrawn: bool = False) -> bool:
+def precedes_assignment(report: Report, round_id: int) -> bool:
     """Whether the reply proves that `report` was recorded before the sensor got its job of `round_id`."""
     if report.decision is None or report.decision.reason == DecisionReason.UNREGISTERED:
         return False
     status = report.exchange.reply.status
-    return status.round_id < round_id or (
-        status.round_id == round_id and _is_unassigned(report) and not may_be_withdrawn
-    )
+    return status.round_id < round_id or (status.round_id == round_id and _is_unassigned(report))
 
 
 def _is_unassigned(report: Report) -> bool:

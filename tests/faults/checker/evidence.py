@@ -26,7 +26,7 @@ from joulefed.protocol.messages import (
     SensorProfile,
 )
 from joulefed.protocol.operator import RoundKind
-from joulefed.protocol.outcomes import Mode, RetryCause, RoundPhase
+from joulefed.protocol.outcomes import DecisionReason, Mode, RetryCause, RoundPhase
 from tests.faults.history import ANY_REPLICA, Exchange, History, Measurement, ToldJob
 
 TOLERANCE_J = 1e-6
@@ -204,8 +204,10 @@ class Evidence:
         return max((restore_id for restore_id in self._restore_ids if restore_id <= round_id), default=0)
 
     def may_be_stale(self, report: Report) -> bool:
-        """Whether a restore followed the measurement, or the sensor had higher counters before an erasure."""
-        check_in, _, exchange = report
+        """Whether `report` was called stale, after a restore or an erasure that lowered its counters."""
+        check_in, decision, exchange = report
+        if decision.reason != DecisionReason.STALE_REPORT:
+            return False
         measured_at_s = exchange.sent_at_s - check_in.age_s / self.history.time_scale
         earlier = self.history.measurements.get(check_in.sensor_id, [])[: self.get_true_order(check_in)]
         return any(get_counters(item) > get_counters(check_in) for item in earlier) or any(
@@ -308,6 +310,12 @@ def compute_digest(batch: Batch) -> bytes:
 
 def get_counters(report: CheckIn | Measurement) -> tuple[int, int]:
     return report.boot_count, report.sequence
+
+
+def may_take_effect_in_round(attempt: Exchange, round_id: int) -> bool:
+    if isinstance(attempt.reply, Decisions):
+        return attempt.reply.status.round_id == round_id
+    return _may_have_taken_effect(attempt)
 
 
 def _may_have_taken_effect(attempt: Exchange) -> bool:

@@ -57,11 +57,7 @@ def _may_offload(evidence: Evidence, poll: Report) -> bool:
         return False
     cost_j = evidence.find_profile(check_in).tx_power_w * _compute_airtime(evidence, poll)
     is_excluded = history.is_excluded(exchange.farm_id, exchange.sent_at_s, exchange.received_at_s)
-    return (
-        cost_j <= decision.budget_j - history.settings.reserve_j
-        and not is_excluded
-        and not evidence.may_be_stale(poll)
-    )
+    return cost_j <= decision.budget_j - history.settings.reserve_j and not is_excluded
 
 
 def _fill_gateway(evidence: Evidence, gateway_id: str, round_id: int, polls: list[Report]) -> set[str]:

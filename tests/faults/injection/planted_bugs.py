@@ -95,8 +95,18 @@ def release_handed_over_charges() -> None:
 
 def forget_jobs_of_cells() -> None:
     @wrap_method(BatteryTable)
-    def build_update(original, table, reports, **values):
+    def record_reports(original, table, reports, **values):
         return original(table, reports, **values | {"job_j": 0 * values["job_j"]})
+
+
+def skip_copying_for_new_members() -> None:
+    @wrap_method(ReplicatedBlobStore)
+    async def copy_for_new_list(original, store):
+        pass
+
+    @wrap_method(ReplicatedBlobStore)
+    async def run_repair(original, *arguments):
+        await asyncio.Event().wait()  # Background repair would hide the bug, because a test has few blobs.
 
 
 PLANTED_BUGS = {
@@ -112,5 +122,6 @@ PLANTED_BUGS = {
         release_offers_of_any_connection,
         release_handed_over_charges,
         forget_jobs_of_cells,
+        skip_copying_for_new_members,
     )
 }

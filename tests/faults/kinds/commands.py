@@ -130,11 +130,9 @@ async def roll_back_during_stall(fault: Fault) -> None:
 
 async def prune_during_stall(fault: Fault) -> None:
     """No replica serves a pruned version, and the checker still needs every later one."""
-    harness, operator, history = fault.harness, fault.harness.operator, fault.harness.history
+    harness, operator = fault.harness, fault.harness.operator
     async with harness.restore_lock, harness.operator_lock:
-        await retry_until_available(lambda: record_outcomes(operator, history))
-        history.oldest_version = version = max(history.models)
-        harness.backup_directories.clear()
+        version = await prepare_pruning(harness)
         async with _stall_owner(fault):
             await retry_until_available(lambda: operator.prune_models(version))
         with (
@@ -143,6 +141,15 @@ async def prune_during_stall(fault: Fault) -> None:
         ):
             await retry_until_available(lambda: operator.fetch_model(version - 1))
             raise JoulefedError(f"{fault.target.name} served the pruned version {version - 1}")
+
+
+async def prepare_pruning(harness: Harness) -> int:
+    """Record every version, and return the newest. The caller holds `restore_lock` and `operator_lock`."""
+    history = harness.history
+    await retry_until_available(lambda: record_outcomes(harness.operator, history))
+    history.oldest_version = max(history.models)
+    harness.backup_directories.clear()
+    return history.oldest_version
 
 
 async def request_rollback(harness: Harness, version: int) -> None:

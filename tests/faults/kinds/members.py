@@ -16,6 +16,7 @@ from tests.faults.injection.replica import Replica
 from tests.faults.kinds import disks, networks, processes
 from tests.faults.kinds.fault import Fault
 
+UNINTERRUPTED_PROBABILITY = 0.3  # Of each step.
 _POLL_INTERVAL_S = 0.05
 _STALLS = (processes.pause_replica, networks.isolate_replica)
 _CRASHES = (processes.kill_replica, processes.kill_process, disks.cut_all_power)
@@ -105,7 +106,7 @@ async def _interrupt_each_step(fault: Fault, replica: Replica, last_state: Membe
 async def _interrupt_change(fault: Fault, step: str, *candidates: Replica) -> None:
     """The change may pass its next steps during this fault, so some steps get none."""
     harness, generator = fault.harness, fault.generator
-    if generator.random() < 0.3:
+    if generator.random() < UNINTERRUPTED_PROBABILITY:
         return
     members = list(harness.replicas.values())
     targets = [item for item in (*candidates, harness.find_leader()) if item in members]

@@ -4,10 +4,17 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator
 
+from joulefed.protocol import endpoints
+from joulefed.protocol.operator import Renewals
 from tests.faults.harness import retry_until_available
 from tests.faults.injection.control import CONTROL_SIGNAL
 from tests.faults.kinds.access import keep_quarantined, replay_with_second_certificate
-from tests.faults.kinds.commands import keep_reserve_raised, keep_rounds_paused, request_rollback
+from tests.faults.kinds.commands import (
+    keep_reserve_raised,
+    keep_rounds_paused,
+    prepare_pruning,
+    request_rollback,
+)
 from tests.faults.kinds.fault import Fault
 from tests.faults.triggers import wait_for_offers
 from tests.faults.workload.gateway import WorkloadGateway
@@ -70,6 +77,13 @@ async def send_commands_before_opening(fault: Fault) -> None:
             async with keep_rounds_paused(harness):
                 await request_rollback(harness, version)
         await fault.wait_for_progress()
+        async with _announce_early(fault):
+            await stack.aclose()  # Releases the farm, and lowers the reserve.
+            oldest_version = await prepare_pruning(harness)
+            await retry_until_available(lambda: harness.operator.prune_models(oldest_version))
+            await retry_until_available(
+                lambda: harness.operator.call_endpoint(endpoints.RENEW, Renewals([], is_first_page=True))
+            )
 
 
 @contextlib.asynccontextmanager

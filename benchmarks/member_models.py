@@ -1,0 +1,46 @@
+"""Run the models of the start gate and of changes of members at sizes too large for the test suite."""
+
+import argparse
+import json
+import sys
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).absolute().parents[1]))
+
+from tests.supervisor.start_gate.gate_model import GateModel, LostWriteError
+from tests.supervisor.start_gate.test_cluster_lives import run_schedules
+
+
+def explore_gate() -> dict[str, int]:
+    """Explore clean stops and unreadable disks together. Raise LostWriteError if a state loses a write."""
+    state_count, unrecoverable = GateModel(has_clean_stops=True, has_unreadable_disks=True).explore_states()
+    return {"state_count": state_count, "unrecoverable_count": len(unrecoverable)}
+
+
+def run_seed(seed: int) -> str:
+    """Return the outcome of one schedule."""
+    try:
+        return "vouched" if run_schedules([seed])["vouch"] else "recovered"
+    except AssertionError as error:
+        print(f"seed {seed}: {error}", file=sys.stderr, flush=True)
+        return "lost_write" if isinstance(error, LostWriteError) else "stalled"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--schedules", type=int, default=5000)
+    parser.add_argument("--parallel", type=int, default=2)
+    options = parser.parse_args()
+    seeds = range(options.first_seed, options.first_seed + options.schedules)
+    with ProcessPoolExecutor(options.parallel) as executor:
+        gate = executor.submit(explore_gate)
+        outcomes = Counter(executor.map(run_seed, seeds, chunksize=20))
+    print(json.dumps({"gate": gate.result(), "schedules": outcomes}))
+    sys.exit(bool(gate.result()["unrecoverable_count"] or outcomes["lost_write"] or outcomes["stalled"]))
+
+
+if __name__ == "__main__":
+    main()
