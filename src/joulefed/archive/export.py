@@ -1,19 +1,24 @@
-"""Writes a running fleet as the input files of `plan` and `simulate`."""
+"""Writes a running fleet as the input files of `plan` and `simulate`.
+
+The devices are those of the newest round. What a single round shows only with much noise, such as the rate of
+lost jobs and the real cost of a job, is measured over the last SAMPLED_ROUND_COUNT rounds.
+"""
 
 import math
 from collections import Counter
 from collections.abc import Iterable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
 from msgspec.structs import asdict
 
-from joulefed.archive.reader import LoadedRound
+from joulefed.archive.reader import LoadedRound, load_round
 from joulefed.archive.rounds import find_expected_sensors
+from joulefed.client.operator import OperatorClient
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import UNDECLARED_PROFILE
 from joulefed.csv_files.ids import normalize_eui
@@ -21,7 +26,10 @@ from joulefed.csv_files.writer import SpreadsheetWriter
 from joulefed.errors import InputError, translate_errors
 from joulefed.planner.estimates.arrivals import DEFAULT_ATTENDANCE
 from joulefed.planner.estimates.history import History
+from joulefed.planner.ledger.batteries import TREND_WINDOW_S
+from joulefed.planner.ledger.energy import compute_full_level
 from joulefed.planner.ledger.ledger import Ledger
+from joulefed.planner.ledger.tables import JobPhase
 from joulefed.planner.types import Floats, Indexes
 from joulefed.protocol.messages import GatewayProfile, SensorProfile
 from joulefed.protocol.operator import ArchivedRound
@@ -29,6 +37,9 @@ from joulefed.protocol.sensor_energy import DAY_S
 from joulefed.runtime.output_files import stage_output_file
 
 FILE_NAMES = ("sensors.csv", "gateways.csv", "scenario.toml")
+SAMPLED_ROUND_COUNT = 12
+SIGNIFICANT_SIGMA_COUNT = 3
+MIN_JOB_TO_MESSAGE_RATIO = 20  # Of energy. The gauge cannot tell a cheaper job from its own messages.
 MAX_REPORT_AGE_PERIODS = 100  # Within the limit of a scenario.
 _ROUND_KEYS = ("period_s", "deadline_s", "reserve_j", "batch_interval_s", "precision_bits")
 
@@ -42,10 +53,33 @@ class FleetExport(msgspec.Struct, frozen=True):
     files: list[Path]
 
 
-def export_fleet(loaded: LoadedRound, directory: Path) -> FleetExport:
-    """Write FILE_NAMES into `directory`. They describe the fleet as it was at the end of the round."""
+class RoundSample(NamedTuple):
+    behaviour: Floats  # As `_list_behaviour` returns it, over all partitions.
+    # By sensor, of all partitions.
+    measured_at_s: Floats
+    reading_j: Floats  # NaN if the gauge is coarse, a job may have been running, or the battery may be full.
+    job_j: Floats  # `BatteryTable.job_j`.
+    min_job_j: Floats  # NaN if the round's charge is not the estimate of a finished job.
+
+
+async def export_fleet(client: OperatorClient, directory: Path) -> FleetExport:
+    """Write FILE_NAMES into `directory`."""
+    loaded = await load_round(client)
     archived, paths = loaded.archived, [directory / name for name in FILE_NAMES]
-    scenario, id_counts = _build_scenario(loaded), Counter[str]()
+    if not sum(_count_sensors(loaded)):
+        raise InputError(f"no sensor had checked in by the end of round {archived.summary.round_id}")
+    samples = [_sample_round(loaded)]
+    with suppress(InputError):  # The older rounds have no log either.
+        for summary in await client.list_rounds(SAMPLED_ROUND_COUNT - 1, archived.summary.round_id):
+            if summary.update_count:
+                earlier = await load_round(client, summary.round_id)
+                if len(earlier.partitions) == len(loaded.partitions):  # A split renumbers the sensors.
+                    samples.insert(0, _sample_round(earlier))
+    scenario, cost_scale, id_counts = (
+        _build_scenario(loaded, samples),
+        estimate_cost_scale(samples),
+        Counter[str](),
+    )
     with translate_errors(OSError, directory):
         directory.mkdir(parents=True, exist_ok=True)
     with ExitStack() as stack:
@@ -53,11 +87,57 @@ def export_fleet(loaded: LoadedRound, directory: Path) -> FleetExport:
             stack.enter_context(stage_output_file(path)) for path in paths
         )
         sensor_count = _write_parts(
-            sensors_path, (_list_sensors(item, archived, id_counts) for item in loaded.partitions)
+            sensors_path, (_list_sensors(item, archived, cost_scale, id_counts) for item in loaded.partitions)
         )
         gateway_count = _write_parts(gateways_path, map(_list_gateways, loaded.partitions))
         scenario_path.write_bytes(msgspec.toml.encode(scenario))
     return FleetExport(archived.summary.round_id, sensor_count, gateway_count, paths)
+
+
+def _count_sensors(loaded: LoadedRound) -> list[int]:
+    return [len(find_expected_sensors(partition.ledger)) for partition in loaded.partitions]
+
+
+def _sample_round(loaded: LoadedRound) -> RoundSample:
+    parts = []
+    for ledger in (partition.ledger for partition in loaded.partitions):
+        batteries, reports, jobs = ledger.batteries, ledger.reports, ledger.jobs
+        is_exact = (batteries.gauge_step_j == 0) & (reports.pending_j <= jobs.charge_j + 1e-9)
+        is_exact &= batteries.reading_j < compute_full_level(batteries.capacity_j)
+        is_spent = np.isclose(jobs.charge_j, jobs.estimated_j * (jobs.phase == JobPhase.ACCEPTED))
+        reading_j = np.where(is_exact, batteries.reading_j, np.nan)
+        min_job_j = np.where(is_spent, MIN_JOB_TO_MESSAGE_RATIO * ledger.sensors.message_j, np.nan)
+        parts.append([reports.measured_at_s, reading_j, batteries.job_j, min_job_j])
+    behaviour = np.average(
+        list(map(_list_behaviour, loaded.partitions)), axis=0, weights=_count_sensors(loaded)
+    )
+    return RoundSample(behaviour, *np.concatenate(parts, axis=1))
+
+
+def estimate_cost_scale(samples: list[RoundSample]) -> float:
+    """Return the fleet's real over the planner's estimated cost of a job; 1 if they differ only by noise.
+
+    The planner learns each sensor's cost alone, and misses an excess that is small against the gauge's error.
+    This fits all changes between consecutive readings at once, with one harvest per sensor.
+    """
+    # A registration shifts the sensors of the later partitions.
+    comparable = [sample[1:] for sample in samples if len(sample.job_j) == len(samples[-1].job_j)]
+    measured_at_s, reading_j, job_sums_j, min_job_j = np.array(comparable).swapaxes(0, 1)
+    elapsed_s, loss_j = np.diff(measured_at_s[1:], axis=0), -np.diff(reading_j[1:], axis=0)
+    job_j = job_sums_j[2:] - job_sums_j[1:-1] * np.exp(elapsed_s / -TREND_WINDOW_S)
+    min_job_j = np.maximum(min_job_j[:-2], min_job_j[1:-1])  # An old report follows the job before the last.
+    is_usable = (
+        (elapsed_s > 0) & np.isfinite(loss_j) & ((job_j > min_job_j) | (np.abs(job_j) <= min_job_j / 100))
+    )
+    elapsed_s, loss_j, job_j = np.where(is_usable, [elapsed_s, loss_j, job_j * (job_j > min_job_j)], 0.0)
+    for values in (loss_j, job_j):
+        values -= elapsed_s * (values * elapsed_s).sum(axis=0) / (elapsed_s**2).sum(axis=0).clip(1e-9)
+    free_count, job_squares = is_usable.sum() - is_usable.any(axis=0).sum() - 1, (job_j**2).sum()
+    if free_count < SAMPLED_ROUND_COUNT or job_squares < 1e-9:
+        return 1.0
+    scale = float((job_j * loss_j).sum() / job_squares)
+    error = math.sqrt(((loss_j - scale * job_j) ** 2).sum() / free_count / job_squares)
+    return scale if min(abs(scale - 1), scale) > SIGNIFICANT_SIGMA_COUNT * error else 1.0
 
 
 def _write_parts(path: Path, parts: Iterable[Columns]) -> int:
@@ -71,7 +151,9 @@ def _write_parts(path: Path, parts: Iterable[Columns]) -> int:
     return row_count
 
 
-def _list_sensors(partition: Partition, archived: ArchivedRound, id_counts: Counter[str]) -> Columns:
+def _list_sensors(
+    partition: Partition, archived: ArchivedRound, cost_scale: float, id_counts: Counter[str]
+) -> Columns:
     ledger, batteries = partition.ledger, partition.ledger.batteries
     expected = set(find_expected_sensors(ledger).tolist())
     names = {
@@ -85,7 +167,9 @@ def _list_sensors(partition: Partition, archived: ArchivedRound, id_counts: Coun
     charge_j = np.fmax(batteries.reading_j, ledger.reports.energy_j)[sensors]
     capacity_j = np.maximum(batteries.capacity_j[sensors], charge_j).clip(1e-6)
     observed_s = batteries.observed_s[sensors]
-    net_w = (batteries.change_j + batteries.job_j)[sensors] / np.where(observed_s > 1, observed_s, np.nan)
+    net_w = (batteries.change_j + cost_scale * batteries.job_j)[sensors] / np.where(
+        observed_s > 1, observed_s, np.nan
+    )
     harvest_w = np.where(is_cell, 0.0, net_w + ledger.compute_standing_power(sensors)).clip(0)
     numbers = {name: getattr(ledger.sensors, name)[sensors] for name in SensorProfile.__struct_fields__} | {
         "energy_j": charge_j,
@@ -93,7 +177,7 @@ def _list_sensors(partition: Partition, archived: ArchivedRound, id_counts: Coun
         "slice_bytes": ledger.sensors.slice_bytes[sensors].clip(1),
         "harvest_j": harvest_w * archived.settings.period_s,
         "goodput_bps": ledger.reports.goodput_bps[sensors].max(axis=1),
-        "cost_scale": ledger.get_cost_scales(sensors),
+        "cost_scale": cost_scale * ledger.get_cost_scales(sensors),
         "reading_bytes": _estimate_reading_bytes(ledger, sensors),
         # The cluster knows only when a service life ends, so the exported one starts on the day of the round.
         "service_life_days": np.where(
@@ -157,16 +241,11 @@ def _list_gateways(partition: Partition) -> Columns:
     }
 
 
-def _build_scenario(loaded: LoadedRound) -> dict[str, dict[str, object]]:
+def _build_scenario(loaded: LoadedRound, samples: list[RoundSample]) -> dict[str, dict[str, object]]:
     """Return the round settings, and what the planners have learned about the fleet as a whole."""
-    archived, settings = loaded.archived, loaded.archived.settings
-    counts = [len(find_expected_sensors(partition.ledger)) for partition in loaded.partitions]
-    if not (sensor_count := sum(counts)):
-        raise InputError(f"no sensor had checked in by the end of round {archived.summary.round_id}")
-    learned = [_list_behaviour(partition) for partition in loaded.partitions]
-    window_s, exponent, absence, dropout, age_s = (
-        np.average(learned, axis=0, weights=counts).round(3).tolist()
-    )
+    archived, settings, sensor_count = loaded.archived, loaded.archived.settings, sum(_count_sensors(loaded))
+    behaviour = np.mean([sample.behaviour for sample in samples], axis=0)
+    window_s, exponent, absence, dropout, age_s = behaviour.round(3).tolist()
     quorums = {"quorum": settings.quorum, "min_quorum": settings.lowest_quorum}
     return {
         "round": {

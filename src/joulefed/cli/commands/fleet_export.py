@@ -7,7 +7,6 @@ from typing import Annotated
 import typer
 
 from joulefed.archive.export import FILE_NAMES, export_fleet
-from joulefed.archive.reader import load_round
 from joulefed.cli.connection import call_cluster
 from joulefed.cli.output import ConfigOption, JsonOption, print_outcome
 from joulefed.errors import InputError
@@ -23,7 +22,7 @@ def run_command(
     # A farm's own inventory has the same file names, and cannot be recreated from an export.
     if not force and (existing := [name for name in FILE_NAMES if (directory / name).exists()]):
         raise InputError(f"{directory / existing[0]} exists: choose another directory, or pass --force")
-    export = export_fleet(call_cluster(config, load_round), directory)
+    export = call_cluster(config, lambda client: export_fleet(client, directory))
     sensors_path, gateways_path, scenario_path = (shlex.quote(str(path)) for path in export.files)
     print_outcome(
         export,
