@@ -1,4 +1,7 @@
-"""Wall time of the operator's commands on three real replicas that hold many rounds."""
+"""Wall time of the operator's commands on three real replicas that hold many rounds.
+
+Last, it kills the leader, and explains the round of a day earlier.
+"""
 
 import argparse
 import asyncio
@@ -12,6 +15,7 @@ import aiohttp
 from joulefed.dashboard.server import serve_dashboard
 from joulefed.deployment.specification import choose_partition_count
 from joulefed.errors import JoulefedError
+from joulefed.simulation.reporting.measures import ROUNDS_PER_DAY
 from load.command_line import parse_count, parse_duration, report_progress, run_benchmark
 from load.farms import connect_fleet, scale_reference_fleet
 from load.history import InstantGateway, generate_history, shorten_jobs
@@ -75,13 +79,19 @@ async def measure_commands(options: argparse.Namespace) -> dict:
         round_count = await generate_history(testbed, options.rounds, options.generate_for)
         for repeat in range(options.repeats):
             for label, command in list_commands(round_count, repeat).items():
-                durations_s[label].append(await time_command(testbed, command))
+                if not (options.skip_audit and label.startswith("audit")):
+                    durations_s[label].append(await time_command(testbed, command))
             for label, duration_s in (await time_dashboard(testbed)).items():
                 durations_s[label].append(duration_s)
         for repeat in range(1, options.repeats + 1):
             version = round_count * repeat // (options.repeats + 1)
             for label, argument in (("model rollback", version), ("model prune", f"--before {version}")):
                 durations_s[label].append(await time_command(testbed, f"{label} {argument}"))
+        testbed.cluster.kill_replica((await testbed.operator.get_status()).leader)
+        await testbed.operator.get_fleet()  # It returns once every partition has an owner again.
+        command = f"rounds --round {max(round_count - ROUNDS_PER_DAY, 1)}"
+        for _ in range(options.repeats):
+            durations_s["rounds, a day old, after a failover"].append(await time_command(testbed, command))
     return {"sensor_count": options.sensors, "round_count": round_count, "durations_s": dict(durations_s)}
 
 
@@ -92,5 +102,6 @@ if __name__ == "__main__":
     parser.add_argument("--generate-for", type=parse_duration, default=3600.0, help="limit in seconds")
     parser.add_argument("--repeats", type=parse_count, default=3)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--skip-audit", action="store_true")
     add_testbed_options(parser)
     run_benchmark(parser, measure_commands)
