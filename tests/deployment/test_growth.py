@@ -65,7 +65,7 @@ async def test_split_keeps_reports_and_receipts_and_serves_outdated_gateways(tmp
         await operator.update_settings({"quorum": len(FARM_IDS) * len(SENSOR_IDS)})
         saved = await publish_round(operator, gateways)
         expected_reports = await read_reports(operator)
-        assert (await check_partition_count(cluster.client_config))[0].status is Severity.WARNING
+        assert (await check_partition_count(operator)).status is Severity.WARNING
 
         address = cluster.client_config.replicas[1]
         with (
@@ -85,7 +85,7 @@ async def test_split_keeps_reports_and_receipts_and_serves_outdated_gateways(tmp
                 accepted.receipt
             }
         assert (await operator.get_status()).sensor_count == len(FARM_IDS) * len(SENSOR_IDS)
-        assert (await check_partition_count(cluster.client_config))[0].status is Severity.OK
+        assert (await check_partition_count(operator)).status is Severity.OK
         report = await audit_cluster(cluster.client_config)
         assert (report.round_count, report.violations) == (2, [])
 

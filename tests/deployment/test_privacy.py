@@ -11,7 +11,7 @@ from joulefed.client.operator import OperatorClient
 from joulefed.config import load_config
 from joulefed.deployment.backup import write_backup
 from joulefed.deployment.findings import Severity
-from joulefed.deployment.privacy_checks import check_labels
+from joulefed.deployment.gateway_checks import check_labels
 from joulefed.errors import InputError, JoulefedError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore

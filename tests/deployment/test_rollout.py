@@ -1,6 +1,8 @@
 """`sensor import --cluster` and `gateway install`."""
 
+import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -8,11 +10,13 @@ import pytest
 from joulefed.config import AnyConfig, load_config
 from joulefed.deployment import installation
 from joulefed.deployment.bundles import Deployment
+from joulefed.deployment.fleet_checks import find_gateway_problems, list_gateways
 from joulefed.errors import InputError, JoulefedError
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.identity import Role
 from joulefed.protocol.membership import Member, Membership, ReplicaAddress
+from joulefed.protocol.operator import Fleet
 from joulefed.sensor.config import FileSensorConfig
 from tests.support.in_process_cli import run_for_json
 
@@ -44,7 +48,7 @@ def install_bundle(name, *options):
 def test_one_import_fills_every_gateway_of_each_listed_farm(capsys):
     text = "Inventory\n\nFarm ID;Sensor ID\nNorth;s1\nsouth;s1\n;\nNORTH;s2\neast;s3"
     assert import_sensors(text) == {"sensor_count": 3, "new_count": 3, "directory": "sensors"}
-    assert "skipped 1 row(s) of other farms, such as 'east'" in capsys.readouterr().err
+    assert "skipped 1 row(s) of farms without an enrolled gateway, such as 'east'" in capsys.readouterr().err
     bundles = sorted(Path("cluster/gateways").glob("*/*"))
     assert list(map(list_sensor_ids, bundles)) == [["s1", "s2"], ["s1", "s2"], ["s1"], []]
     assert len(load_config(Path("sensors/north/s1.toml"), FileSensorConfig).gateways) == 2
@@ -111,3 +115,18 @@ def test_service_that_does_not_start_is_reported(monkeypatch):
     monkeypatch.setattr(subprocess, "run", run_process)
     with pytest.raises(JoulefedError, match=r"`systemctl restart .*` failed: the job failed"):
         installation.start_service(INSTALLED)
+
+
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd-analyze is not on PATH")
+def test_systemd_accepts_every_line_of_the_installed_unit():
+    install_bundle("north/barn")
+    path = Path("root/etc/systemd/system", installation.UNIT_NAME)
+    path.write_text(path.read_text().replace(str(installation.EXECUTABLE), sys.executable))
+    result = subprocess.run(["systemd-analyze", "verify", path], capture_output=True, text=True, check=True)
+    assert installation.UNIT_NAME not in result.stderr  # An unknown setting is only a warning.
+
+
+def test_enrolled_gateway_that_never_connected_needs_attention():
+    gateways = list_gateways(Fleet([], []), Path("cluster/clients/operator/client.toml"))
+    details = [problem.detail for _, gateway in gateways for problem in find_gateway_problems(gateway)]
+    assert details == 4 * ["no contact in the last 12 h"]

@@ -40,9 +40,8 @@ def group_farm_rows(sheet: Spreadsheet, farm_ids: Collection[str]) -> dict[str, 
         expected = f"gateway's farm_id={min(farm_ids)!r}" if len(farm_ids) == 1 else "farm_id of a gateway"
         raise InputError(f"{sheet.path}: no row has the {expected}; the first has {next(iter(others))!r}")
     if others:
-        sheet.add_note(
-            f"skipped {sum(map(len, others.values()))} row(s) of other farms, such as {min(others)!r}"
-        )
+        farms = "other farms" if len(farm_ids) == 1 else "farms without an enrolled gateway"
+        sheet.add_note(f"skipped {sum(map(len, others.values()))} row(s) of {farms}, such as {min(others)!r}")
     return groups
 
 

@@ -14,13 +14,14 @@ from pathlib import Path
 from cryptography import x509
 
 from joulefed.client.calls import call_endpoint
+from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig, ConfigKind, ReplicaAddress, ReplicaConfig, load_config
 from joulefed.deployment.certificates import RENEWAL_DAYS, get_identity, parse_host
 from joulefed.deployment.findings import Finding, Severity
-from joulefed.deployment.gateway_checks import check_broker, check_sensors
+from joulefed.deployment.fleet_checks import check_fleet
+from joulefed.deployment.gateway_checks import check_broker, check_labels, check_sensors
 from joulefed.deployment.growth import check_partition_count
 from joulefed.deployment.ports import check_port_is_free
-from joulefed.deployment.privacy_checks import check_fleet, check_labels
 from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.gateway.certificate import COPY_BUNDLE_FIX, RENEWAL_FIX, find_certificate_fault
 from joulefed.gateway.config import GatewayConfig
@@ -54,12 +55,16 @@ def diagnose_config(path: Path) -> list[Finding]:
         path, GatewayConfig if kind.gateway_id else ReplicaConfig if kind.name else ClientConfig
     )
     config = apply_cached_membership(config)
-    if isinstance(config, ReplicaConfig) and asyncio.run(_is_removed(config)):
+    removed_names = asyncio.run(_find_removed_names(config))
+    if isinstance(config, ReplicaConfig) and config.name in removed_names:
         fix = "stop it, and delete its bundle; to use this machine again, run `joulefed replica add`"
         return [Finding("member", Severity.FAILED, f"{config.name} was removed from the cluster", fix)]
     findings = [_check_certificate(config)]
     if findings[0].status is not Severity.FAILED:
-        findings += [_check_key_permissions(config.tls.key), *asyncio.run(_check_replicas(config))]
+        findings += [
+            _check_key_permissions(config.tls.key),
+            *asyncio.run(_check_replicas(config, removed_names)),
+        ]
     if isinstance(config, ReplicaConfig | GatewayConfig):
         findings += [*_check_word_size(), _check_disk(config.data_directory), _check_trainer(config)]
     if isinstance(config, ReplicaConfig):
@@ -67,18 +72,26 @@ def diagnose_config(path: Path) -> list[Finding]:
     if isinstance(config, GatewayConfig):
         findings += [*check_labels(config), *check_broker(config), *check_sensors(config)]
     elif any(item.check.startswith("replica ") and item.status is Severity.OK for item in findings):
-        findings += asyncio.run(check_fleet(config, path)) + asyncio.run(check_partition_count(config))
+        findings += asyncio.run(_check_cluster(config, path))
     return findings
 
 
-async def _is_removed(config: ReplicaConfig) -> bool:
-    """Also ask the other replicas, since one that was down during its removal has not heard of it."""
+async def _find_removed_names(config: ClientConfig) -> set[str]:
+    """Also ask the replicas, since a bundle that was not in use during a removal has not heard of it."""
     memberships = [MembershipCache(config).membership]
     with contextlib.suppress(InputError):  # The check "certificate" reports unusable TLS files.
         async with GateClient(config.tls) as gates:
-            replies = (await gates.fetch_statuses(config.peers)).replies
+            replies = (await gates.fetch_statuses(config.replicas)).replies
         memberships += [reply.membership for reply in replies.values() if reply.membership]
-    return any(config.name in membership.removed_names for membership in memberships)
+    return {name for membership in memberships for name in membership.removed_names}
+
+
+async def _check_cluster(config: ClientConfig, path: Path) -> list[Finding]:
+    try:
+        async with OperatorClient(config) as client:
+            return [*await check_fleet(client, path), await check_partition_count(client)]
+    except JoulefedError as error:
+        return [Finding("gateways", Severity.WARNING, f"not checked: {error}", "repeat the command")]
 
 
 def _check_certificate(config: ClientConfig) -> Finding:
@@ -121,9 +134,10 @@ def _check_key_permissions(key: Path) -> Finding:
     return Finding("key", Severity.OK, "private to its owner")
 
 
-async def _check_replicas(config: ClientConfig) -> list[Finding]:
+async def _check_replicas(config: ClientConfig, removed_names: set[str]) -> list[Finding]:
+    replicas = [replica for replica in config.replicas if replica.name not in removed_names]
     async with GateClient(config.tls) as gates:
-        results = await asyncio.gather(*(_check_replica(gates, config, item) for item in config.replicas))
+        results = await asyncio.gather(*(_check_replica(gates, config, item) for item in replicas))
     findings = [finding for result in results for finding in result]
     # A replica is checked before the cluster's first start, but a client needs a cluster that serves.
     if not isinstance(config, ReplicaConfig) and all(item[0].status is Severity.WARNING for item in results):

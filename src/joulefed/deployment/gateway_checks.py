@@ -1,73 +1,46 @@
-"""`doctor`'s checks of gateways."""
+"""`doctor`'s checks on a gateway's own machine."""
 
-import math
 import queue
-import time
-from collections.abc import Callable
 
-from joulefed.deployment.certificates import RENEWAL_DAYS
 from joulefed.deployment.findings import Finding, Severity
-from joulefed.errors import InputError
-from joulefed.gateway.certificate import RENEWAL_FIX
+from joulefed.errors import InputError, JoulefedError
 from joulefed.gateway.config import GatewayConfig, MqttSettings
 from joulefed.gateway.connection_faults import ConnectionFault, FaultCause, classify_error, read_faults
-from joulefed.gateway.health import LOW_DISK_BYTES
 from joulefed.gateway.mqtt.client import BrokerClient
 from joulefed.gateway.mqtt.mapping import ChannelMapper
 from joulefed.gateway.mqtt.subscriber import create_client_id
-from joulefed.gateway.wall_clock import describe_offset
+from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.isolation.loading import load_trainer
-from joulefed.protocol.operator import GatewayLoad
+from joulefed.learning.labels import POLICY_FIXES, choose_label_policy
+from joulefed.protocol.outcomes import LabelPolicy
 
 BROKER_TIMEOUT_S = 10.0
-MAX_NAME_COUNT = 20
+LABEL_FAULTS = {
+    LabelPolicy.UNSUPPORTED_TRAINER: "sensors sit out, because the trainer does not accept randomized labels",
+    LabelPolicy.MISSING_KEY: "sensors sit out, because the gateway's label key is not the farm's",
+    LabelPolicy.NO_OBSERVATIONS: "the gateway gets no jobs, because it has no observations",
+}
 
 
-def check_gateway_health(gateways: list[tuple[str, GatewayLoad]]) -> list[Finding]:
-    """Name the gateways of the fleet whose certificate in use, clock, disk or broker needs attention."""
-    findings = []
-
-    def add_finding(
-        severity: Severity, problem: str, fix: str, matches: Callable[[GatewayLoad], object]
-    ) -> None:
-        names = [
-            repr(f"{farm}/{item.gateway_id}")
-            for farm, item in gateways
-            if not item.is_revoked and matches(item)
-        ]
-        if names:
-            listed = ", ".join(names[:MAX_NAME_COUNT]) + ", ..." * (len(names) > MAX_NAME_COUNT)
-            findings.append(Finding("gateways", severity, f"{len(names)} with {problem}: {listed}", fix))
-
-    add_finding(
-        Severity.FAILED, "an expired certificate", RENEWAL_FIX, lambda item: _count_valid_days(item) < 0
-    )
-    add_finding(
-        Severity.WARNING,
-        f"a certificate that expires within {RENEWAL_DAYS} days",
-        RENEWAL_FIX,
-        lambda item: 0 <= _count_valid_days(item) < RENEWAL_DAYS,
-    )
-    add_finding(
-        Severity.WARNING,
-        "a wrong clock",
-        "enable NTP there",
-        lambda item: describe_offset(item.clock_offset_s),
-    )
-    add_finding(
-        Severity.WARNING,
-        f"under {LOW_DISK_BYTES // 2**20} MiB of free disk",
-        "free space there, or lower readings_quota_bytes",
-        lambda item: item.free_disk_bytes is not None and item.free_disk_bytes < LOW_DISK_BYTES,
-    )
-    add_finding(
-        Severity.WARNING, "an MQTT fault", "run `joulefed doctor` there", lambda item: item.broker_fault
-    )
-    return findings
+def check_labels(config: GatewayConfig) -> list[Finding]:
+    try:
+        policy = choose_label_policy(load_trainer(config.model), config.label_epsilon)
+        if policy is LabelPolicy.RANDOMIZED and _is_key_refused(config):
+            policy = LabelPolicy.MISSING_KEY
+    except (JoulefedError, OSError) as error:
+        return [Finding("labels", Severity.WARNING, f"not checked: {error}", "fix that error")]
+    if not policy.has_labels:
+        return [Finding("labels", Severity.FAILED, LABEL_FAULTS[policy], POLICY_FIXES[policy])]
+    if policy is LabelPolicy.OPTED_OUT:
+        return [Finding("labels", Severity.OK, "label_epsilon=inf: updates reveal the observations")]
+    return [Finding("labels", Severity.OK, f"randomized with label_epsilon={config.label_epsilon:g}")]
 
 
-def _count_valid_days(gateway: GatewayLoad) -> float:
-    return ((gateway.certificate_expiry_unix_s or math.inf) - time.time()) / 86400
+def _is_key_refused(config: GatewayConfig) -> bool:
+    if not (config.data_directory / "farm.sqlite").exists():
+        return False
+    with FarmStore(config.data_directory) as store:
+        return (state := store.read_label_key()) is not None and state.is_refused
 
 
 def check_sensors(config: GatewayConfig) -> list[Finding]:

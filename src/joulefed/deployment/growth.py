@@ -5,7 +5,6 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from joulefed.client.operator import OperatorClient
-from joulefed.config import ClientConfig
 from joulefed.coordinator.state.growth import choose_grown_count
 from joulefed.deployment.findings import Finding, Severity
 from joulefed.deployment.specification import SENSORS_PER_PARTITION, choose_partition_count
@@ -51,19 +50,15 @@ async def grow_cluster(
     return membership
 
 
-async def check_partition_count(config: ClientConfig) -> list[Finding]:
-    try:
-        async with OperatorClient(config) as client:
-            status = await client.get_status(include_replicas=False)
-    except JoulefedError:
-        return []  # The checks of the replicas report it.
+async def check_partition_count(client: OperatorClient) -> Finding:
+    status = await client.get_status(include_replicas=False)
     count = len(status.owners)
     detail = f"partition_count={count} suits {count * SENSORS_PER_PARTITION:,} sensors; "
     detail += f"{status.sensor_count:,} have registered"
     if choose_partition_count(status.sensor_count) > count and 2 * count <= MAX_PARTITION_COUNT:
         fix = "run `joulefed cluster grow --sensors N --cluster DIR` with the number that you expect"
-        return [Finding("partitions", Severity.WARNING, detail, fix)]
-    return [Finding("partitions", Severity.OK, detail)]
+        return Finding("partitions", Severity.WARNING, detail, fix)
+    return Finding("partitions", Severity.OK, detail)
 
 
 async def _check_new_ports(client: OperatorClient, address: ReplicaAddress, partition_count: int) -> None:

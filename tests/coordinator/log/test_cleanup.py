@@ -4,7 +4,7 @@ from msgspec.structs import replace
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.operator import OperatorClient
 from joulefed.coordinator.log.records import encode_stored, parse_view
-from joulefed.deployment.privacy_checks import check_fleet
+from joulefed.deployment.fleet_checks import check_fleet
 from joulefed.protocol.messages import FetchModel
 from joulefed.protocol.operator import RoundKind
 from joulefed.storage.factory import open_metadata_store
@@ -40,14 +40,12 @@ async def test_blocks_of_outdated_gateways_are_removed_for_good(tmp_path):
             assert await list_used_blocks(operator, 2) == [0]
             reply = await gateway.send_request(FetchModel(1, base_id=old_id))
             assert (reply.version, reply.steps) == (3, ())  # A step would reveal the blocks that it removes.
-            assert [
-                item.check for item in await check_fleet(cluster.client_config, cluster.client_config_path)
-            ] == ["versions"]
+            assert [item.check for item in await check_fleet(operator, cluster.client_config_path)] == [
+                "versions"
+            ]
 
             await operator.roll_back_model(1)
             assert await list_used_blocks(operator) == [0]
             assert (await audit_cluster(cluster.client_config)).violations == []
             await operator.prune_models(2)
-            assert [
-                item.status for item in await check_fleet(cluster.client_config, cluster.client_config_path)
-            ] == ["ok"]
+            assert [item.status for item in await check_fleet(operator, cluster.client_config_path)] == ["ok"]

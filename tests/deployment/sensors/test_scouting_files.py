@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from joulefed.config import load_config
 from joulefed.deployment.findings import Severity
-from joulefed.deployment.privacy_checks import check_labels
+from joulefed.deployment.gateway_checks import check_labels
 from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.jobs.job_labels import JobLabels

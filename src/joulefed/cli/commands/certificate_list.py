@@ -13,16 +13,9 @@ def run_command(cluster_directory: ClusterOption, as_json: JsonOption = False) -
     authority = Deployment(cluster_directory).authority
     rows = []
     for certificate in authority.list_certificates():
-        identity, expiry_date = get_identity(certificate), certificate.not_valid_after_utc.date()
+        item, expiry = get_identity(certificate), certificate.not_valid_after_utc.date()
         rows.append(
-            (
-                identity.role,
-                identity.name,
-                identity.farm_id,
-                identity.serial,
-                expiry_date,
-                authority.is_revoked(identity.serial),
-            )
+            (item.role, item.name, item.farm_id, item.serial, expiry, authority.is_revoked(item.serial))
         )
     rows.sort()
     if as_json:

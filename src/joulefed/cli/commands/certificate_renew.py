@@ -54,8 +54,8 @@ def run_command(
         print(*manual, "Copy each bundle's .pem files to its machine, and restart its service.", sep="\n")
     if not directories:
         print(f"No bundle's certificate expires within {within_days} days.")
-    if is_sent:
+    elif is_sent and (gateway_count := len(directories) - len(manual)):
         print(
-            f"Renewed {len(directories) - len(manual)} gateway(s). Each gets its newest certificate as soon "
+            f"Renewed {gateway_count} gateway(s). Each gets its newest certificate as soon "
             "as it is connected; `joulefed fleet gateways` shows the one in use."
         )

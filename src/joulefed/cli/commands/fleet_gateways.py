@@ -12,23 +12,12 @@ from joulefed.cli.connection import call_cluster
 from joulefed.cli.output import ConfigOption, JsonOption, print_json, print_table
 from joulefed.client.operator import OperatorClient
 from joulefed.csv_files.writer import SpreadsheetWriter
-from joulefed.deployment.gateway_list import list_gateways
+from joulefed.deployment.fleet_checks import list_gateways
 from joulefed.errors import InputError
 from joulefed.gateway.wall_clock import describe_offset, format_duration
 from joulefed.protocol.operator import GatewayLoad
 
-HEADER = (
-    "farm",
-    "gateway",
-    "last contact",
-    "release",
-    "certificate until",
-    "clock",
-    "free disk",
-    "jobs",
-    "cpu",
-    "broker fault",
-)
+HEADER = "farm,gateway,last contact,release,certificate until,clock,free disk,jobs,cpu,broker fault"
 
 
 def run_command(
@@ -48,7 +37,7 @@ def run_command(
         keys = ("farm_id", *GatewayLoad.__struct_fields__)
         SpreadsheetWriter(sys.stdout, keys).write_columns(*([row[key] for row in rows] for key in keys))
     else:
-        print_table(HEADER, ((farm_id, *_format_cells(gateway)) for farm_id, gateway in gateways))
+        print_table(HEADER.split(","), ((farm_id, *_format_cells(gateway)) for farm_id, gateway in gateways))
 
 
 def _format_cells(gateway: GatewayLoad) -> tuple[str | None, ...]:
@@ -60,7 +49,7 @@ def _format_cells(gateway: GatewayLoad) -> tuple[str | None, ...]:
         _format_certificate(gateway),
         None if offset_s is None else describe_offset(offset_s) or f"{round(offset_s):+} s",
         None if free_bytes is None else f"{free_bytes / 2**30:.1f} GiB",
-        f"{gateway.job_count} of {gateway.capacity}",
+        None if gateway.last_contact_s is None else f"{gateway.job_count} of {gateway.capacity}",
         None if gateway.cpu_load is None else f"{gateway.cpu_load:.0%}",
         gateway.broker_fault,
     )

@@ -16,15 +16,8 @@ def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
     except UnavailableError:
         replicas = call_cluster(config, OperatorClient.get_replicas)
         if as_json:
-            print_json(
-                {
-                    "leader": None,
-                    "round_id": None,
-                    "model_version": None,
-                    "tolerated_failure_count": 0,
-                    "replicas": replicas,
-                }
-            )
+            unknown = dict.fromkeys(("leader", "round_id", "model_version"))
+            print_json(unknown | {"tolerated_failure_count": 0, "replicas": replicas})
         else:
             ready_count = sum(replica.is_ready for replica in replicas)
             print(f"replicas {ready_count} of {len(replicas)} ready; no majority answers\n")
