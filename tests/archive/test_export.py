@@ -10,7 +10,7 @@ SENSOR_COUNT, PERIOD_S = 200, 900.0
 
 
 def build_samples(cost_scale, estimated_j, gauge_noise_j, round_count):
-    """Sensors with a larger harvest get more jobs, and a fifth of the jobs stop after a tenth of their cost."""
+    """Sensors with a larger harvest get more jobs. A fifth of the jobs stop at a tenth of their cost."""
     random, samples = np.random.default_rng(1), []
     harvest_j, (stored_j, job_sums_j) = random.uniform(0, 1, SENSOR_COUNT), np.zeros((2, SENSOR_COUNT))
     for index in range(round_count):
