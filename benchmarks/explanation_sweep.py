@@ -20,6 +20,7 @@ from joulefed.coordinator.state.registry import UNDECLARED_PROFILE, Registry
 from joulefed.protocol.operator import RoundExplanation, RoundKind, RoundSummary
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.runtime.limits import count_cores
+from joulefed.simulation.reporting.measures import Outcome
 from joulefed.simulation.virtual.runner import Simulation
 from joulefed.simulation.world.events import schedule_event
 from joulefed.simulation.world.model import World
@@ -68,6 +69,7 @@ def run_round(simulation: Simulation, registry: Registry) -> RoundFacts:
         version=0,
         opened_unix_s=0.0,
         quorum=result.quorum,
+        update_count=int(np.sum(result.jobs["outcome"] <= Outcome.ABANDONED)),
         close_delay_s=simulation.ended_s - opened_s,
         publish_delay_s=result.publish_delay_s,
     )
@@ -87,6 +89,10 @@ def simulate_facts(seed: int) -> tuple[str, set[str], list[RoundFacts]]:
         schedule_event(scenario, 0, scenario.farm_count).is_affected.nonzero()[0],
     )
     rounds = [run_round(simulation, registry) for _ in range(HEALTHY_ROUND_COUNT + 1)]
+    # A cluster's checkpoint precedes the fault, but the simulator's ledger is read at the period's end.
+    rounds[-2].gateways[:] = [
+        item._replace(capacity=scenario.gateway.capacity) for item in rounds[-2].gateways
+    ]
     return scenario.event[0].kind, {world.farms.ids[farm] for farm in farms}, rounds
 
 
@@ -102,7 +108,11 @@ def explain_last_round(rounds: list[RoundFacts]) -> RoundExplanation:
 
 def count_outcomes(kind: str, farm_ids: set[str], rounds: list[RoundFacts]) -> Counter[str]:
     healthy, faulty = explain_last_round(rounds[:-1]), explain_last_round(rounds)
-    counts = Counter(fleets=1, healthy_rounds_with_a_cause=int(healthy.limit is not None))
+    counts = Counter(
+        fleets=1,
+        healthy_but_slow=int(", because" in healthy.summary),
+        healthy_with_wrong_cause=int(", although" in healthy.summary),
+    )
     is_right, named_ids = faulty.limit == EXPECTED_LIMITS[kind], set(faulty.limiting_farm_ids)
     if ", because" not in faulty.summary:
         return counts + Counter(harmless_with_wrong_cause=int(faulty.limit is not None and not is_right))

@@ -71,6 +71,11 @@ def drain_batteries(ledger):
     ledger.reports.decided_round_id[NORTH[5:]] = 6  # These have browned out.
 
 
+def drain_batteries_after_their_reports(ledger):
+    ledger.jobs.phase[NORTH] = JobPhase.LOST
+    ledger.batteries.capacity_j[NORTH], ledger.batteries.reading_j[NORTH[:5]] = 20.0, 1.0
+
+
 def slow_backhaul(ledger):
     ledger.jobs.ended_at_s[NORTH] += 60
 
@@ -83,6 +88,13 @@ def lower_capacity(ledger):
     ledger.gateways.capacity[1] = ledger.gateways.job_count[1] = 2
     ledger.jobs.mode[NORTH[2:]] = Mode.LOCAL
     ledger.jobs.ended_at_s[NORTH[2:]] += 59
+
+
+def move_load_to_other_farms(ledger):
+    ledger.gateways.capacity[1] = ledger.gateways.job_count[1] = 5
+    ledger.jobs.phase[NORTH[5:]], ledger.reports.reason[NORTH[5:]] = JobPhase.NONE, DecisionReason.STANDBY
+    ledger.gateways.core_count[[0, 2]] = 1
+    ledger.jobs.ended_at_s[np.r_[:20, 40:60]] = np.tile(2 + 1.5 * np.arange(FARM_SIZE), 2)
 
 
 def slow_cores(ledger):
@@ -105,6 +117,8 @@ def lose_jobs(ledger):
     [
         (cut_power, "silent"),
         (drain_batteries, "energy"),
+        (drain_batteries_after_their_reports, "energy"),
+        (move_load_to_other_farms, "capacity"),
         (slow_backhaul, "backhaul"),
         (cut_backhaul, "backhaul"),
         (lower_capacity, "capacity"),
@@ -134,6 +148,12 @@ def test_limit_of_every_round_does_not_hide_a_smaller_new_one():
     north, east, _ = explanation.farms
     assert (north.check_in_count, north.usual_check_in_count) == (0, 20)
     assert (east.job_count, east.sit_out_counts) == (5, {"no_labels": 15})
+
+
+def test_farm_with_a_few_absent_sensors_has_not_gone_dark():
+    cut_power(ledger := (partition := build_partition()).ledger)
+    ledger.jobs.phase[:3], ledger.reports.decided_round_id[:3] = JobPhase.NONE, 6
+    assert explain_partition(partition, build_partition()).limiting_farm_ids == ("north",)
 
 
 def test_long_delay_has_no_exponent():

@@ -7,7 +7,8 @@ cores. What those do not explain is the backhaul.
 
 The largest count is often not the cause. Large farms have more sensors than slots in every round, and when
 one farm fails, the others fill up. So the cause is a limit that has grown since a usual round, and a limit
-of load counts only if no fault accounts for the missing updates.
+of load counts only if no fault accounts for the missing updates. It is itself a fault at a gateway whose
+links have slowed or whose capacity has shrunk.
 """
 
 from collections import Counter, defaultdict
@@ -18,6 +19,7 @@ import numpy as np
 
 from joulefed.coordinator.state.partition import Partition
 from joulefed.planner.fifo import FifoQueues
+from joulefed.planner.ledger.batteries import LOW_CHARGE
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.ledger.tables import JobPhase
 from joulefed.planner.types import Floats, Indexes, Mask, Records
@@ -29,14 +31,18 @@ from joulefed.protocol.sensor_energy import DAY_S
 SLOW_ROUND_RATIO = 1.25  # To the usual delay.
 MIN_BACKHAUL_DELAY_S = 5.0  # A shorter one may be batching, a commit or noise in the job's duration.
 MIN_ABSENT_COUNT = 5  # Fewer sensors may all just wake late, unless the rest of the fleet has woken.
+USUAL_ATTENDANCE = 0.75  # A healthy farm reaches it, although some sensors miss each round.
 FULL_FRACTION = 0.8  # Of the capacity. Offers that were released after the close held the other slots.
 SPARE_JOB_FRACTION = 0.2  # So many are lost or unfinished in any round, which makes no limit of a gateway.
 MIN_STALLED_GATEWAY_COUNT = 3
+# Of a farm's check-ins. After a frost, the others still carry a report from before it, or have no power.
+MIN_DRAINED_FRACTION = 0.1
 MAX_NAMED_FARM_COUNT = 3
 
 _LIMITS = list(RoundLimit)
 _CODES = {limit: code for code, limit in enumerate(_LIMITS)}
-_LOAD_CODES = [_CODES[limit] for limit in (RoundLimit.CAPACITY, RoundLimit.CORES, RoundLimit.TRAINING)]
+_LOAD_LIMITS = (RoundLimit.CAPACITY, RoundLimit.CORES, RoundLimit.TRAINING, RoundLimit.AIRTIME)
+_IS_FAULT = np.array([limit not in _LOAD_LIMITS for limit in _LIMITS])
 _REASON_LIMITS = {
     DecisionReason.LOW_ENERGY: RoundLimit.ENERGY,
     DecisionReason.LAST_RESORT: RoundLimit.ENERGY,
@@ -65,6 +71,7 @@ _SENSOR_DTYPE = np.dtype(
     [
         ("gateway", "i8"),  # Of its job, or else of its last check-in. It indexes `RoundFacts.gateways`.
         ("has_checked_in", "?"),
+        ("has_low_charge", "?"),  # In this round's check-in.
         ("woke_s", "f8"),  # Of its first request; infinite without one.
         ("reason", "i1"),  # Of a sit-out; otherwise -1.
         ("phase", "i1"),  # JobPhase; NONE also for an offer that was not handed over.
@@ -101,6 +108,11 @@ class RoundFacts(NamedTuple):
         farms = np.unique([gateway.farm_id for gateway in self.gateways], return_inverse=True)[1]
         sums: Floats = np.bincount(farms, self.sum_by_gateway(values)).astype(float)[farms]
         return sums
+
+    def compute_low_charge_fractions(self) -> Floats:
+        """Return, for each gateway, the part of its farm's check-ins. One sensor alone does not count."""
+        low_counts = (self.sum_over_farms(self.sensors["has_low_charge"]) - 1).clip(0)
+        return low_counts / self.sum_over_farms(self.sensors["has_checked_in"]).clip(1)
 
     def estimate_goodput(self) -> Floats:
         """Return the geometric mean of the links to each gateway."""
@@ -145,6 +157,8 @@ def _collect_sensors(ledger: Ledger, round_id: int, opened_at_s: float) -> Recor
     rows = np.zeros(len(sensors), _SENSOR_DTYPE)
     rows["gateway"] = np.where(has_job, jobs.gateway[sensors], reports.relay[sensors])
     rows["has_checked_in"] = reports.decided_round_id[sensors] == round_id
+    is_low = ledger.batteries.reading_j < LOW_CHARGE * ledger.batteries.capacity_j
+    rows["has_low_charge"] = rows["has_checked_in"] & is_low[sensors]
     rows["woke_s"] = np.where(rows["has_checked_in"], reports.woke_at_s[sensors] - opened_at_s, np.inf)
     rows["reason"] = np.where(rows["has_checked_in"] & ~has_job, reports.reason[sensors], -1)
     rows["phase"] = jobs.phase[sensors] * has_job
@@ -186,20 +200,20 @@ def explain_facts(
         opening = f"took {_format_delay(due_s)} instead of the usual {_format_delay(usual_delay_s)}"
         due_s = usual_delay_s
     counts = excess = _count_limits(facts, due_s)
+    is_fault = _IS_FAULT
     if baseline is not None:
-        counts, excess = _compare_limits(facts, counts, baseline)
+        counts, excess, is_fault = _compare_limits(facts, counts, baseline)
     farms = _build_farms(facts, counts)
 
     if is_held_back := summary.publish_delay_s is None or due_s < summary.close_delay_s:
-        is_accepted = facts.sensors["phase"] == JobPhase.ACCEPTED
-        missing_count = summary.quorum - np.count_nonzero(
-            is_accepted & (facts.sensors["finished_s"] <= due_s)
-        )
-        codes = _choose_causes(excess, int(missing_count))
+        is_on_time = (facts.sensors["phase"] == JobPhase.ACCEPTED) & (facts.sensors["finished_s"] <= due_s)
+        missing_count = min(summary.quorum - is_on_time.sum(), excess.sum(axis=0).clip(0).sum())
+        if 2 * (excess * is_fault).sum(axis=0).max() >= max(missing_count, 1):
+            excess = excess * is_fault
     else:  # Name only a fault that took most of a farm out of the round.
-        excess = counts * (2 * counts > facts.sum_over_farms(np.ones(len(facts.sensors)))[:, None])
-        excess[:, [*_LOAD_CODES, _CODES[RoundLimit.AIRTIME]]] = 0
-        codes = [code for code in np.argsort(-excess.sum(axis=0))[:2].tolist() if excess[:, code].any()]
+        excess = counts * is_fault * (2 * counts > facts.sum_over_farms(np.ones(len(facts.sensors)))[:, None])
+    totals = excess.sum(axis=0).clip(0)
+    codes = [code for code in np.argsort(-totals, kind="stable")[:2] if 2 * totals[code] > totals.max()]
     causes = [(_LIMITS[code], _sum_by_farm(facts, excess[:, code])) for code in codes]
     clauses = ", and ".join(_describe_cause(*cause) for cause in causes)
     if is_held_back:
@@ -263,6 +277,7 @@ def _find_silent_sensors(facts: RoundFacts) -> Mask:
     is_absent: Mask = (rows["woke_s"] > facts.summary.close_delay_s) & (rows["phase"] == JobPhase.NONE)
     attendance = facts.sum_over_farms(~is_absent)[rows["gateway"]] / expected_counts
     if facts.summary.publish_delay_s is None or is_absent.all():
+        is_absent &= attendance < USUAL_ATTENDANCE
         return is_absent
     typical = float(np.median(attendance[~is_absent]))
     is_significant = (typical * expected_counts >= MIN_ABSENT_COUNT) | (typical == 1)
@@ -286,36 +301,39 @@ def _find_delayed_gateways(facts: RoundFacts, is_overdue: Mask) -> tuple[RoundLi
     return RoundLimit.BACKHAUL, is_slow
 
 
-def _compare_limits(facts: RoundFacts, counts: Floats, baseline: RoundFacts) -> tuple[Floats, Floats]:
-    """Return `counts` with known effects moved to their causes, and their growth since `baseline`."""
+def _compare_limits(facts: RoundFacts, counts: Floats, baseline: RoundFacts) -> tuple[Floats, Floats, Mask]:
+    """Return `counts` with effects moved to their causes, their growth since `baseline`, and the faults."""
     indexes = {gateway[:2]: index for index, gateway in enumerate(baseline.gateways)}
-    rows = np.array([indexes.get(gateway[:2], -1) for gateway in facts.gateways], int)  # -1 is the padding.
-    usual_counts = np.pad(_count_limits(baseline, baseline.summary.close_delay_s), ((0, 1), (0, 0)))[rows]
-    has_slowed = 2 * facts.estimate_goodput() < np.append(baseline.estimate_goodput(), 0)[rows]
-    usual_capacities = np.array([*(gateway.capacity for gateway in baseline.gateways), 0])[rows]
-    has_shrunk = np.array([gateway.capacity for gateway in facts.gateways]) < FULL_FRACTION * usual_capacities
-    counts = counts.copy()
+    rows = np.array([indexes.get(gateway[:2], -1) for gateway in facts.gateways], int)
+
+    def select_usual(values: Floats) -> Floats:
+        """Return the baseline's `values` in the order of `facts.gateways`; 0 for a new gateway."""
+        return np.insert(values, len(values), 0, axis=0)[rows]
+
+    usual_counts = select_usual(_count_limits(baseline, baseline.summary.close_delay_s))
+    usual_job_counts = select_usual(baseline.sum_by_gateway(baseline.sensors["is_offload"]))
+    capacities, usual_capacities = (
+        np.array([gateway.capacity for gateway in item.gateways]) for item in (facts, baseline)
+    )
+    low_fractions = facts.compute_low_charge_fractions() - select_usual(
+        baseline.compute_low_charge_fractions()
+    )
+    has_slowed = 2 * facts.estimate_goodput() < select_usual(baseline.estimate_goodput())
+    has_shrunk = capacities < FULL_FRACTION * select_usual(usual_capacities)
+    counts, is_fault = counts.copy(), np.tile(_IS_FAULT, (len(rows), 1))
     for is_changed, cause, effects in (
+        (low_fractions > MIN_DRAINED_FRACTION, RoundLimit.ENERGY, (RoundLimit.SILENT, RoundLimit.LOSSES)),
         (has_slowed, RoundLimit.AIRTIME, (RoundLimit.TRAINING, RoundLimit.ENERGY)),
         (has_shrunk, RoundLimit.CAPACITY, (RoundLimit.TRAINING,)),
     ):
-        if is_changed.any():
-            cells, code = np.ix_(is_changed, [_CODES[effect] for effect in effects]), _CODES[cause]
-            counts[is_changed, code] += counts[cells].sum(axis=1)
-            counts[cells] = 0
-            usual_counts[~is_changed, code] = counts[~is_changed, code]  # They only took the others' load.
-    return counts, counts - usual_counts
-
-
-def _choose_causes(excess: Floats, missing_count: int) -> list[int]:
-    """Return the codes of the one or two limits that account for `missing_count` updates."""
-    totals = excess.sum(axis=0).clip(0)
-    faults = totals.copy()
-    faults[_LOAD_CODES] = 0
-    if 2 * faults.max() >= max(min(missing_count, totals.sum()), 1):
-        totals = faults
-    codes = np.argsort(-totals, kind="stable")[:2].tolist()
-    return [code for code in codes if 2 * totals[code] > totals.max()]
+        cells, code = np.ix_(is_changed, [_CODES[effect] for effect in effects]), _CODES[cause]
+        counts[is_changed, code] += counts[cells].sum(axis=1)
+        counts[cells], is_fault[is_changed, code] = 0, True
+    # A sensor that lost its slot may wait as a spare one, which gives it no limit.
+    excess, code = counts - usual_counts, _CODES[RoundLimit.CAPACITY]
+    for table in (counts, excess):
+        np.maximum(table[:, code], usual_job_counts - capacities, out=table[:, code], where=has_shrunk)
+    return counts, excess, is_fault
 
 
 def _sum_by_farm(facts: RoundFacts, counts: Floats) -> Counter[str]:
