@@ -5,7 +5,6 @@ again as soon as it ends. The fleet is that of wake_storm.py.
 """
 
 import argparse
-import asyncio
 
 from joulefed.deployment.specification import choose_partition_count
 from joulefed.runtime.tasks import wait_for_first

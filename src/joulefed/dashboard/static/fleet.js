@@ -42,7 +42,7 @@ export function renderFarms(farms, listWarnings, filterText, offset) {
       farm.is_silent ? createLabel(`silent: ${age}`, "bad") : age,
     ];
   };
-  const header = ["Farm", "Sensors", "Updates", "Jobs / capacity", "Last check-in"];
+  const header = ["Farm", "Sensors", "Updates", "Offloads / capacity", "Last check-in"];
   const emptyText = farms.length ? `No farm matches "${filterText}".` : "No gateway has connected.";
   setContent(
     "farms",
