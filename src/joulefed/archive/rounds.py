@@ -112,7 +112,8 @@ class RoundFacts(NamedTuple):
     def compute_low_charge_fractions(self) -> Floats:
         """Return, for each gateway, the part of its farm's check-ins. One sensor alone does not count."""
         low_counts = (self.sum_over_farms(self.sensors["has_low_charge"]) - 1).clip(0)
-        return low_counts / self.sum_over_farms(self.sensors["has_checked_in"]).clip(1)
+        fractions: Floats = low_counts / self.sum_over_farms(self.sensors["has_checked_in"]).clip(1)
+        return fractions
 
     def estimate_goodput(self) -> Floats:
         """Return the geometric mean of the links to each gateway."""
@@ -308,7 +309,8 @@ def _compare_limits(facts: RoundFacts, counts: Floats, baseline: RoundFacts) -> 
 
     def select_usual(values: Floats) -> Floats:
         """Return the baseline's `values` in the order of `facts.gateways`; 0 for a new gateway."""
-        return np.insert(values, len(values), 0, axis=0)[rows]
+        selected: Floats = np.insert(values, len(values), 0, axis=0)[rows]
+        return selected
 
     usual_counts = select_usual(_count_limits(baseline, baseline.summary.close_delay_s))
     usual_job_counts = select_usual(baseline.sum_by_gateway(baseline.sensors["is_offload"]))
@@ -326,7 +328,7 @@ def _compare_limits(facts: RoundFacts, counts: Floats, baseline: RoundFacts) -> 
         (has_slowed, RoundLimit.AIRTIME, (RoundLimit.TRAINING, RoundLimit.ENERGY)),
         (has_shrunk, RoundLimit.CAPACITY, (RoundLimit.TRAINING,)),
     ):
-        cells, code = np.ix_(is_changed, [_CODES[effect] for effect in effects]), _CODES[cause]
+        cells, code = np.ix_(is_changed, np.isin(_LIMITS, effects)), _CODES[cause]
         counts[is_changed, code] += counts[cells].sum(axis=1)
         counts[cells], is_fault[is_changed, code] = 0, True
     # A sensor that lost its slot may wait as a spare one, which gives it no limit.
