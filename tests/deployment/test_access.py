@@ -13,8 +13,8 @@ from joulefed import __version__
 from joulefed.client.gateway import GatewayClient, RequestRejectedError
 from joulefed.client.operator import OperatorClient
 from joulefed.coordinator.api.server import STREAM_ROLES
+from joulefed.deployment.access import find_gateway_serials, revoke_serials
 from joulefed.deployment.certificates import Authority, get_identity
-from joulefed.deployment.revocation import find_gateway_serials, revoke_serials
 from joulefed.errors import JoulefedError, UnavailableError
 from joulefed.protocol.identity import Role
 from joulefed.protocol.messages import Accepted

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.gateway import GatewayClient
 from joulefed.client.operator import OperatorClient
+from joulefed.deployment.access import find_gateway_serials
 from joulefed.deployment.backup import read_manifest, restore_replica, write_backup
-from joulefed.deployment.revocation import find_gateway_serials
 from joulefed.errors import InputError
 from joulefed.protocol.codec import decode_reply, encode_message
 from joulefed.protocol.endpoints import GATEWAY_PATH

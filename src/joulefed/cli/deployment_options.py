@@ -9,8 +9,8 @@ import typer
 
 from joulefed.cli.connection import load_client_config
 from joulefed.cli.output import print_outcome
+from joulefed.deployment.access import revoke_serials
 from joulefed.deployment.bundles import Deployment
-from joulefed.deployment.revocation import revoke_serials
 
 CHANGE_TIMEOUT_S = 30.0  # For each call during a change of members.
 ClusterOption = Annotated[

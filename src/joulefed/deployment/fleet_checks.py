@@ -11,10 +11,10 @@ from msgspec.structs import replace
 
 from joulefed.audit.auditor import RemoteLog
 from joulefed.client.operator import OperatorClient
+from joulefed.deployment.access import find_authority
 from joulefed.deployment.certificates import RENEWAL_DAYS, get_identity
 from joulefed.deployment.findings import Finding, Severity
 from joulefed.deployment.gateway_checks import LABEL_FAULTS
-from joulefed.deployment.revocation import find_authority
 from joulefed.gateway.certificate import RENEWAL_FIX
 from joulefed.gateway.health import LOW_DISK_BYTES
 from joulefed.gateway.wall_clock import describe_offset, format_duration

@@ -7,8 +7,8 @@ from collections.abc import AsyncIterator
 
 from msgspec.structs import replace
 
+from joulefed.deployment.access import revoke_serials
 from joulefed.deployment.certificates import get_identity
-from joulefed.deployment.revocation import revoke_serials
 from joulefed.protocol.messages import Accepted, Decisions, Rejected, Retry
 from joulefed.supervisor.certificate_files import load_certificates
 from tests.faults.harness import Harness, retry_until_available

@@ -9,9 +9,9 @@ from joulefed.cli.connection import call_cluster
 from joulefed.cli.deployment_options import ClusterOption, OperatorConfigOption
 from joulefed.cli.output import JsonOption, print_json, print_notes
 from joulefed.client.operator import OperatorClient
+from joulefed.deployment.access import renew_keys_in_use, send_renewals
 from joulefed.deployment.bundles import Deployment
 from joulefed.deployment.certificates import DEFAULT_VALIDITY_DAYS, RENEWAL_DAYS, ROOT_VALIDITY_DAYS
-from joulefed.deployment.renewal import renew_keys_in_use, send_renewals
 from joulefed.errors import UnavailableError
 
 

@@ -6,8 +6,7 @@ import typer
 
 from joulefed.cli.connection import call_cluster
 from joulefed.cli.output import ConfigOption, JsonOption, print_outcome
-from joulefed.deployment.quarantines import QuarantineRecord
-from joulefed.deployment.revocation import find_authority
+from joulefed.deployment.access import QuarantineRecord, find_authority
 
 
 def run_command(

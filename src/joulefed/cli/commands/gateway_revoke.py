@@ -6,8 +6,8 @@ import typer
 
 from joulefed.cli.deployment_options import ClusterOption, OperatorConfigOption, run_revocation
 from joulefed.cli.output import JsonOption
+from joulefed.deployment.access import find_gateway_serials
 from joulefed.deployment.bundles import Deployment
-from joulefed.deployment.revocation import find_gateway_serials
 
 
 def run_command(

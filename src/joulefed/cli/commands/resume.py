@@ -23,10 +23,10 @@ def run_command(
     async def resume_rounds(client: OperatorClient) -> ClusterStatus:
         check_parameters(Resumption(after))
         if (await client.get_status(include_replicas=False)).awaits_revocations:
-            from joulefed.deployment import revocation  # Slow to import, and needed only after a restore.
+            from joulefed.deployment import access  # Slow to import, and needed only after a restore.
 
-            if authority := revocation.find_authority(config):
-                await revocation.revoke_serials(authority, load_client_config(config), [])
+            if authority := access.find_authority(config):
+                await access.revoke_serials(authority, load_client_config(config), [])
         return await client.resume(after)
 
     status = call_cluster(config, resume_rounds)

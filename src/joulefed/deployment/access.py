@@ -1,15 +1,26 @@
-"""Revoking certificates, in the authority's record and on the cluster."""
+"""Revocations, renewals and quarantines, in the authority's record and on the cluster.
+
+The record on the workstation is the one that lasts. A restored backup may predate any of the three, so the
+restored cluster serves no gateway until `revoke_serials` has sent all of them again.
+"""
 
 from collections.abc import Sequence
+from contextlib import suppress
+from datetime import datetime
 from pathlib import Path
+
+from cryptography.hazmat.primitives.serialization import Encoding
 
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig
 from joulefed.deployment.certificates import Authority, get_identity, get_serial
-from joulefed.deployment.quarantines import QuarantineRecord
-from joulefed.deployment.renewal import send_renewals
 from joulefed.errors import InputError
+from joulefed.protocol import endpoints
 from joulefed.protocol.identity import Role
+from joulefed.protocol.operator import MAX_RENEWALS_PER_PAGE, MAX_REPLACED_SERIALS, Renewal, Renewals
+from joulefed.runtime.filenames import encode_file_name
+from joulefed.runtime.fsync import sync_path
+from joulefed.runtime.output_files import write_output_file
 
 SERIALS_PER_REQUEST = 1000
 
@@ -60,3 +71,54 @@ async def revoke_serials(authority: Authority, config: ClientConfig, serials: Se
             end = start + SERIALS_PER_REQUEST
             await client.revoke_certificates(revoked[start:end], is_complete=end >= len(revoked))
     return revoked
+
+
+async def renew_keys_in_use(
+    authority: Authority, client: OperatorClient, threshold: datetime, validity_days: float
+) -> None:
+    """Extend the certificates with which gateways connect, whose keys need not be those of their bundles."""
+    farms = (await client.get_fleet()).farms
+    serials = {gateway.certificate_serial for farm in farms for gateway in farm.gateways}
+    for certificates in authority.group_unrevoked_by_key(Role.GATEWAY):
+        if certificates[-1].not_valid_after_utc <= threshold and not serials.isdisjoint(
+            map(get_serial, certificates)
+        ):
+            authority.extend_certificate(certificates[-1], validity_days)
+
+
+async def send_renewals(authority: Authority, client: OperatorClient) -> None:
+    """Replace the cluster's renewals with the longest-lived certificate of each key that has several."""
+    renewals = [
+        Renewal(
+            get_serial(newest),
+            newest.public_bytes(Encoding.DER),
+            list(map(get_serial, replaced[-MAX_REPLACED_SERIALS:])),
+        )
+        for *replaced, newest in authority.group_unrevoked_by_key(Role.GATEWAY)
+        if replaced
+    ]
+    for start in range(0, len(renewals), MAX_RENEWALS_PER_PAGE):
+        page = Renewals(renewals[start : start + MAX_RENEWALS_PER_PAGE], is_first_page=start == 0)
+        await client.call_endpoint(endpoints.RENEW, page)
+
+
+class QuarantineRecord:
+    """One file per farm, which contains the farm's id."""
+
+    def __init__(self, authority: Authority) -> None:
+        self._directory = authority.directory / "quarantined"
+
+    def add_farm(self, farm_id: str) -> None:
+        self._directory.mkdir(exist_ok=True)
+        write_output_file(self._directory / encode_file_name(farm_id), farm_id.encode())
+        for path in (self._directory / encode_file_name(farm_id), self._directory, self._directory.parent):
+            sync_path(path)
+
+    def remove_farm(self, farm_id: str) -> None:
+        with suppress(FileNotFoundError):
+            (self._directory / encode_file_name(farm_id)).unlink()
+            sync_path(self._directory)
+
+    async def resend_farms(self, client: OperatorClient) -> None:
+        for path in self._directory.glob("[!.]*"):
+            await client.quarantine_farm(path.read_bytes().decode(), force=True)
