@@ -66,7 +66,7 @@ class Server:
         def create_protocol(transport: asyncio.Transport) -> asyncio.Protocol | GatewayStream:
             role = STREAM_ROLES.get(transport.get_extra_info("ssl_object").selected_alpn_protocol())
             if has_expired(transport.get_extra_info("peercert")):
-                return self._create_expired_stream(transport, role)
+                return self._handle_expired_connection(transport, role)
             if role:
                 return self._create_stream(transport, role)
             assert runner.server is not None
@@ -134,15 +134,18 @@ class Server:
             self._gateway_streams.add(stream)
         return stream
 
-    def _create_expired_stream(self, transport: asyncio.Transport, role: Role | None) -> GatewayStream:
-        """Return a stream that ignores every message, and stays open only to carry a renewal."""
-        stream, timeout_s = GatewayStream(lambda *_: None, lambda _: None), 0.0
+    def _handle_expired_connection(
+        self, transport: asyncio.Transport, role: Role | None
+    ) -> asyncio.Protocol | GatewayStream:
+        """Return a protocol that ignores every message, and stays open only to carry a renewal."""
+        stream, loop = GatewayStream(lambda *_: None, lambda _: None), asyncio.get_running_loop()
         if role is Role.GATEWAY and self._renewals.add_stream(
             stream, self._access.get_identity(transport).serial
         ):
-            timeout_s = EXPIRED_STREAM_TIMEOUT_S
-        asyncio.get_running_loop().call_later(timeout_s, stream.abort_connection)
-        return stream
+            loop.call_later(EXPIRED_STREAM_TIMEOUT_S, stream.abort_connection)
+            return stream
+        loop.call_soon(transport.abort)
+        return asyncio.Protocol()
 
     def _handle_probe(self, stream: GatewayStream) -> None:
         if self._membership is not None and stream in self._gateway_streams:
