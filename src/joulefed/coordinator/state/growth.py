@@ -85,8 +85,9 @@ def build_split(partition: Partition, view: View) -> Checkpoint:
                     name: replace(item, index=index)
                     for index, (name, item) in enumerate(farm.gateways.items(), len(gateways))
                 },
-                {name: index for index, name in enumerate(farm.sensors, len(sensors))},
             )
+            indexes = {name: index for index, name in enumerate(farm.sensors, len(sensors))}
+            new.farms[farm_id].store_sensors(indexes)
             farms.append(farm.index)
             gateways += (item.index for item in farm.gateways.values())
             sensors += farm.sensors.values()

@@ -1,7 +1,8 @@
 """The mapping from a partition's farm, gateway and sensor ids to the planner's dense indexes."""
 
-from collections.abc import Sequence
-from functools import cached_property
+from collections.abc import Mapping, Sequence
+from functools import cached_property, lru_cache
+from itertools import groupby
 from operator import attrgetter
 
 import msgspec
@@ -18,6 +19,9 @@ UNKNOWN_SENSOR = -1
 MAX_SILENCE_S = 30 * 86400.0  # A device that is silent for longer no longer counts towards its farm's limits.
 INACTIVITY_TIMEOUT_S = 86400.0
 UNDECLARED_PROFILE = GatewayProfile(capacity=0, core_count=1, job_cpu_s=0.0)
+MAX_ENCODED_SENSOR_COUNT = 1000
+
+_decode_sensors = lru_cache(maxsize=1)(msgspec.msgpack.Decoder(dict[str, int]).decode)
 
 
 class RegisteredGateway(msgspec.Struct):
@@ -29,7 +33,19 @@ class RegisteredGateway(msgspec.Struct):
 class RegisteredFarm(msgspec.Struct):
     index: int
     gateways: dict[str, RegisteredGateway] = msgspec.field(default_factory=dict)
-    sensors: dict[str, int] = msgspec.field(default_factory=dict)
+    # A dict takes 120 bytes a sensor, and its encoding a tenth. Decoding a small farm for a request takes
+    # about as long as the cache misses of the lookups would.
+    stored_sensors: dict[str, int] | bytes = msgspec.field(default_factory=dict, name="sensors")
+
+    @property
+    def sensors(self) -> Mapping[str, int]:
+        stored = self.stored_sensors
+        return _decode_sensors(stored) if isinstance(stored, bytes) else stored
+
+    def store_sensors(self, sensors: dict[str, int]) -> None:
+        is_small = 0 < len(sensors) <= MAX_ENCODED_SENSOR_COUNT
+        # The copy frees the spare capacity of the encoder's buffer.
+        self.stored_sensors = bytes(memoryview(msgspec.msgpack.encode(sensors))) if is_small else sensors
 
     def get_label_key_id(self) -> int | None:
         entries = (gateway.entry for gateway in self.gateways.values())
@@ -131,9 +147,9 @@ class Registry(msgspec.Struct, dict=True):
         forgotten = set(sensors)
         for farm in self.farms.values():
             if not forgotten.isdisjoint(farm.sensors.values()):
-                farm.sensors = {
-                    name: sensor for name, sensor in farm.sensors.items() if sensor not in forgotten
-                }
+                farm.store_sensors(
+                    {name: index for name, index in farm.sensors.items() if index not in forgotten}
+                )
         for sensor in sensors:
             self.saved_round_ids[sensor] = -1
         self.free_sensors += sensors
@@ -141,15 +157,18 @@ class Registry(msgspec.Struct, dict=True):
     def register_sensors(self, entries: Sequence[SensorEntry]) -> Records:
         """Insert or update `entries`, and return their SENSOR_DTYPE rows."""
         rows, sensors, names = build_profile_rows(entries), [], vars(self).get("sensor_ids")
-        for entry in entries:
-            farm = self.farms[entry.farm_id]
-            if self.free_sensors and entry.sensor_id not in farm.sensors:
-                farm.sensors[entry.sensor_id] = self.free_sensors.pop()
-            sensors.append(sensor := farm.sensors.setdefault(entry.sensor_id, len(self.saved_round_ids)))
-            if sensor == len(self.saved_round_ids):
-                self.saved_round_ids.append(-1)
-            if names is not None:
-                names[sensor : sensor + 1] = [entry.sensor_id]
+        for farm_id, farm_entries in groupby(entries, attrgetter("farm_id")):
+            farm = self.farms[farm_id]
+            indexes = farm.stored_sensors if isinstance(farm.stored_sensors, dict) else dict(farm.sensors)
+            for entry in farm_entries:
+                if self.free_sensors and entry.sensor_id not in indexes:
+                    indexes[entry.sensor_id] = self.free_sensors.pop()
+                sensors.append(sensor := indexes.setdefault(entry.sensor_id, len(self.saved_round_ids)))
+                if sensor == len(self.saved_round_ids):
+                    self.saved_round_ids.append(-1)
+                if names is not None:
+                    names[sensor : sensor + 1] = [entry.sensor_id]
+            farm.store_sensors(indexes)
         rows["sensor"], rows["farm"] = sensors, [self.farms[entry.farm_id].index for entry in entries]
         return rows
 
@@ -170,6 +189,9 @@ class _FormerFields(msgspec.Struct):
 def decode_registry(data: bytes, round_id: int) -> tuple[Registry, list[int]]:
     """Return the registry in the checkpoint of `round_id`, and its `profile_orders` if it has any."""
     registry = msgspec.msgpack.decode(data, type=Registry)
+    for farm in registry.farms.values():
+        if isinstance(farm.stored_sensors, dict):
+            farm.store_sensors(farm.stored_sensors)
     former = msgspec.msgpack.decode(data, type=_FormerFields)
     if not registry.saved_round_ids:
         sensors = range(len(former.profile_orders))
