@@ -19,7 +19,7 @@ from tests.faults.test_checker import (
 )
 
 OFFER = messages.Offer(
-    "sensor", Mode.OFFLOAD, DecisionReason.FASTEST, "gateway", 1.2, 1.0, 1.0, 0.0, 0, 1, ()
+    "sensor", Mode.OFFLOAD, DecisionReason.FASTEST, "gateway", 1.2, 1.0, 1.0, 0.0, 0, 1, 0, 0, 0.0
 )
 RELEASE = messages.Release(2, "sensor")
 

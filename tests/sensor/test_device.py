@@ -72,7 +72,9 @@ async def test_offered_job_needs_one_check_in_and_no_coordinator(farm, mode):
     farm.coordinator.assign_job("a", mode)
     farm.coordinator.repair = {
         "offers": (
-            Offer("a", mode, DecisionReason.FASTEST, "gateway", 3, 1, 1, 0, PROFILE.compute_tag(), 1, ()),
+            Offer(
+                "a", mode, DecisionReason.FASTEST, "gateway", 3, 1, 1, 0, PROFILE.compute_tag(), 1, 0, 0, 0.0
+            ),
         ),
         "terms": OfferTerms(500.0, 9.0, 9.0, 1.0, 0.0, 0.0, (1.0,), (50.0,)),
     }

@@ -215,7 +215,9 @@ class Replay:
             cost_scale=cost_scale,
             profile_tag=messages.SensorProfile(*self.profiles[row["sensor"]].item()).compute_tag(),
             boot_count=boot_count,
-            pending_charges=((self.round_index + 1, pending_j),),
+            min_job_round_id=0,
+            pending_round_id=self.round_index + 1,
+            pending_j=pending_j,
             **{name: row[name].item() for name in ("limit_j", "priority_scale", "headroom_j")},
         )
 

@@ -169,8 +169,10 @@ class Offer(Row, frozen=True):
     headroom_j: float  # Must remain above the reserve after the job.
     profile_tag: int
     boot_count: int
-    # (round_id, cost_j) of earlier jobs. Those after a check-in's `last_job_round_id` lower its budget.
-    pending_charges: tuple[tuple[int, float], ...]
+    # A check-in with a lower `last_job_round_id` has an older measurement, which omits settled jobs.
+    min_job_round_id: int
+    pending_round_id: int  # Of the newest earlier job.
+    pending_j: float  # Of all unsettled earlier jobs. It lowers a budget that was measured before that job.
 
 
 class OfferTerms(Row, frozen=True):

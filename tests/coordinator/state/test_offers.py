@@ -71,7 +71,7 @@ def test_check_in_before_the_opening_gets_a_poll_time(log):
 def test_offer_names_the_profile_and_the_unsettled_job(log):
     offer = send_report(log, 1).offers[0]
     assert offer.profile_tag == SENSOR_PROFILE.compute_tag()
-    assert offer.pending_charges[-1] == (1, pytest.approx(0.00528))
+    assert (offer.pending_round_id, offer.pending_j) == (1, pytest.approx(0.00528))
 
 
 def test_measurement_older_than_the_recorded_one_affords_no_offer(log):

@@ -11,7 +11,9 @@ from joulefed.protocol.messages import Release
 
 class IgnoresPendingCharges(RoundCore):
     def record_reply(self, reply, now_s):
-        offers = tuple(replace(offer, pending_charges=(), headroom_j=0.0) for offer in reply.offers)
+        offers = tuple(
+            replace(offer, min_job_round_id=0, pending_j=0.0, headroom_j=0.0) for offer in reply.offers
+        )
         super().record_reply(replace(reply, offers=offers), now_s)
 
 

@@ -21,7 +21,19 @@ FIRST_CHECK_IN = replace(POLL, profile=PROFILE)
 JOB = Decision(Mode.OFFLOAD, DecisionReason.FASTEST, "gateway", 1.5, 5.0, 3.0)
 STANDBY = Decision(Mode.SIT_OUT, DecisionReason.STANDBY, wait_s=20.0)
 OFFER = messages.Offer(
-    "a", Mode.OFFLOAD, DecisionReason.FASTEST, "gateway", 2.0, 1.0, 1.0, 0.0, PROFILE.compute_tag(), 1, ()
+    "a",
+    Mode.OFFLOAD,
+    DecisionReason.FASTEST,
+    "gateway",
+    2.0,
+    1.0,
+    1.0,
+    0.0,
+    PROFILE.compute_tag(),
+    1,
+    0,
+    0,
+    0.0,
 )
 TERMS = messages.OfferTerms(40.0, math.inf, math.inf, 1.0, 8.0, 30.0, (1.0, 3.0), (50.0, 70.0))
 
@@ -224,8 +236,11 @@ def test_no_job_starts_before_the_opening():
         ({}, {}, {"energy_j": 3.04}, True),
         ({}, {}, {"energy_j": 3.02}, False),
         ({"headroom_j": 3.0}, {}, {}, False),
-        ({"pending_charges": ((3, 2.0), (4, 2.0))}, {}, {"last_job_round_id": 3}, True),
-        ({"pending_charges": ((3, 2.0), (4, 2.0))}, {}, {"last_job_round_id": 2}, False),
+        ({"pending_round_id": 4, "pending_j": 2.0}, {}, {"last_job_round_id": 3}, True),
+        ({"pending_round_id": 4, "pending_j": 4.0}, {}, {"last_job_round_id": 3}, False),
+        ({"pending_round_id": 4, "pending_j": 4.0}, {}, {"last_job_round_id": 4}, True),
+        ({"min_job_round_id": 3}, {}, {"last_job_round_id": 3}, True),
+        ({"min_job_round_id": 3}, {}, {"last_job_round_id": 2}, False),
         ({}, {}, {"boot_count": 2}, False),
         ({}, {}, {"profile": replace(PROFILE, train_j=2.5)}, False),
         ({}, {}, {"has_labels": False}, False),

@@ -10,7 +10,7 @@ job gets it again from the ledger, and so does a gateway the offers that answere
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from itertools import islice, repeat
+from itertools import islice
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -27,7 +27,6 @@ from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 
 ItemT = TypeVar("ItemT")
 
-MIN_PENDING_J = 1e-9  # Less is the rounding error of a subtraction.
 _MODES = {mode.value: mode for mode in Mode}
 _REASONS = {reason.value: reason for reason in DecisionReason}
 _IGNORED_DECISION = Decision(Mode.SIT_OUT, DecisionReason.NOT_NEEDED)  # For a sensor that will not ask again.
@@ -168,11 +167,6 @@ def _build_offers(partition: Partition, rows: Records) -> Iterable[Offer]:
     ledger, registry, sensors = partition.ledger, partition.registry, rows["sensor"].copy()
     if not len(rows):
         return ()
-    round_ids, pending_j = ledger.find_earlier_charges(sensors)
-    pending = zip(round_ids.tolist(), pending_j.tolist(), strict=True)
-    # A later check-in can have an older measurement, which omits jobs that are settled here. The infinite
-    # charge makes the offer unaffordable on such a measurement.
-    settled = zip(ledger.reports.last_job_round_id[sensors].tolist(), repeat(math.inf))
     return map(
         Offer,
         map(registry.sensor_ids.__getitem__, sensors.tolist()),
@@ -185,7 +179,7 @@ def _build_offers(partition: Partition, rows: Records) -> Iterable[Offer]:
         rows["headroom_j"].tolist(),
         ledger.sensors.profile_tag[sensors].tolist(),
         ledger.reports.boot_count[sensors].tolist(),
-        [(old, new) if new[1] > MIN_PENDING_J else (old,) for old, new in zip(settled, pending, strict=True)],
+        *(column.tolist() for column in ledger.get_earlier_charges(sensors)),
     )
 
 

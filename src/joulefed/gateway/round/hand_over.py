@@ -47,11 +47,10 @@ def compute_price(
 
 def compute_budget(offer: Offer, report: CheckIn, profile: SensorProfile) -> float:
     """Return the budget on the fresh `report`, before the reserve is subtracted."""
-    budget_j = report.energy_j - profile.idle_power_w * report.age_s
-    for round_id, cost_j in offer.pending_charges:
-        if round_id > report.last_job_round_id:
-            budget_j -= cost_j
-    return budget_j
+    if report.last_job_round_id < offer.min_job_round_id:
+        return -math.inf
+    pending_j = offer.pending_j if report.last_job_round_id < offer.pending_round_id else 0.0
+    return report.energy_j - profile.idle_power_w * report.age_s - pending_j
 
 
 class JobQueues:

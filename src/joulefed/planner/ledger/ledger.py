@@ -434,11 +434,12 @@ class Ledger:
         is_full = (table.job_count > table.capacity)[offers["gateway"]] & (offers["mode"] == _OFFLOAD)
         return offers.compress(~is_full & ~table.is_disabled[offers["gateway"]])
 
-    def find_earlier_charges(self, sensors: Indexes) -> tuple[Indexes, Floats]:
-        """Return each sensor's newest charged round before this one, and its pending charges up to that."""
-        older_ids, newest_ids = self.charges.job_round_ids[sensors, -2:].T
+    def get_earlier_charges(self, sensors: Indexes) -> tuple[Indexes, Indexes, Floats]:
+        """Return the `min_job_round_id`, `pending_round_id` and `pending_j` of offers to `sensors`."""
+        table, (older_ids, newest_ids) = self.reports, self.charges.job_round_ids.take(sensors, axis=0).T[-2:]
         round_ids = np.where(newest_ids == self.round_id, older_ids, newest_ids)
-        return round_ids, self.reports.pending_j[sensors] - self.jobs.charge_j[sensors]
+        pending_j = np.maximum(table.pending_j[sensors] - self.jobs.charge_j[sensors], 0.0)
+        return table.last_job_round_id[sensors], round_ids, pending_j
 
     def count_started_jobs(self) -> tuple[int, int]:
         """Return how many jobs of the newest round have started, and how many of those are offloads."""

@@ -116,9 +116,9 @@ class VirtualRound:
     def _complete_offers(self, rows: Records, last_job_round_ids: Indexes) -> Offers:
         ledger, sensors = self._planner.ledger, rows["sensor"].copy()
         reported_ids = last_job_round_ids[self._registry.world_indexes[sensors]]
-        round_ids, pending_j = ledger.find_earlier_charges(sensors)
+        min_round_ids, round_ids, pending_j = ledger.get_earlier_charges(sensors)
         pending_j *= round_ids > reported_ids
-        pending_j[ledger.reports.last_job_round_id[sensors] > reported_ids] = np.inf
+        pending_j[min_round_ids > reported_ids] = np.inf
         return Offers(rows, ledger.get_cost_scales(sensors), ledger.reports.boot_count[sensors], pending_j)
 
     def _find_end_time(self) -> float:
