@@ -110,7 +110,10 @@ class Replay:
             *requests.select_rows(requests.asked_s.argsort(stable=True)), strict=True
         ):
             check_answer = partial(self.check_answer, sensor, gateway, asked_s)
-            self.events.append((max(asked_s, answered_s[gateway]), lambda _, call=check_answer: call()))
+            time_s, received_s = max(asked_s, answered_s[gateway]), self.forwarder.received_s[gateway]
+            if asked_s < received_s:  # The order within a group moves no request past a reply.
+                time_s = min(time_s, received_s - STEP_S)
+            self.events.append((time_s, lambda _, call=check_answer: call()))
             self.answered_s[gateway] = max(asked_s, self.answered_s[gateway])
         for jobs in answer_requests(requests, *arguments):
             for sensor, asked_s, start_s in zip(*jobs[:3], strict=True):

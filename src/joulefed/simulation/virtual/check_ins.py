@@ -197,9 +197,7 @@ class CheckInRelay:
         forwarder.add_events(CHECK_IN, requests.filter_rows(~is_urgent))
         forwarder.add_urgent_check_ins(requests.filter_rows(is_urgent))
         requests, is_urgent = requests.filter_rows(is_open), is_urgent[is_open]
-        self._predict_send_times(
-            requests, np.where(is_urgent, -np.inf, forwarder.report_at_s[requests.gateways])
-        )
+        self._predict_send_times(requests, np.where(is_urgent, -np.inf, forwarder.get_report_times(requests)))
         forwarder.poll_s[requests.sensors] = self._schedule_polls(requests, earliest_s[is_open]) * ~is_urgent
 
     def _answer_polls(self, requests: Requests) -> Iterator[StartedJobs]:
@@ -229,17 +227,19 @@ class CheckInRelay:
             due_s <= np.maximum(next_batch_s, asked_s), next_batch_s, due_s + self._intervals.interval_s
         )
         is_in_flight = asked_s < forwarder.received_s[gateways]
-        free_s = (forwarder.sent_s + self._backhaul.decision_latency_s)[gateways]
+        free_s = forwarder.sent_s[gateways] + self._get_latencies(requests)
         self._send_by_s[sensors] = np.where(is_in_flight, np.maximum(send_by_s, free_s), send_by_s)
 
-    def _schedule_polls(self, requests: Requests, earliest_s: Floats | float) -> Floats:
-        sensors, gateways, asked_s = requests
-        received_s = self._forwarder.received_s[gateways]
+    def _get_latencies(self, requests: Requests) -> Floats:
+        """Return the gateway's estimate of the decision latency at the time of each of `requests`."""
+        _, gateways, asked_s = requests
+        received_s, latency_s = self._forwarder.received_s[gateways], self._backhaul.decision_latency_s
         is_early = (asked_s < received_s) & (received_s < np.inf)
-        latency_s = np.where(
-            is_early, self._previous_latency_s[gateways], self._backhaul.decision_latency_s[gateways]
-        )
-        poll_s = choose_poll_time(self._send_by_s[sensors], latency_s, asked_s)
+        return np.where(is_early, self._previous_latency_s[gateways], latency_s[gateways])
+
+    def _schedule_polls(self, requests: Requests, earliest_s: Floats | float) -> Floats:
+        sensors, _, asked_s = requests
+        poll_s = choose_poll_time(self._send_by_s[sensors], self._get_latencies(requests), asked_s)
         self._request_s[sensors] = poll_s = np.maximum(poll_s, earliest_s)
         self._sender.requests.push_events(sensors, poll_s)
         return poll_s

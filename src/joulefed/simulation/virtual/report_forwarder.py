@@ -55,6 +55,7 @@ class ReportForwarder:
         self.sent_s = np.full(gateway_count, -np.inf)
         self.received_s = np.full(gateway_count, -np.inf)  # Of the reply; infinite until it is known.
         self.report_at_s = np.full(gateway_count, -np.inf)  # Events wait until then.
+        self._expected_report_at_s = self.report_at_s.copy()  # Its value until `received_s`.
         self._report_by_s = np.full(gateway_count, -np.inf)  # A report is due then, even without events.
         self._event_s = np.full(gateway_count, np.inf)  # Of the first unsent event.
         self._urgent_s = np.full(gateway_count, np.inf)
@@ -69,6 +70,12 @@ class ReportForwarder:
 
     def get_arrival_time(self) -> float:
         return self._arrival_s.item(self._arrival_s.argmin())
+
+    def get_report_times(self, requests: Requests) -> Floats:
+        """Return `report_at_s` as the gateway knows it at the time of each of `requests`."""
+        _, gateways, asked_s = requests
+        is_early = asked_s < self.received_s[gateways]
+        return np.where(is_early, self._expected_report_at_s[gateways], self.report_at_s[gateways])
 
     def hold_reports(self, requests: Requests) -> None:
         """Give the gateways the reports that they first hear in `requests`."""
@@ -148,6 +155,7 @@ class ReportForwarder:
         # Until the reply says otherwise, a gateway expects the same interval again.
         previous_s = np.maximum(self.sent_s[senders], self._intervals.opened_s)
         self.report_at_s[senders] = now_s + np.maximum(self.report_at_s[senders] - previous_s, 0.0)
+        self._expected_report_at_s[senders] = self.report_at_s[senders]
         self.sent_s[senders], self.received_s[senders], self._due_s = now_s, np.inf, None
         self.holders.needs_repair[senders] = False
         self._event_s[senders] = self._urgent_s[senders] = np.inf
