@@ -1,5 +1,7 @@
 # Measurements of release 0.1.0
 
+`check_in_rate.py` and `plan_command.py` have since been removed. Commit e5677ab has them.
+
 Each section says whether its figures are simulated or from real processes. `baseline` is commit 509012d, the first version that ran rounds end to end.
 Sensors, radios and labels are always modelled, as [scenarios](../docs/reference/scenarios.md) describes. `pip install -e '.[test,bench]'` installs what the benchmarks need.
 
