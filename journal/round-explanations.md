@@ -15,7 +15,7 @@ When a farm went dark, its rounds said only `too_few_eligible`, and the running 
 ## Naming the cause
 
 We tuned the rules on a simulated fleet of 2,600 sensors on 20 farms with eight faults, and on `benchmarks/scenarios/farm_faults.toml` as real processes.
-No separate set of faults was held out.
+"Faults that were held out", below, shows what that missed.
 
 - Large farms lack slots in every round, so each limit is compared with the last usual round.
 - Our first rule counted a sensor as heard if it had checked in by the checkpoint. Ten farms that returned after the close were then reported as "capacity" on eight healthy farms. It now goes by the time of the first request.
@@ -27,7 +27,34 @@ No separate set of faults was held out.
 backhaul (7), the full gateway (10) and the frost (14) were each named with the right farm.
 
 `operator_commands.py --rounds 6`, 40,000 sensors, commit b5f8c61, on a busy 32-core machine: `rounds --round` took 2.2, 1.9 and 1.7 s, and `status` 1.1 to 1.3 s, which is mostly start-up.
-On a busy 2-core machine the three replicas used 0.16 and 0.25 CPU-seconds per explanation, idle use included. We did not time an open round beside it.
+On a busy 2-core machine the three replicas used 0.16 and 0.25 CPU-seconds per explanation, idle use included.
+
+## Faults that were held out
+
+`uneven_farm_faults.toml` has other farm sizes, absences, old reports and fading links. In its first form (seed 58, real processes, 96 rounds and a failover later), the dark farm and the
+frost were named, and no cause in the 14 healthy rounds. A capacity of 9 on a farm of 18 sensors, and two backhauls at a thousandth of their rate, closed their rounds at 26.9 and 27.5 s against 22 to 26 s, so the
+sentence said that no farm held them back. That tested nothing, and we made those two faults more severe.
+
+`explanation_sweep.py` simulates random fleets with one random fault. Seeds 0 to 199, counting the rounds that the fault slowed or lost:
+
+| fault | right cause before | after | wrong farms before | after |
+| --- | --- | --- | --- | --- |
+| dark farm | 41 of 42 | 42 | 8 | 0 |
+| slow backhaul | 47 of 50 | 47 | 0 | 0 |
+| full gateway | 27 of 43 | 43 | 102 | 0 |
+| frost | 19 of 29 | 24 | 23 | 13 |
+
+- An abandoned round called every farm with a few absent sensors dark. It now takes an attendance below 75%.
+- Waiting for the radio counted as a fault, and a shrunken gateway as load, so the farms that took its jobs were named. Both are now load, except at a gateway whose links or capacity have changed.
+- After a frost, sensors with a report from before it take jobs and brown out, which looked like lost jobs or a dark farm. These count as energy where a tenth more of the check-ins than usual have a low charge.
+- The full gateway's "before" is too low by an unknown part: the sweep's usual round already had the new capacity, which a cluster's checkpoint does not. We fixed that together with the rules.
+- What remains: a backhaul too slow for any check-in is a dark farm, and a frost that no report has shown yet is "jobs were lost".
+
+## Start-up
+
+`python -X importtime` on 2 cores gave 0.64 s for `status`: aiohttp 0.24 s, Typer and the standard library 0.17 s, NumPy 0.10 s, and structlog with Rich 0.10 s. The last two are now imported where they are used,
+and the collector skips imported objects (one full collection was 0.05 s). aiohttp stays: 0.09 s of it builds a default TLS context at import, and a second HTTP client would cost more code than it saves time.
+The earlier 1.2 s was probably also measured without bytecode files, which an installed package has. Compiling adds 0.3 to 0.5 s.
 
 ## Export
 
@@ -53,4 +80,35 @@ At commit b5f8c61, 16 rounds, real processes against three simulated seeds:
 
 Only the first run had enough CPU. Its median delay is within the goal of 10%, and its energy, 9 to 13% low, is not. Part of that is the simulator's own gap to real processes, which we did not measure for that seed.
 Simulated with their true parameters, the other two fleets give 37.4 s and 1.62 J, and 60.1 s and 0.97 J. The last one's jobs cost 1 to 1.3 times what it declares, and
-the planner learned a mean of 1.003 in 16 rounds. With 1.15, its export gives 1.01 J. A better estimate of small excess costs is the next step.
+the planner learned a mean of 1.003 in 16 rounds. With 1.15, its export gives 1.01 J.
+
+### The missing tenth
+
+Three runs without overload, at commit 8bec0c9. We simulated each export with one attribute at a time replaced by its true value. J per update, as means of three seeds:
+
+| | demo, seed 81 | demo, seed 82 | `exported_fleet.toml` |
+| --- | --- | --- | --- |
+| real processes | 1.67 | 1.65 | 1.00 |
+| the true fleet, simulated | 1.66 | 1.60 | 0.96 |
+| the export | 1.45 | 1.53 | 0.85 |
+| with the true rate of lost jobs | **1.58** | **1.57** | 0.87 |
+| with the true `cost_scale` | 1.45 | 1.53 | **0.98** |
+| with the true charge, harvest, observation rate, wake times or backhaul | 1.42 to 1.44 | 1.49 to 1.54 | 0.83 to 0.86 |
+| with all of them | 1.61 | 1.59 | 0.97 |
+
+So the simulator's own gap is 1 to 4%, and there were two causes.
+
+The planner's loss rate follows the last round. It moved between 5% and 14% for a true 10%, and both demos happened to end low. The export now takes the mean of 12 rounds: 9.6%, 8.3% and 9.9%.
+
+The planner learns each sensor's cost alone, so the gauge's error hides a 15% excess. The export now fits one factor for the fleet to the changes between consecutive readings:
+
+| intervals used | demo, seed 81 (true: 1) | seed 82 (1) | `exported_fleet.toml` (1.153) |
+| --- | --- | --- | --- |
+| all below a full battery | 0.80 | 0.83 | 1.04 |
+| without unfinished jobs, which cost less than their estimate | 0.85 | 0.92 | 1.13 |
+| **also without readings that a job may overlap, or charges for unused offers** | 1 | 1 | 1.144 |
+
+A factor within three standard errors of 1 counts as 1. Reading 12 checkpoints costs one to two more seconds at 40,000 sensors.
+
+The exported backhaul is 1.5 to 70 times too fast. A batch of a few kilobytes takes less time than the noise of a commit, and the gateway reports its best sample. The true rates changed the median delay by under 1 s,
+whereas an estimate that is too low once cost a whole period, so it stays an upper bound, and the manual says so.
