@@ -85,7 +85,7 @@ class Owner:
                 segment, replies = stack.enter_context(proposal)
             self._commit_segment(segment)
         with self._measure_phase("encode_replies"):
-            encoded_replies = list(map(encode_message, replies))
+            encoded_replies = list(map(encode_message, replies := list(replies)))
         self.reply_checksum = zlib.crc32(b"".join(encoded_replies), self.reply_checksum)
         if error := self.partition.planner.pop_error():
             raise error

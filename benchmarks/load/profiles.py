@@ -15,7 +15,7 @@ CAUSES = {
     "checkpoints": ("checkpoint",),
     "publishing": ("worker/leader.py", "log/publishing.py", "worker/sums.py"),
     "standby_replay": ("log/replay.py",),
-    "version_fetches": ("gateway/fetches.py", "gateway/link_pacing.py", "_fetch_model"),
+    "version_fetches": ("gateway/fetches.py", "gateway/link_pacing.py"),
     "update_batches": ("learning/", "state/batches.py", "_apply_batches"),
     "planning": ("planner/",),
     "segments": ("coordinator/state/",),

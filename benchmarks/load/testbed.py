@@ -75,8 +75,7 @@ class Testbed:
         """Schedule the next round. Return its id and its opening time on the monotonic clock."""
         round_id = (await self.operator.pause()).round_id + 1
         delay_s = (await self.operator.resume(delay_s)).next_round_after_s
-        if self.cluster is None:
-            report_progress(f"round {round_id} opens at Unix time {time.time() + delay_s:.1f}")
+        report_progress(f"round {round_id} opens at Unix time {time.time() + delay_s:.2f}")
         return round_id, time.monotonic() + delay_s
 
     @contextmanager

@@ -7,7 +7,7 @@ import pytest
 
 from joulefed.client.fetch_window import MIN_QUEUE_DELAY_S, FetchWindow
 from joulefed.client.versions import VersionFetcher
-from joulefed.coordinator.api.gateway.fetches import MAX_STEP_COUNT, FetchService
+from joulefed.coordinator.api.gateway.fetches import MAX_STEP_COUNT, FetchService, parse_requested_blocks
 from joulefed.errors import InputError
 from joulefed.protocol.codec import decode_reply, decode_request, encode_message
 from joulefed.protocol.messages import FetchModel
@@ -43,7 +43,9 @@ class Link:
         async with self._delivery:
             if action := self.before_reply.pop(len(self.reply_sizes), None):
                 await action
-            reply = await self.service.build_reply(self.chain.view, decode_request(encode_message(request)))
+            request = decode_request(encode_message(request))
+            blocks = parse_requested_blocks(request, self.chain.layout)
+            reply = await self.service.build_reply(self.chain.view, request, blocks)
             data = b"".join(reply.encode_chunks())
             self._free_at_s = max(self._free_at_s, arrival_s) + len(data) / self.bytes_per_s
             self.reply_sizes.append(len(data))
@@ -122,7 +124,7 @@ async def test_fetch_during_a_round_keeps_the_queue_short_and_the_link_busy(byte
 async def test_invalid_selection_is_refused(fields):
     link = Link()
     with pytest.raises(InputError, match="block"):
-        await link.service.build_reply(link.chain.view, FetchModel(0, **fields))
+        parse_requested_blocks(FetchModel(0, **fields), link.chain.layout)
 
 
 def test_slow_reply_reduces_the_number_of_requests_and_not_their_size():

@@ -27,8 +27,8 @@ GATEWAY = Identity(Role.GATEWAY, "g", "farm", "1")
 
 def build_segment(*arguments):
     """Return the segment and the replies of a proposal that is then undone."""
-    with propose_segment(*arguments) as proposal:
-        return proposal
+    with propose_segment(*arguments) as (segment, replies):
+        return segment, list(replies)
 
 
 class MemoryLog:
@@ -93,7 +93,7 @@ class MemoryLog:
                 self.commit_segment(segment)
         if error := self.partition.planner.pop_error():
             raise error
-        return replies
+        return list(replies)
 
     def send_request(self, request, sender=GATEWAY):
         return self.send_requests([request], sender)[0]

@@ -6,6 +6,7 @@ from joulefed.coordinator.worker.queueing import (
     MAX_SEGMENT_ITEMS,
     SHARED_ITEM_COUNT,
     RequestQueue,
+    compact_request,
 )
 from joulefed.protocol.messages import Batch, Member
 from joulefed.protocol.outcomes import RetryCause
@@ -13,7 +14,7 @@ from tests.support.memory_log import GATEWAY
 from tests.support.messages import build_check_ins
 
 ITEMS_PER_REQUEST = 1000
-CHECK_INS = build_check_ins(map(str, range(ITEMS_PER_REQUEST - 1)))
+CHECK_INS = compact_request(build_check_ins(map(str, range(ITEMS_PER_REQUEST - 1))))
 BATCH = Batch(1, 0, [Member("a", 1.0)] * ITEMS_PER_REQUEST, b"", b"", b"")
 
 
@@ -28,7 +29,7 @@ def fill_queue(queue, serials, request):
 
 def test_full_queue_answers_with_a_retry_and_keeps_its_order():
     queue = RequestQueue()
-    fill_queue(queue, range(100), CHECK_INS)
+    fill_queue(queue, range(500), CHECK_INS)
     queue.restore_requests(queue.take_requests())
     serials = [int(queued.sender.serial) for queued in queue.take_requests()]
     assert serials == list(range(MAX_SEGMENT_ITEMS // ITEMS_PER_REQUEST))
@@ -36,18 +37,26 @@ def test_full_queue_answers_with_a_retry_and_keeps_its_order():
 
 def test_gateway_that_fills_the_queue_does_not_exclude_another():
     queue = RequestQueue()
-    assert fill_queue(queue, ["a"] * 100, CHECK_INS) == SHARED_ITEM_COUNT
-    assert fill_queue(queue, ["b"] * 100, CHECK_INS) == SHARED_ITEM_COUNT * 1.5
+    assert fill_queue(queue, ["a"] * 500, CHECK_INS) == SHARED_ITEM_COUNT
+    assert fill_queue(queue, ["b"] * 500, CHECK_INS) == SHARED_ITEM_COUNT * 1.5
 
 
 def test_updates_are_queued_after_check_ins_have_reached_their_limit():
     queue = RequestQueue()
-    assert fill_queue(queue, range(100), CHECK_INS) == MAX_ITEMS_FOR_CHECK_INS
-    assert fill_queue(queue, range(100), BATCH) == MAX_QUEUED_ITEMS
+    assert fill_queue(queue, range(500), CHECK_INS) == MAX_ITEMS_FOR_CHECK_INS
+    assert fill_queue(queue, range(500), BATCH) == MAX_QUEUED_ITEMS
 
 
 def test_check_ins_are_not_queued_behind_an_overdue_request(monkeypatch):
     monkeypatch.setattr("joulefed.coordinator.worker.queueing.MAX_WAIT_FOR_CHECK_INS_S", 1e-9)
     queue = RequestQueue()
     assert fill_queue(queue, range(3), CHECK_INS) == ITEMS_PER_REQUEST
-    assert fill_queue(queue, range(100), BATCH) == MAX_QUEUED_ITEMS
+    assert fill_queue(queue, range(500), BATCH) == MAX_QUEUED_ITEMS
+
+
+def test_preferred_batches_pass_a_backlog_of_reports():
+    queue = RequestQueue()
+    fill_queue(queue, range(500), CHECK_INS)
+    queue.add_request(GATEWAY, BATCH, print)
+    assert BATCH not in [queued.request for queued in queue.take_requests()]
+    assert queue.take_requests(prefers_batches=True)[0].request is BATCH

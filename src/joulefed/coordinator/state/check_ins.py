@@ -5,13 +5,15 @@ check-in, and the gateway's terms, new offers and cancelled offers.
 
 No reply is stored, and any may be lost. A retry is therefore planned like a new request: a sensor that has a
 job gets it again from the ledger, and so does a gateway the offers that answered the same report number.
+
+The replies' values are gathered as arrays during the plan. Their objects are created only as the caller takes
+each reply, so that they are encoded and freed while they are in the processor's cache.
 """
 
 import math
-from collections import defaultdict
-from collections.abc import Iterable, Sequence
-from itertools import islice
-from typing import NamedTuple, TypeVar
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import accumulate, pairwise
+from typing import NamedTuple
 
 import numpy as np
 
@@ -25,15 +27,13 @@ from joulefed.protocol.decision_reasons import UNREGISTERED_DECISION
 from joulefed.protocol.messages import NO_POLL_S, Decision, Decisions, Offer, OfferTerms
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 
-ItemT = TypeVar("ItemT")
-
 _MODES = {mode.value: mode for mode in Mode}
 _REASONS = {reason.value: reason for reason in DecisionReason}
 _IGNORED_DECISION = Decision(Mode.SIT_OUT, DecisionReason.NOT_NEEDED)  # For a sensor that will not ask again.
 
 
 class PlannedCheckIns(NamedTuple):
-    replies: Sequence[Decisions] = ()  # In the order of the requests.
+    replies: Iterable[Decisions] = ()  # In the order of the requests.
     entry: PlanEntry | None = None
     first_check_in_count: int = 0  # Sensors that had not yet checked in during the round.
     arrays: tuple[Reports, Plan] | None = None  # The content of `entry`.
@@ -68,11 +68,14 @@ def plan_check_ins(
         np.copyto(reasons, exclusions, where=(exclusions >= 0) & (reasons == DecisionReason.NO_LABELS.value))
         # While a failover delays the opening, sensors poll instead of sleeping through the round.
         default_wait_s = OVERDUE_POLL_S if is_opening_overdue(view, now_s) else None
-        decisions = _build_decisions(partition, plan.decisions, received, report_rows, now_s, default_wait_s)
+        decisions = _prepare_decisions(
+            partition, plan.decisions, received, report_rows, now_s, default_wait_s
+        )
         replies = _build_replies(partition, view, requests, reports, plan, decisions, now_s)
     is_logged = not (view.control.is_paused and view.round.has_ended) or first_check_in_count > 0
     # Retention deletes whole rounds, so repeated check-ins would grow a paused cluster's log without bound.
-    is_logged = is_logged or len(reports.releases) + len(reports.hand_overs) > 0 or _has_profile(requests)
+    is_logged |= len(reports.releases) + len(reports.hand_overs) > 0
+    is_logged |= any(request.has_profile for request in requests)
     return PlannedCheckIns(
         replies,
         PlanEntry.pack_arrays(reports, plan) if is_logged else None,
@@ -81,10 +84,6 @@ def plan_check_ins(
         tuple(lost_sensors.tolist()),
         planner_error,
     )
-
-
-def _has_profile(requests: Sequence[ResolvedCheckIns]) -> bool:
-    return any(item.profile for request in requests for item in request.message.check_ins)
 
 
 def _find_exclusions(
@@ -103,31 +102,41 @@ def _build_plan(partition: Partition, view: View, reports: Reports, now_s: float
     return partition.planner.build_plan(reports, now_s, peers, view.round.phase is RoundPhase.OPEN)
 
 
-def _build_decisions(
+def _prepare_decisions(
     partition: Partition,
     planned: Records,
     received: Records,
     report_rows: Indexes,
     now_s: float,
     default_wait_s: float | None,
-) -> list[Decision]:
-    """Return one decision for each of the check-ins `received`, whose rows in `planned` are `report_rows`."""
-    decisions = [_IGNORED_DECISION if row >= 0 else UNREGISTERED_DECISION for row in report_rows.tolist()]
-    indexes = ((report_rows >= 0) & (received["poll_after_s"] < NO_POLL_S)).nonzero()[0]
-    rows = planned.take(report_rows[indexes])
-    waits_s = np.maximum(rows["wake_at_s"] - now_s, 0.0).tolist()
-    columns = (
-        map(_MODES.get, rows["mode"].tolist()),
-        map(_REASONS.get, rows["reason"].tolist()),
-        map(partition.registry.gateway_ids.get, rows["gateway"].tolist()),
-        rows["estimated_j"].tolist(),
-        rows["budget_j"].tolist(),
-        [wait_s if wait_s < math.inf else default_wait_s for wait_s in waits_s],
-        (rows["upload_limit_bytes"] * (received["missing_bytes"][indexes] > 0)).tolist(),
-    )
-    for index, decision in zip(indexes.tolist(), map(Decision, *columns), strict=True):
-        decisions[index] = decision
-    return decisions
+) -> Callable[[slice], list[Decision]]:
+    """Return a function from a slice of `received` to its decisions. `report_rows` index `planned`."""
+    is_awaited = (report_rows >= 0) & (received["poll_after_s"] < NO_POLL_S)
+    rows, offsets = planned.take(report_rows[is_awaited]), np.append(0, is_awaited.cumsum())
+    waits_s = np.maximum(rows["wake_at_s"] - now_s, 0.0)
+    limits_bytes = rows["upload_limit_bytes"] * (received["missing_bytes"][is_awaited] > 0)
+    indexes, gateway_ids = is_awaited.nonzero()[0], partition.registry.gateway_ids.copy()
+
+    def list_decisions(check_ins: slice) -> list[Decision]:
+        known_rows, part = (
+            report_rows[check_ins].tolist(),
+            slice(offsets[check_ins.start], offsets[check_ins.stop]),
+        )
+        decisions = [_IGNORED_DECISION if row >= 0 else UNREGISTERED_DECISION for row in known_rows]
+        columns = (
+            map(_MODES.get, rows["mode"][part].tolist()),
+            map(_REASONS.get, rows["reason"][part].tolist()),
+            map(gateway_ids.get, rows["gateway"][part].tolist()),
+            rows["estimated_j"][part].tolist(),
+            rows["budget_j"][part].tolist(),
+            [wait_s if wait_s < math.inf else default_wait_s for wait_s in waits_s[part].tolist()],
+            limits_bytes[part].tolist(),
+        )
+        for index, decision in zip(indexes[part].tolist(), map(Decision, *columns), strict=True):
+            decisions[index - check_ins.start] = decision
+        return decisions
+
+    return list_decisions
 
 
 def _build_replies(
@@ -136,9 +145,9 @@ def _build_replies(
     requests: Sequence[ResolvedCheckIns],
     reports: Reports,
     plan: Plan,
-    decisions: list[Decision],
+    list_decisions: Callable[[slice], list[Decision]],
     now_s: float,
-) -> list[Decisions]:
+) -> Iterator[Decisions]:
     ledger = partition.ledger
     status = build_round_status(view, now_s)
     reserve_j = view.round.settings.reserve_j
@@ -148,39 +157,57 @@ def _build_replies(
         if len(repeated):
             replaced = np.concatenate((offers["sensor"], plan.assignments["sensor"]))
             offers = np.concatenate((offers, repeated.compress(~np.isin(repeated["sensor"], replaced))))
-    held = _group_items(offers["holder"], _build_offers(partition, offers))
-    cancelled_ids = (partition.registry.sensor_ids[sensor] for sensor in plan.cancelled.tolist())
-    cancelled = _group_items(ledger.jobs.holder[plan.cancelled], cancelled_ids)
+    offers = offers.take(offers["holder"].argsort(kind="stable"))
+    list_offers, offer_slices = _prepare_offers(partition, offers), _find_slices(offers["holder"])
+    cancelled = plan.cancelled.take(ledger.jobs.holder[plan.cancelled].argsort(kind="stable"))
+    cancelled_slices = _find_slices(ledger.jobs.holder[cancelled])
     terms, holds_s = _build_terms(plan.terms, now_s), _find_holds(plan.assignments, now_s)
     holds_s |= _find_holds(plan.terms, now_s)
-    replies, remaining = [], iter(decisions)
-    for request in requests:
-        gateway, answers = request.gateway, list(islice(remaining, len(request.sensors)))
+    report_numbers, sensor_ids = ledger.gateways.report_number.copy(), partition.registry.sensor_ids
+
+    def build_reply(request: ResolvedCheckIns, bounds: tuple[int, int]) -> Decisions:
+        gateway = request.gateway
         # A late copy of an earlier report must not carry offers: the gateway has stopped waiting for it.
-        holder = gateway if 0 < request.report_number == ledger.gateways.report_number.item(gateway) else -1
-        changes = (terms.get(holder), tuple(held[holder]), tuple(cancelled[holder]))
-        replies.append(Decisions(answers, status, reserve_j, holds_s.get(gateway) or None, *changes))
-    return replies
+        holder = gateway if 0 < request.report_number == report_numbers.item(gateway) else -1
+        sensors = cancelled[cancelled_slices[holder]].tolist() if holder in cancelled_slices else ()
+        return Decisions(
+            list_decisions(slice(*bounds)),
+            status,
+            reserve_j,
+            holds_s.get(gateway) or None,
+            terms.get(holder),
+            tuple(list_offers(offer_slices[holder])) if holder in offer_slices else (),
+            tuple(map(sensor_ids.__getitem__, sensors)),
+        )
+
+    ends = accumulate((request.check_in_count for request in requests), initial=0)
+    return map(build_reply, requests, pairwise(ends))
 
 
-def _build_offers(partition: Partition, rows: Records) -> Iterable[Offer]:
+def _prepare_offers(partition: Partition, rows: Records) -> Callable[[slice], Iterator[Offer]]:
+    """Return a function from a slice of `rows` to its offers."""
     ledger, registry, sensors = partition.ledger, partition.registry, rows["sensor"].copy()
-    if not len(rows):
-        return ()
-    return map(
-        Offer,
-        map(registry.sensor_ids.__getitem__, sensors.tolist()),
-        map(_MODES.get, rows["mode"].tolist()),
-        map(_REASONS.get, rows["reason"].tolist()),
-        map(registry.gateway_ids.get, rows["gateway"].tolist()),
-        rows["limit_j"].tolist(),
-        ledger.get_cost_scales(sensors).tolist(),
-        rows["priority_scale"].tolist(),
-        rows["headroom_j"].tolist(),
-        ledger.sensors.profile_tag[sensors].tolist(),
-        ledger.reports.boot_count[sensors].tolist(),
-        *(column.tolist() for column in ledger.get_earlier_charges(sensors)),
-    )
+    charges, boot_counts = ledger.get_earlier_charges(sensors), ledger.reports.boot_count[sensors]
+    cost_scales, profile_tags = ledger.get_cost_scales(sensors), ledger.sensors.profile_tag[sensors]
+    gateway_ids = registry.gateway_ids.copy()  # The same segment may replace a gateway.
+
+    def list_offers(part: slice) -> Iterator[Offer]:
+        return map(
+            Offer,
+            map(registry.sensor_ids.__getitem__, sensors[part].tolist()),
+            map(_MODES.get, rows["mode"][part].tolist()),
+            map(_REASONS.get, rows["reason"][part].tolist()),
+            map(gateway_ids.get, rows["gateway"][part].tolist()),
+            rows["limit_j"][part].tolist(),
+            cost_scales[part].tolist(),
+            rows["priority_scale"][part].tolist(),
+            rows["headroom_j"][part].tolist(),
+            profile_tags[part].tolist(),
+            boot_counts[part].tolist(),
+            *(column[part].tolist() for column in charges),
+        )
+
+    return list_offers
 
 
 def _build_terms(rows: Records, now_s: float) -> dict[int, OfferTerms]:
@@ -204,8 +231,7 @@ def _find_holds(rows: Records, now_s: float) -> dict[int, float]:
     return dict(zip(rows["gateway"][order].tolist(), holds_s.tolist(), strict=True))
 
 
-def _group_items(gateways: Indexes, items: Iterable[ItemT]) -> defaultdict[int, list[ItemT]]:
-    groups = defaultdict(list)
-    for gateway, item in zip(gateways.tolist(), items, strict=True):
-        groups[gateway].append(item)
-    return groups
+def _find_slices(gateways: Indexes) -> dict[int, slice]:
+    """Return each gateway's slice of the sorted `gateways`."""
+    starts = np.diff(gateways, prepend=-1).nonzero()[0].tolist()
+    return dict(zip(gateways[starts].tolist(), map(slice, starts, [*starts[1:], None]), strict=True))

@@ -6,10 +6,15 @@ its connection's number, followed by its sequence on that connection. An offer r
 report that it answers, and only a higher number of the same connection can release it.
 
 An invalid release or hand-over is dropped without an error, because that only leaves the offer charged.
+
+A decoded check-in takes ten Python objects, and a segment can have tens of thousands. Each report is
+therefore packed into bytes by itself, while its objects are in the processor's cache, and they are freed
+before the next report is decoded.
 """
 
-from collections.abc import Sequence
-from itertools import chain, repeat
+import struct
+from array import array
+from collections.abc import Iterable, Mapping, Sequence
 from operator import attrgetter
 from typing import TypeVar
 
@@ -19,7 +24,8 @@ import numpy as np
 from joulefed.coordinator.log.formats import GatewayEntry
 from joulefed.coordinator.log.records import Control, View
 from joulefed.coordinator.state.registry import UNKNOWN_SENSOR, RegisteredFarm, Registry
-from joulefed.planner.ledger.batteries import write_batteries
+from joulefed.planner.arrays import build_records
+from joulefed.planner.ledger.batteries import BatteryKind
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.types import (
     HAND_OVER_DTYPE,
@@ -27,28 +33,74 @@ from joulefed.planner.types import (
     SEQUENCE_BITS,
     Floats,
     Indexes,
+    Mask,
     Records,
     Reports,
 )
 from joulefed.protocol.identity import Identity
-from joulefed.protocol.messages import MAX_SENSORS_PER_FARM, CheckIn, CheckIns, Rejected
-from joulefed.protocol.outcomes import ErrorCode
-
-_COPIED_FIELDS = [name for name in CheckIn.__struct_fields__ if name in (REPORT_DTYPE.names or ())]
+from joulefed.protocol.messages import (
+    MAX_SENSORS_PER_FARM,
+    Battery,
+    CheckIn,
+    CheckIns,
+    LostJob,
+    Rejected,
+    Release,
+)
+from joulefed.protocol.outcomes import ErrorCode, Mode
 
 OrderT = TypeVar("OrderT", int, Indexes)
 
 
-class ResolvedCheckIns(msgspec.Struct, frozen=True, gc=False):
-    """A request with the ledger's indexes of its gateway and its sensors."""
+class _RowFormat:
+    """A row that `struct` writes and NumPy reads. Each keyword is a field's name and its type code."""
 
-    message: CheckIns
+    def __init__(self, **codes: str) -> None:
+        self.pack_row = struct.Struct("<" + "".join(codes.values())).pack
+        self._dtype = np.dtype([(name, "<" + code) for name, code in codes.items()])
+
+    def unpack_rows(self, parts: Iterable[bytes]) -> Records:
+        return np.frombuffer(b"".join(parts), self._dtype)
+
+
+_CHECK_IN = _RowFormat(
+    sensor="i",
+    boot_count="i",
+    sequence="i",
+    energy_j="d",
+    age_s="d",
+    last_job_round_id="q",
+    has_labels="?",
+    missing_bytes="i",
+    observation_tag="i",
+    waited_s="d",
+    poll_after_s="d",
+    has_profile="?",
+    has_battery="?",
+    capacity_j="d",
+    gauge_step_j="d",
+    service_end_unix_s="d",
+)
+_HAND_OVER = _RowFormat(sensor="q", round_id="q", mode="q", gateway="q", start_after_s="d", estimated_j="d")
+_JOB_CLAIM = _RowFormat(sensor="q", round_id="q", gateway="q", report_number="q")  # A release or a lost job.
+_NO_BATTERY = Battery()
+
+
+class ResolvedCheckIns(msgspec.Struct, frozen=True, gc=False):
+    """A report's packed rows, with the ledger's indexes of its gateway and its sensors."""
+
     farm: RegisteredFarm
     gateway: int
     entry: GatewayEntry
-    sensors: list[int]  # By check-in; may be UNKNOWN_SENSOR.
     # As in `Reports`. 0 if the gateway takes no offers, and -1 for a request of an earlier connection.
     report_number: int
+    check_in_count: int
+    has_profile: bool
+    check_ins: bytes  # `sensor` may be UNKNOWN_SENSOR.
+    goodputs_bps: list["array[float]"]  # By gateway of `farm`, and then by check-in.
+    hand_overs: bytes
+    releases: bytes
+    lost_jobs: bytes
 
 
 def get_report_order(boot_count: OrderT, sequence: OrderT) -> OrderT:
@@ -62,19 +114,72 @@ def resolve_check_ins(registry: Registry, sender: Identity, request: CheckIns) -
     if gateway is None:
         return Rejected(ErrorCode.STALE_CONNECTION, "send Connect and Declare before CheckIns")
     farm = registry.farms[sender.farm_id]
-    sensors = list(
-        map(farm.sensors.get, map(attrgetter("sensor_id"), request.check_ins), repeat(UNKNOWN_SENSOR))
-    )
-    if UNKNOWN_SENSOR in sensors and any(
-        item.profile is not None and item.sensor_id not in farm.sensors for item in request.check_ins
-    ):
+    sensors, check_ins = farm.sensors, request.check_ins
+    declared_ids = [item.sensor_id for item in check_ins if item.profile is not None]
+    if not all(map(sensors.__contains__, declared_ids)):
         detail = f"farm {sender.farm_id!r} would have more than {MAX_SENSORS_PER_FARM} sensors"
         return Rejected(ErrorCode.LIMIT_EXCEEDED, detail)
     number = 0
     if 0 < request.sequence < 2**SEQUENCE_BITS:
         is_newest = request.connection_number == gateway.entry.connection_number
         number = request.connection_number << SEQUENCE_BITS | request.sequence if is_newest else -1
-    return ResolvedCheckIns(request, farm, gateway.index, gateway.entry, sensors, number)
+
+    def pack_claims(items: Iterable[Release | LostJob]) -> bytes:
+        pack_row, index = _JOB_CLAIM.pack_row, gateway.index
+        known = (item for item in items if item.sensor_id in sensors)
+        return b"".join([pack_row(sensors[item.sensor_id], item.round_id, index, number) for item in known])
+
+    hand_overs = [
+        _HAND_OVER.pack_row(
+            sensors[item.sensor_id],
+            item.round_id,
+            item.mode,
+            carrier.index,
+            item.start_after_s,
+            item.estimated_j,
+        )
+        for item in request.hand_overs
+        if item.sensor_id in sensors and (carrier := farm.gateways.get(item.gateway_id))
+    ]
+    return ResolvedCheckIns(
+        farm,
+        gateway.index,
+        gateway.entry,
+        number,
+        len(check_ins),
+        bool(declared_ids),
+        _pack_check_ins(check_ins, sensors),
+        [array("d", [item.goodput_bps.get(name, 0.0) for item in check_ins]) for name in farm.gateways],
+        b"".join(hand_overs),
+        pack_claims(request.releases),
+        pack_claims(request.lost_jobs),
+    )
+
+
+def _pack_check_ins(check_ins: Sequence[CheckIn], sensors: Mapping[str, int]) -> bytes:
+    pack_row = _CHECK_IN.pack_row
+    rows = [
+        pack_row(
+            sensors.get(item.sensor_id, UNKNOWN_SENSOR),
+            item.boot_count,
+            item.sequence,
+            item.energy_j,
+            item.age_s,
+            item.last_job_round_id,
+            item.has_labels,
+            item.missing_bytes,
+            item.observation_tag,
+            item.waited_s,
+            item.poll_after_s,
+            item.profile is not None,
+            item.battery is not None,
+            (battery := item.battery if item.battery and item.battery.capacity_j else _NO_BATTERY).capacity_j,
+            battery.gauge_step_j,
+            battery.service_end_unix_s,
+        )
+        for item in check_ins
+    ]
+    return b"".join(rows)
 
 
 def build_reports(
@@ -84,12 +189,9 @@ def build_reports(
 
     A sensor's check-ins share the row of its newest. That row is -1 if the sensor must send its profile.
     """
-    check_ins = list(chain.from_iterable(request.message.check_ins for request in requests))
-    rows = build_report_rows(check_ins)
-    rows["sensor"] = np.fromiter(
-        chain.from_iterable(request.sensors for request in requests), np.int64, len(rows)
-    )
-    row_counts = [len(item.sensors) for item in requests]
+    packed = _CHECK_IN.unpack_rows(item.check_ins for item in requests)
+    rows = _convert_check_ins(packed, view.round.written_unix_s)
+    row_counts = [item.check_in_count for item in requests]
     rows["gateway"] = gateways = np.repeat([item.gateway for item in requests], row_counts)
     # A report with a new number was sent after the reply to the previous one. Of any other, nothing is known.
     is_new = (
@@ -99,8 +201,7 @@ def build_reports(
     rows["max_delay_s"] = np.where(
         is_new, np.maximum(now_s - ledger.gateways.numbered_at_s[gateways], 0), np.inf
     )
-    write_batteries(rows, [item.battery for item in check_ins], view.round.written_unix_s)
-    _reject_unregistered(ledger, check_ins, rows, now_s)
+    _reject_unregistered(ledger, rows, packed["has_profile"], now_s)
     selected, report_rows = _select_newest(rows)
     senders, takes_offers, report_numbers = _list_senders(ledger, view.control, requests)
     reports = Reports(
@@ -117,10 +218,19 @@ def build_reports(
 
 def build_report_rows(check_ins: Sequence[CheckIn]) -> Records:
     """Return REPORT_DTYPE rows whose `sensor` and `gateway` the caller fills in."""
-    rows = np.zeros(len(check_ins), REPORT_DTYPE)
-    for name in _COPIED_FIELDS:
-        rows[name] = np.fromiter(map(attrgetter(name), check_ins), REPORT_DTYPE[name], len(check_ins))
-    return rows
+    return _convert_check_ins(_CHECK_IN.unpack_rows([_pack_check_ins(check_ins, {})]), 0.0)
+
+
+def _convert_check_ins(packed: Records, unix_s: float) -> Records:
+    """Return the REPORT_DTYPE rows of `packed`. `unix_s` is the cluster's time."""
+    end_unix_s = packed["service_end_unix_s"]
+    return build_records(
+        REPORT_DTYPE,
+        len(packed),
+        battery_kind=np.where(end_unix_s > 0, BatteryKind.CELL.value, packed["has_battery"]),
+        remaining_life_s=np.maximum(end_unix_s - unix_s, 0.0),
+        **{name: packed[name] for name in packed.dtype.names or () if name in (REPORT_DTYPE.names or ())},
+    )
 
 
 def find_lost_sensors(ledger: Ledger, requests: Sequence[ResolvedCheckIns]) -> Indexes:
@@ -128,30 +238,28 @@ def find_lost_sensors(ledger: Ledger, requests: Sequence[ResolvedCheckIns]) -> I
 
     Any gateway of the farm may report it: the one that relays a check-in can withhold its sibling's job.
     """
-    claims = {
-        request.farm.sensors[job.sensor_id]
-        for request in requests
-        for job in request.message.lost_jobs
-        if job.round_id == ledger.round_id and job.sensor_id in request.farm.sensors
-    }
-    sensors = np.array(sorted(claims), np.int64)
+    claims = _JOB_CLAIM.unpack_rows(request.lost_jobs for request in requests)
+    sensors = np.unique(claims["sensor"].compress(claims["round_id"] == ledger.round_id))
     return sensors.compress(ledger.jobs.update_slots[sensors] != 0)
 
 
-def _reject_unregistered(ledger: Ledger, check_ins: Sequence[CheckIn], rows: Records, now_s: float) -> None:
+def _reject_unregistered(ledger: Ledger, rows: Records, has_profile: Mask, now_s: float) -> None:
     """Set UNKNOWN_SENSOR in the `rows` that would count, but whose sensor may have another profile."""
     known = (rows["sensor"] != UNKNOWN_SENSOR).nonzero()[0]
     sensors = rows["sensor"][known]
-    _, is_outdated = ledger.compare_counters(rows.take(known), now_s)
-    lacks_profile, boot_counts = ~ledger.sensors.has_profile[sensors], ledger.reports.boot_count[sensors]
+    boot_counts = ledger.reports.boot_count[sensors]
     # New firmware shows as another `boot_count`, and the gateway that got its profile may have crashed.
-    for row in ((boot_counts >= 0) & (boot_counts != rows["boot_count"][known])).nonzero()[0].tolist():
-        lacks_profile[row] |= check_ins[known[row]].profile is None
-    rows["sensor"][known[lacks_profile & ~is_outdated]] = UNKNOWN_SENSOR
+    has_rebooted = (boot_counts >= 0) & (boot_counts != rows["boot_count"][known])
+    unregistered = known[~ledger.sensors.has_profile[sensors] | (has_rebooted & ~has_profile[known])]
+    if len(unregistered):
+        _, is_outdated = ledger.compare_counters(rows.take(unregistered), now_s)
+        rows["sensor"][unregistered[~is_outdated]] = UNKNOWN_SENSOR
 
 
 def _select_newest(rows: Records) -> tuple[Indexes, Indexes]:
     """Return the row of each sensor's newest report, and each row's index among those; -1 if unknown."""
+    if np.diff(np.sort(rows["sensor"]), prepend=UNKNOWN_SENSOR).all():  # All are known and distinct.
+        return np.arange(len(rows)), np.arange(len(rows))
     newest_first = np.argsort(-get_report_order(rows["boot_count"], rows["sequence"]), kind="stable")
     sensors, indexes = np.unique(rows["sensor"][newest_first], return_index=True)
     newest = newest_first[indexes]
@@ -163,16 +271,13 @@ def _select_newest(rows: Records) -> tuple[Indexes, Indexes]:
 
 def _build_goodputs(control: Control, requests: Sequence[ResolvedCheckIns], row_count: int) -> Floats:
     """Return an array of shape (row_count, slot_count)."""
-    columns = [[0.0] * row_count for _ in range(max(len(request.farm.gateways) for request in requests))]
-    end = 0
+    goodputs_bps, end = np.zeros((row_count, max(len(request.goodputs_bps) for request in requests))), 0
     for request in requests:
-        start, end = end, end + len(request.sensors)
-        for gateway_id, gateway in request.farm.gateways.items() if request.sensors else ():
+        start, end = end, end + request.check_in_count
+        for gateway, column in zip(request.farm.gateways.values(), request.goodputs_bps, strict=True):
             if gateway.entry.can_serve_jobs and gateway.entry.serial not in control.revoked_serials:
-                columns[gateway.slot][start:end] = [
-                    item.goodput_bps.get(gateway_id, 0.0) for item in request.message.check_ins
-                ]
-    return np.array(columns, np.float64).T
+                goodputs_bps[start:end, gateway.slot] = column
+    return goodputs_bps
 
 
 def _list_senders(ledger: Ledger, control: Control, requests: Sequence[ResolvedCheckIns]) -> Indexes:
@@ -187,30 +292,21 @@ def _list_senders(ledger: Ledger, control: Control, requests: Sequence[ResolvedC
 
 
 def _build_hand_overs(ledger: Ledger, requests: Sequence[ResolvedCheckIns], now_s: float) -> Records:
-    claims, charged_round_ids = {}, ledger.charges.job_round_ids[:, -1]
-    for request in requests:
-        for item in request.message.hand_overs:
-            sensor = request.farm.sensors.get(item.sensor_id)
-            gateway = request.farm.gateways.get(item.gateway_id)
-            if (
-                sensor is not None
-                and gateway
-                and item.mode
-                and item.round_id == charged_round_ids.item(sensor)
-            ):
-                wake_at_s, is_earlier = now_s + item.start_after_s, item.round_id < ledger.round_id
-                claims[sensor] = (sensor, item.mode, gateway.index, wake_at_s, item.estimated_j, is_earlier)
-    rows = np.array(list(claims.values()), HAND_OVER_DTYPE)
+    claims = _HAND_OVER.unpack_rows(request.hand_overs for request in requests)
+    is_charged = claims["round_id"] == ledger.charges.job_round_ids[claims["sensor"], -1]
+    claims = claims.compress(is_charged & (claims["mode"] != Mode.SIT_OUT.value))[::-1]
+    claims = claims.take(np.unique(claims["sensor"], return_index=True)[1])  # Each sensor's last.
+    rows = build_records(
+        HAND_OVER_DTYPE,
+        len(claims),
+        wake_at_s=now_s + claims["start_after_s"],
+        is_of_earlier_round=claims["round_id"] < ledger.round_id,
+        **{name: claims[name] for name in ("sensor", "mode", "gateway", "estimated_j")},
+    )
     is_offered = ledger.find_jobs_at(rows["sensor"], rows["gateway"]) & ~ledger.find_new_offloads(rows)
     return rows.compress(is_offered | rows["is_of_earlier_round"])
 
 
 def _find_releases(ledger: Ledger, requests: Sequence[ResolvedCheckIns]) -> Indexes:
-    claims = [
-        (sensor, item.round_id, request.gateway, request.report_number)
-        for request in requests
-        for item in request.message.releases
-        if (sensor := request.farm.sensors.get(item.sensor_id)) is not None
-    ]
-    columns = np.fromiter(chain.from_iterable(claims), np.int64).reshape(-1, 4).T
-    return np.unique(columns[0].compress(ledger.find_releasable_offers(*columns)))
+    columns = _JOB_CLAIM.unpack_rows(request.releases for request in requests).view("<i8").reshape(-1, 4).T
+    return np.unique(columns[0].compress(ledger.find_releasable_offers(*columns)), return_index=True)[0]

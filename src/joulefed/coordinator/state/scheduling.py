@@ -17,7 +17,10 @@ CHECKPOINT_DELAY_S = 20.0  # On the cluster clock; the gateways fetch the new ve
 MAX_IDLE_SEGMENT_COUNT = 2000
 MAX_CLUSTER_COMMITS_PER_S = 40  # A commit has a fixed CPU cost on every replica (journal/batching.md).
 MIN_COMMIT_INTERVAL_S = 0.02
-BURST_COMMIT_COUNT = 10
+BURST_COMMIT_COUNT = 10  # Of the whole cluster.
+# After the close and after the publication, a queue of this many items waits while the version goes out.
+MIN_POSTPONED_ITEM_COUNT = 2000
+POSTPONEMENT_S = 2.0  # On the cluster clock.
 
 
 class Action(Enum):
@@ -58,13 +61,14 @@ class CommitPacer:
 
     def __init__(self, interval_s: float, partition_count: int, origin_s: float = 0.0) -> None:
         self._interval_s = max(interval_s, partition_count / MAX_CLUSTER_COMMITS_PER_S)
+        self._burst_count = max(BURST_COMMIT_COUNT // partition_count, 2)
         self._origin_s = origin_s
         self._next_token_at_s = -math.inf
         self.due_at_s = -math.inf
 
     def record_commit(self, time_s: float) -> None:
         newest_token_at_s = time_s - (time_s - self._origin_s) % self._interval_s
-        oldest_token_at_s = newest_token_at_s - (BURST_COMMIT_COUNT - 1) * self._interval_s
+        oldest_token_at_s = newest_token_at_s - (self._burst_count - 1) * self._interval_s
         self._next_token_at_s = max(self._next_token_at_s, oldest_token_at_s) + self._interval_s
         self.due_at_s = max(self._next_token_at_s, time_s + MIN_COMMIT_INTERVAL_S)
 
@@ -92,6 +96,10 @@ def choose_next_action(state: OwnerState, now_s: float, time_s: float) -> Action
     commit_s = _schedule_commit(state, opening_s, time_s)
     if now_s < view.round.opened_at_s - 2 * GATHERING_S:
         commit_s = max(commit_s, time_s + (view.round.written_at_s + GATHERING_S - now_s) / state.time_scale)
+    if view.round.phase is not RoundPhase.OPEN and state.queue.item_count >= MIN_POSTPONED_ITEM_COUNT:
+        commit_s = max(
+            commit_s, time_s + (view.round.written_at_s + POSTPONEMENT_S - now_s) / state.time_scale
+        )
     if commit_s <= time_s:
         return Action.COMMIT_REQUESTS
     if state.refresh_due_at_s <= time_s:
@@ -100,9 +108,9 @@ def choose_next_action(state: OwnerState, now_s: float, time_s: float) -> Action
 
 
 def count_missing_updates(view: View) -> float:
-    """Return how many updates the open round lacks for its quorum; infinity if no round is open."""
+    """Return one partition's share of the updates that the quorum lacks; infinity if no round is open."""
     is_open = view.round.phase is RoundPhase.OPEN
-    return view.round.quorum - view.sum_counts().update_count if is_open else math.inf
+    return (view.round.quorum - view.sum_counts().update_count) / len(view.heads) if is_open else math.inf
 
 
 def is_commit_urgent(queue: QueueLoad, missing_update_count: float) -> bool:

@@ -1,6 +1,6 @@
 """Step 1 of a group commit: decide on the waiting requests."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 
 from joulefed.coordinator.log.formats import Segment
@@ -45,11 +45,11 @@ def build_registration(
 def propose_segment(
     partition: Partition,
     view: View,
-    requests: Sequence[tuple[Identity, LoggedRequest]],
+    requests: Iterable[tuple[Identity, LoggedRequest]],
     now_s: float,
     batch_digests: Mapping[int, bytes] = {},
     restored_key_ids: Mapping[str, int] = {},
-) -> Iterator[tuple[Segment, list[Reply]]]:
+) -> Iterator[tuple[Segment, Iterator[Reply]]]:
     """Yield the segment for `requests` and one reply each, which holds only if the segment commits.
 
     Within the block, the ledger already has the updates and reports on which the segment was planned, though
@@ -91,7 +91,7 @@ def propose_segment(
         record_updates(partition.ledger, validator.accepted, now_s)
         planned = plan_check_ins(partition, view, list(check_ins.values()), now_s)
         counts = _count_totals(partition, view, planned) if planned.entry or validator.accepted else None
-        replies.update(zip(check_ins, planned.replies, strict=True))
+        decisions, indexes = iter(planned.replies), range(len(replies) + len(check_ins))
         segment = Segment(
             round_id=partition.position.round_id,
             previous=partition.position.newest,
@@ -108,7 +108,7 @@ def propose_segment(
         else:
             trial.close()  # It may hold check-ins that the segment omits.
         try:
-            yield segment, [replies[index] for index in range(len(requests))]
+            yield segment, (replies.get(index) or next(decisions) for index in indexes)
         finally:
             partition.proposal = None
 

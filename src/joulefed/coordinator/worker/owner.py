@@ -25,8 +25,8 @@ from joulefed.coordinator.log.writer import LogWriter, ViewChangedError
 from joulefed.coordinator.state import scheduling
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.scheduling import Action, CommitPacer, OwnerState, QueueLoad, Wait
-from joulefed.coordinator.state.segments import LoggedRequest, build_registration, propose_segment
-from joulefed.coordinator.worker.queueing import RequestQueue
+from joulefed.coordinator.state.segments import build_registration, propose_segment
+from joulefed.coordinator.worker.queueing import CompactRequest, EncodedReport, RequestQueue, expand_request
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.planner.types import RoundSpec
 from joulefed.protocol.codec import compute_partition
@@ -78,7 +78,7 @@ class PartitionOwner:
         return max(min(self._step_started_at_s, self._queue.oldest_queued_at_s), self.log.swapped_at_s)
 
     def submit_request(
-        self, sender: Identity, request: LoggedRequest, send_reply: Callable[[Reply], None]
+        self, sender: Identity, request: CompactRequest, send_reply: Callable[[Reply], None]
     ) -> None:
         if (
             isinstance(request, Batch)
@@ -107,7 +107,7 @@ class PartitionOwner:
     def _queue_request(
         self,
         sender: Identity,
-        request: LoggedRequest,
+        request: CompactRequest,
         send_reply: Callable[[Reply], None],
         digest: bytes | None = None,
     ) -> None:
@@ -191,7 +191,8 @@ class PartitionOwner:
         if not self._is_commit_urgent():
             self._pacer.record_commit(started_at_s)
         taken = []
-        for queued in self._queue.take_requests():
+        # A backlog of reports must not delay the batches that may complete the quorum.
+        for queued in self._queue.take_requests(self._queue.update_count >= self._missing_update_count):
             # The swap compares `control`, so these checks cover every change that precedes the commit.
             has_moved = compute_partition(queued.sender.farm_id, len(view.heads)) != self.partition.index
             if has_moved or queued.sender.serial in view.control.revoked_serials:
@@ -199,10 +200,15 @@ class PartitionOwner:
             else:
                 taken.append(queued)
         try:
-            requests = [(queued.sender, queued.request) for queued in taken]
-            registration = build_registration(self.partition, requests, now_s)
+            declaring = [
+                (queued.sender, expand_request(queued.request))
+                for queued in taken
+                if isinstance(queued.request, EncodedReport) and queued.request.has_profile
+            ]
+            registration = build_registration(self.partition, declaring, now_s)
             if not registration.is_empty:
                 await self.log.commit_segment(registration, view)
+            requests = ((queued.sender, expand_request(queued.request)) for queued in taken)
             digests = {index: queued.digest for index, queued in enumerate(taken) if queued.digest}
             proposal = propose_segment(self.partition, view, requests, now_s, digests, self._restored_key_ids)
             with proposal as (segment, replies):

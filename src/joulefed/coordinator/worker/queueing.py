@@ -5,23 +5,27 @@ import random
 import time
 from collections import deque
 from collections.abc import Callable
+from operator import attrgetter
 
 import msgspec
 
 from joulefed.coordinator.state.segments import LoggedRequest
 from joulefed.learning.block_sums import measure_unpacked_size
 from joulefed.protocol.identity import Identity
-from joulefed.protocol.messages import Batch, CheckIns, Reply, Retry
+from joulefed.protocol.messages import Batch, CheckIns, Connect, Declare, Reply, Retry
 from joulefed.protocol.outcomes import RetryCause
 
-SHARED_ITEM_COUNT = 40_000  # Past it, a gateway adds check-ins only up to an equal share of this count.
-MAX_ITEMS_FOR_CHECK_INS = 70_000  # The remainder is for updates, which complete the round.
-MAX_QUEUED_ITEMS = 80_000
+# Gateways can report together, and a refused report has been decoded in vain. So the limits exceed a burst.
+SHARED_ITEM_COUNT = 100_000  # Past it, a gateway adds check-ins only up to an equal share of this count.
+MAX_ITEMS_FOR_CHECK_INS = 175_000  # The remainder is for updates, which complete the round.
+MAX_QUEUED_ITEMS = 200_000
 MAX_WAIT_FOR_CHECK_INS_S = 4.0  # On a slow machine, the item limits alone allow waits past the timeouts.
 MAX_QUEUED_BYTES = 128 * 2**20
-MAX_SEGMENT_ITEMS = 10_000
+MAX_SEGMENT_ITEMS = 20_000
 MAX_SEGMENT_BYTES = 16 * 2**20
 OVERLOAD_RETRY_FACTORS = (0.5, 2.0)  # Of the queue's wait, or of one second if that is longer.
+
+_decode_report = msgspec.msgpack.Decoder(CheckIns).decode
 
 
 def build_overload_reply(queue_wait_s: float = 0.0) -> Retry:
@@ -29,9 +33,32 @@ def build_overload_reply(queue_wait_s: float = 0.0) -> Retry:
     return Retry(RetryCause.OVERLOADED, scale_s * random.uniform(*OVERLOAD_RETRY_FACTORS))
 
 
+class EncodedReport(msgspec.Struct, frozen=True, gc=False):
+    """A valid `CheckIns`. It waits as bytes, which take a tenth of the memory of its objects."""
+
+    data: bytes
+    item_count: int
+    has_profile: bool
+
+
+CompactRequest = Connect | Declare | EncodedReport | Batch
+
+
+def compact_request(request: LoggedRequest) -> CompactRequest:
+    if not isinstance(request, CheckIns):
+        return request
+    item_count = len(request.check_ins) + len(request.lost_jobs) + len(request.releases)
+    has_profile = any(map(attrgetter("profile"), request.check_ins))
+    return EncodedReport(msgspec.msgpack.encode(request), item_count, has_profile)
+
+
+def expand_request(request: CompactRequest) -> LoggedRequest:
+    return _decode_report(request.data) if isinstance(request, EncodedReport) else request
+
+
 class QueuedRequest(msgspec.Struct):
     sender: Identity
-    request: LoggedRequest
+    request: CompactRequest
     send_reply: Callable[[Reply], None]
     queued_at_s: float
     digest: bytes | None  # Of a staged batch.
@@ -56,7 +83,7 @@ class RequestQueue:
     def add_request(
         self,
         sender: Identity,
-        request: LoggedRequest,
+        request: CompactRequest,
         send_reply: Callable[[Reply], None],
         digest: bytes | None = None,
     ) -> None:
@@ -68,16 +95,19 @@ class RequestQueue:
             send_reply(build_overload_reply(self._measure_wait()))
             return
         queued = QueuedRequest(sender, request, send_reply, time.monotonic(), digest)
-        if isinstance(request, CheckIns):
-            queued.item_count += len(request.check_ins) + len(request.lost_jobs) + len(request.releases)
+        if isinstance(request, EncodedReport):
+            queued.item_count += request.item_count
+            queued.size_bytes = len(request.data)
         elif isinstance(request, Batch):
             queued.item_count = queued.update_count = len(request.members)
             queued.size_bytes = measure_unpacked_size(request)
         self._requests.append(queued)
         self._adjust_totals(queued, 1)
 
-    def take_requests(self) -> list[QueuedRequest]:
+    def take_requests(self, prefers_batches: bool = False) -> list[QueuedRequest]:
         """Remove the oldest requests, as many as one segment holds."""
+        if prefers_batches:
+            self._requests = deque(sorted(self._requests, key=lambda queued: not queued.update_count))
         final_item_count = self.item_count - MAX_SEGMENT_ITEMS
         final_size_bytes = self._size_bytes - MAX_SEGMENT_BYTES
         taken = []
@@ -100,8 +130,8 @@ class RequestQueue:
     def _measure_wait(self) -> float:
         return max(time.monotonic() - self.oldest_queued_at_s, 0.0)
 
-    def _choose_item_limit(self, sender: Identity, request: LoggedRequest) -> int:
-        if not isinstance(request, CheckIns):
+    def _choose_item_limit(self, sender: Identity, request: CompactRequest) -> int:
+        if not isinstance(request, EncodedReport):
             return MAX_QUEUED_ITEMS
         if self._measure_wait() > MAX_WAIT_FOR_CHECK_INS_S:
             return 0

@@ -22,6 +22,7 @@ from joulefed.protocol.operator import BlobQuery, CorrectionQuery
 from joulefed.storage.refs import BlobRef
 
 SUMS_TIMEOUT_S = 2.0
+REQUEST_DELAY_S = 0.002  # Lets the requests to the other owners leave before the leader sums its own batches.
 MAX_QUERY_SCALE_COUNT = 20_000  # More might exceed the size limit of a JSON request.
 
 OwnerCaller = Callable[[int, Endpoint[Any, bytes], Any, float], Awaitable[bytes]]
@@ -66,6 +67,7 @@ class SumsCollector:
     async def _fetch_sums(self, ref: BlobRef) -> PartitionSums:
         try:
             if ref.partition == self._partition.index:
+                await asyncio.sleep(REQUEST_DELAY_S)
                 return summarize_partition(self._partition, ref.digest)
             data = await self._call_owner(
                 ref.partition, PARTITION_SUMS, BlobQuery(*astuple(ref)), SUMS_TIMEOUT_S

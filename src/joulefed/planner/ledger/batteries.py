@@ -12,15 +12,12 @@ Any other battery may or may not have a harvester, and none declares one. The ta
 lately regained in a day. That tells a solar sensor at dawn from a battery that is running out.
 """
 
-from collections.abc import Sequence
 from enum import IntEnum
 
 import numpy as np
-from msgspec.structs import astuple
 
 from joulefed.planner.table import Columns, Table, add_column
 from joulefed.planner.types import Floats, Indexes, Mask, Records
-from joulefed.protocol.messages import Battery
 from joulefed.protocol.sensor_energy import DAY_S
 
 LOW_CHARGE = 0.2
@@ -167,15 +164,3 @@ def bound_cell_charges(reading_j: Floats, gauge_step_j: Floats, counted_j: Float
 def compute_standing_power(idle_power_w: Floats, message_j: Floats, period_s: float) -> Floats:
     """Return the watts that sensors need without jobs."""
     return idle_power_w + ROUND_MESSAGE_COUNT / period_s * message_j
-
-
-def write_batteries(reports: Records, batteries: Sequence[Battery | None], unix_s: float) -> None:
-    """Fill the battery columns of `reports` (REPORT_DTYPE). `unix_s` is the cluster's time."""
-    reports["battery_kind"] = [battery is not None for battery in batteries]
-    declared = [(row, *astuple(item)) for row, item in enumerate(batteries) if item and item.capacity_j]
-    if declared:
-        indexes, capacity_j, step_j, end_unix_s = np.array(declared).T
-        rows = indexes.astype(np.int64)
-        reports["capacity_j"][rows], reports["gauge_step_j"][rows] = capacity_j, step_j
-        reports["remaining_life_s"][rows] = np.maximum(end_unix_s - unix_s, 0.0)
-        reports["battery_kind"][rows[end_unix_s > 0]] = BatteryKind.CELL.value

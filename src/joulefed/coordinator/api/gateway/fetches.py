@@ -1,19 +1,38 @@
-"""Answers to `FetchModel`: the steps since the gateway's version, or else its blocks in float32."""
+"""Answers to `FetchModel`: the steps since the gateway's version, or else its blocks in float32.
 
+Near a round's end, every gateway sends a *held* fetch, which waits here for the publication. The time from
+then until the last reply is part of the round's delay. So a fetch is parsed on arrival, and one task and one
+read of the metadata store answer all that were held.
+"""
+
+import asyncio
 import math
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
-from joulefed.coordinator.api.gateway.replies import DecodedStep, ModelReply, ModelSelection, StepSelection
+from joulefed.coordinator.api.gateway.forwarding import UNAVAILABLE_REPLY
+from joulefed.coordinator.api.gateway.replies import (
+    DecodedStep,
+    ModelReply,
+    ModelSelection,
+    ReplyCallback,
+    ServiceReply,
+    StepSelection,
+)
 from joulefed.coordinator.log.blob_cache import BlobCache
 from joulefed.coordinator.log.formats import BlobReader, Model
-from joulefed.coordinator.log.records import View, decode_stored
+from joulefed.coordinator.log.records import ROUND_KEY, View, decode_stored
 from joulefed.coordinator.log.versions import VersionReader, decode_step
-from joulefed.errors import InputError
+from joulefed.coordinator.worker.views import ViewTracker
+from joulefed.errors import InputError, UnavailableError
 from joulefed.learning.blocks import VALUE_DTYPE, Blocks, parse_block_gaps, parse_blocks
-from joulefed.protocol.messages import MAX_FETCH_BYTES, FetchModel
+from joulefed.protocol.messages import MAX_FETCH_BYTES, FetchModel, Rejected
+from joulefed.protocol.outcomes import ErrorCode
 from joulefed.protocol.settings import ModelLayout
+from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.storage.refs import BlobRef
 
 MAX_STEP_COUNT = 16  # Per reply. Each costs the worker a compression, and memory until the next version.
@@ -34,10 +53,9 @@ class FetchService:
         self._links = BlobCache(self._read_link, MAX_STEP_COUNT)
         self._newest: BlobRef | None = None
 
-    async def build_reply(self, view: View, request: FetchModel) -> ModelReply:
-        """Return the requested blocks of the version in `view`, or raise InputError."""
+    async def build_reply(self, view: View, request: FetchModel, blocks: Blocks) -> ModelReply:
+        """Return the `blocks` of `request`, in the version of `view`."""
         ref, version, layout = view.round.model, view.round.version, view.control.model.layout
-        blocks = _select_blocks(request, layout)
         version_id = 0
         if request.base_id is not None:
             version_id, copy_bytes = get_version_id(ref), layout.block_size * VALUE_DTYPE.itemsize
@@ -73,12 +91,76 @@ class FetchService:
         return _Link(model.step.base, DecodedStep(rounded, model.step.data), block_bytes)
 
 
+@dataclass(eq=False, slots=True)
+class _Fetch:
+    request: FetchModel
+    blocks: Blocks
+    send_reply: ReplyCallback
+    reply: ServiceReply = UNAVAILABLE_REPLY
+
+
+class FetchQueue:
+    def __init__(self, tracker: ViewTracker, service: FetchService) -> None:
+        self._tracker = tracker
+        self._service = service
+        self._held: dict[_Fetch, asyncio.TimerHandle] = {}
+        self._held_round_id: int | None = None  # A task waits for the end of this round.
+        self._tasks = BackgroundTasks()
+
+    def add_fetch(self, request: FetchModel, send_reply: ReplyCallback) -> None:
+        view, entry = self._tracker.view, self._tracker.view.round
+        try:
+            blocks = parse_requested_blocks(request, view.control.model.layout)
+        except InputError as error:
+            send_reply(Rejected(ErrorCode.MALFORMED, str(error)))
+            return
+        fetch = _Fetch(replace(request, block_gaps=()), blocks, send_reply)
+        if not request.hold_s or entry.has_ended or entry.version != request.min_version:
+            self._release_fetch(fetch)
+            return
+        self._held[fetch] = asyncio.get_running_loop().call_later(request.hold_s, self._release_fetch, fetch)
+        if self._held_round_id != entry.round_id:
+            self._held_round_id = entry.round_id
+            self._tasks.start_task(self._answer_after_round(entry.round_id))
+
+    def _release_fetch(self, fetch: _Fetch) -> None:
+        self._held.pop(fetch, None)
+        self._tasks.start_task(self._answer_fetches([fetch]))
+
+    async def _answer_after_round(self, round_id: int) -> None:
+        while (view := self._tracker.view).round.round_id == round_id and not view.round.has_ended:
+            await self._tracker.wait_for_change(view, ROUND_KEY)
+        held, self._held = self._held, {}
+        for timer in held.values():
+            timer.cancel()
+        await self._answer_fetches(list(held))
+
+    async def _answer_fetches(self, fetches: list[_Fetch]) -> None:
+        """After an `UnavailableError`, the remaining `fetches` are told to retry."""
+        try:
+            view = await self._tracker.read_view()
+            for fetch in fetches:
+                require_version(view, fetch.request.min_version)
+                fetch.reply = await self._service.build_reply(view, fetch.request, fetch.blocks)
+        finally:
+            for fetch in fetches:
+                fetch.send_reply(fetch.reply)
+
+
+def require_version(view: View, min_version: int) -> View:
+    if view.round.version < min_version:
+        raise UnavailableError(
+            f"version={view.round.version} is below the client's min_version={min_version}"
+        )
+    return view
+
+
 def get_version_id(ref: BlobRef) -> int:
     """Return 52 bits of the blob's digest: unlike a version number, they differ between two clusters."""
     return int(ref.digest[:13], 16) or 1
 
 
-def _select_blocks(request: FetchModel, layout: ModelLayout) -> Blocks:
+def parse_requested_blocks(request: FetchModel, layout: ModelLayout) -> Blocks:
     if request.block_gaps and request.blocks is not None:
         raise InputError("FetchModel has both blocks and block_gaps")
     if request.block_gaps:

@@ -9,20 +9,24 @@ from functools import cache, partial
 import msgspec
 import structlog
 
-from joulefed.coordinator.api.gateway.fetches import FetchService
+from joulefed.coordinator.api.gateway.fetches import FetchQueue, FetchService, require_version
 from joulefed.coordinator.api.gateway.forwarding import UNAVAILABLE_REPLY, Forwarder
 from joulefed.coordinator.api.gateway.replies import ReplyCallback, ServiceReply
 from joulefed.coordinator.api.gateway.watches import RoundWatches
 from joulefed.coordinator.log.blob_cache import BlobCache
 from joulefed.coordinator.log.formats import BlobReader, Checkpoint, RoundReceipts
-from joulefed.coordinator.log.records import ROUND_KEY, View, decode_stored
+from joulefed.coordinator.log.records import decode_stored
 from joulefed.coordinator.state.batches import find_member_indexes, refuse_batch
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import Registry, decode_registry
 from joulefed.coordinator.worker.owner import RELEASED_REPLY
 from joulefed.coordinator.worker.partition_worker import Worker
-from joulefed.coordinator.worker.queueing import build_overload_reply
-from joulefed.errors import InputError, UnavailableError
+from joulefed.coordinator.worker.queueing import (
+    CompactRequest,
+    build_overload_reply,
+    compact_request,
+    expand_request,
+)
 from joulefed.protocol.codec import compute_partition, decode_request
 from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.messages import (
@@ -54,7 +58,7 @@ class GatewayService:
         self._worker = worker
         self._tracker = worker.tracker
         self._tasks = BackgroundTasks()
-        self._fetches = FetchService(worker.blobs.read_blob)
+        self._fetches = FetchQueue(worker.tracker, FetchService(worker.blobs.read_blob))
         self._receipts = BlobCache(partial(_read_receipts, worker.blobs.read_blob), capacity=4)
         self._registries = BlobCache(partial(_read_registry, worker.blobs.read_blob), capacity=1)
         self._request_counts: Counter[str] = Counter()
@@ -143,7 +147,7 @@ class GatewayService:
         if denial := self._find_denial(sender):
             send_reply(denial)
         elif isinstance(request, FetchModel):
-            self._start_read(self._fetch_model(request), send_reply)
+            self._fetches.add_fetch(request, send_reply)
         elif isinstance(request, WatchRound):
             self._watches.add_watch(sender, request, send_reply)
         elif (index := compute_partition(sender.farm_id, len(view.heads))) != self._worker.index:
@@ -158,15 +162,16 @@ class GatewayService:
         elif isinstance(request, CheckIns) and request.min_version > view.round.version:
             self._start_read(self._route_after_read(sender, request), send_reply)
         else:
+            compact = compact_request(request)
             owner.submit_request(
-                sender, request, partial(self._reroute_if_released, sender, request, send_reply)
+                sender, compact, partial(self._reroute_if_released, sender, compact, send_reply)
             )
 
     def _reroute_if_released(
-        self, sender: Identity, request: Request, send_reply: ReplyCallback, reply: ServiceReply
+        self, sender: Identity, request: CompactRequest, send_reply: ReplyCallback, reply: ServiceReply
     ) -> None:
         if reply is RELEASED_REPLY:
-            self._route_request(sender, request, send_reply)
+            self._route_request(sender, expand_request(request), send_reply)
         else:
             send_reply(reply)
 
@@ -175,8 +180,6 @@ class GatewayService:
             reply: ServiceReply = UNAVAILABLE_REPLY
             try:
                 reply = await operation
-            except InputError as error:
-                reply = Rejected(ErrorCode.MALFORMED, str(error))
             finally:
                 send_reply(reply)
 
@@ -187,17 +190,6 @@ class GatewayService:
         reply: asyncio.Future[ServiceReply] = asyncio.Future()
         self._route_request(sender, request, reply.set_result)
         return await asyncio.shield(reply)
-
-    async def _fetch_model(self, request: FetchModel) -> ServiceReply:
-        tracker, until_s = self._tracker, time.monotonic() + request.hold_s
-        while (
-            not tracker.view.round.has_ended
-            and tracker.view.round.version == request.min_version
-            and (timeout_s := until_s - time.monotonic()) > 0
-        ):
-            await tracker.wait_for_change(tracker.view, ROUND_KEY, timeout_s=timeout_s)
-        view = require_version(await self._tracker.read_view(), request.min_version)
-        return await self._fetches.build_reply(view, request)
 
     async def _refuse_archived_batch(
         self, partition: Partition, sender: Identity, batch: Batch
@@ -221,14 +213,6 @@ class GatewayService:
 
 def build_size_rejection(size_bytes: int, max_bytes: int) -> Rejected:
     return Rejected(ErrorCode.TOO_LARGE, f"the request has {size_bytes} bytes; the limit is {max_bytes}")
-
-
-def require_version(view: View, min_version: int) -> View:
-    if view.round.version < min_version:
-        raise UnavailableError(
-            f"version={view.round.version} is below the client's min_version={min_version}"
-        )
-    return view
 
 
 def _log_invalid_update(sender: Identity, reply: Retry | Rejected | Refused) -> None:

@@ -8,7 +8,7 @@ from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from joulefed.coordinator.api.access import require_unrevoked
-from joulefed.coordinator.api.gateway.service import require_version
+from joulefed.coordinator.api.gateway.fetches import require_version
 from joulefed.coordinator.api.operator.control import Controls
 from joulefed.coordinator.api.operator.queries import Queries
 from joulefed.coordinator.worker.partition_worker import Worker
