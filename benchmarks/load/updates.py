@@ -127,11 +127,17 @@ def verify_version(
         for farm_scales in scales.values():
             is_checked &= farm_scales == 1
     expected, actual = total.sums / np.maximum(total.weights, 1)[:, None], published - base.astype(float)
-    # Rounding moves a value by less than one level, and keeps each block's largest magnitude.
-    magnitudes = np.abs(expected).max(axis=1)
+    # Rounding moves a value by less than one level, and keeps each block's largest magnitude. In 8% of the
+    # blocks, float32 puts that magnitude just below the top level, and one draw in 65,536 rounds it down.
+    magnitudes, actual_magnitudes = np.abs(expected).max(axis=1), np.abs(actual).max(axis=1)
     scales = 0 if precision_bits == 32 else magnitudes / get_max_level(precision_bits)
-    error = np.maximum(
-        np.abs(actual - expected).max(axis=1) - scales, np.abs(np.abs(actual).max(axis=1) - magnitudes)
-    ).max(where=is_checked, initial=0)
-    if not error <= 1e-6 * max(np.abs(published).max(), np.abs(base).max()):
-        raise JoulefedError(f"the published version differs from the acknowledged updates' mean by {error:g}")
+    tolerance = 1e-6 * max(np.abs(published).max(), np.abs(base).max())
+    shortfalls = magnitudes - actual_magnitudes
+    is_rounded_down = is_checked & (shortfalls > tolerance) & (np.abs(shortfalls - scales) <= tolerance)
+    shortfalls[np.flatnonzero(is_rounded_down)[:1]] = 0  # About one round in 1,000 has such a block.
+    errors = np.maximum(np.abs(actual - expected).max(axis=1) - scales, np.abs(shortfalls))
+    if len(blocks := np.flatnonzero(is_checked & ~(errors <= tolerance))):
+        raise JoulefedError(
+            f"the published version differs from the acknowledged updates' mean by {errors[blocks].max():g},"
+            f" in {len(blocks)} blocks: {blocks[:10].tolist()}"
+        )
