@@ -21,6 +21,12 @@ def limit_malloc_arenas() -> None:
         mallopt(_M_ARENA_MAX, 1)
 
 
+def trim_heap() -> None:
+    """Return the heap's free pages to the kernel. Only glibc can."""
+    if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        malloc_trim(0)
+
+
 def count_cores() -> int:
     """Return the number of cores that this process may run on."""
     return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1

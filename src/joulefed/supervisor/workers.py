@@ -20,8 +20,9 @@ from joulefed.supervisor.start_gate.gate import Signal
 # With these, glibc reuses a segment's buffers instead of mapping new pages for each (journal/scaling.md).
 ALLOCATOR_SETTINGS = {
     "MALLOC_ARENA_MAX": "1",
-    "MALLOC_MMAP_THRESHOLD_": str(32 * 2**20),
+    "MALLOC_MMAP_THRESHOLD_": str(8 * 2**20),
     "MALLOC_TRIM_THRESHOLD_": str(256 * 2**20),
+    "NUMPY_MADVISE_HUGEPAGE": "0",  # A huge page makes the free memory around an array resident again.
 }
 
 logger = structlog.get_logger()

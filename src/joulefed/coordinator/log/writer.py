@@ -22,6 +22,7 @@ from joulefed.coordinator.state.partition import Partition, advance_position
 from joulefed.coordinator.state.retention import choose_retained_round
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.protocol.outcomes import RoundPhase
+from joulefed.runtime.limits import trim_heap
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.storage.refs import BlobKind, BlobRef
 from joulefed.storage.replication import ReplicatedBlobStore
@@ -93,6 +94,7 @@ class LogWriter:
         self._is_head_outdated = True
 
     async def commit_checkpoint(self, view: View) -> None:
+        trim_heap()  # Checkpoints are too large for the holes that planning has left (journal/memory.md).
         partition = self.partition
         if partition.position.is_split_due(view.control) and not partition.segment_count:
             checkpoint = build_split(partition, view)
