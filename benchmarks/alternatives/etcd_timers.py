@@ -22,6 +22,7 @@ from joulefed.errors import UnavailableError
 from joulefed.protocol.settings import RoundSettings
 from joulefed.runtime.logs import configure_logging
 from joulefed.storage.etcd_store import EtcdStore
+from joulefed.supervisor.directory_lock import lock_data_directory
 from joulefed.supervisor.etcd import command, member
 from joulefed.supervisor.etcd.leadership import STATUS_PATH
 from joulefed.tls import create_client_context
@@ -48,11 +49,9 @@ async def measure_members(options: argparse.Namespace) -> dict:
     async with AsyncExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         cluster = stack.enter_context(LocalCluster(directory, RoundSettings(quorum=1)))
-        configs, lock_file = (
-            list(cluster.replica_configs.values()),
-            stack.enter_context(tempfile.TemporaryFile()),
-        )
-        members = [member.EtcdMember(config, lock_file.fileno()) for config in configs]
+        configs = list(cluster.replica_configs.values())
+        lock_descriptor = stack.enter_context(lock_data_directory(directory / "lock"))
+        members = [member.EtcdMember(config, lock_descriptor) for config in configs]
         stores = [
             EtcdStore([item.address.etcd_client_url], create_client_context(item.tls)) for item in configs
         ]
