@@ -39,6 +39,7 @@ OPENING_DELAY_S = 1.0
 def add_testbed_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--replicas", type=parse_count, default=REPLICA_COUNT, help="number of replicas")
     parser.add_argument("--cores", type=parse_count, help="pin each replica to this many cores of its own")
+    parser.add_argument("--share-cores", action="store_true", help="all replicas run on the same --cores")
     parser.add_argument("--partitions", type=parse_count, help="default: derived from the load")
     parser.add_argument("--commit-interval", type=parse_duration, help="seconds; default: the replica's")
     parser.add_argument("--precision-bits", type=int, choices=(32, 8, 4), help="default: the setting's")
@@ -140,7 +141,11 @@ async def start_testbed(
 ) -> AsyncIterator[Testbed]:
     """Start a paused cluster and idle generator processes."""
     partition_count = options.partitions or default_partition_count
-    replica_cores, generator_cores = divide_cores(options.cores, options.replicas)
+    replica_cores, generator_cores = divide_cores(
+        options.cores, 1 if options.share_cores else options.replicas
+    )
+    if options.share_cores:
+        replica_cores *= options.replicas
     cores_by_name = {f"replica-{number}": cores for number, cores in enumerate(replica_cores, 1)}
     with (
         create_links(list(cores_by_name), options.link_mbps) as links,
