@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from joulefed.planner.selection.target import GRID_POINT_COUNT, TimeGrid, decode_curve, encode_curve
+from joulefed.planner.selection.target import TimeGrid, decode_curve, encode_curve
 from joulefed.protocol.outcomes import DecisionReason, Mode
 from tests.support.planner_fleet import build_reports
 from tests.support.planner_rounds import commit_reports, create_planner, open_round
@@ -66,15 +66,10 @@ def test_error_of_the_forecast_is_kept_for_the_log(monkeypatch):
     assert list(map(type, errors)) == [TypeError]
 
 
-def test_grid_finds_the_first_point_at_or_after_each_time():
-    grid, times_s = TimeGrid(100.0, 670.0), np.linspace(100.1, 669.9, 500)
-    indexes = grid.find_indexes(times_s, 0.0)
-    assert ((grid.times_s[indexes - 1] < times_s) & (times_s <= grid.times_s[indexes])).all()
-    assert grid.find_indexes(np.array([0.0, 671.0, np.inf]), 0.0).tolist() == [
-        0,
-        GRID_POINT_COUNT,
-        GRID_POINT_COUNT,
-    ]
+def test_curve_counts_each_time_from_the_first_point_at_or_after_it():
+    grid, times_s = TimeGrid(100.0, 670.0), np.append(np.linspace(100.1, 669.9, 500), [0.0, 671.0, np.inf])
+    curve = grid.accumulate_curve(times_s, np.ones(len(times_s)), 0.0)
+    assert curve.tolist() == (times_s <= grid.times_s[:, None]).sum(axis=1).tolist()
 
 
 def test_encoded_curve_is_exact_at_the_target_and_close_elsewhere():

@@ -76,7 +76,7 @@ def test_further_gateways_cost_a_solar_fleet_no_rounds_at_night():
     count = expected.measures.published_count
     assert count <= actual.measures.published_count < 18
     expected_j, actual_j = (sum(item.energy_j for item in run.rounds[:count]) for run in (expected, actual))
-    assert actual_j < 1.1 * expected_j  # Its rounds are a third shorter, and so choose among fewer sensors.
+    assert actual_j < 1.05 * expected_j
 
 
 def test_rounds_resume_after_total_loss():

@@ -67,13 +67,13 @@ def break_forecast(monkeypatch, defect):
     class WrongForecast(Forecast):
         def __init__(self, *arguments):
             super().__init__(*arguments)
-            self.target = self.target._replace(quota=0.0, end_at_s=1e9, limit_at_s=1e9)
+            self.target.quota, self.target.end_at_s, self.target.limit_at_s = 0.0, 1e9, 1e9
             self.is_reachable = defect == "defers"
 
     monkeypatch.setattr("joulefed.simulation.virtual.partition.log_forecast_error", Mock())
     forecast = Mock(side_effect=ZeroDivisionError) if defect == "raises" else WrongForecast
     monkeypatch.setattr("joulefed.planner.selection.snapshot.Forecast", forecast)
-    monkeypatch.setattr("joulefed.planner.policies.quotas.estimate_waits", Mock(return_value=np.inf))
+    monkeypatch.setattr("joulefed.planner.policies.quotas.admit_ranked_jobs", Mock(return_value=np.inf))
 
 
 @pytest.mark.parametrize("seed", [*range(2 * SEED_COUNT), 90, 107, 488])

@@ -22,11 +22,11 @@ def repair_sensors(
     open_round(planner, 1, "incremental")
     _, options = build_options(planner, build_reports(np.arange(sensor_count), goodput_bps, len(goodput_bps)))
     queues = Queues(planner.ledger.gateways, np.full(len(goodput_bps), 0.5))
-    admission = Admission(queues, planner.ledger.sensors.farm, np.array([allowance]), 0.0)
+    admission = Admission(queues, np.array([allowance]), 0.0)
     admission.fill_quota(
         Choice(options, -options.sensors, np.full(sensor_count, prefers_local)), limit_at_s, quota
     )
-    return admission.get_jobs(), queues
+    return admission.jobs, queues
 
 
 def test_offloads_queue_for_the_channel_until_the_limit():

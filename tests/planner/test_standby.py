@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from joulefed.planner.selection.polls import schedule_polls
+from joulefed.planner.policies.quotas import schedule_polls
 from joulefed.protocol.outcomes import DecisionReason
 from tests.support.planner_fleet import build_reports
 from tests.support.planner_rounds import (

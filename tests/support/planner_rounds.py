@@ -5,7 +5,7 @@ import numpy as np
 from joulefed.planner.estimates.history import History
 from joulefed.planner.estimates.round_state import RoundState
 from joulefed.planner.ledger.checkpoint import decode_ledger
-from joulefed.planner.selection import options
+from joulefed.planner.selection.options import Options
 from joulefed.planner.selector import Selector
 from joulefed.planner.types import RoundSpec
 from joulefed.protocol.outcomes import PolicyName
@@ -69,6 +69,5 @@ def build_options(planner, reports):
     ledger, history = planner.ledger, History()
     ledger.record_reports(reports, 0.0)
     history.add_declared_rows(ledger)
-    state, table = RoundState(ledger, history, ledger.spec, 0, 0.0), ledger.gateways
-    availability = options.Availability(np.ones(table.row_count, bool), table.capacity, state.limit_at_s)
-    return state, options.build_options(state, ledger.get_balances(reports.rows["sensor"], 0.0), availability)
+    state = RoundState(ledger, history, ledger.spec, 0, 0.0)
+    return state, Options(state, ledger.get_balances(reports.rows["sensor"], 0.0), 0.0)

@@ -24,8 +24,7 @@ from joulefed.coordinator.state.registry import UNDECLARED_PROFILE
 from joulefed.csv_files.ids import normalize_eui
 from joulefed.csv_files.writer import SpreadsheetWriter
 from joulefed.errors import InputError, translate_errors
-from joulefed.planner.estimates.arrivals import DEFAULT_ATTENDANCE
-from joulefed.planner.estimates.history import History
+from joulefed.planner.estimates.history import DEFAULT_ATTENDANCE, History
 from joulefed.planner.ledger.batteries import TREND_WINDOW_S
 from joulefed.planner.ledger.energy import compute_full_level
 from joulefed.planner.ledger.ledger import Ledger
@@ -274,11 +273,11 @@ def _list_behaviour(partition: Partition) -> list[float]:
     statistics = History.decode(partition.planner.export_estimates()).statistics
     quantiles_s = np.median(statistics.wake_quantiles_s or [[0.0]], axis=0)
     median_fraction = np.median(quantiles_s) / quantiles_s[-1] if quantiles_s[-1] else 0.5
-    attendance = (statistics.attendance or DEFAULT_ATTENDANCE)[0]
+    attendance = statistics.attendance_rate
     return [
         quantiles_s[-1],
         -math.log2(np.clip(median_fraction, 0.01, 0.9)),
-        1 - attendance if attendance < DEFAULT_ATTENDANCE[0] else 0.0,
+        1 - attendance if attendance < DEFAULT_ATTENDANCE else 0.0,
         min(max(1 - statistics.offload_success_rate, 0.0), 1.0),
         statistics.report_age_s,
     ]

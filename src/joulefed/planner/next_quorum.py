@@ -4,14 +4,13 @@ import math
 
 import numpy as np
 
-from joulefed.planner.arrays import hash_to_unit_interval
 from joulefed.planner.estimates.arrivals import KNOWN_ROUND_COUNT
-from joulefed.planner.estimates.queues import Queues
+from joulefed.planner.estimates.history import DEFAULT_ATTENDANCE
 from joulefed.planner.estimates.round_state import RoundState
 from joulefed.planner.ledger.ledger import Balances
 from joulefed.planner.ledger.tables import JobPhase
-from joulefed.planner.selection.options import Availability, build_options
-from joulefed.planner.selection.ranking import Ranking, build_pool
+from joulefed.planner.selection.options import Options
+from joulefed.planner.selection.tally import count_possible_jobs
 from joulefed.planner.selection.target import MARGIN_SIGMA_COUNT
 from joulefed.planner.types import Indexes
 
@@ -20,22 +19,23 @@ from joulefed.planner.types import Indexes
 DECLINE_ROUND_COUNT = 4.0
 
 
-def forecast_next_round(state: RoundState, availability: Availability) -> None:
+def forecast_next_round(state: RoundState) -> None:
     """Store the update count that the ledger shows, corrected by the error of that figure in this round.
 
     Every known sensor counts, so one silent round changes nothing.
     """
     statistics, spec, ledger = state.statistics, state.spec, state.ledger
+    state.reset_availability()
     is_known = ledger.reports.seen_round_number > ledger.round_number - KNOWN_ROUND_COUNT
     sensors = (is_known & (ledger.reports.relay >= 0)).nonzero()[0]
     state.sensors.is_in_next_forecast[sensors] = True
     balances = ledger.get_balances(sensors, spec.opened_at_s + spec.settings.period_s)
-    ledger_count = _count_jobs(state, balances, availability)
+    ledger_count = _count_jobs(state, balances)
     job_j = ledger.jobs.charge_j[sensors] * (ledger.jobs.phase[sensors] > JobPhase.OFFERED.value)
     budget_j = ledger.get_budgets(sensors, spec.opened_at_s) + np.minimum(
         job_j, ledger.reports.pending_j[sensors]
     )
-    actual_count = _count_jobs(state, balances._replace(budget_j=budget_j), availability)
+    actual_count = _count_jobs(state, balances._replace(budget_j=budget_j))
     # A sensor that fell silent for lack of energy stays a part of the fleet of which a fraction has jobs.
     silent_j = ledger.get_budgets((~is_known).nonzero()[0], spec.opened_at_s)
     fleet_size = len(sensors) + int(np.count_nonzero(silent_j < 0))
@@ -44,22 +44,20 @@ def forecast_next_round(state: RoundState, availability: Availability) -> None:
     job_count = min(ledger_count + error, max(ledger_count, actual_count))
     sustainable_count = job_count - DECLINE_ROUND_COUNT * max(actual_count - job_count, 0)
     sustainable_count = _estimate_updates(state, sustainable_count, MARGIN_SIGMA_COUNT)
-    if job_count < actual_count and spec.quorum <= ledger.accepted_count < spec.settings.quorum:
-        sustainable_count = min(sustainable_count, ledger.accepted_count)
     statistics.ledger_fraction = ledger_count / fleet_size if len(sensors) else None
     statistics.reachable_count = _estimate_updates(state, job_count, 0.0)
     statistics.sustainable_count, statistics.known_count = sustainable_count, len(sensors)
 
 
-def add_returning_sensors(
-    state: RoundState, sensors: Indexes, availability: Availability, now_s: float
-) -> None:
+def add_returning_sensors(state: RoundState, sensors: Indexes, now_s: float) -> None:
     """Add those of `sensors`, which check in after the round's end, that the forecast left out as silent."""
     statistics, sensors = state.statistics, sensors[~state.sensors.is_in_next_forecast[sensors]]
     if statistics.reachable_count is not None and len(sensors):
         state.sensors.is_in_next_forecast[sensors] = True
-        options = build_options(state, state.ledger.get_balances(sensors, now_s), availability)
-        update_count = _estimate_updates(state, int(np.count_nonzero(options.is_feasible)), 0.0)
+        state.reset_availability()
+        update_count = _estimate_updates(
+            state, _count_jobs(state, state.ledger.get_balances(sensors, now_s)), 0.0
+        )
         statistics.reachable_count += update_count
         statistics.sustainable_count += update_count
         statistics.known_count += len(sensors)
@@ -71,18 +69,7 @@ def _estimate_updates(state: RoundState, job_count: float, sigma_count: float) -
     return max(update_count - sigma_count * math.sqrt(update_count * max(1 - rate, 0)), 0.0)
 
 
-def _count_jobs(state: RoundState, balances: Balances, availability: Availability) -> float:
-    """Count the jobs that the sensors of `balances` could finish in an empty round."""
-    opened_at_s, statistics = state.spec.opened_at_s, state.statistics
-    window_s = min((quantiles_s[-1] for quantiles_s in statistics.wake_quantiles_s), default=0.0)
-    ready_at_s = opened_at_s + window_s * hash_to_unit_interval(balances.sensors, 0)
-    pool = build_pool(build_options(state, balances, availability), ready_at_s)
-    queues = Queues(state.ledger.gateways, state.history.gateways.latency_s)
-    queues.free_slot_counts = availability.slot_counts
-    probabilities = np.full(len(ready_at_s), state.arrivals.get_attendance())
-    ranking = Ranking(
-        pool, probabilities, queues, opened_at_s, state.limit_at_s, statistics.offload_success_rate
-    )
-    return ranking.count_jobs(
-        pool, probabilities, state.ledger.gateways.farm, availability.is_live, state.limit_at_s
-    )
+def _count_jobs(state: RoundState, balances: Balances) -> float:
+    """Count the jobs that the sensors of `balances` could get in an empty round."""
+    attendance = np.full(len(balances.sensors), state.statistics.attendance_rate / DEFAULT_ATTENDANCE)
+    return float(count_possible_jobs(state, Options(state, balances, state.opened_at_s), attendance).sum())

@@ -2,8 +2,8 @@
 
 A sensor is *known* if it is likely to check in, and *missing* until it does. Earlier rounds give the
 distribution of wake times, as evenly spaced quantiles, and the attendance: the probability that a sensor
-checks in at all, by how long it has been silent. A fleet without history is *unknown*, and only the stream of
-its check-ins shows when the wake window ends.
+checks in at all. A fleet without history is *unknown*, and only the stream of its check-ins
+shows when the wake window ends.
 """
 
 import math
@@ -11,17 +11,13 @@ import math
 import numpy as np
 
 from joulefed.planner.arrays import hash_to_unit_interval
-from joulefed.planner.estimates.history import HISTORY_ROUND_COUNT, Statistics
+from joulefed.planner.estimates.history import DEFAULT_ATTENDANCE, HISTORY_ROUND_COUNT, Statistics
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.table import Table, add_column
 from joulefed.planner.types import Floats, Indexes, Mask
-from joulefed.protocol.sensor_timing import MAX_RETRY_DELAY_S
 
-KNOWN_ROUND_COUNT = 2  # A sensor that was seen within this many rounds is known, whatever the attendance.
-# A sensor's class of attendance is the first of these that is at least the rounds since it was seen.
-SILENT_ROUND_COUNTS = np.array([1, KNOWN_ROUND_COUNT, 8])
-DEFAULT_ATTENDANCE = (0.99, 0.7, 0.0, 0.0)
-MIN_KNOWN_ATTENDANCE = 0.3
+KNOWN_ROUND_COUNT = 2  # A sensor is known if it was seen within this many rounds.
+MIN_RETURN_PROBABILITY = 0.01  # Or within more, as long as absences alone make that silence so likely.
 PRIOR_SENSOR_COUNT = 10.0  # The weight of earlier rounds' attendance, and of uniform wake times.
 FRACTIONS = np.linspace(0, 1, 17)
 DEFAULT_WINDOW_S = 32.0
@@ -34,8 +30,8 @@ SILENT_CHECK_IN_COUNT = 7.0  # A gateway that relays none of so many expected ch
 
 
 class ArrivalTable(Table):
-    attendance_class: Indexes = add_column("i1", len(SILENT_ROUND_COUNTS))
     is_known: Mask = add_column("?", False)
+    was_present: Mask = add_column("?", False)  # In the previous round.
     wake_s: Floats = add_column("f4", np.inf)  # Of the first check-in, which may follow the round's end.
 
 
@@ -44,16 +40,13 @@ class Arrivals:
 
     def __init__(self, ledger: Ledger, statistics: Statistics, salt: int) -> None:
         self._statistics, self._salt = statistics, salt
-        self._attendance = np.array(statistics.attendance or DEFAULT_ATTENDANCE)
+        self._attendance = statistics.attendance_rate
         self.table = table = ArrivalTable(ledger.sensors.row_count)
-        silent_counts = ledger.round_number - ledger.reports.seen_round_number.astype(np.int64)
-        table.attendance_class[:] = SILENT_ROUND_COUNTS.searchsorted(silent_counts)
-        table.is_known[:] = silent_counts <= KNOWN_ROUND_COUNT
-        table.is_known[:] |= (self._attendance >= MIN_KNOWN_ATTENDANCE)[table.attendance_class]
+        round_count = max(math.log(MIN_RETURN_PROBABILITY, 1 - max(self._attendance, 0.5)), KNOWN_ROUND_COUNT)
+        table.is_known[:] = ledger.reports.seen_round_number >= ledger.round_number - round(round_count)
+        table.was_present[:] = ledger.reports.seen_round_number >= ledger.round_number - 1
         self.known_count = self.missing_count = int(np.count_nonzero(table.is_known))
-        self._absent_count = self.known_count - self._attendance[table.attendance_class[table.is_known]].sum()
-        self.unknown_count = 0
-        self.retry_end_s = 0.0  # Until then, sensors may come back that a gateway's outage turned away.
+        self._absent_count, self.unknown_count = self.known_count * (1 - self._attendance), 0
         self.has_history = bool(statistics.wake_quantiles_s)
         past_s = np.sort(statistics.wake_quantiles_s or [list(DEFAULT_WINDOW_S * FRACTIONS)], axis=0)
         self._quantiles_s: Floats = past_s[(len(past_s) - 1) // 2]
@@ -63,10 +56,6 @@ class Arrivals:
     @property
     def arrived_count(self) -> int:
         return self.known_count - self.missing_count + self.unknown_count
-
-    def get_attendance(self) -> float:
-        """Return the probability that a sensor checks in again; 1 unless absences are common."""
-        return float(self._attendance[0] / DEFAULT_ATTENDANCE[0])
 
     def record_check_ins(self, sensors: Indexes, wake_s: Floats) -> None:
         rows = ((self.table.wake_s[sensors] == np.inf) & (wake_s < np.inf)).nonzero()[0]
@@ -80,10 +69,9 @@ class Arrivals:
             self._last_arrival_s = float(wake_s.max(initial=self._last_arrival_s))
             self._last_unknown_s = float(unknown_s.max(initial=self._last_unknown_s))
 
-    def expect_retries(self, elapsed_s: float) -> None:
-        """An outage has ended. If it left many sensors missing, they retry after delays that double."""
-        if self.missing_count > self._absent_count + MIN_OUTAGE_FRACTION * self.known_count:
-            self.retry_end_s = elapsed_s + min(elapsed_s, MAX_RETRY_DELAY_S) / 2
+    def estimate_return_probability(self) -> float:
+        """Return the fraction of the missing sensors that the usual absences do not explain."""
+        return max(1 - self._absent_count / max(self.missing_count, 1), 0.0)
 
     def find_missing_sensors(self) -> Indexes:
         sensors: Indexes = (self.table.is_known & (self.table.wake_s == np.inf)).nonzero()[0]
@@ -107,9 +95,7 @@ class Arrivals:
         if self.expects_unknown_sensors(elapsed_s) or (self.missing_count and elapsed_s < learned_s):
             return False
         usual_count = self.has_history * (self._absent_count + NEGLIGIBLE_FRACTION * self.known_count)
-        is_silent = elapsed_s >= self.retry_end_s and _is_silent(
-            self._last_arrival_s, self.arrived_count, elapsed_s
-        )
+        is_silent = _is_silent(self._last_arrival_s, self.arrived_count, elapsed_s)
         return self.missing_count <= usual_count or is_silent
 
     def predict_check_ins(self, sensors: Indexes, relays: Indexes, heard_s: Floats) -> tuple[Floats, Floats]:
@@ -118,23 +104,20 @@ class Arrivals:
         `relays` has every sensor's gateway. Each gateway has reported its check-ins until its `heard_s`.
         """
         draws, elapsed_s = hash_to_unit_interval(sensors, self._salt + 1), float(heard_s.max())
-        is_late = elapsed_s > self.window_s and max(self._last_arrival_s, self.retry_end_s) > self.window_s
-        if (is_late or not self.has_history) and self.arrived_count and not self.has_window_ended(elapsed_s):
-            remaining_s = min(elapsed_s - self.window_s, self.window_s)
-            if not self.has_history:
-                remaining_s = elapsed_s * self.missing_count / max(self.known_count - self.missing_count, 1)
-            probability = max(1 - self._absent_count / max(self.missing_count, 1), 0.0)
-            return np.full(len(sensors), probability), elapsed_s + remaining_s * draws
+        if not self.has_history and self.arrived_count and not self.has_window_ended(elapsed_s):
+            remaining_s = elapsed_s * self.missing_count / max(self.known_count - self.missing_count, 1)
+            return np.full(len(sensors), self.estimate_return_probability()), elapsed_s + remaining_s * draws
 
-        own_relays = relays[sensors]
-        attendance = self._attendance[self.table.attendance_class[sensors]]
-        attendance *= self._measure_turnout(relays, own_relays, attendance, heard_s)[own_relays]
-        passed = np.interp(heard_s, self._quantiles_s + 1e-9, FRACTIONS)[own_relays]
+        own_relays = relays.take(sensors).astype(np.int64)
+        attendance = self._measure_attendance(relays, own_relays, heard_s)
+        passed = np.interp(heard_s, self._quantiles_s + 1e-9, FRACTIONS)
+        probabilities = attendance * (1 - passed) / (1 + 1e-9 - attendance * passed)
+        passed = passed.take(own_relays)
         positions = (passed + draws * (1 - passed)) * (len(FRACTIONS) - 1)
         indexes = positions.astype(np.int64)
         steps_s = np.diff(self._quantiles_s, append=self.window_s)
         wake_s = self._quantiles_s[indexes] + steps_s[indexes] * (positions - indexes)
-        return attendance * (1 - passed) / (1 + 1e-9 - attendance * passed), wake_s
+        return probabilities.take(own_relays), wake_s
 
     def learn_period(self, farms: Indexes) -> None:
         """Add the wake times and the attendance to the statistics. `farms` has every sensor's farm."""
@@ -152,33 +135,29 @@ class Arrivals:
         window_s = min(wake_s[-1], cap_s) * (1 + 1 / len(wake_s))
         quantiles_s = np.append(np.minimum(quantiles_s[:-1], window_s), window_s)
         quantiles_s += (window_s * FRACTIONS - quantiles_s) / (1 + len(wake_s) / PRIOR_SENSOR_COUNT)
-        statistics.wake_quantiles_s = [*statistics.wake_quantiles_s, quantiles_s.tolist()][
-            -HISTORY_ROUND_COUNT:
-        ]
+        past_s = statistics.wake_quantiles_s[1 - HISTORY_ROUND_COUNT :]
+        statistics.wake_quantiles_s = [*past_s, quantiles_s.tolist()]
 
         # A farm without any check-in had an outage, which says nothing about its sensors.
-        trial_counts, arrived_counts = (
-            np.bincount(table.attendance_class[is_counted], minlength=len(self._attendance))
-            for is_counted in ((counts > 0)[farms], has_arrived)
+        trials = has_arrived[table.was_present & (counts > 0).take(farms)]
+        rate = (np.count_nonzero(trials) + PRIOR_SENSOR_COUNT * self._attendance) / (
+            len(trials) + PRIOR_SENSOR_COUNT
         )
-        rates = (arrived_counts + PRIOR_SENSOR_COUNT * self._attendance) / (trial_counts + PRIOR_SENSOR_COUNT)
         # Too high an attendance is corrected within the round, so it falls only half of the way.
-        rates = np.minimum(np.maximum(rates, (rates + self._attendance) / 2), DEFAULT_ATTENDANCE[0])
-        statistics.attendance = [*rates[:-1].tolist(), 0.0]
+        statistics.attendance_rate = float(min(max(rate, (rate + self._attendance) / 2), DEFAULT_ATTENDANCE))
 
-    def _measure_turnout(
-        self, relays: Indexes, missing_relays: Indexes, attendance: Floats, heard_s: Floats
-    ) -> Floats:
-        """Return, by gateway, the factor on the attendance that a significant lack of check-ins shows."""
-        arrived_counts = np.bincount(relays[self.table.wake_s < np.inf] + 1, None, len(heard_s) + 1)[1:]
-        expected_counts = np.bincount(missing_relays, attendance, len(heard_s))
-        expected_counts = expected_counts + arrived_counts * self._attendance[0]
+    def _measure_attendance(self, relays: Indexes, missing_relays: Indexes, heard_s: Floats) -> Floats:
+        """Return, by gateway, the usual attendance, or less if it significantly lacks check-ins."""
+        has_arrived = self.table.wake_s < np.inf
+        arrived_counts = np.bincount(relays.compress(has_arrived) + 1, None, len(heard_s) + 1)[1:]
+        expected_counts = self._attendance * (
+            np.bincount(missing_relays, None, len(heard_s)) + arrived_counts
+        )
         expected_counts *= np.interp(heard_s - MAX_START_LAG_S, self._quantiles_s + 1e-9, FRACTIONS)
         is_awake = (arrived_counts > 0) | (expected_counts < SILENT_CHECK_IN_COUNT)
         expected_count = float(expected_counts[is_awake].sum()) + 1e-9
         turnout = (arrived_counts.sum() + 2 * math.sqrt(expected_count)) / expected_count
-        factors: Floats = is_awake * min(turnout, 1.0)
-        return factors
+        return np.asarray(is_awake * self._attendance * min(turnout, 1.0))
 
 
 def _is_silent(last_arrival_s: float, arrival_count: int, elapsed_s: float) -> bool:

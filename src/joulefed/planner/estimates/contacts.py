@@ -17,6 +17,7 @@ from joulefed.planner.estimates.history import History
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.table import Table, add_column
 from joulefed.planner.types import Floats, Indexes, Mask, RoundSpec
+from joulefed.protocol.sensor_timing import MAX_RETRY_DELAY_S
 
 OVERDUE_AFTER_S = 1.2  # A message is overdue this long after its predicted arrival.
 MIN_MISSED_MESSAGE_COUNT = 5  # A silence is a stall only if it lacks this many expected messages.
@@ -31,6 +32,7 @@ class ContactTable(Table):
     report_at_s: Floats = add_column("f8", -np.inf)
     report_by_s: Floats = add_column("f8", np.inf)
     hold_until_s: Floats = add_column("f8", 0.0)
+    retry_end_at_s: Floats = add_column("f8", -np.inf)  # Sensors that an outage turned away return by then.
 
 
 class Contacts:
@@ -58,19 +60,8 @@ class Contacts:
         self._is_stalled = is_silent and missed_count >= MIN_MISSED_MESSAGE_COUNT
         if len(contacts_s):
             if self._is_stalled and now_s >= self._recovered_at_s:
-                self.record_stall(self.contact_at_s, now_s)
+                self._stalled_at_s, self._recovered_at_s = self.contact_at_s, now_s + self._recovery_s
             self.contact_at_s, self._is_stalled = float(contacts_s.max()), False
-
-    def record_stall(self, stalled_at_s: float, now_s: float) -> None:
-        self._stalled_at_s, self._recovered_at_s = stalled_at_s, now_s + self._recovery_s
-
-    def is_outage_ending(self, senders: Indexes, now_s: float) -> bool:
-        """Return whether one of `senders` has missed a report or the announcement."""
-        table, is_expected = self.table, self._history.gateways.took_offers
-        due_at_s = np.where(
-            is_expected & (table.reported_at_s == -np.inf), self._opened_at_s, table.report_by_s
-        )
-        return bool((due_at_s[senders] < now_s - self._recovery_s).any())
 
     def record_reports(self, senders: Indexes, now_s: float) -> None:
         """The reply to `senders` sets their next report's times again, if it has terms."""
@@ -80,8 +71,13 @@ class Contacts:
         is_awaited = past.took_offers & ~gateways.takes_offers & (gateways.contact_at_s >= past.failed_at_s)
         is_awaited &= table.report_by_s == np.inf
         table.report_at_s[is_awaited] = table.report_by_s[is_awaited] = now_s
+        late = senders[table.report_by_s[senders].clip(self._opened_at_s) < now_s - self._recovery_s]
+        table.retry_end_at_s[late] = now_s + min(now_s - self._opened_at_s, MAX_RETRY_DELAY_S) / 2
         table.reported_at_s[senders] = now_s
         table.report_at_s[senders], table.report_by_s[senders] = -np.inf, np.inf
+
+    def get_deferring_fraction(self) -> float:
+        return float(np.mean(self.table.report_at_s > self.table.reported_at_s))
 
     def is_recovering(self, now_s: float) -> bool:
         return self._stalled_at_s <= now_s < self._recovered_at_s
@@ -99,18 +95,14 @@ class Contacts:
         table = self.table
         silent_until_s = self.get_evidence_time(now_s) - OVERDUE_AFTER_S - self._history.gateways.latency_s
         # A burst of scheduled reports takes several commits.
-        is_deferring = silent_until_s < table.report_at_s + self._recovery_s * (
-            table.report_at_s > table.reported_at_s
-        )
-        silent_until_s[is_deferring] = -np.inf
+        due_at_s = table.report_at_s + self._recovery_s * (table.report_at_s > table.reported_at_s)
+        silent_until_s[silent_until_s < due_at_s] = -np.inf
         return np.maximum(np.maximum(table.reported_at_s, silent_until_s), self._opened_at_s)
 
     def get_heard_time(self, now_s: float) -> float:
         """Return the time until which the check-ins of all gateways that are up are known."""
         table, evidence_at_s = self.table, self.get_evidence_time(now_s)
-        is_deferring = (table.report_at_s > table.reported_at_s) & (
-            evidence_at_s < table.report_at_s + self._recovery_s
-        )
+        is_deferring = table.report_at_s > np.maximum(table.reported_at_s, evidence_at_s - self._recovery_s)
         return float(table.reported_at_s.min(initial=evidence_at_s, where=is_deferring))
 
     def find_live_gateways(self, now_s: float) -> Mask:

@@ -11,6 +11,7 @@ from joulefed.planner.types import Floats, Indexes, Mask
 CYCLE_ROUND_COUNT = 96  # A day: every sensor should have an update applied, and a shortage of energy recurs.
 HISTORY_ROUND_COUNT = 7  # A median over this many rounds ignores an event that shows in up to three.
 DEFAULT_SUCCESS_RATE = 0.9  # The probability that a job yields an update.
+DEFAULT_ATTENDANCE = 0.99
 DEFAULT_LATENCY_S = 0.5
 # Earlier rounds count as this many jobs, so a large fleet notices a jump in loss within seconds.
 PRIOR_JOB_COUNT = 60.0
@@ -33,7 +34,7 @@ class Statistics(msgspec.Struct):
     """Values for the whole partition."""
 
     wake_quantiles_s: list[list[float]] = []  # Of the newest rounds; see arrivals.py.
-    attendance: list[float] = []  # The probability of a check-in, by the class of arrivals.py.
+    attendance_rate: float = DEFAULT_ATTENDANCE  # The probability that a known sensor checks in.
     fading_sigma: float = 0.5  # Of the logarithm of a link's goodput, between rounds.
     reading_bytes: int = 0  # What a sensor adds per period to the readings that its gateway lacks.
     report_age_s: float = 0.0  # The mean at a check-in.

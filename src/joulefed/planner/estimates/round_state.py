@@ -9,15 +9,17 @@ from joulefed.planner.estimates.history import CYCLE_ROUND_COUNT, History
 from joulefed.planner.estimates.sensors import SensorPredictor
 from joulefed.planner.ledger.energy import SHORTFALL_GRID_J, estimate_drain_risks
 from joulefed.planner.ledger.ledger import Ledger
+from joulefed.planner.policies.parameters import POLICIES
 from joulefed.planner.table import Table, add_column
-from joulefed.planner.types import Floats, Mask, RoundSpec
+from joulefed.planner.types import Floats, Indexes, Mask, RoundSpec
 
 FORECAST_FRACTION = 1 / 3  # Of a round: the part in which only the forecast sets the quota.
 # Polls, and recomputations of the forecast, are this far apart, or this fraction of the elapsed time as long
 # as that leaves four more.
 MIN_INTERVAL_S = 1.5
 MIN_INTERVAL_FRACTION = 0.08
-MAX_ANNOUNCEMENT_LEAD_S = 30.0
+MAX_WINDOW_FRACTION = 0.5  # Of the deadline: no policy waits for a longer wake window.
+ROUNDING_MARGIN_J = 1e-9  # Keeps `cost <= budget - reserve` true in any order of evaluation.
 TIE_BREAK_FRACTION = 1e-3  # The range of the random factor that orders equal sensors.
 MIN_DRAIN_PROBABILITY = 0.01  # Per period, of a loss beyond the reserve. Less is a gauge's noise.
 
@@ -33,16 +35,18 @@ class RoundState:
 
     def __init__(self, ledger: Ledger, history: History, spec: RoundSpec, seed: int, now_s: float) -> None:
         self.ledger, self.history, self.statistics, self.spec = ledger, history, history.statistics, spec
-        settings = spec.settings
-        # A contact since then belongs to this round.
-        self.started_at_s = spec.opened_at_s - min(MAX_ANNOUNCEMENT_LEAD_S, settings.period_s / 2)
+        settings, self.policy = spec.settings, POLICIES[spec.settings.policy]
+        self.opened_at_s, self.reserve_j = spec.opened_at_s, settings.reserve_j + ROUNDING_MARGIN_J
         self.limit_at_s = spec.opened_at_s + settings.close_after_s
         self.floor_start_s = FORECAST_FRACTION * settings.close_after_s  # Elapsed; see policies/quotas.py.
+        # Until then, a partition without check-ins may still supply any count of updates.
+        self.peer_wait_s = (
+            self.floor_start_s if self.policy.has_forecast else MAX_WINDOW_FRACTION * settings.deadline_s
+        )
         self.step_s = min(MIN_INTERVAL_S, MIN_INTERVAL_FRACTION * settings.close_after_s)
         self.salt = seed * 1_000_003 + spec.round_id
-        scarce_number = self.statistics.scarce_round_number
-        self.was_energy_scarce = bool(
-            scarce_number and ledger.round_number - scarce_number <= CYCLE_ROUND_COUNT
+        self.was_energy_scarce = (
+            ledger.round_number <= (self.statistics.scarce_round_number or -np.inf) + CYCLE_ROUND_COUNT
         )
         # The median over rounds ignores a one-time loss, such as a frost.
         past_rates = np.sort(ledger.drain_rates or [[0.0]], axis=0)
@@ -60,7 +64,27 @@ class RoundState:
         self.arrivals = Arrivals(ledger, self.statistics, self.salt)
         self.contacts = Contacts(ledger, history, spec, now_s)
         self.predictor = SensorPredictor(ledger, history, self.arrivals, spec)
+        self.max_farm_size = int(np.bincount(ledger.sensors.farm).max(initial=0)) - ledger.sensors.row_count
         self.add_declared_rows()
+        self.reset_availability()
+
+    def set_availability(self, is_live: Mask, slot_counts: Indexes) -> None:
+        """Set what each gateway can take. If a farm's are all down, one is back when a sensor is heard."""
+        farms = self.ledger.gateways.farm + 1
+        self.is_live: Mask = is_live | (np.bincount(farms, is_live)[farms] == 0)
+        self.slot_counts: Indexes = slot_counts * self.policy.allows_offload
+
+    def reset_availability(self) -> None:
+        """Set what the gateways can take in a round without jobs."""
+        table = self.ledger.gateways
+        self.set_availability(table.contact_at_s >= self.history.gateways.failed_at_s, table.capacity)
+
+    def find_heard_gateways(self) -> Mask:
+        return self.ledger.gateways.takes_offers | (self.ledger.gateways.contact_at_s >= self.opened_at_s)
+
+    def get_heard_time(self, now_s: float) -> float:
+        """Return the elapsed time until which the check-ins of all gateways that are up are known."""
+        return self.get_elapsed_time(self.contacts.get_heard_time(now_s))
 
     def add_declared_rows(self) -> None:
         old_count, sensor_count = self.sensors.row_count, self.ledger.sensors.row_count
@@ -68,6 +92,7 @@ class RoundState:
         if old_count < sensor_count:
             self.arrivals.table.ensure_rows(sensor_count)
             self.sensors.ensure_rows(sensor_count)
+            self.max_farm_size += sensor_count - old_count  # An upper bound.
             draws = hash_to_unit_interval(np.arange(old_count, sensor_count), self.salt)
             self.sensors.priority_scale[old_count:] += TIE_BREAK_FRACTION * draws
 
@@ -80,5 +105,4 @@ class RoundState:
 
     def round_to_steps(self, times_s: Floats) -> Floats:
         """Messages that are due together share a request, a commit and a plan."""
-        opened_at_s = self.spec.opened_at_s
-        return opened_at_s + self.step_s * np.rint((times_s - opened_at_s) / self.step_s)
+        return self.opened_at_s + self.step_s * np.rint((times_s - self.opened_at_s) / self.step_s)

@@ -51,35 +51,32 @@ class SensorPredictor:
         budget_j = reports.energy_j[sensors] - pending_j - ledger.sensors.idle_power_w[sensors] * idle_s
         errors_j = np.nan_to_num(budget_j - self._budget_j[sensors], posinf=0.0, neginf=0.0)
         self._budget_changes_j = _estimate_changes(farms, farm_count, errors_j, weights)
+        # After a frost, for example, the recorded budgets say little about who can afford a job.
+        min_loss_j = MIN_LOSS_FRACTION * ledger.sensors.storage_j[sensors].sum() / max(len(sensors), 1)
+        self.has_fleet_lost_energy = bool(-self._budget_changes_j.sum() > min_loss_j * farm_count)
 
-    def has_fleet_lost_energy(self) -> bool:
-        """After a frost, for example, the recorded budgets say little about who can afford a job."""
-        return bool(
-            -self._budget_changes_j.mean() > MIN_LOSS_FRACTION * self._ledger.sensors.storage_j.mean()
-        )
-
-    def predict_balances(self, balances: Balances, arrived_count: int, now_s: float) -> None:
-        """Replace the recorded values of the missing sensors, which follow `arrived_count` others."""
-        ledger, rows = self._ledger, slice(arrived_count, None)
-        sensors, changes = balances.sensors, self._link_changes
-        farms = ledger.sensors.farm[sensors]
-        balances.budget_j[rows] = self._budget_j[sensors[rows]] + self._budget_changes_j[farms[rows]]
+    def predict_balances(self, balances: Balances, rows: Indexes | slice, now_s: float) -> None:
+        """Replace the recorded values in the `rows` of missing sensors, and links that are outdated."""
+        reports, sensors, changes = self._ledger.reports, balances.sensors, self._link_changes
+        farms, missing = self._ledger.sensors.farm.take(sensors), sensors[rows]
+        balances.budget_j[rows] = self._budget_j.take(missing) + self._budget_changes_j.take(farms[rows])
         if reading_bytes := self._history.statistics.reading_bytes:
-            reports, missing, recorded_bytes = ledger.reports, sensors[rows], balances.missing_bytes[rows]
             has_uploaded = reports.served_round_number[missing] == reports.seen_round_number[missing]
             has_uploaded &= reports.mode[missing] == Mode.OFFLOAD.value
-            predicted_bytes = np.minimum(recorded_bytes * ~has_uploaded + np.int64(reading_bytes), 2**31 - 1)
-            balances.missing_bytes[rows] = predicted_bytes * (recorded_bytes > 0)
-        is_changed, indexes = np.abs(changes) > MAX_STEADY_CHANGE, np.arange(arrived_count, len(sensors))
-        if is_changed.any():  # A sleeping sensor may have checked in before the change.
-            arrived = sensors[:arrived_count]
-            is_stale = is_changed[farms[:arrived_count]] & (ledger.reports.poll_at_s[arrived] != now_s)
-            errors = self._measure_links(arrived)
-            is_stale &= np.abs(errors) < np.abs(errors - changes[farms[:arrived_count]])
-            indexes = np.append(is_stale.nonzero()[0], indexes)
-        goodput_bps = np.exp(self._history.sensors.log_goodput.take(sensors[indexes], axis=0))
-        has_link = balances.goodput_bps.take(indexes, axis=0) > 0
-        balances.goodput_bps[indexes] = goodput_bps * np.exp(changes)[farms[indexes], None] * has_link
+            predicted_bytes = balances.missing_bytes[rows] * ~has_uploaded + np.int64(reading_bytes)
+            balances.missing_bytes[rows] = predicted_bytes.clip(0, 2**31 - 1) * (
+                balances.missing_bytes[rows] > 0
+            )
+        if (is_changed := np.abs(changes) > MAX_STEADY_CHANGE).any():
+            # A sleeping sensor may have checked in before the change.
+            errors = self._measure_links(sensors)
+            is_stale = is_changed[farms] & (reports.poll_at_s[sensors] != now_s)
+            is_stale &= np.abs(errors) < np.abs(errors - changes[farms])
+            is_stale[rows] = True
+            rows = is_stale.nonzero()[0]
+        goodput_bps = np.exp(self._history.sensors.log_goodput.take(sensors[rows], axis=0))
+        goodput_bps *= balances.goodput_bps[rows] > 0
+        balances.goodput_bps[rows] = goodput_bps * np.exp(changes).take(farms[rows])[:, None]
 
     def learn_links(self) -> None:
         """Move the usual links towards those of this round, as of the last `measure_changes`."""

@@ -17,98 +17,64 @@ import numpy as np
 from joulefed.planner.estimates.contacts import OVERDUE_AFTER_S, RECOVERY_S
 from joulefed.planner.estimates.history import DEFAULT_SUCCESS_RATE, update_rate
 from joulefed.planner.estimates.progress import Progress
-from joulefed.planner.estimates.round_state import FORECAST_FRACTION, RoundState
+from joulefed.planner.estimates.round_state import RoundState
 from joulefed.planner.ledger.tables import JobPhase
 from joulefed.planner.quorum import compute_farm_fraction
 from joulefed.planner.selection.candidates import Candidates
-from joulefed.planner.selection.options import Availability
+from joulefed.planner.selection.options import Options
 from joulefed.planner.types import Floats, Indexes, Mask, PartitionForecast
-from joulefed.protocol.outcomes import DecisionReason
 
 PEER_TIMEOUT_S = 5.0  # An older forecast is that of a stalled partition.
 # Of a round. Lifting a farm's limit cannot be undone, so for it a job or a poll is lost only this long
 # overdue.
 LIMIT_TIMEOUT_FRACTION = 0.05
-DURATION_MARGIN = 1.25  # A job should start this multiple of its duration before the round closes.
+UNKNOWN_PEER_S = 2.0  # From the first check-in; see `has_unknown_peers`.
 
 
 class Tally:
     """The counts of one partition at `now_s`. `peers` has the other partitions' newest."""
 
-    def __init__(
-        self,
-        state: RoundState,
-        progress: Progress,
-        availability: Availability,
-        candidates: Candidates,
-        peers: Sequence[PartitionForecast],
-        peer_wait_s: float,
-        now_s: float,
-    ) -> None:
-        """Until `peer_wait_s` into the round, a partition without check-ins may still supply any count."""
-        ledger, arrivals, options = state.ledger, state.arrivals, candidates.options
-        self.state, self.peers, self.now_s, self._peer_wait_s = state, peers, now_s, peer_wait_s
+    def __init__(self, state: RoundState, peers: Sequence[PartitionForecast], now_s: float) -> None:
+        ledger, arrivals, heard_s = state.ledger, state.arrivals, state.get_heard_time(now_s)
+        self.state, self.peers, self.now_s, self.accepted_count = state, peers, now_s, ledger.accepted_count
+        state.predictor.measure_changes()
+        self.progress = progress = Progress(state, now_s)
+        state.set_availability(progress.is_live, progress.count_open_slots())
+        self.candidates = candidates = Candidates(state, progress, peers, now_s)
+        options, arrived = candidates.options, slice(candidates.arrived_count)
         self.peer_timeout_s = min(PEER_TIMEOUT_S, state.floor_start_s / 3)
-        self.accepted_count = ledger.accepted_count
-        heard_s = state.get_elapsed_time(state.contacts.get_heard_time(now_s))
         self.has_window_ended = arrivals.has_window_ended(heard_s)
         self.expects_unknown_sensors = arrivals.expects_unknown_sensors(heard_s)
-        is_low = options.reasons[: candidates.arrived_count] == DecisionReason.LOW_ENERGY.value
-        self.low_energy_count = int(np.count_nonzero(is_low))
+        self.low_energy_count = int(np.count_nonzero(options.lacks_energy[arrived]))
         self.is_energy_scarce = state.was_energy_scarce or 2 * self.low_energy_count > arrivals.arrived_count
 
-        farms, farm_count = ledger.gateways.farm[progress.gateways], ledger.farms.row_count
-        is_running = progress.phases == JobPhase.RUNNING.value
-        is_accepted = progress.phases == JobPhase.ACCEPTED.value
-        self.farm_job_counts = np.bincount(farms, minlength=farm_count)
-        # Each farm's updates per job that has ended or is overdue, after one assumed success. A loss is
-        # reported before a held update, so both count only once the update would have arrived.
-        is_trial = progress.is_due | is_accepted | (~is_running & (progress.due_at_s < now_s))
-        rates = (np.bincount(farms, is_accepted, farm_count) + 1) / (
-            np.bincount(farms, is_trial, farm_count) + 1
+        farms, is_running = ledger.gateways.farm.take(progress.gateways), progress.is_running
+        # A loss is reported before a held update, so both count only once the update would have arrived.
+        is_trial = progress.is_due | progress.is_accepted | (~is_running & (progress.due_at_s < now_s))
+        self.farm_job_counts, update_counts, trial_counts, pending_counts = (
+            np.bincount(farms, weights, ledger.farms.row_count)
+            for weights in (None, progress.is_accepted, is_trial, is_running & ~progress.is_due)
         )
-        self.farm_success_rates = np.minimum(rates, DEFAULT_SUCCESS_RATE)
+        self.farm_success_rates = np.minimum((update_counts + 1) / (trial_counts + 1), DEFAULT_SUCCESS_RATE)
         # The running jobs that are not overdue. Those of a farm that fails to deliver count for less.
-        pending_counts = np.bincount(farms, is_running & ~progress.is_due, farm_count)
-        self.pending_count = float(
-            (pending_counts * (self.farm_success_rates / DEFAULT_SUCCESS_RATE) ** 2).sum()
-        )
-        self.success_rate = self._measure_success_rate(progress, farms)
+        self.pending_count = float(pending_counts @ (self.farm_success_rates / DEFAULT_SUCCESS_RATE) ** 2)
+        self.live_job_count = int(np.count_nonzero(is_running | progress.is_accepted))
+        self.success_rate = self._measure_success_rate(farms)
 
-        self._slot_counts = np.bincount(ledger.gateways.farm + 1, availability.slot_counts, farm_count + 1)[
-            1:
-        ]
-        rows = options.is_feasible[: candidates.arrived_count].nonzero()[0]
-        waiting, can_train = options.sensors[rows], options.local_airtime_s[rows] < np.inf
-        missing = waiting[:0] if self.has_window_ended else arrivals.find_missing_sensors()
-        self._max_candidate_count = (
-            np.bincount(ledger.sensors.farm).max(initial=0) + ledger.sensors.row_count // 8
-        )
-        self.waiting_count, self.missing_count = len(waiting), len(missing)
-        waiting_farms, is_healthy = ledger.sensors.farm[waiting], ~options.is_last_resort[rows]
-        # By farm: the further jobs that the sensors that have checked in could get.
-        self.possible_counts = self._count_possible_jobs(waiting_farms, can_train, is_healthy)
-        possible_count = self._count_possible_jobs(waiting_farms, can_train, np.ones_like(is_healthy)).sum()
-        # The updates if each of them gets a job, and no further job is lost.
-        self.lossless_count = int(np.count_nonzero(is_running | is_accepted) + possible_count)
+        is_waiting, is_healthy = options.is_feasible[arrived], ~options.is_last_resort[arrived]
+        missing = options.sensors[:0] if self.has_window_ended else arrivals.find_missing_sensors()
         healthy_missing = missing[~ledger.find_last_resorts(missing)]
-        self.last_resort_count = (
-            int(possible_count - self.possible_counts.sum()) + len(missing) - len(healthy_missing)
-        )
-        job_count = self.pending_count + self.possible_counts.sum() + len(healthy_missing)
-        self.healthy_update_count = self.accepted_count + min(
-            self.success_rate, progress.offload_rate
-        ) * float(job_count)
-
-        timeout_at_s = state.contacts.get_evidence_time(now_s)
-        timeout_at_s -= LIMIT_TIMEOUT_FRACTION * state.spec.settings.close_after_s
-        poll_at_s = np.maximum(ledger.reports.poll_at_s[waiting], state.sensors.second_poll_at_s[waiting])
-        counts = self._count_possible_jobs(
-            waiting_farms, can_train, is_healthy & (poll_at_s + OVERDUE_AFTER_S > timeout_at_s)
-        )
-        counts += np.bincount(ledger.sensors.farm[healthy_missing], minlength=farm_count)
-        running_count = int(np.count_nonzero(is_running & (progress.overdue_at_s > timeout_at_s)))
-        self.capped_update_count = self._count_capped_updates(counts, running_count)
+        self.waiting_count, self.missing_count = np.count_nonzero(is_waiting), len(missing)
+        self.missing_fraction = len(missing) / max(arrivals.known_count, 1)
+        # By farm: the further jobs that the sensors that have checked in could get, without last resorts.
+        self.possible_counts = count_possible_jobs(state, options, is_healthy)
+        possible_count = int(count_possible_jobs(state, options, is_waiting).sum())
+        self.lossless_count = self.live_job_count + possible_count  # The updates if no further job is lost.
+        healthy_count = int(self.possible_counts.sum()) + len(healthy_missing)
+        self.last_resort_count = possible_count + len(missing) - healthy_count
+        rate = min(self.success_rate, progress.offload_rate)
+        self.healthy_update_count = self.accepted_count + rate * (self.pending_count + healthy_count)
+        self.capped_update_count = self._count_capped_updates(is_healthy, healthy_missing)
 
     @property
     def current_peers(self) -> list[PartitionForecast]:
@@ -116,11 +82,8 @@ class Tally:
 
     @property
     def missing_update_count(self) -> int:
-        return (
-            self.state.spec.quorum
-            - self.accepted_count
-            - sum(peer.accepted_count for peer in self.current_peers)
-        )
+        peer_count = sum(peer.accepted_count for peer in self.current_peers)
+        return self.state.spec.quorum - self.accepted_count - peer_count
 
     @property
     def farm_count(self) -> int:
@@ -132,12 +95,23 @@ class Tally:
         fraction = compute_farm_fraction(self.farm_count)
         return max(math.floor(fraction * self.state.spec.quorum + 1e-9), 1) if fraction < 1 else math.inf
 
+    def has_unknown_peers(self, now_s: float) -> bool:
+        """For a moment, a peer without a curve is assumed to have as many updates per sensor; then, none."""
+        is_early = self.state.get_elapsed_time(now_s) < self.state.arrivals.first_arrival_s + UNKNOWN_PEER_S
+        return is_early and sum(bool(peer.supply_curve) for peer in self.current_peers) < len(self.peers)
+
+    def needs_every_check_in(self) -> bool:
+        """Return whether recorded reports cannot show who should get the jobs, so gateways must relay."""
+        arrivals = self.state.arrivals
+        is_new = self.expects_unknown_sensors and 4 * arrivals.unknown_count > arrivals.arrived_count
+        return is_new or self.state.predictor.has_fleet_lost_energy or self.compute_last_resort_quota() > 0
+
     def is_quorum_reachable_within_farm_limits(self) -> bool:
         count = self.capped_update_count
         elapsed_s = self.state.get_elapsed_time(self.now_s)
         for peer in (peer for peer in self.peers if peer.farm_count):
             if peer.round_id != self.state.spec.round_id or not peer.arrived_count:
-                count += math.inf if elapsed_s < self._peer_wait_s else 0.0
+                count += math.inf if elapsed_s < self.state.peer_wait_s else 0.0
             elif min(elapsed_s, 2 * (self.now_s - peer.created_at_s)) < self.state.floor_start_s:
                 count += peer.capped_update_count
             else:  # It has long been stalled.
@@ -154,12 +128,12 @@ class Tally:
     def count_farm_room(self) -> Floats:
         """Return the allowances after the ledger's present jobs, with every offer counted as one."""
         ledger, allowances = self.state.ledger, self.compute_farm_allowances()
-        if allowances.min(initial=np.inf) >= self._max_candidate_count:
+        if allowances.min(initial=np.inf) >= self.state.max_farm_size:
             return np.full(len(allowances), np.inf)
         farms = ledger.sensors.farm[(ledger.jobs.phase != JobPhase.NONE.value).nonzero()]
         return allowances + self.farm_job_counts - np.bincount(farms, minlength=len(allowances))
 
-    def estimate_reachable_count(self, lossless_count: float) -> float:
+    def estimate_updates(self, lossless_count: float) -> float:
         return self.accepted_count + self.success_rate * (lossless_count - self.accepted_count)
 
     def is_quorum_reachable(self, lossless_count: float, peer_counts: Sequence[tuple[float, int]]) -> bool:
@@ -167,9 +141,7 @@ class Tally:
 
         `peer_counts` has each peer's expected updates, and its updates if no job is lost.
         """
-        expected_count = self.estimate_reachable_count(lossless_count) + sum(
-            count for count, _ in peer_counts
-        )
+        expected_count = sum((count for count, _ in peer_counts), self.estimate_updates(lossless_count))
         lost_count = max(lossless_count + sum(count for _, count in peer_counts) - expected_count, 0.0)
         return expected_count + min(math.sqrt(lost_count), lost_count) >= self.state.spec.quorum - 1e-9
 
@@ -203,41 +175,24 @@ class Tally:
     def compute_last_resort_quota(self) -> float:
         """Return this partition's part of the updates that are lacking if every other sensor gets a job."""
         peers = self.current_peers
-        is_counted = (
-            len(peers) == len(self.peers) or self.has_window_ended
-        ) and not self.expects_unknown_sensors
-        if not (self.last_resort_count and is_counted) or self.is_round_lost():
+        is_counted = len(peers) == len(self.peers) or self.has_window_ended
+        if (
+            not (self.last_resort_count and is_counted)
+            or self.expects_unknown_sensors
+            or self.is_round_lost()
+        ):
             return 0.0
         lacking_count = self.state.spec.quorum - self.healthy_update_count
         lacking_count -= sum(peer.healthy_update_count for peer in peers)
         total_count = self.last_resort_count + sum(peer.last_resort_count for peer in peers)
         return lacking_count * self.last_resort_count / total_count
 
-    def build_partition_forecast(self) -> PartitionForecast:
-        lossless_count = self.lossless_count + self.missing_count
-        return PartitionForecast(
-            round_id=self.state.spec.round_id,
-            reachable_count=self.estimate_reachable_count(self.lossless_count),
-            lossless_count=self.lossless_count,
-            sensor_count=self.state.sensors.row_count,
-            farm_count=self.state.ledger.farm_count,
-            capped_update_count=self.capped_update_count,
-            tallied_counts=(self.estimate_reachable_count(lossless_count), lossless_count),
-            healthy_update_count=self.healthy_update_count,
-            last_resort_count=self.last_resort_count,
-        )
-
-    def _count_possible_jobs(self, farms: Indexes, can_train: Mask, is_counted: Mask) -> Floats:
-        """Return, by farm, how many of the counted sensors can train or fit into the farm's capacity."""
-        farm_count = len(self._slot_counts)
-        counts = np.bincount(farms, can_train & is_counted, farm_count) + self._slot_counts
-        return np.asarray(np.minimum(np.bincount(farms, is_counted, farm_count), counts), np.float64)
-
-    def _measure_success_rate(self, progress: Progress, farms: Indexes) -> float:
+    def _measure_success_rate(self, farms: Indexes) -> float:
         """Return the rate that decides whether the quorum is within reach. No single farm can lower it."""
+        progress = self.progress
         is_heard = self.state.ledger.gateways.contact_at_s[progress.gateways] >= progress.due_at_s
-        rows = (progress.is_due & (is_heard | (progress.phases != JobPhase.RUNNING.value))).nonzero()[0]
-        farms, is_success = farms[rows], progress.phases[rows] == JobPhase.ACCEPTED.value
+        rows = (progress.is_due & (is_heard | ~progress.is_running)).nonzero()[0]
+        farms, is_success = farms[rows], progress.is_accepted[rows]
         if self.farm_count > 1 and not is_success.all():
             is_success = is_success[farms != np.bincount(farms[~is_success]).argmax()]
         # Losses may have ended, so every round tries. After a round of losses, it gives up sooner.
@@ -246,30 +201,33 @@ class Tally:
             max(prior, DEFAULT_SUCCESS_RATE), is_success, max(prior**2, 1 - DEFAULT_SUCCESS_RATE)
         )
 
-    def _count_capped_updates(self, possible_counts: Floats, running_count: int) -> float:
+    def _count_capped_updates(self, is_healthy: Mask, missing: Indexes) -> float:
         """Return the updates that this partition can expect if no farm exceeds its limit."""
         state, limit = self.state, self.farm_limit
         elapsed_s = state.get_elapsed_time(self.now_s)
         if state.arrivals.may_lack_farms(elapsed_s) and elapsed_s < state.floor_start_s:
             return math.inf
-        job_count = np.minimum(possible_counts, np.maximum(limit - self.farm_job_counts, 0)).sum()
+        timeout_at_s = state.contacts.get_evidence_time(self.now_s)
+        timeout_at_s -= LIMIT_TIMEOUT_FRACTION * state.spec.settings.close_after_s
+        options, progress = self.candidates.options, self.progress
+        poll_at_s = np.maximum(state.ledger.reports.poll_at_s, state.sensors.second_poll_at_s)
+        will_poll = (poll_at_s > timeout_at_s - OVERDUE_AFTER_S).take(options.sensors[: len(is_healthy)])
+        counts = count_possible_jobs(state, options, is_healthy & will_poll)
+        counts += np.bincount(state.ledger.sensors.farm.take(missing), minlength=len(counts))
+        running_count = np.count_nonzero(progress.is_running & (progress.overdue_at_s > timeout_at_s))
+        job_count = np.minimum(counts, np.maximum(limit - self.farm_job_counts, 0)).sum()
         # Sensors that still have no job late in the round may not fit their gateways' queues.
         job_count *= min(max(2 - elapsed_s / state.floor_start_s, 0), 1)
         job_count += running_count - np.maximum(self.farm_job_counts - limit, 0).sum()
         return self.accepted_count + DEFAULT_SUCCESS_RATE * float(job_count)
 
 
-def compute_horizons(state: RoundState, duration_s: Floats) -> Floats:
-    """Return the time from the opening by which each sensor should have started its shortest job."""
-    return state.spec.settings.close_after_s - DURATION_MARGIN * duration_s
-
-
-def compute_urgencies(state: RoundState, duration_s: Floats, now_s: float) -> Floats:
-    """Return the fraction of the quorum that jobs must cover before each sensor may be left without one.
-
-    It is 0 after a third of the time that the sensor has to start a job, and 1 after two thirds.
-    """
-    # A slow sensor gets no job merely because the faster ones have not woken yet.
-    min_horizon_s = min(state.arrivals.window_s / FORECAST_FRACTION, state.spec.settings.close_after_s) + 1e-9
-    horizons_s = np.maximum(compute_horizons(state, duration_s), min_horizon_s)
-    return np.minimum(state.get_elapsed_time(now_s) / FORECAST_FRACTION / horizons_s - 1, 1.0)
+def count_possible_jobs(state: RoundState, options: Options, weights: Floats | Mask) -> Floats:
+    """Return, by farm, the `weights` of the first sensors that can train or fit into the farm's slots."""
+    rows, farm_count = slice(len(weights)), state.ledger.farms.row_count
+    slot_counts = np.bincount(state.ledger.gateways.farm + 1, state.slot_counts, farm_count + 1)[1:]
+    counts, local_counts = (
+        np.bincount(options.farms[rows], weights * is_counted, farm_count)
+        for is_counted in (options.is_feasible[rows], options.local_airtime_s[rows] < np.inf)
+    )
+    return np.asarray(np.minimum(counts, local_counts + slot_counts), np.float64)
