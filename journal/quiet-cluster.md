@@ -39,7 +39,47 @@ The goal was a quarter, 41 s. **Three etcd members without any client exceed tha
 | 200; 1,000 | 0.039 |
 | 1,000; 5,000 | 0.025 |
 
-Even elections of 5 to 10 s would miss the goal, and they would delay every failover. A smaller floor needs a store that stops its timers when it is idle.
+Even elections of 5 to 10 s would miss the goal, and they would delay every failover.
+
+## What an idle member does
+
+`strace` and `perf` showed 300 context switches a second in each member, and 61% of its time in the kernel. Each timer or message wakes Go's monitor thread, which then polls every 20 µs.
+The sources of releases 3.4 to 3.7 all have these timers:
+
+| timer | file | configurable |
+| --- | --- | --- |
+| Raft's tick and heartbeat | `embed/config.go` | up to a fifth of the election timeout |
+| synchronizing watchers, every 100 ms | `mvcc/watchable_store.go` | no |
+| probing each peer every 4 s; in 3.4.23 we saw a new TLS handshake each time | `rafthttp/probing_status.go`, `transport/timeout_transport.go` | no |
+
+CPU-seconds per period of three members of 3.4.23 without clients, on a 2-core machine. The cells of a column ran side by side; differences under 2 s are noise.
+The elections are 45 kills of the leader each, on a busy 32-core machine. `benchmarks/alternatives/etcd_timers.py` measures both for one setting.
+
+| timer slack | heartbeat; election timeout, ms | run 1 | run 2 | run 3 | election, s: mean; p90; slowest |
+| --- | --- | --- | --- | --- | --- |
+| 50 µs, Linux's default | 100; 700 | 36.9 | | 30.8 | 0.87; 1.13; 1.66 |
+| 1 ms | 100; 700 | 26.1 | 24.9 | 19.1 | |
+| 1 ms | 140; 700 | 24.0 | 24.0 | | |
+| 1 ms | 1,000; 5,000 | | 15.2 | | |
+| 5 ms | 100; 700 | | | 18.4 | 0.88; 1.09; 2.74 |
+| 5 ms (chosen) | 140; 700 | | | | 0.86; 1.12; 1.63 |
+| 10 ms | 100; 700 | | | 17.3 | |
+| 10 ms | 140; 700 | | | 16.1 | |
+| 10 ms (elections: 5 ms) | 200; 1,000 | | | 12.8 | 1.11; 1.49; 1.65 |
+| 25 ms | 100; 700 | | | 15.9 | |
+
+Release 3.5.30 fell from 40.3 to 25.9 s with 1 ms. The median write took 4.6 ms without the slack and 4.7 ms with 5 ms. The monitor frees the processor of a thread that is in `fsync` after two polls,
+so a larger slack would stall a member on a slow disk. The longer election timeout would save 3 s a period, but add 0.25 s to every failover that includes etcd's leader.
+`SCHED_BATCH`, compaction every 60 s, a backend batch of 10 s and no token provider each gained nothing measurable. Two threads instead of one cost 2.6 s.
+
+Our own processes also spent their idle time on waking. Idle CPU-seconds per period at 40,000 sensors:
+
+| step | etcd | supervisors | event loops | other threads |
+| --- | --- | --- | --- | --- |
+| release 0.2.0 | 80.0 | 22.6 | 34.1 | 11.5 |
+| d00ad2d | 53.5 | 8.4 | 8.1 | 4.2 |
+| a slack of 1 ms | 40.7 | 8.1 | 8.3 | 4.6 |
+| 5 ms; no polls for changes of members or for expiries; rarer probes of etcd's leader; the scrub works in bursts | 33.2 | 5.0 | 2.6 | 2.7 |
 
 ## The cost of a commit and of a request
 
