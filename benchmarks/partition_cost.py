@@ -37,6 +37,7 @@ from joulefed.coordinator.log.replay import replay_log
 from joulefed.coordinator.state import rounds
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.segments import build_registration, propose_segment
+from joulefed.coordinator.worker.queueing import MAX_SEGMENT_ITEMS
 from joulefed.errors import UnavailableError
 from joulefed.gateway.round.core import RoundCore
 from joulefed.planner.types import RoundSpec
@@ -233,8 +234,13 @@ def record_trace(options: argparse.Namespace, blob_directory: Path) -> None:
         return getattr(owner, name)(*arguments)
 
     def exchange_requests(now_s: float, requests: list) -> None:
+        item_counts = itertools.accumulate(1 + len(getattr(item, "check_ins", ())) for _, item in requests)
+        for _, group in itertools.groupby(requests, lambda _: next(item_counts) // MAX_SEGMENT_ITEMS):
+            commit_group(now_s, list(group))
+
+    def commit_group(now_s: float, requests: list) -> None:
         encoded = [(gateway.sender, encode_message(request)) for gateway, request in requests]
-        replies = run_step("commit_requests", now_s, encoded) if requests else []
+        replies = run_step("commit_requests", now_s, encoded)
         for (gateway, _), reply in zip(requests, replies, strict=True):
             if isinstance(reply, Decisions):
                 gateway.core.record_reply(reply, now_s)
