@@ -28,7 +28,7 @@ The price is that an erased device sits out for 26 rounds.
 The owner must plan on reports that are not committed yet. Release 0.2.0 passed an overlay through every function, and the guard had to merge it again.
 Now the owner records the reports in a trial, which saves the written rows, and rolls back. Each report is thus recorded twice on the owner.
 In a profile of 19,950 sensors (one process, the gateways' real core, no network), both passes together took 5% of the time from decoding the requests to encoding the replies.
-Keeping the trial's result would halve that, but readers would see uncommitted state, so it was not built.
+Keeping the trial's result would halve that, but readers would see uncommitted state, so it was not built at first. `partition-cost.md` has the later decision.
 
 A first version of the property test discarded plans for good. The selector then knew sensors that the ledger did not, and raised. The coordinator retries the same requests, so the test does too,
 and an exception of the selector only makes one commit's sensors sit out.
