@@ -1,0 +1,37 @@
+# The duration of the test suite
+
+`.ci/run` took 19.5 minutes on 2 cores, of the 20 that it may take. The goal was 14, without dropping a check.
+
+## Where the time went
+
+One run of commit 8bec0c9, with six workers on six cores of a 32-core machine and with cached bytecode, recorded the CPU time of each test and of its child processes.
+That machine skips 14 tests, which need a browser, libcoap, promtool or the Git history.
+
+| part | CPU-seconds |
+| --- | --- |
+| the pytest workers themselves | 535 |
+| 222 worker processes of replicas | 438 |
+| 191 supervisors | 275 |
+| 207 etcd processes | 176 |
+| commands, gateways, sensors and the rest | about 275 |
+
+The tests' wall times add up to 1,730 s, and their CPU times to 1,700 s. So the suite is bound by CPU, and more workers cannot help. The guess that real-time waits
+matter was wrong: of the long files, only `test_subscriber.py` mostly waits (39 s, with 3 s of CPU). The median replica process lives for 1.4 CPU-seconds, of which its imports take about half.
+
+## Changes
+
+The gains per process are single measurements, or the best of three, on a busy 2-core machine.
+
+| change | why | gain by itself |
+| --- | --- | --- |
+| compile `src`, `tests` and the extracted releases once | with `PYTHONDONTWRITEBYTECODE` set, an editable installation is compiled again by every process | a worker's imports: 1.13 to 0.79 s |
+| an empty `SSL_CERT_FILE` in the tests | importing aiohttp loads the system's authorities, which joulefed never uses | about 0.1 s per process |
+| start the longest files first | xdist starts the files with the most tests first, so the files with a few long tests came last | not isolated; with six workers, the last file ended at 349 s, against a mean load of 288 s |
+| freeze the collected objects; one BLAS thread | less work for the garbage collector; no spinning threads | not isolated |
+| delete the directories of passed tests | one run left 11 GB | disk only |
+
+## Not done
+
+- Hiding `rich` from structlog would save up to 0.1 s per process, but needs a change of `sys.modules` in the product.
+- Directories on tmpfs would change the timing of the fault tests.
+- The fault schedules, planted bugs and supervisor tests take 680 CPU-seconds. They kill and restart real replicas, so they cannot share more clusters.
