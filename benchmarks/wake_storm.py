@@ -4,9 +4,6 @@ The first round also registers every sensor. The top-level figures are those of 
 Each fault option applies to one of the last rounds, in order. The wake storm lasts 30 s, and the uploads
 peak near 40 s. The last round without a fault is followed by `--idle` seconds, from which the CPU time of the
 rest of the period is extrapolated.
-
-For replicas on other machines, first run with `--cluster DIR` and one `--replica` each, which only writes
-their bundles. Bootstrap and run each bundle on its machine, and then run again without `--replica`.
 """
 
 import argparse
@@ -17,12 +14,10 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from joulefed.deployment.specification import (
-    ClusterSpecification,
     choose_batch_interval,
     choose_partition_count,
-    parse_replica_address,
 )
-from joulefed.errors import InputError, translate_errors
+from joulefed.errors import InputError
 from joulefed.protocol.outcomes import PolicyName
 from load.command_line import parse_count, parse_duration, run_benchmark
 from load.farm_round import StormGateway
@@ -33,9 +28,7 @@ from load.testbed import (
     READY_TIMEOUT_S,
     Testbed,
     add_testbed_options,
-    connect_testbed,
     start_testbed,
-    write_remote_bundles,
 )
 
 SETTLE_S = 25.0  # Includes the last reports and the checkpoints.
@@ -71,10 +64,6 @@ async def measure_rounds(testbed: Testbed, options: argparse.Namespace) -> list[
 def check_options(options: argparse.Namespace) -> None:
     if any(fault.kind == "cut" for fault in options.faults) and not options.link_mbps:
         raise InputError("--cut-after requires --link-mbps")
-    if options.addresses and not options.cluster:
-        raise InputError("--replica requires --cluster")
-    if options.cluster and (options.faults or options.cores or options.link_mbps or options.profile_dir):
-        raise InputError("--cluster excludes the fault options, --cores, --link-mbps and --profile-dir")
     if options.profile_dir and options.profile_dir.exists():
         raise InputError(f"--profile-dir={options.profile_dir} already exists")
 
@@ -87,27 +76,13 @@ async def measure_wake_storm(options: argparse.Namespace) -> dict:
     batch_interval_s = options.batch_interval or choose_batch_interval(options.sensors)
     settings = replace(scenario.build_round_settings(options.policy), batch_interval_s=batch_interval_s)
     partition_count = options.partitions or choose_partition_count(options.sensors, options.replicas)
-    if options.addresses:
-        replicas = tuple(
-            parse_replica_address(text, f"replica-{number}")
-            for number, text in enumerate(options.addresses, 1)
-        )
-        with translate_errors(ValueError, "--replica"):
-            specification = ClusterSpecification(
-                partition_count=partition_count, replicas=replicas, round=settings, model=scenario.model
-            )
-        return write_remote_bundles(options.cluster, specification)
-    async with (
-        connect_testbed(options.cluster)
-        if options.cluster
-        else start_testbed(options, settings, scenario.model, partition_count)
-    ) as testbed:
+    async with start_testbed(options, settings, scenario.model, partition_count) as testbed:
         await connect_fleet(testbed, scenario, StormGateway)
         rounds = await measure_rounds(testbed, options)
         return {
             "sensor_count": scenario.sensor_count,
             "gateway_count": scenario.farm_count,
-            "partition_count": len((await testbed.operator.get_status(include_replicas=False)).owners),
+            "partition_count": partition_count,
             "policy": settings.policy,
             "batch_interval_s": settings.batch_interval_s,
             "earlier_rounds": rounds[:-1],
@@ -133,7 +108,7 @@ if __name__ == "__main__":
             default=[],
             metavar="SECONDS",
             type=partial(parse_fault, kind),
-            help=f"{description} this long after the opening, or at the `quorum`",
+            help=f"{description} this long after the opening, or at the `quorum` or the `publication`",
         )
     parser.add_argument("--recovery", type=parse_duration, default=10.0, help="seconds between faulty rounds")
     parser.add_argument(
@@ -143,7 +118,5 @@ if __name__ == "__main__":
     parser.add_argument("--idle", type=float, default=50.0, help="seconds of the idle cluster to measure")
     parser.add_argument("--profile-dir", type=Path, help="attribute CPU time to causes; requires py-spy")
     parser.add_argument("--skip-audit", action="store_true", help="each version is still verified")
-    parser.add_argument("--cluster", type=Path, help="the directory of a cluster on other machines")
-    parser.add_argument("--replica", dest="addresses", action="append", metavar="HOST[:PORT]")
     add_testbed_options(parser)
     run_benchmark(parser, measure_wake_storm)

@@ -92,4 +92,4 @@ With `aiofastnet`, four dense rounds took 1.52 to 1.54 s against 1.18 to 2.09 s,
 ## Separate machines
 
 The question is whether the gains survive real latency, separate disks and a returning replica. It was to be asked only once one machine met the goals, so no such run was made.
-`wake_storm.py --cluster` can drive it, and has been tried only against a local replica.
+`separate_machines.py` can drive it (`takeover-time.md`).
