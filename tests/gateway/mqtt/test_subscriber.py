@@ -184,14 +184,14 @@ def test_setting_that_mqtt_cannot_send_is_refused(fields):
         convert_fields(fields, MqttSettings)
 
 
-def diagnose_gateway(gateway, tmp_path):
+async def diagnose_gateway(gateway, tmp_path):
     """Return the details of the failed checks, by name."""
     fields = msgspec.to_builtins(gateway._config, enc_hook=str)
     for table in (fields, fields["mqtt"], fields["model"]):
         for key in [key for key, value in table.items() if value is None]:
             del table[key]
     (tmp_path / "gateway.toml").write_bytes(msgspec.toml.encode(fields))
-    findings = diagnose_config(tmp_path / "gateway.toml")
+    findings = await asyncio.to_thread(diagnose_config, tmp_path / "gateway.toml")
     return {finding.check: finding.detail for finding in findings if finding.status == "failed"}
 
 
@@ -216,7 +216,7 @@ async def test_tls_fault_is_named_in_the_log_a_metric_and_doctor(
         await wait_until(lambda: select_events(events, "mqtt_unavailable"))
         assert text in select_events(events, "mqtt_unavailable")[0]["error"]
         assert has_fault_metric(gateway, cause)
-        assert text in diagnose_gateway(gateway, tmp_path)["broker"]
+        assert text in (await diagnose_gateway(gateway, tmp_path))["broker"]
 
 
 async def test_subscription_without_uplinks_is_named_in_the_log_a_metric_and_doctor(
@@ -229,7 +229,7 @@ async def test_subscription_without_uplinks_is_named_in_the_log_a_metric_and_doc
         await wait_until(lambda: (tmp_path / "gateway/faults.json").exists())
         assert select_events(events, "mqtt_silent")
         assert has_fault_metric(gateway, "no_uplinks")
-        failures = diagnose_gateway(gateway, tmp_path)
+        failures = await diagnose_gateway(gateway, tmp_path)
     assert "broker" not in failures
     assert "no uplink has arrived" in failures["uplinks"]
 
