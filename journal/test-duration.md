@@ -30,8 +30,21 @@ The gains per process are single measurements, or the best of three, on a busy 2
 | freeze the collected objects; one BLAS thread | less work for the garbage collector; no spinning threads | not isolated |
 | delete the directories of passed tests | one run left 11 GB | disk only |
 
+## Result
+
+pytest alone, with three workers pinned to two cores of the same machine, one run each, side by side:
+
+| commit | tests run | wall time, s | failures |
+| --- | --- | --- | --- |
+| 8bec0c9 | 2,207 | 1,043 | a timeout in `test_missing_fence_is_reported`, which lengthens the run; the deployment guide, at about the time when the disk filled, which shortens it |
+| 47d190f | 2,256 | 825 | three MQTT tests that called `doctor` inside an event loop, since corrected |
+
+The ratio is 0.79, and includes the product's changes between the two commits. Applied to 19.5 minutes it gives about 15.5, so the goal is probably missed.
+Both cores were busy whenever they were sampled. A run still leaves about 2.4 GB in its temporary directory.
+
 ## Not done
 
 - Hiding `rich` from structlog would save up to 0.1 s per process, but needs a change of `sys.modules` in the product.
+- Ruff and mypy still run before the tests. Beside them, they would only fill one idle core for as long as mypy takes.
 - Directories on tmpfs would change the timing of the fault tests.
 - The fault schedules, planted bugs and supervisor tests take 680 CPU-seconds. They kill and restart real replicas, so they cannot share more clusters.
