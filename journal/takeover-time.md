@@ -44,7 +44,33 @@ The probe counts 30 iterations of the standby's event loop as well as 0.3 s, so 
 - By reading: a new leader could ask the failed replica for the sums of its other partition, just before that was claimed, and would then wait 2 s and read the log. A takeover now restarts the collection.
 - A standby could tell all its gateways to test their primary once some have moved to it. Not built: at the quorum nearly every gateway has a batch in flight, so each notices a cut within 2.5 s by itself.
 
+## A process for the standby partitions
+
+After a failure, one event loop serves two partitions while another core serves one. A further process per replica, for all standby partitions, would let three owners share two cores.
+We imitated that at half scale on e5b05be, with both survivors on the same two cores: `assign_partitions` returned the preferred partition and the rest as two groups.
+Two freezes at the quorum took 52.0 and 52.8 s, and a return 53.7 s. Earlier commits had given 51.9 to 56.1 s at the quorum, and 54.6 s for a return. The gain was within the noise, and a process costs 80 MB,
+so it was not adopted. The burst of reports was still there, and may have hidden a gain.
+
+## Results
+
+`docs/performance.md` has the rounds at 70f3ccc. That commit also keeps reports away from the target time, commits the quorum's batches first, and answers held fetches together. These changes were
+measured only together. The slowest wait of a round with a return fell from 12.7 to 3.0 s. The half-scale rows are from two runs, of which the second (both cuts, the return and the kill at 15 s) kept its data in memory,
+because other programs had filled the disk. The full disk voided one more round of the first: a cut at the quorum, with 51.2 s and five claims after failed writes.
+
+Three of seven half-scale rounds miss 51 s, and five miss 2.5 s from the quorum. The traces of a kill and a freeze at the quorum give the same parts:
+
+| part | s |
+| --- | --- |
+| until the claim; etcd's election takes 0.8 s | 0.9; 1.4 |
+| until the close: the successor's event loop reads 1,236 gateways' resent requests, and commits two partitions' batches | 1.3; 1.1 |
+| until the publication | 0.5; 0.4 |
+| until the last fetch: that loop serves 2,500 gateways, and the other survivor, with 1,250, ends up to 1 s sooner | 1.9; 2.0 |
+
+On overloaded cores, `distant_replicas.py` once had 13 takeovers, and we suspected the probe. Two clusters and four busy loops on one core then gave 10 claims with the probe and 9 without it, in 160 s.
+No owner logged that another had taken its head.
+
 ## Separate machines
 
 The question is whether the gains survive real latency, separate disks and a returning replica. One machine cannot answer it: its replicas share a disk, and its kernel could not delay packets.
 A million sensors take the generator up to 420 CPU-seconds a round, so `separate_machines.py` spreads it over several machines.
+It has run only on one machine, with two shards, three replicas and 2,000 sensors. The question is to be asked once one machine meets the goals, so it is still open.
