@@ -48,6 +48,43 @@ Offers removed most of the requests. What remains is flat: no function has over 
 
 `publishing.md` has the changes after the quorum.
 
+## Per-row objects
+
+"Flat" was the wrong reading. A sampler that weights each stack by its thread's CPU time gave 45 s for the event loops of a third round at half scale (8bec0c9, a busy machine; etcd took 8.5 s more).
+Most of it falls in three bursts of reports. From second 9 to 19, all loops together took 0.9 s, so small commits matter little.
+
+| cause | CPU-seconds |
+| --- | --- |
+| planning | 8.6 |
+| the objects of reports: decoding 1.3, resolving 0.7, converting 3.0, freeing 1.2, garbage collection 1.1 | 7.3 |
+| sockets and TLS | 6.1 |
+| applying segments, on the owner and the standby | 3.9 |
+| building and encoding replies | 2.8 |
+| update batches | 2.6 |
+| sending the version: compression 1.1, a task per fetch 0.7 | 2.4 |
+
+| change | effect |
+| --- | --- |
+| A queue of 340,000 items, segments of 40,000, a commit a second, and bursts of two commits | One run each, rounds 2 and 3: p99 wait 2.6 s against 4.1 and 3.6. CPU 63 and 69 s against 82 and 59, which is within the noise. Kept at 200,000 and 20,000 items, with the old commit interval. |
+| Reports wait as bytes and are packed one at a time; each reply is built as it is sent (b6e30db) | Not measured alone. `partition-cost.md` has it together with other changes. |
+| One task for all held fetches; batches pass reports near the quorum; bulk reports wait while the version goes out (b6e30db) | Not measured alone. |
+| Cheaper Zstandard settings for a gateway's 48 kB of a step | Level 1: 107 µs and 13.0 kB. Level -5: 87 µs and 20.4 kB. A small hash table: 100 µs and 12.9 kB. Huffman coding alone: 140 µs. Dropped. |
+| Reports as columns on the wire | Not built: the row form must stay for gateways of release 0.2.0. |
+
+A dense batch takes 0.96 ms to validate, of which 0.25 ms is decompression, and 0.68 ms to sum. That is 0.5 s of one event loop for 300 gateways. Nothing was changed there.
+
+## Three million sensors
+
+One run at 22b0f9d, with 18 partitions and the generator on 26 cores. Every version was verified, and no healthy owner lost a partition.
+
+| round | delay, s | published at, s | sending the version, s | CPU-seconds | use of the running replicas' cores | slowest wait, s | update batches |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| first | 102 | 96.5 | 5.7 | 584 | 95% | 36.7 | 524,000 |
+| second | 56.9 | 53.2 | 3.8 | 299 | 79% | 12.5 | 90,000 |
+| third, leader killed at 15 s | 66.4 | 56.7 | 9.7 | 270 | 82% | 18.7 | 53,000 |
+
+With the kill, the quorum was reached at 53.5 s, and the remaining 12.9 s are the miss. Sending takes 2.6 times as long on four cores as on six. Why it is not 1.5 times is not isolated.
+
 ## Memory
 
 At half scale, a worker starts at 80 MB. Its 2,500 connections add 185 MB, and the two partitions that it owns or follows add 385 MB in the first round. The planner's and the checkpoint's
