@@ -46,7 +46,19 @@ PURE_PATTERNS = [
 # All that a pure module may reach outside joulefed.
 PURE_LIBRARIES = {
     *("abc", "array", "bisect", "collections", "contextlib", "copy", "dataclasses", "enum", "functools"),
-    *("hashlib", "heapq", "hmac", "itertools", "math", "operator", "re", "statistics", "struct", "typing"),
+    *(
+        "hashlib",
+        "heapq",
+        "hmac",
+        "itertools",
+        "math",
+        "operator",
+        "re",
+        "statistics",
+        "struct",
+        "typing",
+        "weakref",
+    ),
     *("blake3", "msgspec", "numpy", "zlib", "zstandard"),
 }
 

@@ -1,10 +1,12 @@
 """What offers and terms achieve, in the simulator. The first two rounds only teach the planner the fleet."""
 
+import gc
 from unittest.mock import patch
 
 import numpy as np
 import pytest
 
+from joulefed.planner.selection.snapshot import Snapshot
 from joulefed.planner.selector import Selector
 from joulefed.simulation.reporting.measures import MeasureRecorder
 from joulefed.simulation.virtual.backhaul import VirtualBackhaul
@@ -38,6 +40,21 @@ def test_most_jobs_answer_the_first_request(baseline):
     assert baseline.first_reply_job_fraction > 0.8
     assert baseline.sensor_messages_per_round < 2.3
     assert baseline.backhaul_requests_per_round < 18
+
+
+def test_replaced_snapshots_are_freed_without_the_garbage_collector():
+    def count_snapshots():
+        return sum(type(item) is Snapshot for item in gc.get_objects())
+
+    simulation = Simulation(build_world(FLEET))
+    gc.disable()
+    try:
+        start_count = count_snapshots()
+        simulation.run_round()
+        simulation.run_round()
+        assert count_snapshots() <= start_count + 1
+    finally:
+        gc.enable()
 
 
 def test_coordinator_outage_at_the_opening_hardly_delays_the_round(baseline):

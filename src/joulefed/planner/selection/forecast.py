@@ -6,6 +6,7 @@ round. In between, `choose_jobs` decides on any sensor from the stored ranking.
 """
 
 import math
+import weakref
 
 import numpy as np
 
@@ -29,7 +30,9 @@ SPARE_S, SPARE_FRACTION = 2.0, 0.08
 class Forecast:
     def __init__(self, tally: Tally, previous: Target | None) -> None:
         state, progress, candidates, now_s = tally.state, tally.progress, tally.candidates, tally.now_s
-        self.state, self.tally, options, weights = state, tally, candidates.options, candidates.probabilities
+        # The snapshot owns this forecast. A cycle would keep their arrays until a rare garbage collection.
+        self.tally: Tally = weakref.proxy(tally)
+        self.state, options, weights = state, candidates.options, candidates.probabilities
         grid, queues = TimeGrid(state.opened_at_s, state.limit_at_s), progress.queues.copy(state.slot_counts)
         committed = tally.accepted_count + grid.accumulate_curve(progress.finish_at_s, progress.yields, now_s)
         variance = grid.accumulate_curve(progress.finish_at_s, progress.variances, now_s)
