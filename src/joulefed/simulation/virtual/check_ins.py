@@ -62,6 +62,7 @@ class CheckInRelay:
         self._intervals = intervals
         self._job_lookahead_s = job_lookahead_s
         sensor_count = len(forwarder.gateways)
+        self._checked_in_s = np.zeros(sensor_count)
         self._send_by_s = np.zeros(sensor_count)  # The gateway expects to send the report by then.
         self._decided_s = np.full(sensor_count, np.inf)  # When it receives the decision.
         self._wake_s = np.full(sensor_count, np.inf)  # The time of a decision that awaits its poll.
@@ -191,6 +192,7 @@ class CheckInRelay:
         forwarder, sensors, earliest_s = self._forwarder, requests.sensors, requests.asked_s
         if self._sender.has_failures:  # The sensor may have checked in before, at another gateway.
             forwarder.poll_s[sensors] = self._decided_s[sensors] = self._wake_s[sensors] = np.inf
+        self._checked_in_s[sensors] = requests.asked_s
         if self._holders.has_terms:
             earliest_s = self._holders.choose_first_poll_times(requests)
         is_urgent = is_open & (earliest_s <= requests.asked_s)
@@ -201,7 +203,7 @@ class CheckInRelay:
         forwarder.poll_s[requests.sensors] = self._schedule_polls(requests, earliest_s[is_open]) * ~is_urgent
 
     def _answer_polls(self, requests: Requests) -> Iterator[StartedJobs]:
-        sensors, _, asked_s = requests
+        (sensors, gateways, asked_s), forwarder = requests, self._forwarder
         is_decided, wake_s = self._decided_s[sensors] <= asked_s, np.maximum(self._wake_s[sensors], asked_s)
         gets_job = is_decided & (self._modes[sensors] != Mode.SIT_OUT.value)
         self._wake_s[sensors[is_decided]] = self._decided_s[sensors[is_decided]] = np.inf
@@ -211,6 +213,12 @@ class CheckInRelay:
             self._forwarder.poll_s[waiting.sensors] = 0.0
             self._forwarder.add_urgent_check_ins(waiting._replace(asked_s=wake_s[rows]))
             self._predict_send_times(waiting, wake_s[rows])
+        is_deferred = (self._checked_in_s[sensors] > forwarder.sent_s[gateways]) & (
+            forwarder.poll_s[sensors] > 0
+        )
+        unsent = requests.filter_rows(is_deferred & (asked_s >= forwarder.received_s[gateways]))
+        if len(unsent.sensors):  # A reply has postponed their report.
+            self._predict_send_times(unsent, forwarder.report_at_s[unsent.gateways])
         if len(rows := (is_waiting | ~is_decided).nonzero()[0]):
             self._schedule_polls(requests.select_rows(rows), 0.0)
         if len(rows := gets_job.nonzero()[0]):

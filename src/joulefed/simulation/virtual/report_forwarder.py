@@ -53,6 +53,7 @@ class ReportForwarder:
         self._in_flight = [GatewayQueue() for _ in range(RELEASE + 1)]
         # By gateway.
         self.sent_s = np.full(gateway_count, -np.inf)
+        self._planned_s = np.full(gateway_count, -np.inf)  # Of the newest reply.
         self.received_s = np.full(gateway_count, -np.inf)  # Of the reply; infinite until it is known.
         self.report_at_s = np.full(gateway_count, -np.inf)  # Events wait until then.
         self._expected_report_at_s = self.report_at_s.copy()  # Its value until `received_s`.
@@ -153,7 +154,7 @@ class ReportForwarder:
         self._arrival_s[senders] = self._backhaul.send_requests(senders, byte_counts[senders], now_s)
         self._backhaul.report_numbers[senders] += 1
         # Until the reply says otherwise, a gateway expects the same interval again.
-        previous_s = np.maximum(self.sent_s[senders], self._intervals.opened_s)
+        previous_s = np.maximum(self._planned_s[senders], self._intervals.opened_s)
         self.report_at_s[senders] = now_s + np.maximum(self.report_at_s[senders] - previous_s, 0.0)
         self._expected_report_at_s[senders] = self.report_at_s[senders]
         self.sent_s[senders], self.received_s[senders], self._due_s = now_s, np.inf, None
@@ -166,6 +167,7 @@ class ReportForwarder:
         """Return the reports that reach the coordinator by `until_s`."""
         senders = (is_sender := self._arrival_s <= until_s).nonzero()[0]
         arrival_s, self._arrival_s[senders] = self._arrival_s[senders], np.inf
+        self._planned_s[senders] = until_s - self._intervals.interval_s
         check_ins, hand_overs, losses, releases = (
             events.take_events(is_sender, np.inf) for events in self._in_flight
         )
