@@ -67,7 +67,10 @@ def test_error_of_the_forecast_is_kept_for_the_log(monkeypatch):
 
 
 def test_curve_counts_each_time_from_the_first_point_at_or_after_it():
-    grid, times_s = TimeGrid(100.0, 670.0), np.append(np.linspace(100.1, 669.9, 500), [0.0, 671.0, np.inf])
+    grid, times_s = (
+        TimeGrid(100.0, 670.0),
+        np.append(np.linspace(100.1, 669.9, 500), [0.0, 671.0, np.inf, np.nan]),
+    )
     curve = grid.accumulate_curve(times_s, np.ones(len(times_s)), 0.0)
     assert curve.tolist() == (times_s <= grid.times_s[:, None]).sum(axis=1).tolist()
 

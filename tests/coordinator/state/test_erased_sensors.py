@@ -73,3 +73,12 @@ def test_job_is_not_repeated_to_a_sensor_with_another_profile(boot_count):
 def test_job_is_repeated_after_a_reboot_only_with_the_same_profile():
     assert check_in(start_with_job(7, 0), 8, 0).reason is DecisionReason.UNREGISTERED
     assert check_in(start_with_job(7, 0), 8, 0, SENSOR_PROFILE).mode is not Mode.SIT_OUT
+
+
+async def test_replayed_report_does_not_confirm_the_profile_of_an_erased_sensor():
+    log = start_with_job(0, 2)
+    await advance_rounds(log)
+    check_in(log, 0, 0, COSTLY_PROFILE)
+    assert check_in(log, 0, 2, SENSOR_PROFILE).reason is DecisionReason.STALE_REPORT
+    await advance_rounds(log)
+    assert check_in(log, 0, 3).reason is DecisionReason.UNREGISTERED

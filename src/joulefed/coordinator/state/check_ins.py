@@ -52,10 +52,11 @@ def plan_check_ins(
     sensors = reports.rows["sensor"]
     exclusions = _find_exclusions(view.control, requests, reports.rows, now_s)
     # For the selector, an excluded sensor has nothing to train on, so no forecast counts on it either.
-    reports.rows["has_labels"][exclusions >= 0] = False
+    is_disputed = ~ledger.sensors.has_profile[sensors]
+    reports.rows["has_labels"][(exclusions >= 0) | is_disputed] = False
     lost_sensors = find_lost_sensors(ledger, requests if view.round.phase is RoundPhase.OPEN else ())
     asleep = sensors[ledger.reports.woke_at_s[sensors] == np.inf]
-    is_outdated = ledger.record_reports(reports, now_s)
+    is_outdated = ledger.record_reports(reports, now_s) | is_disputed
     exclusions[is_outdated & (exclusions < 0)] = DecisionReason.STALE_REPORT.value
     ledger.record_lost_jobs(lost_sensors, now_s)
     first_check_in_count = int(np.count_nonzero(ledger.reports.woke_at_s[asleep] < np.inf))

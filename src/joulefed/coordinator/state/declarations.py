@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping
 from itertools import compress
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
 from joulefed.coordinator.log.formats import GatewayEntry, SensorEntry
@@ -173,6 +174,7 @@ def declare_sensors(
 
     A profile counts exactly when the report that carries it counts. Another profile on an outdated report is
     either a delayed copy or the true one of an erased device, so the sensor must then state it again.
+    That takes a new measurement, since a copy of the recorded report may be from before the erasure.
     """
     found = _collect_profiles(partition.registry, requests, forgotten)
     new = [item for item in found if item.sensor is None]
@@ -184,8 +186,8 @@ def declare_sensors(
         rows["sensor"] = profiles["sensor"] = [item.sensor for item in known]
         differs = ledger.find_changed_profiles(profiles)
         has_profile = ledger.sensors.has_profile[rows["sensor"]]
-        _, is_outdated = ledger.compare_counters(rows, now_s)
-        new += compress(known, ~is_outdated & (differs | ~has_profile))
+        steps, is_outdated = ledger.compare_counters(rows, now_s)
+        new += compress(known, ~is_outdated & np.where(has_profile, differs, steps != 0))
         disputed = rows["sensor"][is_outdated & differs & has_profile].tolist()
     return [item.entry for item in new], disputed
 

@@ -252,7 +252,10 @@ def _reject_unregistered(ledger: Ledger, rows: Records, has_profile: Mask, now_s
     has_rebooted = (boot_counts >= 0) & (boot_counts != rows["boot_count"][known])
     unregistered = known[~ledger.sensors.has_profile[sensors] | (has_rebooted & ~has_profile[known])]
     if len(unregistered):
-        _, is_outdated = ledger.compare_counters(rows.take(unregistered), now_s)
+        steps, is_outdated = ledger.compare_counters(rows.take(unregistered), now_s)
+        is_outdated |= (steps == 0) & has_profile[
+            unregistered
+        ]  # Asking for its profile again would not help.
         rows["sensor"][unregistered[~is_outdated]] = UNKNOWN_SENSOR
 
 

@@ -34,7 +34,7 @@ class TimeGrid:
 
     def accumulate_curve(self, times_s: Floats, weights: Floats, now_s: float) -> Floats:
         """Return, for each grid point from `now_s` on, the sum of the `weights` whose time is no later."""
-        elapsed_s = (times_s - self.times_s[0]).clip(max(now_s - self.times_s[0], 0.0), 1e30)
+        elapsed_s = np.fmin(times_s - self.times_s[0], 1e30).clip(max(now_s - self.times_s[0], 0.0))
         indexes = np.ceil(np.log(1 + elapsed_s / GRID_SCALE_S) / self._step).clip(0, GRID_POINT_COUNT)
         return np.bincount(indexes.astype(int), weights, GRID_POINT_COUNT + 1)[:-1].cumsum(dtype=np.float64)
 
