@@ -13,6 +13,8 @@ from joulefed.simulation.virtual.backhaul import VirtualBackhaul
 from joulefed.simulation.virtual.partition import VirtualPartition
 from joulefed.simulation.virtual.runner import Simulation
 from tests.support.partitioned_planner import PartitionedPlanner
+from tests.support.planner_fleet import build_reports
+from tests.support.planner_rounds import commit_reports, create_planner, open_round, run_round
 from tests.support.worlds import build_world
 
 FLEET = """
@@ -99,3 +101,15 @@ def test_offers_on_outdated_links_are_replaced_within_the_round():
         return measure_third_round(f"event = [{{{rain}}}]")[0].round_delay_p50_s
 
     assert measure_delay(start_round=2) < 1.15 * measure_delay(start_round=0)
+
+
+def test_sensor_whose_offer_is_too_low_gets_only_one_job_when_it_asks():
+    planner, sensors = create_planner(40), np.arange(40)
+    run_round(planner, 1, 30, build_reports(sensors, 4e6))
+    open_round(planner, 30, "incremental", round_id=2, opened_at_s=900.0)
+    holder = {"senders": np.array([0]), "takes_offers": np.array([True])}
+    assert len(commit_reports(planner, build_reports(sensors[:0])._replace(**holder), 890.0).offers) >= 30
+    reports = build_reports(sensors, 1e6, sequence=2, last_job_round_id=1)
+    plan = commit_reports(planner, reports._replace(**holder), 901.0)
+    assert len(plan.assignments) >= 30
+    assert not set(plan.assignments["sensor"]) & set(plan.offers["sensor"])

@@ -35,10 +35,16 @@ class GuardedPlanner:
             self._planned_forecast = self._get_selector().get_partition_forecast(now_s)
             return plan, None
         sensors = reports.rows["sensor"]
-        sit_outs = np.zeros(len(sensors), DECISION_DTYPE)
-        sit_outs["sensor"], sit_outs["budget_j"] = sensors, self._ledger.get_budgets(sensors, now_s)
-        sit_outs["reason"], sit_outs["gateway"], sit_outs["wake_at_s"] = DecisionReason.NOT_NEEDED, -1, np.inf
-        return Plan(sit_outs[:0], sit_outs), repr(self._error)
+        decisions = np.zeros(len(sensors), DECISION_DTYPE)
+        decisions["sensor"], decisions["budget_j"] = sensors, self._ledger.get_budgets(sensors, now_s)
+        decisions["reason"], decisions["gateway"], decisions["wake_at_s"] = (
+            DecisionReason.NOT_NEEDED,
+            -1,
+            np.inf,
+        )
+        is_repeated = self._ledger.find_repeated_jobs(sensors)
+        decisions[is_repeated] = self._ledger.get_jobs(sensors[is_repeated])
+        return Plan(decisions[:0], decisions), repr(self._error)
 
     def get_partition_forecast(self, now_s: float) -> PartitionForecast:
         with self._trap_errors():

@@ -253,9 +253,7 @@ def _reject_unregistered(ledger: Ledger, rows: Records, has_profile: Mask, now_s
     unregistered = known[~ledger.sensors.has_profile[sensors] | (has_rebooted & ~has_profile[known])]
     if len(unregistered):
         steps, is_outdated = ledger.compare_counters(rows.take(unregistered), now_s)
-        is_outdated |= (steps == 0) & has_profile[
-            unregistered
-        ]  # Asking for its profile again would not help.
+        is_outdated |= (steps == 0) & has_profile[unregistered]  # Asking again would not help.
         rows["sensor"][unregistered[~is_outdated]] = UNKNOWN_SENSOR
 
 

@@ -85,7 +85,9 @@ class OfferPlanner:
         # Before a poll at the coordinator's time, the gateway resends the check-in and gets a decision.
         poll_at_s, second_at_s = reports.poll_at_s[sensors], self._state.sensors.second_poll_at_s[sensors]
         sensors = sensors[(poll_at_s > admission.now_s) & (poll_at_s != second_at_s)]
-        offers = self._build_offers(admission, sensors, held[is_kept & (jobs.limit_j[held] < costs_j)])
+        # A sensor that is asking may have got a job in this plan, so its offer is not renewed.
+        is_repriced = is_kept & (jobs.limit_j[held] < costs_j) & (reports.poll_at_s[held] > admission.now_s)
+        offers = self._build_offers(admission, sensors, held[is_repriced])
 
         modes = np.zeros_like(jobs.mode)
         modes[held], modes[offers["sensor"]] = jobs.mode[held] * is_kept, offers["mode"]
@@ -148,6 +150,7 @@ class OfferPlanner:
                 (affordable.local_airtime_s, affordable.offload_airtime_s),
             )
         )
+        has_moved = (jobs["mode"] == LOCAL) & (jobs["gateway"] != options.local_gateways[rows])
         headroom_j = HEADROOM_FRACTION * (options.budget_j[rows] - state.reserve_j - expected_j)
         return build_records(
             OFFER_DTYPE,
@@ -159,4 +162,4 @@ class OfferPlanner:
             budget_j=budget_j[rows],
             priority_scale=(prices + 1e-12) / (expected_j + 1e-12).clip(0, 1e30),
             headroom_j=np.minimum(headroom_j, state.safe_headroom_j),
-        ).compress(airtime_s < np.inf)
+        ).compress((airtime_s < np.inf) & ~has_moved)

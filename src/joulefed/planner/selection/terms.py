@@ -25,6 +25,7 @@ LAST_REPORT_DELAY_S = 4.5  # After the target, so that the last reports do not c
 # Gateways hold updates for this part of the expected round, if a reply could not shorten the hold in time.
 HOLD_FRACTION, HOLD_MARGIN_S = 0.8, 0.5
 EARLY_POLL_AIRTIME_FRACTION = 0.4  # Of the longest chosen upload: a shorter one polls as early as possible.
+REPLY_STEP_COUNT = 2.5  # The replies to a burst of reports arrive within this many steps.
 POLL_LEAD_FRACTION = 0.05  # Of the time left: a spare polls this long before its last useful start.
 LATE_POLL_FRACTION = 0.25  # Of the round: the other sensors poll within this time after the target.
 MAX_SLEEP_RATIO = 2.0  # Every sensor polls within this multiple of the last round's delay.
@@ -75,7 +76,7 @@ class Terms:
         job_s = terms["poll_airtimes_s"][:, 1] + queues.tail_s[holders] + queues.latency_s[holders]
         slack_s = (end_at_s - job_s - now_s).clip(0)
         polls_s[:, 1] = now_s + (1 - POLL_LEAD_FRACTION) * slack_s
-        polls_s[:, 0] = np.minimum(self.report_at_s + 2 * state.step_s, polls_s[:, 1])
+        polls_s[:, 0] = np.minimum(self.report_at_s + REPLY_STEP_COUNT * state.step_s, polls_s[:, 1])
         polls_s[:, 2] = end_at_s + state.compute_min_interval(end_at_s)
         polls_s[:, 3] = polls_s[:, 2] + LATE_POLL_FRACTION * state.get_elapsed_time(end_at_s)
 
