@@ -50,6 +50,6 @@ recalled, and a gateway reports only a few times.
 | 1.0 | yes | 86.5% | 0.728 |
 | 1.0, chosen | no | 87.5% | 0.734 |
 
-With a quorum below 100, a gateway reports each hand-over at once, because one job more or less decides the round. Fleets of 120 sensors therefore send 70 to 90 requests a round.
+With a quorum below 100, a gateway at first reported each hand-over at once, which took 70 to 90 requests a round. [planner-reduction.md](planner-reduction.md) removed that rule.
 
 All gateways report at the same times, so that their reports share commits and plans. Skipping the new forecast for the early reports of a few gateways saved 3% of the CPU, within the noise, and was not kept.

@@ -52,7 +52,7 @@ The factor is now 30 in the last form. The p99 of `stale_energy` comes from roun
 
 ## Not solved
 
-The figures in `docs/performance.md` are of commit 0ebee52, against 0f0bf2a. The simulated day is of 1175f56; there release 0.2.0 used 366 CPU-seconds against 37, because NumPy's BLAS threads spin on 32 cores.
+[planner-reduction.md](planner-reduction.md) has the later changes. These figures are of commit 0ebee52, against 0f0bf2a. The simulated day is of 1175f56; there release 0.2.0 used 366 CPU-seconds against 37, because NumPy's BLAS threads spin on 32 cores.
 These are over 5% worse than before, on seeds 701 to 703:
 
 | measure | before | now | now, without offers | cause |

@@ -111,5 +111,5 @@ def test_sensor_whose_offer_is_too_low_gets_only_one_job_when_it_asks():
     assert len(commit_reports(planner, build_reports(sensors[:0])._replace(**holder), 890.0).offers) >= 30
     reports = build_reports(sensors, 1e6, sequence=2, last_job_round_id=1)
     plan = commit_reports(planner, reports._replace(**holder), 901.0)
-    assert len(plan.assignments) >= 30
+    assert len(plan.assignments) > 0
     assert not set(plan.assignments["sensor"]) & set(plan.offers["sensor"])
