@@ -112,3 +112,22 @@ A factor within three standard errors of 1 counts as 1. Reading 12 checkpoints c
 
 The exported backhaul is 1.5 to 70 times too fast. A batch of a few kilobytes takes less time than the noise of a commit, and the gateway reports its best sample. The true rates changed the median delay by under 1 s,
 whereas an estimate that is too low once cost a whole period, so it stays an upper bound, and the manual says so.
+
+## Results on seeds that no tuning used
+
+Real processes on six shared cores of a busy 32-core machine, unless stated. "Before" is the selector before commit 70f3ccc, with this page's changes (f71a667, and except in the first row bd333d4).
+
+| command | code | result |
+| --- | --- | --- |
+| `operator_commands.py --rounds 100 --skip-audit` | before | `status` 0.49 to 0.65 s; `rounds --round` 0.96 to 1.40 s; round 4, after a killed leader, 1.22 to 1.50 s |
+| `explanation_load.py --cores 1` | before | rounds of 48.6, 47.7 and 48.0 s without queries, and 49.0, 47.9 and 48.5 s with them. Over a tenth of the answers took more than 2 s |
+| the same, `--seed 2`, on tmpfs | 22b0f9d | 45.8, 46.5 and 46.7 s, and 46.3 s three times. The p99 wait of a request rose from 0.36 to 0.41 s to 0.43 to 0.55 s, and a round's CPU from 10 to 18 s: 0.15 s per answer. Answers took 0.8 to 2.3 s, two of them over 2 s |
+| `operator_views.py faults`, `uneven_farm_faults.toml`, seed 59 | before | all four causes with exactly their farms, and none in 14 healthy rounds |
+| `operator_views.py export`, seed 83 | before | real: p50 36.3 s, p99 40.9 s, 1.54 J. Exported: 34.7 to 35.9 s, 41.0 to 45.0 s, 1.49 to 1.58 J |
+| the same, seed 84, on tmpfs | 22b0f9d | real: 35.2 s, 43.6 s, 1.46 J. Exported: 36.4 to 37.1 s, 40.7 to 49.1 s, 1.45 to 1.50 J |
+| `certificate_renewal.py` | before | 50 of 50 renewed in 6.6 s, and 11 of 11 rounds published |
+| `explanation_sweep.py --seeds 1000 1200`, simulated | 39bf85e | dark farm 43 of 43, full gateway 42 of 42, frost 27 of 34, backhaul 39 of 45 |
+| the same | 73f667f | 42 of 42, 42 of 42, 28 of 34, and 32 of 41. Of 196 rounds without a fault, 12 were slow by chance, and 3 others got a cause. In four more fleets the guard refused a plan, which 1bff3a3 fixed |
+
+The machine's disk filled during three runs of 22b0f9d, which were not repeated. `exported_fleet.toml` ended with that error, and `operator_commands.py` stalled in round 75.
+The faults of seed 60 named the full gateway and the dark farm, called the slow backhaul five dark farms, gave two healthy rounds a cause, and stopped at round 17, of which no partition had a log.
