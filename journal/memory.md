@@ -65,3 +65,25 @@ One run reported that its first version differed from the acknowledged updates b
 The check assumed that rounding keeps each block's largest magnitude. In float32, that value is just below the top level in 8% of the blocks, and a draw of 0 rounds it down: a correct version failed for 1 of 2,000 round ids.
 Round 1 has such a draw in column 17 of block 448. In the repeated run, column 17 was the positive peak of 3.5% of the blocks, and one level of those was 0.0007 to 0.0012. So we attribute the failure to the check, without proof.
 It now accepts one block that is exactly one level low, and names the blocks that differ.
+
+## A reference cycle
+
+At 70f3ccc, a replica of 40,000 sensors grew to 0.55 GB in three rounds. With 170,000 sensors, the heap in use rose to 460 MB and then fell to 183 MB at once.
+Each planner snapshot and its forecast referred to each other, so only a garbage collection freed them. fc0d48f breaks the cycle, and a test counts the snapshots with the collector off.
+
+## Results
+
+`docs/performance.md` has the runs. At half scale, the largest worker peaks at 657 MB and its replica at 0.82 GB, against 871 MB and 1.09 GB at 8bec0c9 (fourth rounds; the later run was overloaded).
+Two such workers give about 1.5 GB for a million sensors. That is an extrapolation, and misses the goal by 80 MB per worker.
+Each worker still has two ledgers of 95 MB, and about 115 MB free in its heap after planning. Narrower columns were not built. An mmap threshold of 1 MB saved 50 MB, for 7% more CPU time.
+
+Overload with 500,000 sensors on one shared core, on seeds 91 to 93. The first two seeds ran side by side, one release after the other; on the third, the releases ran side by side.
+
+| measure | release 0.2.0 | 70f3ccc, with the cycle |
+| --- | --- | --- |
+| first round, s | 105, 110, 124 | 99.9, 97.3, 81.0 |
+| second round, s | 135, 213, 141 | 56.1, 57.7, 53.7 |
+| takeovers from healthy owners | 0, 2, 1 | 0, 0, 0 |
+| largest replica, GB | 0.93, 0.97, 0.97 | 1.11, 1.15, 1.12 |
+
+One run without the cycle took 81.9, 57.3, 53.9 and 55.8 s, with 0.71, 0.81, 0.81 and 0.82 GB.

@@ -81,6 +81,9 @@ Our own processes also spent their idle time on waking. Idle CPU-seconds per per
 | a slack of 1 ms | 40.7 | 8.1 | 8.3 | 4.6 |
 | 5 ms; no polls for changes of members or for expiries; rarer probes of etcd's leader; the scrub works in bursts | 33.2 | 5.0 | 2.6 | 2.7 |
 
+At 70f3ccc, a period takes 40.4 to 40.9 s, against 133 to 134 s for release 0.2.0: 0.31, where the goal is 0.25. etcd has 26.2 s of it, the workers 10.1 s and the supervisors 4.7 s.
+The missing 7 s would take an election timeout of several seconds, or a store without etcd's fixed timers.
+
 ## The cost of a commit and of a request
 
 A transaction costs the three members 5.3 ms on a 2-core machine, at 25 a second. The liveness record adds nothing measurable, six watches add 0.8 ms, and
