@@ -66,6 +66,9 @@ Three of seven half-scale rounds miss 51 s, and five miss 2.5 s from the quorum.
 | until the publication | 0.5; 0.4 |
 | until the last fetch: that loop serves 2,500 gateways, and the other survivor, with 1,250, ends up to 1 s sooner | 1.9; 2.0 |
 
+The three freezes at a million miss both goals. Other benchmarks ran on the same cores, and that run was not traced, so its causes are not isolated. Sending the version took 3.3 to 4.5 s.
+Its largest replica grew from 2.0 to 3.2 GB over the freezes. That commit still kept the planner's old snapshots until a garbage collection, which fc0d48f fixed; the run was not repeated.
+
 On overloaded cores, `distant_replicas.py` once had 13 takeovers, and we suspected the probe. Two clusters and four busy loops on one core then gave 10 claims with the probe and 9 without it, in 160 s.
 No owner logged that another had taken its head.
 
