@@ -106,6 +106,32 @@ Two more mixed runs of seed 314, without our eleven other fleets beside them, bo
 Two earlier series are discarded. At time scales 3 and 4, and then in real time beside parameter sweeps, rounds of both old and new code took up to 135 s or were abandoned, at load averages of 60 to 190.
 The demo's overload warning stayed silent in the first series. The runs above raised their scheduling weight.
 
+## Why the real fleets missed three goals
+
+These runs of the 2,000-sensor fleets logged every request, wake-up and job. They are of 0747d47, before the smaller selector, and ran once each.
+
+**The outage.** On real processes (seed 312, round 5), the target after the outage stayed at 76 s, where the simulator has 59 to 62 s. A hand-over's `start_after_s` counts from the sending of
+its report, but the owner adds it to the time of arrival. A report that waited 15 s thus makes every job look 15 s late, and the planner admits slow uploads. The simulator passes absolute times, so it
+lacks this defect. Any failover has it too, because a resent report corrects only `age_s`. Simulated, as the mean of rounds 5, 7 and 9 of four seeds:
+
+| | round delay |
+| --- | --- |
+| no outage | 47.3 s |
+| outage, exact starts | 48.6 s |
+| outage, starts late by the report's delay, as on real processes | 50.3 s |
+| outage, exact starts, and `waited_s` and `poll_after_s` corrected too | 49.2 s |
+
+The remedy is to count `start_after_s` from the round's opening. It has not run on real processes. The first guess, that reports which arrive in several commits mislead the planner, was wrong:
+delaying 11 of 15 gateways by 0.6 s moved nine simulated rounds by -0.3 to +0.5 s.
+
+**The round trip of 1 s.** Three one-way delays remain, 1.35 s together: the wake time, the last batch and the version. The median sensor woke 0.6 s late, against 0.15 s at a round trip of 0.1 s.
+Waking the sensors 0.5 s earlier, while jobs still wait for the opening, was tried on real processes. In rounds 2 to 4, it cut the added delay from 1.8 to 1.0 s (seed 314) and from 1.1 to 0.8 s (seed 312).
+But rounds 5 and 6 of seed 312 were 0.4 and 0.9 s slower, so it needs more runs. In simulated `hulda_field`, later rounds gain about 1.2 s and the first 3.3 s (seeds 701 and 702): it had no offers and no held fetch, and sets the p99.
+
+**Seed 312.** Three of its 15 farms have 1,198 of the 2,000 sensors. Simulated, it has a slowest round of 57.7 s and 0.91 J. Unlimited capacity changes nothing (57.9 s, 0.92 J), and equal farms give 41.9 s and 0.63 J.
+
+A first series is discarded: beside parameter sweeps, its processes waited six times as long as they ran.
+
 ## A full disk
 
 A gateway that could not write its outbox took jobs and delivered none. Declaring itself unable to serve would have saved the sensors' energy, but a one-farm

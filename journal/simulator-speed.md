@@ -107,3 +107,29 @@ Runs on this machine vary by 20%, so each pair below ran at the same time on one
 | glibc keeps freed arrays mapped | 2% | not worth a setting |
 
 Not tried: keeping each sensor's options between snapshots, which the profile bounds at 11%, and compiled kernels.
+
+## The part outside the planner, with offers
+
+The goal was 8 s a day instead of 14 to 16. Commit c6e2654 removed a fifth, which misses it. Over 24 rounds of `hulda` on a shared 2-core machine, with an unchanged planner,
+the rest took 0.56 of the planner's time before (two runs) and 0.45 after (two runs). On 26 whole scenarios, checksums of the jobs, the measures and the bounds stayed the same;
+one scenario's per-round measures differed by less than one part in 10^11.
+
+Each change, in milliseconds per round, from two runs with a timer around every method. The timers add a fifth.
+
+| change | before | after |
+| --- | --- | --- |
+| keep each poll's time of effect, instead of computing it from three whole arrays | 11.1 | 7.2 |
+| solve an offer's tests for the backlog before the loop that books jobs | 21.0 | 17.5 |
+| log jobs as columns, not as rows of 104 bytes: the log; the measures | 7.1; 6.0 | 4.0; 4.1 |
+| copy no events when all or none are taken, and one release time per offer | 13.1 | 10.1 |
+| the energy ledger returns only the rows that brown out | 11.4 | 9.0 |
+| draw job noise only for sensors with a job: all random numbers | 6.9 | 5.2 |
+| tombstones in the event queue | 6.5 | 6.1 |
+
+| tried | rest over planner | result |
+| --- | --- | --- |
+| answer each group of requests in order of sensor index, for locality | 0.456 against 0.448 | rejected |
+| glibc keeps freed arrays mapped | 0.562 against 0.559 | rejected |
+
+A tenth of the fleet still takes 42 ms a round, of 141, and 8 s a day would allow 78. So about a quarter is the fixed cost of NumPy calls: a round has 82 steps, 29 groups of requests
+and 17 commits. The remainder is flat, with no line above 1.2%. Indexed reads and writes of arrays are 23% of the whole process in `perf`. Compiled kernels were not tried.
