@@ -103,7 +103,19 @@ Reaching 1.3 GB would need the warm standby or the gateways' second stream to go
 
 ## Results
 
-`docs/performance.md` has the runs: a million sensors at 7d6bed0, Hulda and two million at b672e83, and the dense round at 0fd31fc, where e5677ab alternately took 1.73, 1.27 and 1.75 s.
+`docs/performance.md` has the runs, with a million sensors at 4e0b204.
+
+| goal | result | remark |
+| --- | --- | --- |
+| 1.5 s from the quorum | 1.18 to 1.40 s | |
+| a round in 48 s | 47.9 to 48.1 s | |
+| 65 CPU-seconds a round | 81 to 88 | No measurable gain over the 80 to 92 below, while e5677ab stayed at 154 to 162. We expected one from `partition-cost.md`. These runs have no profile, so the cause is not isolated. One guess is that reports spread over time share fewer wake-ups and commits. Seed 83 sent three times as many update batches as the others. |
+| three million in 55 s with a kill | 66.4 s | See above. |
+| dense round at 0.4 of Flower's | 0.49 to 0.50 | It takes 1.8 to 2.1 s on a busy machine, against 1.3 to 1.6 s before. The two versions did not run alternately, so a regression is possible. The last acknowledgement follows the last batch by 1.2 to 1.4 s. |
+
+### Before the changes under "Per-row objects"
+
+These runs had a million sensors at 7d6bed0, Hulda and two million at b672e83, and the dense round at 0fd31fc, where e5677ab alternately took 1.73, 1.27 and 1.75 s.
 
 | goal | result | cause of a miss |
 | --- | --- | --- |
