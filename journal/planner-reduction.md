@@ -52,4 +52,4 @@ The last two rows show the weakness of the short sweep: no effect in it does not
 
 ## Not solved
 
-On seeds 701 to 703, `solar` publishes 275 rounds, against 279 before the rewrite and 276 in release 0.2.0. The p99 of `large_drains` rose from 35.0 to 37.3 s. Neither cause is isolated.
+The planner's figures in `docs/performance.md` are of commit 1bff3a3. On seeds 701 to 703, `solar` publishes 274 rounds, against 279 before the rewrite and 276 in release 0.2.0. The p99 of `large_drains` rose from 35.0 to 37.0 s. Neither cause is isolated.

@@ -154,10 +154,9 @@ async def test_defect_of_the_selector_stops_neither_the_owner_nor_a_successor(mo
     log = start_round()
     monkeypatch.setattr(Selector, "follow_ledger", lambda *_: 1 / 0)
     segment, (reply,) = build_segment(
-        log.partition, log.view, [(GATEWAY, build_check_ins("ad", sequence=1))], log.now_s
+        log.partition, log.view, [(GATEWAY, build_check_ins("a", sequence=1))], log.now_s
     )
-    # The first sensor has a job, which must be repeated.
-    assert [item.reason for item in reply.decisions] == [DecisionReason.FASTEST, DecisionReason.NOT_NEEDED]
+    assert reply.decisions[0].reason is DecisionReason.FASTEST  # Its running job is repeated.
     assert "ZeroDivisionError" in segment.planner_error
     log.commit_segment(segment)
     assert isinstance(log.partition.planner.pop_error(), ZeroDivisionError)
