@@ -38,14 +38,14 @@ from joulefed.sensor.file_hardware import FileHardware
 from tests.support.live_cluster import create_cluster, wait_for_phase
 
 FIXTURES = Path(__file__).parent
-PARTITION_COUNTS = {"0.1.0": 1, "0.2.0": 2}
+PARTITION_COUNTS = {"0.1.0": 1, "0.2.0": 2, "0.3.0": 2}
 ENCODED = {
     release: json.loads((FIXTURES / f"release-{release}/messages.json").read_text())
     for release in PARTITION_COUNTS
 }
 FIRST_BLOCK_BY_VERSION = [0.0, 0.25, 0.375, 0.25]
 GATEWAY_CONFIG = "kits/cluster/gateways/hillside/shed/gateway.toml"
-only_0_2_0 = pytest.mark.parametrize("release", ["0.2.0"])
+since_0_2_0 = pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
 
 
 @pytest.fixture(params=PARTITION_COUNTS)
@@ -76,15 +76,20 @@ def select_recorded_keys(value, recorded):
     return value
 
 
-@pytest.mark.parametrize("name", ENCODED["0.2.0"]["backhaul"])
-def test_backhaul_message_keeps_its_encoding(name):
-    assert encode_message(load_message(name)).hex() == ENCODED["0.2.0"]["backhaul"][name]
+@pytest.mark.parametrize(
+    ("release", "name"),
+    [(release, name) for release in ("0.2.0", "0.3.0") for name in ENCODED[release]["backhaul"]],
+)
+def test_backhaul_message_keeps_its_encoding(release, name):
+    assert encode_message(load_message(name, release)).hex() == ENCODED[release]["backhaul"][name]
 
 
-def test_owner_notice_keeps_its_leading_fields():
-    recorded = bytes.fromhex(ENCODED["0.2.0"]["notice"])
+@since_0_2_0
+def test_owner_notice_keeps_its_leading_fields(release):
+    recorded = bytes.fromhex(ENCODED[release]["notice"])
     fields = msgspec.msgpack.decode(msgspec.msgpack.encode(decode_notice(recorded)))
-    assert fields[:4] == msgspec.msgpack.decode(recorded)
+    recorded_fields = msgspec.msgpack.decode(recorded)
+    assert fields[: len(recorded_fields)] == recorded_fields
 
 
 @pytest.mark.parametrize("name", ENCODED["0.2.0"]["sensor"])
@@ -94,7 +99,16 @@ def test_sensor_message_keeps_its_encoding(release, name):
     assert sensor_messages.encode_payload(message) == payload
 
 
-@pytest.mark.parametrize("path", ["0.1.0/kits/cluster", "0.2.0/kits/cluster", "0.2.0/kits/three"])
+@pytest.mark.parametrize(
+    "path",
+    [
+        "0.1.0/kits/cluster",
+        "0.2.0/kits/cluster",
+        "0.2.0/kits/three",
+        "0.3.0/kits/cluster",
+        "0.3.0/kits/three",
+    ],
+)
 def test_cluster_configuration_files_load(tmp_path, path):
     directory = shutil.copytree(FIXTURES / f"release-{path}", tmp_path / "cluster")
     assert load_config(directory / "cluster.toml", ClusterSpecification).round.quorum == 2
@@ -109,17 +123,17 @@ def test_gateway_files_open_whole(release, release_directory):
         (release_digest,) = connection.execute("SELECT digest FROM batches").fetchone()
     with closing(Outbox(directory)) as outbox:
         (sealed,) = outbox.load_batches()
-        request = SealRequest(4, 3, ["s1"], {"0.1.0": 32, "0.2.0": 4}[release], 10.0)
+        request = SealRequest(4, 3, ["s1"], {"0.1.0": 32}.get(release, 4), 10.0)
         assert outbox.commit_changes(OutboxChanges(seal_requests=[request]), config.model.layout) == [sealed]
         assert outbox.load_jobs()["s1"].state is sensor_messages.JobState.SAVED
-        assert len(outbox.load_updates()) == {"0.1.0": 1, "0.2.0": 2}[release]
+        assert len(outbox.load_updates()) == {"0.1.0": 1}.get(release, 2)
     assert sealed.digest == compute_batch_digest(sealed.batch) == release_digest
     with FarmStore(directory) as store:
-        sensor_ids = {"0.1.0": ["s1"], "0.2.0": ["a84041000000000b", "cell", "s1"]}[release]
+        sensor_ids = {"0.1.0": ["s1"]}.get(release, ["a84041000000000b", "cell", "s1"])
         assert {item.sensor_id: item.plot_id for item in store.list_sensors()} == dict.fromkeys(
             sensor_ids, "creek"
         )
-        history = {"0.1.0": [], "0.2.0": 15 * [1.0, 0.0]}[release]
+        history = {"0.1.0": []}.get(release, 15 * [1.0, 0.0])
         assert store.read_observations("creek").values.tolist() == [*history, 1.0]
     model = load_cached_model(directory, config.model)
     assert (model.version, model.blocks.tolist()) == (3, [0, 1]) and (model.values == 0.25).all()
@@ -127,7 +141,7 @@ def test_gateway_files_open_whole(release, release_directory):
         assert readings.read_range("s1").values.tolist() == [[18.0, 91.0], [17.0, 95.0]]
 
 
-@only_0_2_0
+@since_0_2_0
 def test_gateway_keeps_its_labels_scores_devices_and_served_version(release_directory):
     config = load_config(release_directory / GATEWAY_CONFIG, GatewayConfig)
     with FarmStore(config.data_directory) as store:
@@ -213,7 +227,7 @@ async def test_replica_finishes_the_round_that_the_release_opened(release, relea
         GatewayClient(cluster.issue_gateway_config("farm", "g"), "farm") as gateway,
     ):
         await check_requests_of_0_2_0(gateway, release)
-        for prefix in {"0.1.0": ("published", "saved"), "0.2.0": ("published", "rounded", "saved")}[release]:
+        for prefix in {"0.1.0": ("published", "saved")}.get(release, ("published", "rounded", "saved")):
             batch = load_message(f"{prefix}_batch", release)
             receipt = load_message(f"{prefix}_reply", release).receipt
             assert {refusal.receipt for refusal in (await gateway.send_request(batch)).refusals} == {receipt}
@@ -230,7 +244,7 @@ async def test_replica_finishes_the_round_that_the_release_opened(release, relea
         assert (await write_backup(operator, release_directory / "backup")).round.version >= 4
 
 
-@only_0_2_0
+@since_0_2_0
 async def test_operator_api_keeps_its_keys_and_shows_the_recorded_budgets(release, release_directory):
     recorded = json.loads((release_directory / "operator.json").read_text())
     async with start_crashed_replica(release, release_directory) as (_, operator):
@@ -241,10 +255,12 @@ async def test_operator_api_keeps_its_keys_and_shows_the_recorded_budgets(releas
             "sensors": [await operator.explain_sensor(*name) for name in names],
         }
     results = select_recorded_keys(convert_to_json(results), recorded)
-    times = dict.fromkeys(("elapsed_s", "next_round_after_s", "warning", "silent_s"))
+    times = dict.fromkeys(("elapsed_s", "next_round_after_s", "warning", "silent_s", "last_contact_s"))
     assert results["status"] | times == recorded["status"] | times
     for farm, expected in zip(results["fleet"]["farms"], recorded["fleet"]["farms"], strict=True):
+        gateways, expected_gateways = farm.pop("gateways"), expected.pop("gateways")
         assert farm | times == expected | times
+        assert [item | times for item in gateways] == [item | times for item in expected_gateways]
     for sensor, expected in zip(results["sensors"], recorded["sensors"], strict=True):
         for key in ("reported_j", "budget_j", "local_j", "cost_scale", "has_saved_update"):
             # The idle drain of a minute is 0.018 J, and the charge of the lost job over 1 J.
@@ -252,7 +268,12 @@ async def test_operator_api_keeps_its_keys_and_shows_the_recorded_budgets(releas
 
 
 @pytest.mark.parametrize(
-    ("release", "source"), [("0.1.0", "backup"), ("0.2.0", "backup"), ("0.2.0", "restored-replica")]
+    ("release", "source"),
+    [
+        *((release, "backup") for release in PARTITION_COUNTS),
+        ("0.2.0", "restored-replica"),
+        ("0.3.0", "restored-replica"),
+    ],
 )
 async def test_backup_of_the_release_is_restored(release, source, release_directory):
     def fill_data_directory(config):
@@ -265,6 +286,6 @@ async def test_backup_of_the_release_is_restored(release, source, release_direct
         version, weights = await operator.fetch_model()
         assert version > 3 and (weights[0] == 0.25).all()
         assert (await write_backup(operator, release_directory / "backup")).control.revoked_serials == {"abc"}
-        if release == "0.2.0":
+        if release != "0.1.0":
             assert (await operator.get_status()).quarantined_farm_ids == ("ridge",)
             assert read_manifest(release_directory / "backup").label_key_ids == {"ridge": 22}

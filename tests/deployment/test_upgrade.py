@@ -18,7 +18,7 @@ from tests.deployment.guide_runner import GATEWAY, REPLICA_NAMES, WORKSTATION, r
 from tests.deployment.guide_steps import OPERATOR_CONFIG, SUBSTITUTIONS, deploy_cluster, open_guide_runner
 from tests.support.guide_shell import REPOSITORY
 
-RELEASE_COMMITS = {"0.1.0": "7053786", "0.2.0": "e5677ab"}
+RELEASE_COMMITS = {"0.1.0": "7053786", "0.2.0": "e5677ab", "0.3.0": "c74a410"}
 SENSOR_IDS = ("s1", "s2")
 READINGS, GATEWAY_CONFIG = "../../workstation/home/readings.csv", "/var/lib/joulefed/gateway/gateway.toml"
 # With one offloaded job per round, the quorum needs s1 to train locally and s2 to offload.
@@ -116,9 +116,10 @@ async def wait_for_sit_out(guide, operator, log_path):
 
 
 @pytest.mark.timeout(600)
-async def test_0_2_0_is_upgraded_whole_while_its_gateway_and_sensors_of_0_1_0_train(tmp_path):
-    async with deploy_release("0.2.0", tmp_path) as (guide, operator):
-        await upgrade_replicas(guide, operator, "0.2.0")
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+async def test_release_is_upgraded_whole_while_its_gateway_and_sensors_of_0_1_0_train(tmp_path, release):
+    async with deploy_release(release, tmp_path) as (guide, operator):
+        await upgrade_replicas(guide, operator, release)
         assert list(guide.source_directories) == [GATEWAY, *SENSOR_IDS]
         await wait_for_training_round(operator)
 
