@@ -5,7 +5,7 @@ import time
 from typing import IO
 
 
-def acquire_file_lock(file: IO[str], timeout_s: float, poll_interval_s: float) -> None:
+def acquire_file_lock(file: IO[str] | int, timeout_s: float, poll_interval_s: float) -> None:
     """Lock `file` until it is closed, or raise BlockingIOError after `timeout_s`."""
     deadline_s = time.monotonic() + timeout_s
     while True:

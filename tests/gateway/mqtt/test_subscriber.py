@@ -20,7 +20,8 @@ from joulefed.deployment.ports import reserve_ports
 from joulefed.errors import InputError
 from joulefed.gateway.config import MqttSettings
 from joulefed.gateway.mqtt import subscriber
-from joulefed.gateway.store.database import StorageError
+from joulefed.gateway.store import outbox
+from joulefed.gateway.store.database import Database, StorageError
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.protocol.identity import Role
 from tests.support.gateway_farm import START_S, GatewayFarm
@@ -329,9 +330,7 @@ async def test_session_outlasts_a_link_that_keeps_closing_and_a_lost_disk(farm, 
 
 
 async def test_upgraded_gateway_keeps_the_session_of_release_0_2_0(farm, tmp_path):
-    await farm.start_gateway()
-    await farm.stop_device()
-    (tmp_path / "gateway" / "mqtt.json").unlink()
+    Database(tmp_path / "gateway" / "outbox.sqlite", outbox._MIGRATIONS[:2]).close()
     await farm.start_gateway()
     expected_id = f"joulefed{blake3(b'farm/gateway').hexdigest(7)}"
     assert msgspec.json.decode((tmp_path / "gateway" / "mqtt.json").read_bytes())["client_id"] == expected_id

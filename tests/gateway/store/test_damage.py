@@ -8,7 +8,7 @@ import pytest
 
 from joulefed.gateway.store.database import CorruptDatabaseError
 from joulefed.gateway.store.farm_store import FarmStore
-from joulefed.gateway.store.outbox import Outbox
+from joulefed.gateway.store.outbox import Outbox, OutboxChanges
 from joulefed.protocol.sensor_messages import JobState, JobStatus
 from tests.support.waiting import wait_until
 
@@ -28,7 +28,9 @@ def test_file_whose_schema_is_not_text_is_set_aside(tmp_path):
 
 def test_damaged_job_state_counts_as_missing(tmp_path):
     with closing(Outbox(tmp_path)) as outbox:
-        execute_sql(tmp_path / "outbox.sqlite", "INSERT INTO jobs VALUES ('a', 1, 2), ('b', 1, 34)")
+        jobs = [(sensor_id, JobStatus(1, JobState.SAVED)) for sensor_id in "ab"]
+        outbox.commit_changes(OutboxChanges(finished_jobs=jobs), None)
+        execute_sql(tmp_path / "outbox.sqlite", "UPDATE jobs SET state = 34 WHERE sensor_id = 'b'")
         assert outbox.load_jobs() == {"a": JobStatus(1, JobState.SAVED)}
 
 

@@ -1,3 +1,7 @@
+import fcntl
+import os
+import subprocess
+import sys
 from contextlib import closing
 
 import pytest
@@ -27,3 +31,38 @@ def test_failed_migration_leaves_the_file_unchanged(tmp_path):
     with pytest.raises(StorageError, match="no such table"):
         read_items(path, [CREATE, ADD_COLUMN + "DELETE FROM absent"])
     assert read_items(path, [CREATE]) == [("kept",)]
+
+
+def test_commit_waits_for_that_of_another_process_but_a_read_does_not(tmp_path, monkeypatch):
+    monkeypatch.setattr("joulefed.gateway.store.database.BUSY_TIMEOUT_S", 0.01)
+    path, descriptor = tmp_path / "test.sqlite", os.open(tmp_path, os.O_RDONLY)
+    with closing(Database(path, [CREATE])) as database:
+        journal = path.with_name("test.sqlite-wal").read_bytes()
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        with pytest.raises(StorageError, match="has locked it"), database.begin_transaction() as connection:
+            connection.execute("INSERT INTO items VALUES (zeroblob(5000000))")  # More than SQLite's cache.
+        assert path.with_name("test.sqlite-wal").read_bytes() == journal
+        assert read_items(path, [CREATE]) == [("kept",)]
+    os.close(descriptor)
+
+
+FULL_DISK_SCRIPT = """
+import pathlib, resource, sys
+from joulefed.gateway.store.database import Database
+path, limits = pathlib.Path(sys.argv[1]), resource.getrlimit(resource.RLIMIT_FSIZE)
+resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+database = Database(path, sys.argv[2:])
+with database.begin_transaction() as connection:
+    assert connection.execute("SELECT * FROM items").fetchall() == [("kept",)]
+data_version = database.read_data_version()
+assert database.read_data_version() == data_version
+resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+with Database(path, sys.argv[2:]).begin_transaction() as connection:
+    connection.execute("DELETE FROM items")
+assert database.read_data_version() != data_version
+"""
+
+
+def test_file_opens_while_no_file_can_grow_and_is_shared_afterwards(tmp_path):
+    read_items(tmp_path / "test.sqlite", [CREATE])
+    subprocess.run([sys.executable, "-c", FULL_DISK_SCRIPT, tmp_path / "test.sqlite", CREATE], check=True)

@@ -103,3 +103,10 @@ def test_deletion_removes_what_is_left_of_a_wrong_import(import_text, run_comman
     np.testing.assert_equal(read_stored(), (times_s, [[15, 95], [16, np.nan]]))
     with ReadingsStore(Path("a"), CHANNEL_NAMES, 2**30) as store:
         assert store.read_span("station").tolist() == times_s
+
+
+def test_deletion_keeps_the_channel_of_another_file(import_text, run_command):
+    import_text(HEADER + "station,1750000000,,60\nstation,1750003600,,61")
+    import_text(HEADER + "station,1750000000,10,\nstation,1750007200,11,")
+    assert run_command("gateway", "readings", "delete", "export.csv")["deleted_count"] == 2
+    np.testing.assert_equal(read_stored(), ([1750000000, 1750003600], [[np.nan, 60], [np.nan, 61]]))

@@ -39,24 +39,20 @@ class ReadingsFile:
             for sensor_id, readings in by_sensor.items():
                 stored = self._read_stored_values(sensor_id, readings)
                 is_stored = self._find_usable_values(stored)
-                np.copyto(
-                    readings.values, stored, where=is_stored & ~self._find_usable_values(readings.values)
-                )
-                changed_count += int((is_stored & (stored != readings.values)).any(axis=1).sum())
+                is_usable = self._find_usable_values(readings.values)
+                changed_count += int((is_stored & is_usable & (stored != readings.values)).any(axis=1).sum())
+                readings.values[is_stored & ~is_usable] = np.nan
             self._store.import_readings(by_sensor)
         if changed_count:
             self.notes.append(f"{self.path}: {changed_count} stored reading(s) now have other values")
         return by_sensor
 
     def delete_rows(self) -> tuple[int, int]:
-        """Delete the stored readings that equal a row. Return their count, and the file's."""
-        by_sensor, times_s = self._load_rows(allow_skipped_times=True), {}
+        """Delete the values of each row whose values all are stored. Return their count, and the file's."""
+        by_sensor = self._load_rows(allow_skipped_times=True)
         with self._store:
-            for sensor_id, readings in by_sensor.items():
-                is_equal = self._read_stored_values(sensor_id, readings) == readings.values
-                times_s[sensor_id] = readings.times_s[(is_equal | np.isnan(readings.values)).all(axis=1)]
-            self._store.delete_readings(times_s)
-        return sum(map(len, times_s.values())), sum(len(rows.times_s) for rows in by_sensor.values())
+            deleted_count = self._store.delete_readings(by_sensor)
+        return deleted_count, sum(len(rows.times_s) for rows in by_sensor.values())
 
     def _load_rows(self, allow_skipped_times: bool) -> dict[str, Readings]:
         with FarmStore(self.gateway.data_directory) as farm_store:

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 
+import numpy as np
 import structlog
 
 from joulefed.gateway.store.farm_store import SensorRecord
@@ -34,12 +35,14 @@ class JobReadings:
     max_bytes: int  # Of one job's readings.
     history_s: int
     oldest_times_s: dict[str, int] = field(default_factory=dict)  # From each sensor's check-in; 0 if unknown.
+    # The rows that a sensor has sent without a value that the store has from elsewhere.
+    incomplete_rows: dict[str, Readings] = field(default_factory=dict)
 
     def store_check_in(self, sensor_id: str, request: CheckInRequest) -> bool:
         """Store the recent readings, and return True if the store then holds `request.stored`."""
-        self.oldest_times_s[sensor_id] = request.oldest_reading_unix_s
         if request.recent_readings:
             self._store_encoded(sensor_id, request.recent_readings)
+        self.oldest_times_s[sensor_id] = request.oldest_reading_unix_s
         return request.stored is not None and self._find_rows(sensor_id, request.stored) is not None
 
     def select_covered(self, sensor: SensorRecord, history: Observations, is_offload: bool) -> Observations:
@@ -76,14 +79,32 @@ class JobReadings:
 
     def _store_encoded(self, sensor_id: str, encoded: bytes) -> Readings:
         readings = decode_readings(encoded, len(self.store.channel_names))
-        # The gateway sets the sensor's clock, so a later row has a wrong time.
-        self.store.queue_readings(sensor_id, readings.select_range(-1, self.store.get_latest_time()))
+        # The gateway sets the sensor's clock, so a later row has a wrong time, unless the gateway's own
+        # clock may be wrong. The store then withholds the row until its time.
+        is_clock_confirmed = self.store.wall_clock.get_offset() is not None
+        rows = readings.select_range(-1, self.store.get_latest_time() if is_clock_confirmed else MAX_TIME_S)
+        if dropped_count := len(readings.times_s) - len(rows.times_s):
+            logger.warning("readings_ahead_of_clock", sensor_id=sensor_id, dropped_count=dropped_count)
+        self.store.queue_readings(sensor_id, rows)
+        self._record_incomplete_rows(sensor_id, rows)
         return readings
 
+    def _record_incomplete_rows(self, sensor_id: str, rows: Readings) -> None:
+        """Without them, the sensor's checksum would never again match, and every upload would be whole."""
+        times_s, values = merge_readings(self.incomplete_rows.pop(sensor_id, rows), rows)
+        if len(incomplete_times_s := times_s[np.isnan(values).any(axis=1)]):
+            after_s, until_s = int(incomplete_times_s[0]) - 1, int(incomplete_times_s[-1])
+            stored = self.store.read_range(sensor_id, after_s, until_s, self.max_bytes)
+            _, indexes, stored_indexes = np.intersect1d(times_s, stored.times_s, return_indices=True)
+            is_filled = np.isnan(values[indexes]) & ~np.isnan(stored.values[stored_indexes])
+            if len(indexes := indexes[is_filled.any(axis=1)]):
+                self.incomplete_rows[sensor_id] = Readings(times_s[indexes], values[indexes])
+
     def _find_rows(self, sensor_id: str, expected: StoredReadings) -> Readings | None:
-        rows = self.store.read_range(
-            sensor_id, expected.oldest_unix_s - 1, expected.newest_unix_s, self.max_bytes
-        )
+        span_s = (expected.oldest_unix_s - 1, expected.newest_unix_s)
+        rows = self.store.read_range(sensor_id, *span_s, self.max_bytes)
+        if incomplete := self.incomplete_rows.get(sensor_id):
+            rows = merge_readings(rows, incomplete.select_range(*span_s))
         return rows if describe_readings(rows) == expected else None
 
 

@@ -103,10 +103,14 @@ class SensorService:
         if has_other_trainer or request.layout != (layout.block_count, layout.block_size):
             reply = self._build_reply(sensor, Decision(Mode.SIT_OUT, DecisionReason.LAYOUT_MISMATCH))
             return replace(reply, deadline_after_s=0.0, next_round_after_s=LAYOUT_MISMATCH_POLL_INTERVAL_S)
+        try:  # Before the readings are stored, so that a refused request changes nothing.
+            energy_j = sensor.energy.compute_charge(request.energy_level, request.energy_unit)
+        except ValueError as error:
+            raise InputError(str(error)) from error
         is_stored = self._job_readings.store_check_in(sensor.sensor_id, request)
         if request.stored and not is_stored:
             request = replace(request, missing_bytes=UNKNOWN_MISSING_BYTES)
-        decision = self.reports.answer_check_in(self._build_check_in(sensor, request))
+        decision = self.reports.answer_check_in(self._build_check_in(sensor, request, energy_j))
         return replace(self._build_reply(sensor, decision), is_stored=is_stored)
 
     def _build_reply(self, sensor: SensorRecord, decision: Decision) -> CheckInReply:
@@ -118,11 +122,7 @@ class SensorService:
         )
         return CheckInReply(round_id, decision, *delays_s, int(self.wall_clock.get_unix_time()), last_job)
 
-    def _build_check_in(self, sensor: SensorRecord, request: CheckInRequest) -> CheckIn:
-        try:
-            energy_j = sensor.energy.compute_charge(request.energy_level, request.energy_unit)
-        except ValueError as error:
-            raise InputError(str(error)) from error
+    def _build_check_in(self, sensor: SensorRecord, request: CheckInRequest, energy_j: float) -> CheckIn:
         round_id = self.rounds.status.round_id
         is_faulty = self._health.is_faulty(sensor.sensor_id, round_id, bool(request.recent_readings))
         return CheckIn(

@@ -13,9 +13,11 @@ does the gateway take a random id for good.
 import asyncio
 import math
 import secrets
+import sqlite3
 import time
 from collections.abc import Iterable
-from contextlib import suppress
+from contextlib import closing, suppress
+from pathlib import Path
 from typing import Annotated, Any
 
 import msgspec
@@ -25,17 +27,22 @@ from paho.mqtt.client import Client, MQTTMessage
 
 from joulefed.csv_files.ids import normalize_id
 from joulefed.errors import InputError
+from joulefed.gateway import wall_clock
 from joulefed.gateway.config import GatewayConfig, MqttSettings
 from joulefed.gateway.connection_faults import ConnectionFault, FaultCause
 from joulefed.gateway.mqtt.client import BrokerClient
 from joulefed.gateway.mqtt.mapping import ChannelMapper
 from joulefed.gateway.mqtt.uplinks import parse_uplink
+from joulefed.gateway.store import outbox
+from joulefed.gateway.store.database import read_format_version
 from joulefed.gateway.store.readings import MAX_CLOCK_SKEW_S, ReadingsStore
 from joulefed.runtime.fsync import replace_file
 from joulefed.runtime.state_files import read_state_file
 from joulefed.runtime.timeouts import wait_for_event
 
 FILE_NAME = "mqtt.json"
+ID_FILE_PREFIX = "client-id-"
+RELEASE_0_2_0_OUTBOX_VERSION = 2
 WRITE_RETRY_INTERVAL_S = 1.0
 CHECK_INTERVAL_S = 60.0
 MAX_SILENCE_S = 2 * 3600.0
@@ -60,28 +67,50 @@ def create_client_id() -> str:
 
 
 class SessionFile:
-    """`mqtt.json`. Every start writes it, so a gateway that has run but lacks it is being upgraded."""
+    """`mqtt.json`, and an empty file whose name has the client id, which survives any damage to contents."""
 
     def __init__(self, config: GatewayConfig) -> None:
         self._path = config.data_directory / FILE_NAME
         stored = read_state_file(self._path, SessionState)
-        self._content = msgspec.json.encode(stored)
         self.state = stored or SessionState(self._derive_client_id(config))
+        self._content = b""
+        if id_path := self._find_id_file():
+            self._content = msgspec.json.encode(stored)
+            self.state.client_id = id_path.name.removeprefix(ID_FILE_PREFIX)
+
+    def _find_id_file(self) -> Path | None:
+        return min(self._path.parent.glob(f"{ID_FILE_PREFIX}*"), default=None)
 
     def _derive_client_id(self, config: GatewayConfig) -> str:
         digest = blake3(f"{config.farm_id}/{config.gateway_id}".encode())
         # An upgraded gateway keeps the id of release 0.2.0, under which the broker has queued its uplinks.
-        if self._path.exists() or not self._path.with_name("outbox.sqlite").exists():
+        if not self._is_from_release_0_2_0():
             digest.update(bytes(config.data_directory.resolve()))
             with suppress(OSError):  # The backhaul reports that error.
                 digest.update(config.tls.authority.read_bytes())
         return f"joulefed{digest.hexdigest(7)}"
 
+    def _is_from_release_0_2_0(self) -> bool:
+        """Return True if the directory has an outbox of that release, and no file of a later one."""
+        if self._path.exists() or self._path.with_name(wall_clock.FILE_NAME).exists():
+            return False
+        uri = f"{self._path.with_name(outbox.FILE_NAME).resolve().as_uri()}?mode=rw"
+        with suppress(sqlite3.Error), closing(sqlite3.connect(uri, uri=True)) as connection:
+            return read_format_version(connection) <= RELEASE_0_2_0_OUTBOX_VERSION
+        return False
+
     async def save_changes(self) -> None:
         if (content := msgspec.json.encode(self.state)) != self._content:
             with suppress(OSError):  # The next call tries again.
-                await asyncio.to_thread(replace_file, self._path, content)
+                await asyncio.to_thread(self._write_files, content)
                 self._content = content
+
+    def _write_files(self, content: bytes) -> None:
+        id_path = self._path.with_name(ID_FILE_PREFIX + self.state.client_id)
+        if earlier_path := self._find_id_file():
+            earlier_path.replace(id_path)
+        id_path.touch(mode=0o600)  # The next line syncs the directory.
+        replace_file(self._path, content)
 
 
 class UplinkSubscriber:
@@ -125,6 +154,7 @@ class UplinkSubscriber:
     async def receive_uplinks(self) -> None:
         """Store uplinks forever. One write commits all that arrived during the previous one."""
         self._loop = asyncio.get_running_loop()
+        truncation_count = self._store.truncation_count
         self._client.start()
         try:
             while True:
@@ -133,7 +163,12 @@ class UplinkSubscriber:
                 messages, count = self._unacknowledged, len(self._unacknowledged)
                 while not await asyncio.to_thread(self._store.flush_queue):
                     await asyncio.sleep(WRITE_RETRY_INTERVAL_S)
-                if messages is self._unacknowledged:  # Otherwise the broker delivers them again.
+                if truncation_count != self._store.truncation_count:
+                    # Rows of these messages may be lost. A new connection gets them again.
+                    await asyncio.to_thread(self._client.stop)
+                    truncation_count, self._unacknowledged = self._store.truncation_count, []
+                    self._client.start()
+                elif messages is self._unacknowledged:  # Otherwise the broker delivers them again.
                     for message_id, qos in messages[:count]:
                         self._client.ack(message_id, qos)
                     del messages[:count]
@@ -214,7 +249,7 @@ class UplinkSubscriber:
             self._queue_uplink(bytes(message.payload))
         except Exception as error:  # The broker would resend the message forever, ahead of all later ones.
             self._record_ignored(str(error) if isinstance(error, InputError) else repr(error))
-        if client is self._client:
+        if client is self._client and message.qos:
             self._unacknowledged.append((message.mid, message.qos))
         self._loop.call_soon_threadsafe(self._has_changes.set)
 

@@ -1,16 +1,31 @@
-"""A gateway's SQLite files: private, versioned, and durable on commit."""
+"""A gateway's SQLite files: private, versioned, verified, and durable on commit."""
 
+import functools
+import os
 import sqlite3
 import threading
+import zlib
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import closing, contextmanager, nullcontext, suppress
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
 from joulefed.errors import InputError, JoulefedError
+from joulefed.runtime.fsync import sync_path
+from joulefed.runtime.locks import acquire_file_lock
 
 BUSY_TIMEOUT_S = 30.0
+_JOURNAL_SUFFIXES = ("-wal", "-shm")
+# The structure, because the text that ALTER TABLE stores depends on the release of SQLite.
+_SCHEMA_QUERIES = (
+    "SELECT m.name, m.tbl_name, c.* FROM sqlite_master AS m, pragma_table_info(m.name) AS c",
+    "SELECT i.name, m.name, i.[unique], c.* "
+    "FROM sqlite_master AS m, pragma_index_list(m.name) AS i, pragma_index_xinfo(i.name) AS c",
+)
+
+_Schema = set[tuple[Any, ...]]  # Each row starts with the name of a table or an index.
 
 
 class StorageError(JoulefedError):
@@ -20,39 +35,83 @@ class StorageError(JoulefedError):
 class CorruptDatabaseError(StorageError):
     """A database file is damaged."""
 
+    inode: int | None = None  # Of that file. Another process may have replaced it since.
 
-def rename_corrupt_files(path: Path) -> None:
-    """Set aside the database `path` and its journal as `corrupt-*`."""
+
+def rename_corrupt_files(path: Path, name: str, inode: int | None) -> None:
+    """Give the database `path` and its journal the `name`, unless `path` no longer has `inode`."""
     try:
-        for file in path.parent.glob(f"{path.name}*"):
-            file.replace(file.with_name(f"corrupt-{file.name}"))
+        with _lock_directory(path):
+            if (present_inode := get_inode(path)) is None or present_inode != inode:
+                return
+            for suffix in (*_JOURNAL_SUFFIXES, ""):
+                if (source := Path(f"{path}{suffix}")).exists():
+                    source.replace(path.with_name(name + suffix))
+            sync_path(path.parent)
     except OSError as error:
         raise StorageError(f"{path}: {error}") from error
 
 
-class Database:
-    """One connection, which threads use in turn. Other processes may open the same file."""
+def get_inode(path: Path) -> int | None:
+    with suppress(FileNotFoundError):
+        return path.stat().st_ino
+    return None
 
-    def __init__(self, path: Path | None, migrations: Sequence[str] = ()) -> None:
-        """Open `path`, or a database in memory. The SQL script `migrations[n]` converts format n to n + 1."""
-        self._path = path or ":memory:"
+
+def is_damage(error: Exception) -> bool:
+    """Return True if only a damaged file explains that a valid statement raised `error`."""
+    if isinstance(error, sqlite3.Error):  # The error for a text that is not UTF-8 has no code.
+        return _get_code(error) in (0, sqlite3.SQLITE_ERROR, sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+    return isinstance(error, UnicodeDecodeError)
+
+
+class Database:
+    """One connection, which threads use in turn. Its SQL has the function `crc32(blob)`."""
+
+    def __init__(
+        self,
+        path: Path | None,
+        migrations: Sequence[str] = (),
+        *,
+        is_shared: bool = True,
+        is_replaceable: bool = False,
+    ) -> None:
+        """Open `path`, or a database in memory. The SQL script `migrations[n]` converts format n to n + 1.
+
+        Each migration must change the schema, which tells a newer format from a damaged format version.
+        If `is_shared`, other processes may write the file. If `is_replaceable`, they may also rename it with
+        `rename_corrupt_files`: each transaction then uses the file that has `path` at its commit, or fails.
+        """
+        self._path = path
+        self._migrations = tuple(migrations)
+        self._is_shared = is_shared
+        self._is_replaceable = is_replaceable
         self._lock = threading.Lock()
-        with self._translate_errors():
-            if path:
-                path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-                path.touch(mode=0o600)
-            self._connection = sqlite3.connect(self._path, timeout=BUSY_TIMEOUT_S, check_same_thread=False)
-        try:
-            self._apply_migrations(migrations)
-        except JoulefedError:
-            self.close()
-            raise
+        self._connection: sqlite3.Connection | None = None
+        self._connection_count = 0  # Of those that outlast a transaction.
+        self._inode: int | None = None
+        self._is_closed = False
+        with self.begin_transaction():
+            pass
 
     @contextmanager
     def begin_transaction(self) -> Iterator[sqlite3.Connection]:
         """Yield the connection, and commit with fsync on exit. A failure raises StorageError."""
-        with self._lock, self._translate_errors(), self._connection:
-            yield self._connection
+        with self._lock, self._translate_errors(), self._use_connection() as connection, connection:
+            yield connection
+            self._commit_transaction(connection)
+
+    def verify_integrity(self) -> None:
+        """Raise CorruptDatabaseError if a page or an index is damaged. This reads the whole file."""
+        with self.begin_transaction() as connection, self._report_damage():
+            (result,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
+            if result != "ok":
+                raise CorruptDatabaseError(f"{self._path} is damaged: {result}")
+
+    def read_data_version(self) -> int:
+        """Return a number that changes whenever another connection commits to the same file."""
+        with self.begin_transaction() as connection:
+            return self._connection_count << 32 | int(connection.execute("PRAGMA data_version").fetchone()[0])
 
     def replace_content(self, source: "Database") -> None:
         """Make this database a copy of `source` in one transaction, or raise StorageError."""
@@ -61,37 +120,176 @@ class Database:
 
     def close(self) -> None:
         with self._lock:
-            self._connection.close()
+            self._is_closed = True
+            if self._connection:
+                self._connection.close()
 
-    def _apply_migrations(self, migrations: Sequence[str]) -> None:
-        """Apply each missing migration in a transaction of its own."""
-        with self.begin_transaction() as connection:
-            connection.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL")
-            while (version := _read_format_version(connection)) < len(migrations):
-                try:
-                    connection.executescript(
-                        f"BEGIN IMMEDIATE; {migrations[version]}; PRAGMA user_version = {version + 1}; COMMIT"
-                    )
-                except sqlite3.OperationalError:
-                    connection.rollback()
-                    if _read_format_version(connection) == version:  # Otherwise another process applied it.
-                        raise
-        if version > len(migrations):
+    @contextmanager
+    def _use_connection(self) -> Iterator[sqlite3.Connection]:
+        if self._is_closed:
+            raise StorageError(f"{self._path} is closed")
+        if self._connection and self._is_replaced():
+            self._connection.close()
+            self._connection = None
+        if self._connection is None:
+            try:
+                self._connection = self._open_connection("NORMAL")
+                self._connection_count += 1
+            except sqlite3.OperationalError as error:
+                if error.sqlite_errorcode not in (sqlite3.SQLITE_IOERR_SHMOPEN, sqlite3.SQLITE_IOERR_SHMSIZE):
+                    raise
+        if self._connection:
+            yield self._connection
+        else:  # A full disk has no space for the `-shm` file. This mode needs none, but excludes all others.
+            with closing(self._open_connection("EXCLUSIVE")) as connection:
+                yield connection
+
+    def _open_connection(self, locking_mode: str) -> sqlite3.Connection:
+        if self._path:
+            _create_file(self._path)
+            self._inode = get_inode(self._path)
+        connection = _connect_to(self._path or ":memory:")
+        try:
+            with self._report_damage():
+                # Without `cache_spill`, only a commit writes to the journal.
+                connection.executescript(
+                    f"PRAGMA locking_mode = {locking_mode}; PRAGMA journal_mode = WAL; "
+                    "PRAGMA synchronous = FULL; PRAGMA cache_spill = OFF"
+                )
+                self._verify_schema(connection)
+                self._verify_write_access(connection)
+            self._apply_migrations(connection)
+        except BaseException:
+            connection.close()
+            raise
+        return connection
+
+    def _is_replaced(self) -> bool:
+        return self._is_replaceable and self._path is not None and get_inode(self._path) != self._inode
+
+    def _commit_transaction(self, connection: sqlite3.Connection) -> None:
+        """SQLite before 3.51.3 can corrupt a file if a commit overlaps the checkpoint that ends another."""
+        if connection.in_transaction:
+            with _lock_directory(self._path) if self._path and self._is_shared else nullcontext():
+                if self._is_replaced():
+                    raise CorruptDatabaseError(f"{self._path} was replaced during a transaction")
+                connection.commit()
+
+    def _verify_schema(self, connection: sqlite3.Connection) -> None:
+        schemas = _build_schemas(self._migrations)
+        names = {row[0] for schema in schemas for row in schema}
+        with connection:
+            connection.execute("BEGIN")  # Another process may be migrating the file.
+            version = read_format_version(connection)
+            found = {row for row in _read_schema(connection) if row[0] in names}
+        versions = [index for index, schema in enumerate(schemas) if schema == found]
+        # Release 0.1.0 created each table before it set the version.
+        if version in versions or (version == 0 and found <= schemas[1]):
+            return
+        if version >= len(schemas) and all((version ^ other).bit_count() > 1 for other in versions):
             raise InputError(
-                f"{self._path} has format version {version}; this release reads up to {len(migrations)}"
+                f"{self._path} has format version {version}; this release reads up to {len(schemas) - 1}"
             )
+        raise CorruptDatabaseError(f"{self._path} is damaged: its schema is not of format version {version}")
+
+    def _verify_write_access(self, connection: sqlite3.Connection) -> None:
+        """A flipped bit of the header can mark the file as read-only, which no check of SQLite reports."""
+        try:
+            connection.executescript("PRAGMA busy_timeout = 0; BEGIN; PRAGMA user_version = 0")
+        except sqlite3.OperationalError as error:
+            paths = [f"{self._path}{suffix}" for suffix in ("", *_JOURNAL_SUFFIXES)]
+            if error.sqlite_errorcode == sqlite3.SQLITE_READONLY and all(
+                os.access(path, os.W_OK) for path in paths
+            ):
+                raise CorruptDatabaseError(f"{self._path} is damaged: its header forbids writes") from error
+        finally:
+            connection.rollback()
+            connection.execute(f"PRAGMA busy_timeout = {1000 * BUSY_TIMEOUT_S:.0f}")
+
+    def _apply_migrations(self, connection: sqlite3.Connection) -> None:
+        """Apply each missing migration in a transaction of its own."""
+        while (version := read_format_version(connection)) < len(self._migrations):
+            try:
+                connection.executescript(
+                    f"BEGIN IMMEDIATE; {self._migrations[version]}; PRAGMA user_version = {version + 1}"
+                )
+                self._commit_transaction(connection)
+            except sqlite3.OperationalError:
+                connection.rollback()
+                if read_format_version(connection) == version:  # Otherwise another process applied it.
+                    raise
+
+    @contextmanager
+    def _report_damage(self) -> Iterator[None]:
+        try:
+            yield
+        except sqlite3.Error as error:
+            if is_damage(error):
+                raise CorruptDatabaseError(f"{self._path} is damaged: {error}") from error
+            raise
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:
         try:
-            yield
-        except (UnicodeDecodeError, msgspec.DecodeError) as error:  # SQLite's errors quote a damaged schema.
-            raise CorruptDatabaseError(f"{self._path} is damaged: {error}") from error
-        except (sqlite3.Error, OSError) as error:
-            primary_code = getattr(error, "sqlite_errorcode", 0) & 0xFF
-            is_corrupt = primary_code in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
-            raise (CorruptDatabaseError if is_corrupt else StorageError)(f"{self._path}: {error}") from error
+            try:
+                yield
+            except (UnicodeDecodeError, msgspec.DecodeError) as error:  # SQLite quotes a damaged schema.
+                raise CorruptDatabaseError(f"{self._path} is damaged: {error}") from error
+            except (sqlite3.Error, OSError) as error:
+                is_corrupt = _get_code(error) in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+                raise (CorruptDatabaseError if is_corrupt else StorageError)(
+                    f"{self._path}: {error}"
+                ) from error
+        except CorruptDatabaseError as error:
+            error.inode = self._inode
+            raise
 
 
-def _read_format_version(connection: sqlite3.Connection) -> int:
+def read_format_version(connection: sqlite3.Connection) -> int:
     return int(connection.execute("PRAGMA user_version").fetchone()[0])
+
+
+def _get_code(error: Exception) -> int:
+    return getattr(error, "sqlite_errorcode", 0) & 0xFF
+
+
+def _connect_to(path: Path | str) -> sqlite3.Connection:
+    connection = sqlite3.connect(path, timeout=BUSY_TIMEOUT_S, check_same_thread=False)
+    connection.create_function("crc32", 1, lambda content: zlib.crc32(content or b""), deterministic=True)
+    return connection
+
+
+def _create_file(path: Path) -> None:
+    if not path.exists():
+        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with _lock_directory(path):
+            if not path.exists():
+                for suffix in _JOURNAL_SUFFIXES:  # A connection to a deleted file may still use them.
+                    Path(f"{path}{suffix}").unlink(missing_ok=True)
+                path.touch(mode=0o600)
+    os.utime(path)  # Names a lack of permission, which SQLite does not.
+
+
+@contextmanager
+def _lock_directory(path: Path) -> Iterator[None]:
+    """Exclude commits and renames in the directory of `path`. A full disk could not create a lock file."""
+    descriptor = os.open(path.parent, os.O_RDONLY)
+    try:
+        try:
+            acquire_file_lock(descriptor, BUSY_TIMEOUT_S, poll_interval_s=0.001)
+        except BlockingIOError as error:
+            raise StorageError(f"{path}: another process has locked it for {BUSY_TIMEOUT_S:g} s") from error
+        yield
+    finally:
+        os.close(descriptor)
+
+
+def _read_schema(connection: sqlite3.Connection) -> _Schema:
+    return {row for query in _SCHEMA_QUERIES for row in connection.execute(query)}
+
+
+@functools.cache
+def _build_schemas(migrations: tuple[str, ...]) -> list[_Schema]:
+    """Return the schema of each format version, from 0 on."""
+    with closing(_connect_to(":memory:")) as connection:
+        return [_read_schema(connection.executescript(script).connection) for script in ("", *migrations)]

@@ -28,7 +28,9 @@ from joulefed.protocol.messages import Batch
 from joulefed.protocol.sensor_messages import JobState, JobStatus
 from joulefed.protocol.settings import ModelLayout, PrecisionBits
 
+FILE_NAME = "outbox.sqlite"
 DISK_RETRY_INTERVAL_S = 10.0  # Real seconds.
+_JOB_CHECKSUM = "crc32(CAST(quote(sensor_id) || quote(round_id) || '/' || quote(state) AS BLOB))"
 _MIGRATIONS = [
     """
 CREATE TABLE IF NOT EXISTS batches (digest BLOB PRIMARY KEY, checksum BLOB NOT NULL, content BLOB NOT NULL);
@@ -42,6 +44,7 @@ CREATE TABLE updates (
     UNIQUE (round_id, sensor_id)
 );
 """,
+    f"ALTER TABLE jobs ADD COLUMN checksum INTEGER; UPDATE jobs SET checksum = {_JOB_CHECKSUM}",
 ]
 # The batch and, in a row of release 0.1.0, each member's (blocks, delta).
 _decode_batch = msgspec.msgpack.Decoder(tuple[Batch, list[tuple[bytes, bytes]]]).decode
@@ -102,14 +105,11 @@ class Outbox:
 
     def __init__(self, data_directory: Path) -> None:
         """Open the outbox. A damaged file is renamed: it holds no update that was reported as saved."""
-        path = data_directory / "outbox.sqlite"
+        self._path = data_directory / FILE_NAME
         try:
-            self._database = _open_checked_database(path)
+            self._database = self._file = _open_checked_database(self._path)
         except CorruptDatabaseError as error:
-            logger.warning("outbox_replaced", error=str(error))
-            rename_corrupt_files(path)
-            self._database = _open_checked_database(path)
-        self._file = self._database
+            self._replace_file(error)
         self._retry_at_s = 0.0
 
     def close(self) -> None:
@@ -122,12 +122,18 @@ class Outbox:
             self._move_to_file()
         try:
             return self._apply_changes(changes, layout)
-        except CorruptDatabaseError:
-            raise  # The next start replaces the file.
+        except CorruptDatabaseError as error:
+            self.close()
+            self._replace_file(error)
         except StorageError as error:
             logger.error("outbox_write_failed", error=str(error), effect="a restart loses unsent updates")
             self._move_to_memory()
-            return self._apply_changes(changes, layout)
+        return self._apply_changes(changes, layout)
+
+    def _replace_file(self, error: CorruptDatabaseError) -> None:
+        logger.warning("outbox_replaced", error=str(error))
+        rename_corrupt_files(self._path, f"corrupt-{FILE_NAME}", error.inode)
+        self._database = self._file = _open_checked_database(self._path)
 
     def _move_to_memory(self) -> None:
         self._retry_at_s = time.monotonic() + DISK_RETRY_INTERVAL_S
@@ -153,9 +159,11 @@ class Outbox:
                 "DELETE FROM updates WHERE sensor_id = ? AND round_id = ?", [job[:2] for job in jobs]
             )
             connection.executemany(
-                "INSERT INTO jobs VALUES (?, ?, ?) ON CONFLICT (sensor_id) DO UPDATE "
-                "SET round_id = excluded.round_id, state = excluded.state "
-                "WHERE excluded.round_id >= round_id",
+                f"INSERT INTO jobs SELECT *, {_JOB_CHECKSUM} "
+                "FROM (SELECT ? AS sensor_id, ? AS round_id, ? AS state) WHERE TRUE ON CONFLICT (sensor_id) "
+                "DO UPDATE SET round_id = excluded.round_id, state = excluded.state, "
+                "checksum = excluded.checksum "
+                f"WHERE excluded.round_id >= round_id OR checksum IS NOT {_JOB_CHECKSUM}",
                 jobs,
             )
             batches = [_seal_batch(connection, request, layout) for request in changes.seal_requests]
@@ -179,19 +187,18 @@ class Outbox:
             return [msgspec.structs.replace(update, delta=b"") for update in updates]
 
     def load_jobs(self) -> dict[str, JobStatus]:
+        """Return each sensor's last final state. A damaged row counts as missing."""
+        query = f"SELECT sensor_id, round_id, state FROM jobs WHERE checksum = {_JOB_CHECKSUM}"
         with self._database.begin_transaction() as connection:
-            rows = connection.execute("SELECT sensor_id, round_id, state FROM jobs").fetchall()
-        states = {state.value: state for state in JobState}  # These rows have no checksum.
+            rows = connection.execute(query).fetchall()
+        states = {state.value: state for state in JobState}  # A row can be older than its checksum.
         return {key: JobStatus(round_id, states[state]) for key, round_id, state in rows if state in states}
 
 
 def _open_checked_database(path: Path) -> Database:
-    database = Database(path, _MIGRATIONS)
+    database = Database(path, _MIGRATIONS, is_shared=False)
     try:
-        with database.begin_transaction() as connection:
-            (result,) = connection.execute("PRAGMA quick_check(1)").fetchone()
-        if result != "ok":
-            raise CorruptDatabaseError(f"{path}: {result}")
+        database.verify_integrity()
     except CorruptDatabaseError:
         database.close()
         raise
@@ -245,9 +252,12 @@ def _read_intact_rows(
     connection: sqlite3.Connection, table: str, condition: str = "TRUE", *parameters: object
 ) -> Iterator[bytes]:
     """Yield the contents that match the SQL `condition`, oldest first. Delete those that are damaged."""
-    query = f"SELECT rowid, checksum, content FROM {table} WHERE {condition} ORDER BY rowid"
+    query = (
+        f"SELECT rowid, CAST(checksum AS BLOB), CAST(content AS BLOB) FROM {table} "
+        f"WHERE {condition} ORDER BY rowid"
+    )
     for row_id, checksum, content in connection.execute(query, parameters):
-        if blake3(content).digest() == checksum:
+        if content and blake3(content).digest() == checksum:
             yield content
         else:
             logger.warning("corrupt_row_deleted", table=table, row_id=row_id)

@@ -6,20 +6,30 @@ chunks of other channels stay until the quota evicts them.
 """
 
 import asyncio
+import itertools
 import math
+import shutil
 import sqlite3
 import threading
 import zlib
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
-from typing import Literal, Self
+from typing import Literal, NamedTuple, Self, TypeVar
 
 import msgspec
 import numpy as np
 import structlog
 
 from joulefed.errors import InputError
-from joulefed.gateway.store.database import CorruptDatabaseError, Database, StorageError, rename_corrupt_files
+from joulefed.gateway.store.database import (
+    CorruptDatabaseError,
+    Database,
+    StorageError,
+    get_inode,
+    rename_corrupt_files,
+)
+from joulefed.gateway.store.salvage import SalvagedChunk, read_intact_chunks
 from joulefed.gateway.wall_clock import WallClock
 from joulefed.learning.series import (
     MAX_TIME_S,
@@ -49,6 +59,8 @@ CREATE TABLE IF NOT EXISTS chunks (
 );
 CREATE INDEX IF NOT EXISTS chunks_by_day ON chunks (day);
 """,
+    # A third copy of each key, so that a salvage can tell which one is damaged.
+    "CREATE INDEX series_copy ON series (channels, sensor_id)",
 ]
 # Both parameters are the last readable day, all of whose rows may still be ahead of the clock.
 _FIRST_AND_LAST_DAYS = """day IN (
@@ -56,7 +68,15 @@ _FIRST_AND_LAST_DAYS = """day IN (
     (SELECT max(day) FROM chunks WHERE series_id = series.series_id AND day < ?),
     ?
 )"""
-_EVICTION_BATCH_SIZE = 16
+# A damaged index could lead to another sensor's row.
+_ARE_KEYS_INTACT = """
+    (sensor_id, channels) = (SELECT sensor_id, channels FROM series AS t WHERE t.rowid = series.rowid)
+    AND (series.series_id, day) = (SELECT series_id, day FROM chunks AS t WHERE t.rowid = chunks.rowid)
+"""
+_UNSALVAGED_NAME = "unsalvaged-{}-" + FILE_NAME
+_SALVAGE_BATCH_SIZE = 64
+
+ResultT = TypeVar("ResultT")
 
 logger = structlog.get_logger()
 
@@ -68,8 +88,15 @@ class _RecentReadingsFile(msgspec.Struct):
     sensors: dict[str, bytes]
 
 
+class _Series(NamedTuple):
+    sensor_id: str
+    channels: str
+
+
 class ReadingsStore:
-    """Thread-safe. Other processes may open the same directory. A row replaces one of the same time.
+    """Thread-safe. Other processes may open the same directory.
+
+    A value replaces the one of the same time and channel. A missing value (NaN) replaces none.
 
     A read never raises: what a damaged file has lost counts as missing. A row that is ahead of the gateway's
     clock is stored, because that clock may be the wrong one, but is not read until its time.
@@ -78,6 +105,7 @@ class ReadingsStore:
     def __init__(self, data_directory: Path, channel_names: Sequence[str], quota_bytes: int) -> None:
         self.channel_names = channel_names
         self.wall_clock = WallClock(data_directory)
+        self.truncation_count = 0  # Of the failed flushes that have discarded queued rows.
         self._path = data_directory / FILE_NAME
         self._channel_count = len(channel_names)
         self._channels = msgspec.json.encode(list(channel_names)).decode()
@@ -91,7 +119,9 @@ class ReadingsStore:
         try:
             self._open_databases()
         except CorruptDatabaseError as error:
-            self._replace_file(error)
+            self._rename_damaged_file(error)
+            self._open_databases()
+        self._salvage_files()
         self._migrate_recent_readings()
         return self
 
@@ -107,7 +137,7 @@ class ReadingsStore:
         """Make `readings` readable now, and durable at the next flush. Never waits for the disk."""
         if len(readings.times_s):
             with self._queue_lock:
-                self._queued[sensor_id] = merge_readings(self._get_queued(sensor_id), readings)
+                self._queued[sensor_id] = _merge_values(self._get_queued(sensor_id), readings)
 
     def flush_queue(self) -> bool:
         """Write the queued readings, evict the oldest days beyond the quota, and return True on success."""
@@ -115,10 +145,9 @@ class ReadingsStore:
             queued = self._queued.copy()
             try:
                 if self._corruption:
-                    self._close_databases()
                     self._replace_file(self._corruption)
                 if queued:
-                    self._write_readings(queued, may_evict=True)
+                    self._write_readings(queued, may_refuse=False)
             except StorageError as error:
                 self._record_error("readings_not_stored", error)
                 self._truncate_queue()
@@ -132,24 +161,21 @@ class ReadingsStore:
     async def flush_periodically(self) -> None:
         while True:
             await asyncio.sleep(WRITE_INTERVAL_S)
-            if self._queued:
+            if self._queued or self._corruption:
                 await asyncio.to_thread(self.flush_queue)
 
     def import_readings(self, by_sensor: Mapping[str, Readings]) -> None:
-        """Store all of `by_sensor` durably, or raise InputError and store nothing if it exceeds the quota."""
-        self._write_readings({key: merge_readings(rows) for key, rows in by_sensor.items()}, may_evict=False)
+        """Store all of `by_sensor` durably. If the quota would evict a part, raise InputError instead."""
+        self._write_readings({key: merge_readings(rows) for key, rows in by_sensor.items()}, may_refuse=True)
 
-    def delete_readings(self, by_sensor: Mapping[str, Times]) -> None:
-        """Delete each sensor's stored rows at the given times, in one transaction."""
-        with self._writer.begin_transaction() as connection:
-            connection.execute("BEGIN IMMEDIATE")
-            for sensor_id, times_s in by_sensor.items():
-                for day in np.unique(times_s // CHUNK_S).tolist():
-                    content = b"".join(self._select_chunks(connection, sensor_id, "day = ?", day))
-                    stored = self._decode_chunk(content)
-                    is_kept = ~np.isin(stored.times_s, times_s)
-                    content = encode_rows(stored.times_s[is_kept], stored.values[is_kept])
-                    self._replace_chunk(connection, sensor_id, day, content)
+    def delete_readings(self, by_sensor: Mapping[str, Readings]) -> int:
+        """Delete the values of each row whose values all are stored, atomically. Return the count of rows."""
+        chunks = self._split_into_chunks(by_sensor)
+        return self._commit_changes(
+            lambda connection: sum(
+                self._delete_values(connection, *key, rows) for key, rows in chunks.items()
+            )
+        )
 
     def read_range(
         self, sensor_id: str, after_s: int = -1, until_s: int = MAX_TIME_S, max_bytes: float = math.inf
@@ -161,7 +187,7 @@ class ReadingsStore:
             sensor_id, "day BETWEEN ? AND ?", after_s // CHUNK_S, until_s // CHUNK_S, max_bytes=max_bytes
         )
         stored = self._decode_chunk(b"".join(contents))
-        rows = merge_readings(stored, queued) if len(queued.times_s) else stored
+        rows = _merge_values(stored, queued) if len(queued.times_s) else stored
         return rows.select_range(after_s, until_s)
 
     def read_windows(
@@ -205,9 +231,10 @@ class ReadingsStore:
     ) -> list[bytes]:
         """Return the newest chunks that reach `max_bytes`, oldest first."""
         contents: list[bytes] = []
+        series = _Series(sensor_id, self._channels)
         try:
             with self._reader.begin_transaction() as connection:
-                for content in self._select_chunks(connection, sensor_id, condition, *parameters):
+                for content in _select_chunks(connection, series, condition, *parameters):
                     max_bytes -= len(content) if contents else 0  # The last day may lie mostly out of range.
                     contents.append(content)
                     if max_bytes < 0:
@@ -216,69 +243,82 @@ class ReadingsStore:
             self._record_error("readings_not_read", error)
         return contents[::-1]
 
-    def _select_chunks(
-        self, connection: sqlite3.Connection, sensor_id: str, condition: str, *parameters: int
-    ) -> Iterator[bytes]:
-        """Return the contents that match the SQL `condition` and their checksum, newest first."""
-        rows = connection.execute(
-            "SELECT checksum, content FROM series JOIN chunks USING (series_id) "
-            f"WHERE sensor_id = ? AND channels = ? AND {condition} ORDER BY day DESC",
-            (sensor_id, self._channels, *parameters),
-        )
-        return (content for checksum, content in rows if zlib.crc32(content) == checksum)
-
-    def _write_readings(self, by_sensor: Mapping[str, Readings], may_evict: bool) -> None:
-        with self._writer.begin_transaction() as connection:
-            connection.execute("BEGIN IMMEDIATE")  # Another process must not write between read and write.
-            for sensor_id, readings in by_sensor.items():
-                connection.execute(
-                    "INSERT OR IGNORE INTO series VALUES (NULL, ?, ?)", (sensor_id, self._channels)
-                )
-                for day in np.unique(readings.times_s // CHUNK_S).tolist():
-                    rows = readings.select_range(day * CHUNK_S - 1, (day + 1) * CHUNK_S - 1)
-                    self._write_chunk(connection, sensor_id, day, rows)
-            self._enforce_quota(connection, may_evict)
-
-    def _write_chunk(self, connection: sqlite3.Connection, sensor_id: str, day: int, rows: Readings) -> None:
-        stored = b"".join(self._select_chunks(connection, sensor_id, "day = ?", day))
-        content = encode_rows(*rows)
-        if not content.startswith(stored):
-            content = encode_rows(*merge_readings(self._decode_chunk(stored), rows))
-        if content != stored:
-            self._replace_chunk(connection, sensor_id, day, content)
-
-    def _replace_chunk(
-        self, connection: sqlite3.Connection, sensor_id: str, day: int, content: bytes
-    ) -> None:
-        series, key = "FROM series WHERE sensor_id = ? AND channels = ?", (sensor_id, self._channels)
-        if content:
-            connection.execute(
-                f"INSERT INTO chunks SELECT series_id, ?, ?, ? {series} ON CONFLICT (series_id, day) "
-                "DO UPDATE SET checksum = excluded.checksum, content = excluded.content",
-                (day, zlib.crc32(content), content, *key),
+    def _split_into_chunks(self, by_sensor: Mapping[str, Readings]) -> dict[tuple[_Series, int], Readings]:
+        return {
+            (_Series(sensor_id, self._channels), day): rows.select_range(
+                day * CHUNK_S - 1, (day + 1) * CHUNK_S - 1
             )
-        else:
-            connection.execute(
-                f"DELETE FROM chunks WHERE day = ? AND series_id = (SELECT series_id {series})", (day, *key)
+            for sensor_id, rows in by_sensor.items()
+            for day in np.unique(rows.times_s // CHUNK_S).tolist()
+        }
+
+    def _commit_changes(
+        self, apply_changes: Callable[[sqlite3.Connection], ResultT], may_replace_file: bool = True
+    ) -> ResultT:
+        try:
+            with self._writer.begin_transaction() as connection:
+                connection.execute("BEGIN IMMEDIATE")  # No other process may write between read and write.
+                return apply_changes(connection)
+        except CorruptDatabaseError as error:
+            if not may_replace_file:
+                raise
+            self._replace_file(error)
+        return self._commit_changes(apply_changes, may_replace_file=False)
+
+    def _write_readings(self, by_sensor: Mapping[str, Readings], may_refuse: bool) -> None:
+        def write_chunks(connection: sqlite3.Connection) -> list[int]:
+            for key, rows in chunks.items():
+                _write_chunk(connection, *key, rows)
+            return self._enforce_quota(connection, chunks, may_refuse)
+
+        chunks = self._split_into_chunks(by_sensor)
+        if days := self._commit_changes(write_chunks):
+            logger.info(
+                "readings_evicted",
+                newest_date=str(np.datetime64(days[-1], "D")),
+                sensor_day_count=len(days),
+                readings_quota_bytes=self._quota_bytes,
             )
 
-    def _enforce_quota(self, connection: sqlite3.Connection, may_evict: bool) -> None:
-        while (used_bytes := _measure_used_bytes(connection)) > self._quota_bytes:
-            if not may_evict:
+    def _delete_values(
+        self, connection: sqlite3.Connection, series: _Series, day: int, rows: Readings
+    ) -> int:
+        stored = self._decode_chunk(b"".join(_select_chunks(connection, series, "day = ?", day)))
+        _, indexes, stored_indexes = np.intersect1d(rows.times_s, stored.times_s, return_indices=True)
+        stated = np.full_like(stored.values, np.nan)
+        stated[stored_indexes] = rows.values[indexes]
+        is_equal = stated == stored.values
+        is_match = (is_equal | np.isnan(stated)).all(axis=1) & is_equal.any(axis=1)
+        values = np.where(is_equal & is_match[:, None], np.float32(np.nan), stored.values)
+        is_kept = ~(is_match & np.isnan(values).all(axis=1))
+        _replace_chunk(connection, series, day, encode_rows(stored.times_s[is_kept], values[is_kept]))
+        return int(is_match.sum())
+
+    def _enforce_quota(
+        self,
+        connection: sqlite3.Connection,
+        written: Mapping[tuple[_Series, int], Readings],
+        may_refuse: bool,
+    ) -> list[int]:
+        """Evict the oldest chunks beyond the quota, except for the rows `written`. Return the day of each."""
+        days, keys = [], _list_oldest_chunks(connection)
+        while _measure_used_bytes(connection) > self._quota_bytes and (key := next(keys, None)):
+            if key in written and may_refuse:
                 raise InputError(
-                    f"{self._path} would hold {used_bytes} bytes, above readings_quota_bytes="
-                    f"{self._quota_bytes}: nothing was stored; raise that setting or import fewer rows"
+                    f"{self._path} cannot keep the rows of {np.datetime64(key[1], 'D')} within "
+                    f"readings_quota_bytes={self._quota_bytes}: nothing was stored; "
+                    "raise that setting or leave out the oldest rows"
                 )
-            oldest = "SELECT rowid FROM chunks ORDER BY day LIMIT ?"
-            deletion = connection.execute(
-                f"DELETE FROM chunks WHERE rowid IN ({oldest})", (_EVICTION_BATCH_SIZE,)
-            )
-            if deletion.rowcount == 0:
-                return
+            _replace_chunk(connection, *key, encode_rows(*written[key]) if key in written else b"")
+            days.append(key[1])
+        return days
 
     def _truncate_queue(self) -> None:
         newest = slice(-MAX_UNWRITTEN_ROW_COUNT, None)
         with self._queue_lock:
+            self.truncation_count += any(
+                len(rows.times_s) > MAX_UNWRITTEN_ROW_COUNT for rows in self._queued.values()
+            )
             self._queued = {
                 sensor_id: Readings(rows.times_s[newest].copy(), rows.values[newest].copy())
                 for sensor_id, rows in self._queued.items()
@@ -291,18 +331,53 @@ class ReadingsStore:
 
     def _open_databases(self) -> None:
         """Open two connections, so that a read never waits for a write."""
-        self._writer = Database(self._path, _MIGRATIONS)
-        self._reader = Database(self._path, _MIGRATIONS)
+        self._writer = Database(self._path, _MIGRATIONS, is_replaceable=True)
+        try:
+            self._writer.verify_integrity()
+            self._reader = Database(self._path, _MIGRATIONS, is_replaceable=True)
+        except StorageError:
+            self._writer.close()
+            raise
 
     def _close_databases(self) -> None:
         self._reader.close()
         self._writer.close()
 
     def _replace_file(self, error: CorruptDatabaseError) -> None:
-        logger.warning("readings_store_replaced", error=str(error), fix="import the files of readings again")
-        rename_corrupt_files(self._path)
-        self._open_databases()
+        """Every process that has the store open follows with its next transaction."""
+        self._rename_damaged_file(error)
         self._corruption = None
+        self._salvage_files()
+
+    def _rename_damaged_file(self, error: CorruptDatabaseError) -> None:
+        logger.warning("readings_store_replaced", error=str(error), fix="import the files of readings again")
+        rename_corrupt_files(self._path, _UNSALVAGED_NAME.format(error.inode), error.inode)
+
+    def _salvage_files(self) -> None:
+        """Copy the intact chunks of each damaged file. If that fails, the next start repeats it."""
+        for path in self._path.parent.glob(_UNSALVAGED_NAME.format("*")):
+            try:
+                with self._writer.begin_transaction() as connection:
+                    required_bytes = path.stat().st_size - _measure_used_bytes(connection)
+                if shutil.disk_usage(path).free < required_bytes:  # New readings come first.
+                    raise StorageError(f"{path}: free {required_bytes} bytes, and restart the gateway")
+                chunks, chunk_count = read_intact_chunks(path, _MIGRATIONS), 0
+                while batch := list(itertools.islice(chunks, _SALVAGE_BATCH_SIZE)):
+                    self._write_salvaged_chunks(batch)
+                    chunk_count += len(batch)
+                rename_corrupt_files(path, f"corrupt-{FILE_NAME}", get_inode(path))
+                logger.info("readings_salvaged", sensor_day_count=chunk_count)
+            except (StorageError, OSError) as error:
+                logger.warning("readings_not_salvaged", error=str(error))
+
+    def _write_salvaged_chunks(self, chunks: Sequence[SalvagedChunk]) -> None:
+        with self._writer.begin_transaction() as connection:
+            connection.execute("BEGIN IMMEDIATE")
+            for sensor_id, channels, content in chunks:
+                with suppress(ValueError, msgspec.DecodeError):  # The only copy of `channels` is damaged.
+                    rows = Readings(*decode_rows(content, len(msgspec.json.decode(channels, type=list[str]))))
+                    day = int(rows.times_s[0]) // CHUNK_S
+                    _write_chunk(connection, _Series(sensor_id, channels), day, rows, is_older=True)
 
     def _migrate_recent_readings(self) -> None:
         path = self._path.with_name("recent-readings.bin")
@@ -317,6 +392,75 @@ class ReadingsStore:
             return
         except (OSError, ValueError, msgspec.DecodeError) as error:
             logger.warning("recent_readings_ignored", path=str(path), error=str(error))
+
+
+def _merge_values(*parts: Readings) -> Readings:
+    """Return, for each time and channel, the last value of `parts` that is not missing."""
+    merged = merge_readings(*parts)
+    for channel in np.flatnonzero(np.isnan(merged.values).any(axis=0)):
+        for times_s, values in parts:
+            is_present = ~np.isnan(values[:, channel])
+            present = merge_readings(Readings(times_s[is_present], values[is_present]))
+            merged.values[merged.times_s.searchsorted(present.times_s), channel] = present.values[:, channel]
+    return merged
+
+
+def _select_chunks(
+    connection: sqlite3.Connection, series: _Series, condition: str, *parameters: int
+) -> Iterator[bytes]:
+    """Yield the intact contents that match the SQL `condition`, newest first. Then raise for any other."""
+    is_damaged = False
+    for checksum, content, are_keys_intact in connection.execute(
+        f"SELECT checksum + 0, CAST(content AS BLOB), {_ARE_KEYS_INTACT} FROM series JOIN chunks "
+        f"USING (series_id) WHERE sensor_id = ? AND channels = ? AND {condition} ORDER BY day DESC",
+        (*series, *parameters),
+    ):
+        if are_keys_intact and content and zlib.crc32(content) == checksum:
+            yield content
+        else:
+            is_damaged = True
+    if is_damaged:
+        raise CorruptDatabaseError(f"{FILE_NAME} has a damaged day of sensor_id={series.sensor_id!r}")
+
+
+def _write_chunk(
+    connection: sqlite3.Connection, series: _Series, day: int, rows: Readings, is_older: bool = False
+) -> None:
+    """Merge `rows` into the stored chunk, whose own values have priority if `is_older`."""
+    stored = b"".join(_select_chunks(connection, series, "day = ?", day))
+    content = encode_rows(*rows)
+    if not content.startswith(stored):
+        parts = (Readings(*decode_rows(stored, rows.values.shape[1])), rows)
+        content = encode_rows(*_merge_values(*(parts[::-1] if is_older else parts)))
+    if content != stored:
+        connection.execute("INSERT OR IGNORE INTO series VALUES (NULL, ?, ?)", series)
+        _replace_chunk(connection, series, day, content)
+
+
+def _replace_chunk(connection: sqlite3.Connection, series: _Series, day: int, content: bytes) -> None:
+    source = "FROM series WHERE sensor_id = ? AND channels = ?"
+    if content:
+        connection.execute(
+            f"INSERT INTO chunks SELECT series_id, ?, ?, ? {source} ON CONFLICT (series_id, day) "
+            "DO UPDATE SET checksum = excluded.checksum, content = excluded.content",
+            (day, zlib.crc32(content), content, *series),
+        )
+    else:
+        connection.execute(
+            f"DELETE FROM chunks WHERE day = ? AND series_id = (SELECT series_id {source})", (day, *series)
+        )
+
+
+def _list_oldest_chunks(connection: sqlite3.Connection) -> Iterator[tuple[_Series, int]]:
+    """Yield the series and day of each chunk, oldest first. The caller may change them meanwhile."""
+    query = (
+        "SELECT sensor_id, channels, day FROM chunks JOIN series USING (series_id) "
+        "WHERE day = (SELECT min(day) FROM chunks WHERE day > ?)"
+    )
+    day = -1
+    while rows := connection.execute(query, (day,)).fetchall():
+        for sensor_id, channels, day in rows:
+            yield _Series(sensor_id, channels), day
 
 
 def _measure_used_bytes(connection: sqlite3.Connection) -> int:

@@ -1,0 +1,166 @@
+"""A damaged file of a gateway causes no failed start, no failed write and no wrong answer."""
+
+import os
+import random
+import shutil
+import sqlite3
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from joulefed.gateway.store.outbox import Outbox, OutboxChanges, SealRequest, StoredUpdate
+from joulefed.gateway.store.readings import FILE_NAME
+from joulefed.learning.aggregation import Update
+from joulefed.protocol.sensor_messages import JobState, JobStatus
+from joulefed.protocol.settings import ModelSettings
+from tests.gateway.store.test_readings import DAY_S, create_readings, list_offsets, open_store
+from tests.gateway.store.test_writes import raise_disk_full
+
+# A larger count, up to every bit in use, is for a search outside CI.
+FLIP_COUNT = int(os.environ.get("JOULEFED_FLIP_COUNT", 100))
+LAYOUT = ModelSettings(parameter_count=4096, block_size=256).layout
+JOBS = {"s1": JobStatus(2, JobState.SAVED), "s3": JobStatus(2, JobState.DUPLICATE)}
+SENSOR_VALUES = {"s1": 1.0, "s2": 2.0, "s3": 3.0}
+OFFSETS_S = [day * DAY_S for day in range(4)]
+
+
+def flip_bit(path, offset, mask):
+    content = bytearray(path.read_bytes())
+    content[offset] ^= mask
+    path.write_bytes(content)
+
+
+def generate_damaged_directories(path):
+    """Yield directories with a copy of `path` in which one bit of the header, or near content, is flipped."""
+    content = path.read_bytes()
+    offsets = [offset for offset in range(len(content)) if offset < 100 or any(content[offset : offset + 2])]
+    flips = [(offset, 1 << bit) for offset in offsets for bit in range(8)]
+    for offset, mask in random.Random(1).sample(flips, min(FLIP_COUNT, len(flips))):
+        directory = path.parent / f"offset-{offset}-mask-{mask}"
+        directory.mkdir()
+        flip_bit(shutil.copy(path, directory / path.name), offset, mask)
+        yield directory
+        shutil.rmtree(directory)
+
+
+def seal_update(outbox, round_id, **changes):
+    update = Update(np.array([0], "<u4"), np.zeros((1, 256), "<f4"), 2.0)
+    stored = StoredUpdate.pack_update(round_id, 0, "s2", update)
+    request = SealRequest(round_id, 0, ["s2"], 32, 10.0)
+    (sealed,) = outbox.commit_changes(OutboxChanges([stored], seal_requests=[request], **changes), LAYOUT)
+    return sealed
+
+
+def create_outbox(directory):
+    with closing(Outbox(directory)) as outbox:
+        return seal_update(outbox, 3, finished_jobs=list(JOBS.items()))
+
+
+def check_outbox(directory, sealed):
+    jobs = dict.fromkeys(("s1", "s2", "s3"), JobStatus(3, JobState.LATE))
+    with closing(Outbox(directory)) as outbox:
+        assert all(JOBS.get(sensor_id) == job for sensor_id, job in outbox.load_jobs().items())
+        assert outbox.load_batches() in ([], [sealed])
+        assert [(item.round_id, item.sensor_id) for item in outbox.load_updates()] in ([], [(3, "s2")])
+        newer = seal_update(outbox, 4, answered_digests=[sealed.digest], finished_jobs=list(jobs.items()))
+    with closing(Outbox(directory)) as outbox:
+        assert (outbox.load_jobs(), outbox.load_batches()) == (jobs, [newer])
+
+
+def test_outbox_survives_any_flipped_bit(tmp_path):
+    sealed = create_outbox(tmp_path)
+    for directory in generate_damaged_directories(tmp_path / "outbox.sqlite"):
+        check_outbox(directory, sealed)
+
+
+@pytest.mark.parametrize(
+    ("pattern", "offset", "mask"),
+    [(b"s1\2\2", 2, 4), (b"state INTEGER", 0, 1), (None, 0, 1), (b"SQLite", 18, 4), (b"SQLite", 63, 8)],
+    ids=["job_row", "schema", "index", "write_version", "format_version"],
+)
+def test_outbox_survives_a_flipped_bit_in(tmp_path, pattern, offset, mask):
+    sealed, path = create_outbox(tmp_path), tmp_path / "outbox.sqlite"
+    content = path.read_bytes()
+    flip_bit(path, (content.index(pattern) if pattern else content.rindex(sealed.digest)) + offset, mask)
+    check_outbox(tmp_path, sealed)
+
+
+def create_store(directory):
+    with open_store(directory) as store:
+        store.import_readings(
+            {key: create_readings(OFFSETS_S, value) for key, value in SENSOR_VALUES.items()}
+        )
+    return directory / FILE_NAME
+
+
+def count_lost_days(directory):
+    """Check that the store can be written and has no wrong row."""
+    with open_store(directory) as store:
+        for sensor_id, value in SENSOR_VALUES.items():
+            store.queue_readings(sensor_id, create_readings([1], value))
+        assert store.flush_queue()
+    lost_count = 0
+    with open_store(directory) as store:
+        assert list_offsets(store.read_range("s0")) == []
+        for sensor_id, value in SENSOR_VALUES.items():
+            rows = store.read_range(sensor_id)
+            assert (rows.values == value).all() and (np.diff(rows.times_s) > 0).all()
+            assert set(list_offsets(rows)) - set(OFFSETS_S) == {1}
+            lost_count += len(OFFSETS_S) + 1 - len(rows.times_s)
+    return lost_count
+
+
+def test_readings_survive_any_flipped_bit(tmp_path):
+    lost_counts = [count_lost_days(item) for item in generate_damaged_directories(create_store(tmp_path))]
+    # All chunks share one page, so a flip in its header can cost more than one.
+    assert np.quantile(lost_counts, 0.95) <= 1
+
+
+@pytest.mark.parametrize(
+    ("pattern", "offset", "mask"),
+    [(b"checksum INTEGER", 0, 1), (b"SQLite", 0, 1), (b"SQLite", 63, 8), (b"s1[", 1, 1), (b"s1[", 1, 2)],
+    ids=["schema", "header", "format_version", "unused_sensor_id", "other_sensor_id"],
+)
+def test_no_reading_is_lost_to_a_flipped_bit_in(tmp_path, pattern, offset, mask):
+    path = create_store(tmp_path)
+    flip_bit(path, path.read_bytes().index(pattern) + offset, mask)
+    assert count_lost_days(tmp_path) == 0
+    assert (tmp_path / f"corrupt-{FILE_NAME}").exists()
+
+
+def erase_index(path):
+    with closing(sqlite3.connect(path)) as connection:
+        query = "SELECT rootpage FROM sqlite_master WHERE name = 'chunks_by_day'"
+        (page_number,) = connection.execute(query).fetchone()
+    flip_bit(path, (page_number - 1) * 4096, 0xFF)
+
+
+def test_rows_are_durable_after_a_command_has_replaced_the_file(tmp_path):
+    path = create_store(tmp_path)
+    with open_store(tmp_path) as store:
+        erase_index(path)
+        with open_store(tmp_path) as command_store:
+            command_store.queue_readings("s1", create_readings([5 * DAY_S]))
+            command_store.flush_queue()
+        assert (tmp_path / f"corrupt-{FILE_NAME}").exists()
+        store.queue_readings("s1", create_readings([3 * DAY_S + 1]))
+        assert store.flush_queue()
+        live_offsets_s = list_offsets(store.read_range("s1"))
+    with open_store(tmp_path) as store:
+        assert 3 * DAY_S + 1 in list_offsets(store.read_range("s1"))
+        assert (
+            list_offsets(store.read_range("s1")) == live_offsets_s == [*OFFSETS_S, 3 * DAY_S + 1, 5 * DAY_S]
+        )
+
+
+def test_interrupted_salvage_goes_on_and_replaces_no_newer_value(tmp_path, monkeypatch):
+    erase_index(create_store(tmp_path))
+    with monkeypatch.context() as patch:
+        patch.setattr("joulefed.gateway.store.readings._measure_used_bytes", raise_disk_full)
+        with open_store(tmp_path) as store:
+            assert list_offsets(store.read_range("s1")) == []
+            patch.undo()
+            store.import_readings({"s1": create_readings([0], 9)})
+    with open_store(tmp_path) as store:
+        assert store.read_range("s1").values[:, 0].tolist() == [9, 1, 1, 1]
