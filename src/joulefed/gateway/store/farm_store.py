@@ -222,5 +222,4 @@ class FarmStore:
 
     def read_data_version(self) -> int:
         """Return a number that changes whenever another FarmStore commits to the same file."""
-        with self._database.begin_transaction() as connection:
-            return int(connection.execute("PRAGMA data_version").fetchone()[0])
+        return self._database.read_data_version()
