@@ -5,6 +5,7 @@ import itertools
 import socket
 import ssl
 import struct
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import aiohappyeyeballs
@@ -33,6 +34,8 @@ _NO_LINGER = struct.pack("ii", 1, 0)
 # The kernels exchange keepalives without waking either process. They hold the mapping of a mobile NAT, which
 # may expire after 30 s, and end a stream whose path has been dead for about a minute.
 KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 25, "TCP_KEEPINTVL": 10, "TCP_KEEPCNT": 4}
+# A lookup cannot be cancelled. In the default executor, those that hang would delay writes to the disk.
+_LOOKUP_EXECUTOR = ThreadPoolExecutor(thread_name_prefix="getaddrinfo")
 
 
 class OutgoingStream(FrameProtocol):
@@ -69,7 +72,10 @@ class OutgoingStream(FrameProtocol):
         loop, location = asyncio.get_running_loop(), urlsplit(self.url)
         try:
             async with limit_wait(CONNECT_TIMEOUT_S):
-                addresses = await loop.getaddrinfo(location.hostname, location.port, type=socket.SOCK_STREAM)
+                addresses = await loop.run_in_executor(
+                    _LOOKUP_EXECUTOR,
+                    lambda: socket.getaddrinfo(location.hostname, location.port, type=socket.SOCK_STREAM),
+                )
                 tcp_socket = await aiohappyeyeballs.start_connection(
                     addresses, happy_eyeballs_delay=HAPPY_EYEBALLS_DELAY_S
                 )

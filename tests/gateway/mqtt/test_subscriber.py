@@ -137,7 +137,8 @@ async def test_oversized_message_is_acknowledged_without_being_buffered(farm, ev
             await reader.read(1024)
             writer.write(reply)
         tracemalloc.start()
-        writer.write(b"\x32\x85\x80\x80\x20\0\x01t\0\x07")  # PUBLISH of 64 MiB, with message id 7.
+        # PUBLISH of 64 MiB, with message id 7.
+        writer.write(b"\x32\x95\x80\x80\x20\0\x11v3/a/devices/b/up\0\x07")
         for _ in range(1024):
             writer.write(bytes(2**16))
             await writer.drain()

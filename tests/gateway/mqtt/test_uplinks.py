@@ -6,7 +6,7 @@ import pytest
 from joulefed.errors import InputError
 from joulefed.gateway.config import MqttSettings
 from joulefed.gateway.mqtt.mapping import ChannelMapper
-from joulefed.gateway.mqtt.uplinks import MAX_MESSAGE_BYTES, parse_uplink
+from joulefed.gateway.mqtt.uplinks import MAX_MESSAGE_BYTES, Uplink, parse_uplink
 from tests.support.mqtt import build_chirpstack_uplink, build_things_stack_uplink, format_time
 
 DEV_EUI, TIME_S = "a84041000000000b", 1_750_000_000
@@ -130,3 +130,24 @@ def test_each_device_type_has_its_own_mappings(build):
     )
     np.testing.assert_equal([air.readings.values, soil.readings.values], [[[8, np.nan]], [[np.nan, 8]]])
     assert door is None
+
+
+@pytest.mark.parametrize("value", [False, True])
+def test_boolean_is_neither_a_number_nor_a_time(value):
+    readings, _ = extract_samples(create_mapper(), {"TempF": value, "air_c": 21.5, "rh_percent": value})
+    np.testing.assert_equal(readings.values, [[21.5, np.nan]])
+    readings, (error,) = extract_samples(
+        create_mapper(HISTORY_MAPPINGS), {"history": [{"at": value, "t": 9}]}
+    )
+    assert len(readings.times_s) == 0
+    assert "neither Unix time nor ISO 8601" in error
+
+
+@pytest.mark.parametrize(
+    ("key", "name"), [("eui-a84041*", f"eui-{DEV_EUI}"), ("EUI-*", f"eui-{DEV_EUI}"), ("A1", "A1")]
+)
+def test_key_of_device_types_matches_the_name_as_it_is_written(key, name):
+    mapper = create_mapper((), ("air_c",), device_types={key: ("air_c=t:c",), "a1": ("air_c=t:x2",)})
+    assert mapper.extract_samples(Uplink(DEV_EUI, name, "", TIME_S, {"t": 8})).readings.values.tolist() == [
+        [8]
+    ]

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any
 
-from paho.mqtt.client import Client
+from paho.mqtt.client import Client, ConnectFlags
 from paho.mqtt.enums import CallbackAPIVersion, MQTTErrorCode
 from paho.mqtt.reasoncodes import ReasonCode
 
@@ -26,7 +26,13 @@ class BrokerClient(Client):
     on_closed: Callable[[bool], None]  # With True if the broker closed the connection.
 
     def __init__(self, settings: MqttSettings, client_id: str, is_persistent: bool) -> None:
-        super().__init__(CallbackAPIVersion.VERSION2, client_id, not is_persistent, manual_ack=True)
+        """Unless `is_persistent`, the client acknowledges by itself, and leaves no session behind.
+
+        A broker may replace `client_id` by the user's name. A clean session would then discard the gateway's
+        queue, so the client requests one only after the broker has found no session for it.
+        """
+        super().__init__(CallbackAPIVersion.VERSION2, client_id, clean_session=False, manual_ack=True)
+        self._is_persistent = is_persistent
         self._settings = settings
         self._has_answer = self._has_fault = False  # On the present connection.
         self.disable_logger()
@@ -82,13 +88,17 @@ class BrokerClient(Client):
         self.on_fault(fault)
 
     def _subscribe_to_topics(
-        self, _client: Client, _user: Any, _flags: Any, reason: ReasonCode, _: Any
+        self, _client: Client, _user: Any, flags: ConnectFlags, reason: ReasonCode, _: Any
     ) -> None:
         self._has_answer = True
         if reason.is_failure:
             error = f"the broker refused the connection: {reason}"
             fix = "check mqtt.username and its password"
             self._report_fault(ConnectionFault(FaultCause.LOGIN_REFUSED, error, fix))
+        elif not (self._is_persistent or self._clean_session or flags.session_present):
+            self._clean_session = True
+            self.manual_ack_set(False)
+            self.reconnect()
         else:
             self.subscribe([(topic, 1) for topic in self._settings.topics])
 

@@ -73,9 +73,10 @@ class ChannelMapper:
         self._channel_names = channel_names
         self._bindings = bindings
         self._by_type = {
-            normalize_id(name): self._parse_mappings(texts, f"mqtt.device_types.{name}")
+            name: self._parse_mappings(texts, f"mqtt.device_types.{name}")
             for name, texts in settings.device_types.items()
         }
+        self._by_normalized_type = {normalize_id(name): item for name, item in self._by_type.items()}
         self._untyped = self._parse_mappings(settings.fields, "mqtt.fields")
         self._untyped += [_Mapping(name, FieldSource(name)) for name in channel_names]
 
@@ -134,9 +135,15 @@ class ChannelMapper:
         return mappings
 
     def _find_mappings(self, uplink: Uplink) -> list[_Mapping]:
-        for name in filter(None, map(normalize_id, (uplink.dev_eui, uplink.device_name, uplink.device_type))):
-            for pattern, mappings in self._by_type.items():
-                if name == pattern or (name not in self._by_type and fnmatchcase(name, pattern)):
+        for name in filter(None, (uplink.dev_eui, uplink.device_name, uplink.device_type)):
+            if (
+                found := self._by_type.get(name, self._by_normalized_type.get(normalize_id(name)))
+            ) is not None:
+                return found
+            # A pattern keeps the prefix and the separators that `normalize_id` removes from a whole EUI.
+            spellings = (normalize_id(name), name.casefold())
+            for pattern, mappings in self._by_normalized_type.items():
+                if any(fnmatchcase(spelling, pattern) for spelling in spellings):
                     return mappings
         return self._untyped
 
@@ -196,13 +203,15 @@ def _follow_step(match: _Match, step: str) -> Iterator[_Match]:
 def _convert_value(value: Any, source: FieldSource) -> float | None:
     with suppress(TypeError, ValueError, OverflowError):
         number = float(value) * source.conversion.scale + source.conversion.offset  # Some codecs write text.
-        if abs(number) <= MAX_QUANTITY:
+        if abs(number) <= MAX_QUANTITY and not isinstance(value, bool):
             return number
     return None
 
 
 def _parse_time(value: Any) -> float:
     """Return Unix seconds for Unix seconds or milliseconds, or ISO 8601 with an offset; otherwise NaN."""
+    if isinstance(value, bool):
+        return math.nan
     with suppress(TypeError, ValueError, OverflowError):
         return float(value) / (1000 if float(value) > MAX_TIME_S else 1)
     with suppress(TypeError, ValueError):

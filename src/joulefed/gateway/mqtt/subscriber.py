@@ -12,9 +12,11 @@ does the gateway take a random id for good.
 
 import asyncio
 import math
+import re
 import secrets
 import sqlite3
 import time
+from collections import defaultdict, deque
 from collections.abc import Iterable
 from contextlib import closing, suppress
 from pathlib import Path
@@ -23,16 +25,16 @@ from typing import Annotated, Any
 import msgspec
 import structlog
 from blake3 import blake3
-from paho.mqtt.client import Client, MQTTMessage
+from paho.mqtt.client import Client, MQTTMessage, topic_matches_sub
 
 from joulefed.csv_files.ids import normalize_id
 from joulefed.errors import InputError
 from joulefed.gateway import wall_clock
-from joulefed.gateway.config import GatewayConfig, MqttSettings
+from joulefed.gateway.config import DEFAULT_TOPICS, GatewayConfig, MqttSettings
 from joulefed.gateway.connection_faults import ConnectionFault, FaultCause
 from joulefed.gateway.mqtt.client import BrokerClient
 from joulefed.gateway.mqtt.mapping import ChannelMapper
-from joulefed.gateway.mqtt.uplinks import parse_uplink
+from joulefed.gateway.mqtt.uplinks import Uplink, identify_device, parse_uplink
 from joulefed.gateway.store import outbox
 from joulefed.gateway.store.database import read_format_version
 from joulefed.gateway.store.readings import MAX_CLOCK_SKEW_S, ReadingsStore
@@ -47,11 +49,16 @@ WRITE_RETRY_INTERVAL_S = 1.0
 CHECK_INTERVAL_S = 60.0
 MAX_SILENCE_S = 2 * 3600.0
 LOG_INTERVAL_S = 3600.0  # An identical warning is logged once in this time.
-MAX_WARNINGS_PER_INTERVAL = 200
+MAX_WARNINGS_PER_INTERVAL = 200  # Per event, without those about an enrolled sensor.
+MAX_WARNINGS_PER_SENSOR = 20
 MAX_DETAIL_LENGTH = 300
 # This many subscriptions in a row that the broker ends so soon mean that another client has the same id.
 TAKEOVER_COUNT = 3
 TAKEOVER_INTERVAL_S = 6.0
+# Later, an equal frame may be a new reading of a device whose reset has restarted its frame counter.
+RETRANSMISSION_WINDOW_S = 60
+RECENT_FRAME_COUNT = 8  # Per sensor.
+_SHARE_PREFIX = re.compile(r"^\$(?:share/[^/]+|queue)/")  # Of a filter. A message's topic lacks it.
 
 logger = structlog.get_logger()
 
@@ -60,6 +67,11 @@ class SessionState(msgspec.Struct):
     client_id: Annotated[str, msgspec.Meta(pattern=r"^\w{1,23}$")]
     mappings_digest: str = ""  # Of the settings under which `bindings` were made.
     bindings: dict[str, str] = {}  # Of `ChannelMapper`.
+    topics: list[str] = []  # Those that the broker's session may have, also from earlier settings.
+    checksum: str = ""  # Empty in a file of release 0.3.0.
+
+    def compute_checksum(self) -> str:
+        return blake3(msgspec.json.encode((self.client_id, self.bindings, self.topics))).hexdigest(8)
 
 
 def create_client_id() -> str:
@@ -72,6 +84,8 @@ class SessionFile:
     def __init__(self, config: GatewayConfig) -> None:
         self._path = config.data_directory / FILE_NAME
         stored = read_state_file(self._path, SessionState)
+        if stored and stored.checksum not in ("", stored.compute_checksum()):
+            stored = None
         self.state = stored or SessionState(self._derive_client_id(config))
         self._content = b""
         if id_path := self._find_id_file():
@@ -100,7 +114,11 @@ class SessionFile:
         return False
 
     async def save_changes(self) -> None:
-        if (content := msgspec.json.encode(self.state)) != self._content:
+        state = msgspec.structs.replace(
+            self.state, bindings=self.state.bindings.copy()
+        )  # Another thread adds.
+        state.checksum = state.compute_checksum()
+        if (content := msgspec.json.encode(state)) != self._content:
             with suppress(OSError):  # The next call tries again.
                 await asyncio.to_thread(self._write_files, content)
                 self._content = content
@@ -122,18 +140,23 @@ class UplinkSubscriber:
         self._store = store
         digest = blake3(msgspec.json.encode((settings.fields, settings.device_types))).hexdigest(8)
         if digest != session.state.mappings_digest:
-            session.state = SessionState(session.state.client_id, digest)
+            session.state.mappings_digest, session.state.bindings = digest, {}
+        session.state.topics = sorted({*(session.state.topics or DEFAULT_TOPICS), *settings.topics})
         self._mapper = ChannelMapper(store.channel_names, settings, session.state.bindings)
         self._client = client = BrokerClient(settings, session.state.client_id, is_persistent=True)
         client.on_fault = self._handle_fault
         client.on_subscribed = self._handle_subscription
         client.on_closed = self._handle_disconnection
         client.on_message = self._handle_message
-        self._sensor_ids: dict[str, str] = {}  # By normalize_id.
+        self._sensor_ids: dict[str, list[str]] = {}  # By normalize_id.
+        # By sensor: (hash of the frame counter and the fields, time of the first reception).
+        self._recent_frames: dict[str, deque[tuple[int, int]]] = defaultdict(
+            lambda: deque(maxlen=RECENT_FRAME_COUNT)
+        )
         # (message id, QoS) of the queued readings. A list belongs to one connection.
         self._unacknowledged: list[tuple[int, int]] = []
         self._has_changes = asyncio.Event()
-        self._warnings: set[tuple[str, ...]] = set()
+        self._warnings: dict[tuple[str, str], set[str]] = defaultdict(set)  # By event and sensor.
         self._warnings_expire_s = 0.0
         self._connection_fault: ConnectionFault | None = None
         self._subscribed_at_s: float | None = None
@@ -145,8 +168,12 @@ class UplinkSubscriber:
         self._last_error = ""
 
     def set_sensors(self, sensor_ids: Iterable[str]) -> None:
-        self._sensor_ids = {normalize_id(sensor_id): sensor_id for sensor_id in sensor_ids}
-        self._sensor_errors = {}
+        by_key: dict[str, list[str]] = {}
+        for sensor_id in sensor_ids:
+            by_key.setdefault(normalize_id(sensor_id), []).append(sensor_id)
+        self._sensor_ids = by_key
+        for sensor_id in set(self._sensor_errors).difference(*by_key.values()):
+            self._sensor_errors.pop(sensor_id, None)
 
     def find_fault(self) -> ConnectionFault | None:
         return self._connection_fault or self._find_delivery_fault()
@@ -190,7 +217,6 @@ class UplinkSubscriber:
             )
             client.on_fault, client.on_subscribed = self._handle_control_fault, lambda _: None
             client.on_message = self._handle_message
-            client.manual_ack_set(False)
             client.start()
         elif not is_needed and self._control_client:
             await asyncio.to_thread(self._control_client.stop)
@@ -246,45 +272,93 @@ class UplinkSubscriber:
                 "set qos = 1 in ChirpStack's [integration.mqtt], or upgrade_outgoing_qos in Mosquitto",
             )
         try:
-            self._queue_uplink(bytes(message.payload))
+            self._route_message(client, message.topic, bytes(message.payload))
         except Exception as error:  # The broker would resend the message forever, ahead of all later ones.
             self._record_ignored(str(error) if isinstance(error, InputError) else repr(error))
         if client is self._client and message.qos:
             self._unacknowledged.append((message.mid, message.qos))
         self._loop.call_soon_threadsafe(self._has_changes.set)
 
-    def _queue_uplink(self, payload: bytes) -> None:
-        uplink, now_s = parse_uplink(payload), time.monotonic()
-        device = f"device {uplink.dev_eui or uplink.device_name!r}"
-        matches = (self._sensor_ids.get(normalize_id(name)) for name in (uplink.dev_eui, uplink.device_name))
-        if (sensor_id := next(filter(None, matches), None)) is None:
-            raise InputError(f"{device}: not enrolled with `sensor import --mqtt`")
+    def _route_message(self, client: Client, topic: str, payload: bytes) -> None:
+        if not _select_filters(
+            self._settings.topics, topic
+        ):  # The session outlasts a change of that setting.
+            if filters := _select_filters(self._session.state.topics, topic):
+                client.unsubscribe(filters)
+            raise InputError(f"mqtt.topics excludes topic={topic!r}")
+        names = [name for name in identify_device(topic, payload) if name]
+        prefix, sensor_ids = f"device {names[0]!r}: " if names else "", self._find_sensors(names)
+        try:
+            uplink = parse_uplink(payload)
+            if not sensor_ids:
+                raise InputError("not enrolled with `sensor import --mqtt`")
+            if len(sensor_ids) > 1:
+                raise InputError(
+                    f"it could be any of {sensor_ids}: enroll it by its exact name or its DevEUI"
+                )
+            self._queue_uplink(sensor_ids[0], uplink)
+        except InputError as error:
+            for sensor_id in sensor_ids or [""]:
+                self._record_ignored(f"{prefix}{error}", sensor_id)
+
+    def _find_sensors(self, names: list[str]) -> list[str]:
+        """Return the sensor with the first of `names` that is enrolled, or else its other spellings."""
+        for name in names:
+            if sensor_ids := self._sensor_ids.get(normalize_id(name)):
+                return [name] if name in sensor_ids else sensor_ids
+        return []
+
+    def _get_first_reception_time(self, sensor_id: str, uplink: Uplink) -> int:
+        """A network server reports a frame again if the device repeats it, or a radio gateway is late."""
+        if uplink.frame_counter is not None:
+            frame_hash = hash(msgspec.json.encode((uplink.frame_counter, uplink.fields), order="sorted"))
+            for other_hash, time_s in self._recent_frames[sensor_id]:
+                if other_hash == frame_hash and abs(uplink.time_s - time_s) < RETRANSMISSION_WINDOW_S:
+                    return time_s
+            self._recent_frames[sensor_id].append((frame_hash, uplink.time_s))
+        return uplink.time_s
+
+    def _queue_uplink(self, sensor_id: str, uplink: Uplink) -> None:
+        """Queue the usable values, and then raise InputError if there are none, or others."""
+        uplink = uplink._replace(time_s=self._get_first_reception_time(sensor_id, uplink))
         if (samples := self._mapper.extract_samples(uplink)) is None:
+            self._sensor_errors.pop(sensor_id, None)
             return
         if len(samples.readings.times_s):
             self._store.queue_readings(sensor_id, samples.readings)
-            self._stored_at_s[sensor_id], self._last_error = now_s, ""
+            self._stored_at_s[sensor_id], self._last_error = time.monotonic(), ""
             self._sensor_errors.pop(sensor_id, None)
-        if samples.errors:
-            self._record_ignored(f"{device}: {samples.errors[0]}")
-            # Many devices also send status uplinks between their readings.
-            if now_s - self._stored_at_s.get(sensor_id, -math.inf) > MAX_SILENCE_S:
-                self._sensor_errors[sensor_id] = self._last_error
         if uplink.time_s > self._store.get_latest_time():
             self._warn_once(
                 "uplink_ahead_of_clock",
                 f"the network server's clock is over {MAX_CLOCK_SKEW_S} s ahead of the gateway's",
             )
+        if samples.errors:
+            raise InputError(samples.errors[0])
 
-    def _record_ignored(self, error: str) -> None:
+    def _record_ignored(self, error: str, sensor_id: str = "") -> None:
         self._last_error = error[:MAX_DETAIL_LENGTH]
-        self._warn_once("uplink_ignored", error)
+        self._warn_once("uplink_ignored", error, sensor_id)
+        # Many devices also send status uplinks between their readings.
+        if sensor_id and time.monotonic() - self._stored_at_s.get(sensor_id, -math.inf) > MAX_SILENCE_S:
+            self._sensor_errors[sensor_id] = self._last_error
 
-    def _warn_once(self, event: str, error: str, **fields: str) -> None:
+    def _warn_once(self, event: str, error: str, sensor_id: str = "", **fields: str) -> None:
         if (now_s := time.monotonic()) > self._warnings_expire_s:
-            self._warnings, self._warnings_expire_s = set(), now_s + LOG_INTERVAL_S
-        key = (event, error[:MAX_DETAIL_LENGTH])
-        if key not in self._warnings and len(self._warnings) < MAX_WARNINGS_PER_INTERVAL:
-            self._warnings.add(key)
-            broker = f"{self._settings.host}:{self._settings.effective_port}"
-            logger.warning(event, error=key[1], broker=broker, **fields)
+            self._warnings.clear()
+            self._warnings_expire_s = now_s + LOG_INTERVAL_S
+        error, logged = error[:MAX_DETAIL_LENGTH], self._warnings[event, sensor_id]
+        limit = MAX_WARNINGS_PER_SENSOR if sensor_id else MAX_WARNINGS_PER_INTERVAL
+        if error in logged or len(logged) > limit:
+            return
+        logged.add(error)
+        if len(logged) > limit:
+            subject = f"sensor_id={sensor_id!r}" if sensor_id else "no enrolled sensor"
+            event, error = "warnings_suppressed", f"over {limit} of {event} in this hour concern {subject}"
+        logger.warning(
+            event, error=error, broker=f"{self._settings.host}:{self._settings.effective_port}", **fields
+        )
+
+
+def _select_filters(filters: Iterable[str], topic: str) -> list[str]:
+    return [item for item in filters if topic_matches_sub(_SHARE_PREFIX.sub("", item), topic)]
