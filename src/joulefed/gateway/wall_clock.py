@@ -12,6 +12,7 @@ majority of the replicas agrees on it.
 
 import asyncio
 import time
+import zlib
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -41,6 +42,13 @@ REQUEST_TIMEOUT_S = 120.0
 class _ClockFile(msgspec.Struct):
     boot_id: str
     boot_unix_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_TIME_S)]
+    checksum: int | None = None  # Release 0.3.0 wrote none.
+
+    def __post_init__(self) -> None:
+        checksum = zlib.crc32(msgspec.json.encode(self.boot_unix_s))
+        if self.checksum not in (None, checksum):
+            raise ValueError(f"checksum={self.checksum}, expected {checksum}")
+        self.checksum = checksum
 
 
 class WallClock:

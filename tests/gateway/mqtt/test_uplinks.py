@@ -151,3 +151,14 @@ def test_key_of_device_types_matches_the_name_as_it_is_written(key, name):
     assert mapper.extract_samples(Uplink(DEV_EUI, name, "", TIME_S, {"t": 8})).readings.values.tolist() == [
         [8]
     ]
+
+
+@pytest.mark.parametrize("path", ["value", "values.0", "samples.0.value", "samples[*].value"])
+@pytest.mark.parametrize("key", ["type", "name", "measurementId"])
+def test_value_below_an_indexed_element_is_left_out_if_any_key_of_its_identity_changes(path, key):
+    mapper = create_mapper([f"air_c=items.0.{path}:c", "time=items.0.samples[*].at"])
+    element = {"value": 9, "values": [9], "samples": [{"value": 9, "at": TIME_S}]}
+    element |= {"type": "report", "name": "probe", "measurementId": 4097}
+    results = [extract_samples(mapper, {"items": [element | change]}) for change in ({}, {key: 4104}, {})]
+    assert [len(samples.readings.times_s) for samples in results] == [1, 0, 1]
+    assert f"is now in [{key}=4104]" in results[1].errors[0]

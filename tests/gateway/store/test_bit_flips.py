@@ -4,14 +4,18 @@ import os
 import random
 import shutil
 import sqlite3
+import time
 from contextlib import closing
 
 import numpy as np
 import pytest
 
+from joulefed.gateway.store.database import StorageError, rename_corrupt_files
 from joulefed.gateway.store.outbox import Outbox, OutboxChanges, SealRequest, StoredUpdate
 from joulefed.gateway.store.readings import FILE_NAME
+from joulefed.gateway.wall_clock import WallClock
 from joulefed.learning.aggregation import Update
+from joulefed.learning.series import encode_rows
 from joulefed.protocol.sensor_messages import JobState, JobStatus
 from joulefed.protocol.settings import ModelSettings
 from tests.gateway.store.test_readings import DAY_S, create_readings, list_offsets, open_store
@@ -164,3 +168,43 @@ def test_interrupted_salvage_goes_on_and_replaces_no_newer_value(tmp_path, monke
             store.import_readings({"s1": create_readings([0], 9)})
     with open_store(tmp_path) as store:
         assert store.read_range("s1").values[:, 0].tolist() == [9, 1, 1, 1]
+
+
+def test_chunk_with_the_rowid_of_another_is_not_salvaged_for_that_sensor(tmp_path):
+    path = create_store(tmp_path)
+    content = path.read_bytes()
+    for value in SENSOR_VALUES.values():
+        for offset_s in (OFFSETS_S[0], OFFSETS_S[-1]):
+            chunk_offset = content.index(encode_rows(*create_readings([offset_s], value)))
+            path.write_bytes(content)
+            flip_bit(path, content.rindex(b"\2\4\x24", 0, chunk_offset) - 3, 1)  # Before the record's header.
+            assert count_lost_days(tmp_path) <= 2
+
+
+def test_file_is_not_replaced_while_a_connection_opens_or_deletes_its_journal(tmp_path, monkeypatch):
+    class CheckedConnection(sqlite3.Connection):
+        def __init__(self, name, *arguments, **options):
+            super().__init__(name, *arguments, **options)
+            self.name = name
+            self.check_lock()
+
+        def close(self):
+            self.check_lock()
+            self.name = None
+            super().close()
+
+        def check_lock(self):
+            if self.name == path:
+                with pytest.raises(StorageError, match="has locked it"):
+                    rename_corrupt_files(path, "renamed", path.stat().st_ino)
+
+    path = create_store(tmp_path)
+    monkeypatch.setattr("joulefed.gateway.store.database.BUSY_TIMEOUT_S", 0.01)
+    monkeypatch.setattr(sqlite3, "connect", CheckedConnection)
+    assert count_lost_days(tmp_path) == 0
+
+
+async def test_flipped_bit_of_the_clock_file_gives_no_wrong_time(tmp_path):
+    await WallClock(tmp_path).adopt_time(time.time(), None)
+    for directory in generate_damaged_directories(tmp_path / "clock.json"):
+        assert WallClock(directory).get_unix_time() == pytest.approx(time.time(), abs=60)

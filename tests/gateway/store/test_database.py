@@ -1,5 +1,6 @@
 import fcntl
 import os
+import sqlite3
 import subprocess
 import sys
 from contextlib import closing
@@ -66,3 +67,30 @@ assert database.read_data_version() != data_version
 def test_file_opens_while_no_file_can_grow_and_is_shared_afterwards(tmp_path):
     read_items(tmp_path / "test.sqlite", [CREATE])
     subprocess.run([sys.executable, "-c", FULL_DISK_SCRIPT, tmp_path / "test.sqlite", CREATE], check=True)
+
+
+@pytest.mark.parametrize("is_same_connection", [False, True])
+def test_write_with_a_timeout_does_not_wait_for_another_writer(tmp_path, monkeypatch, is_same_connection):
+    monkeypatch.setattr("joulefed.gateway.store.database.BUSY_TIMEOUT_S", 86400.0)
+    path = tmp_path / "test.sqlite"
+    with (
+        closing(Database(path, [CREATE])) as database,
+        closing(Database(path, [CREATE])) as other,
+        (database if is_same_connection else other).begin_transaction() as other_connection,
+    ):
+        other_connection.execute("BEGIN IMMEDIATE")
+        with pytest.raises(StorageError, match="locked"), database.begin_transaction(0.01) as connection:
+            connection.execute("DELETE FROM items")
+
+
+def test_slower_process_does_not_lower_the_format_version(tmp_path, monkeypatch):
+    class SlowConnection(sqlite3.Connection):
+        def executescript(self, script):
+            if script.startswith("BEGIN IMMEDIATE"):
+                monkeypatch.undo()
+                read_items(path, migrations)
+            return super().executescript(script)
+
+    path, migrations = tmp_path / "test.sqlite", ["CREATE TABLE IF NOT EXISTS items (name TEXT)", ADD_COLUMN]
+    monkeypatch.setattr(sqlite3, "connect", SlowConnection)
+    assert read_items(path, migrations) == read_items(path, migrations) == []

@@ -55,7 +55,7 @@ class _Mapping(NamedTuple):
 class _Match(NamedTuple):
     value: Any
     indexes: tuple[int, ...] = ()  # One for each `[*]`.
-    indexed_element: Mapping[str, Any] = {}  # The last object that a fixed index selected.
+    indexed_elements: tuple[Mapping[str, Any], ...] = ()  # Objects at a fixed index, innermost first.
 
 
 class Samples(NamedTuple):
@@ -149,7 +149,7 @@ class ChannelMapper:
 
     def _check_origin(self, mapping: _Mapping, match: _Match, uplink: Uplink, is_untyped: bool) -> None:
         """Raise InputError if the value may be another quantity than the mapping's earlier ones."""
-        path, element = mapping.source.name, match.indexed_element
+        path = mapping.source.name
         if is_untyped and path != mapping.target:
             fix = f"give {uplink.device_type or uplink.device_name!r} its own entry in mqtt.device_types"
             is_generic = path.lower() in _GENERIC_PATHS and not _SOIL_PROBE.search(mapping.target)
@@ -157,9 +157,18 @@ class ChannelMapper:
                 raise InputError(f"it looks like a soil probe, so {path} may not be {mapping.target}: {fix}")
             if other := self._bind_path(path, uplink.device_type):
                 raise InputError(f"mqtt.fields maps {path} for the device type {other!r}: {fix}")
-        kind = next((f"[{key}={element[key]}]" for key in _KIND_KEYS if key in element), "")
-        if other := self._bind_path(f"{uplink.dev_eui or uplink.device_name:.64}/{path}", kind):
-            raise InputError(f"{path} was in the element {other}, and is now in {kind}: select by that key")
+        kinds = [
+            (depth, key, item[key])
+            for depth, item in enumerate(match.indexed_elements)
+            for key in _KIND_KEYS
+            if key in item
+        ]
+        for index, (depth, key, value) in enumerate(kinds):
+            kind, suffix = f"[{key}={value}]", f"/{depth}/{key}" if index else ""
+            if other := self._bind_path(f"{uplink.dev_eui or uplink.device_name:.64}/{path}{suffix}", kind):
+                raise InputError(
+                    f"{path} was in the element {other}, and is now in {kind}: select by that key"
+                )
 
     def _bind_path(self, key: str, origin: str) -> str:
         """Bind `key` to `origin`, unless that is unknown. Return the other origin if `key` has one."""
@@ -184,7 +193,8 @@ def _follow_step(match: _Match, step: str) -> Iterator[_Match]:
     value = match.value
     elements = value if isinstance(value, list) else [value]
     if step == _EVERY_ELEMENT:
-        yield from (_Match(element, (*match.indexes, index)) for index, element in enumerate(elements))
+        for index, element in enumerate(elements):
+            yield match._replace(value=element, indexes=(*match.indexes, index))
     elif step.startswith("["):
         key, _, expected = (part.strip(" '\"") for part in step[1:-1].partition("="))
         for element in elements:
@@ -197,7 +207,8 @@ def _follow_step(match: _Match, step: str) -> Iterator[_Match]:
     elif isinstance(value, list):
         with suppress(IndexError, ValueError):
             element = value[int(step)]
-            yield _Match(element, match.indexes, element if isinstance(element, dict) else {})
+            objects = (element,) if isinstance(element, dict) else ()
+            yield _Match(element, match.indexes, (*objects, *match.indexed_elements))
 
 
 def _convert_value(value: Any, source: FieldSource) -> float | None:
@@ -234,7 +245,8 @@ def _check_sample_time(value: Any, uplink: Uplink) -> int:
 def _get_reception_time(mapping: _Mapping, match: _Match, uplink: Uplink) -> int:
     """Return the time of a value that no mapping dates, or raise InputError if it states another."""
     for key in _TIME_KEYS:
-        if MAX_CLOCK_SKEW_S < uplink.time_s - _parse_time(match.indexed_element.get(key)) <= MAX_SAMPLE_AGE_S:
+        value = next((item[key] for item in match.indexed_elements if key in item), None)
+        if MAX_CLOCK_SKEW_S < uplink.time_s - _parse_time(value) <= MAX_SAMPLE_AGE_S:
             raise InputError(
                 f"{mapping.source.name} is a stored sample with its own {key}: "
                 f"write [*] for the index, and add 'time=ARRAY[*].{key}'"

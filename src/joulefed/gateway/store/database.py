@@ -1,12 +1,14 @@
 """A gateway's SQLite files: private, versioned, verified, and durable on commit."""
 
 import functools
+import math
 import os
 import sqlite3
 import threading
+import time
 import zlib
 from collections.abc import Iterator, Sequence
-from contextlib import closing, contextmanager, nullcontext, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -41,7 +43,7 @@ class CorruptDatabaseError(StorageError):
 def rename_corrupt_files(path: Path, name: str, inode: int | None) -> None:
     """Give the database `path` and its journal the `name`, unless `path` no longer has `inode`."""
     try:
-        with _lock_directory(path):
+        with _lock_directory(path, BUSY_TIMEOUT_S):
             if (present_inode := get_inode(path)) is None or present_inode != inode:
                 return
             for suffix in (*_JOURNAL_SUFFIXES, ""):
@@ -90,16 +92,28 @@ class Database:
         self._connection: sqlite3.Connection | None = None
         self._connection_count = 0  # Of those that outlast a transaction.
         self._inode: int | None = None
-        self._is_closed = False
+        self._deadline_s = 0.0  # Of the present transaction's waits, on the monotonic clock.
+        self._is_closed = self._has_directory_lock = False
         with self.begin_transaction():
             pass
 
     @contextmanager
-    def begin_transaction(self) -> Iterator[sqlite3.Connection]:
-        """Yield the connection, and commit with fsync on exit. A failure raises StorageError."""
-        with self._lock, self._translate_errors(), self._use_connection() as connection, connection:
-            yield connection
-            self._commit_transaction(connection)
+    def begin_transaction(self, timeout_s: float | None = None) -> Iterator[sqlite3.Connection]:
+        """Yield the connection, and commit with fsync on exit. A failure raises StorageError.
+
+        Each wait for another thread or process ends `timeout_s` after this call, if that is given.
+        """
+        deadline_s = math.inf if timeout_s is None else time.monotonic() + timeout_s
+        if not self._lock.acquire(timeout=-1 if timeout_s is None else timeout_s):
+            raise StorageError(f"{self._path}: another thread has locked it for timeout_s={timeout_s}")
+        try:
+            self._deadline_s = deadline_s
+            with self._translate_errors(), self._use_connection() as connection, connection:
+                self._set_busy_timeout(connection)
+                yield connection
+                self._commit_transaction(connection)
+        finally:
+            self._lock.release()
 
     def verify_integrity(self) -> None:
         """Raise CorruptDatabaseError if a page or an index is damaged. This reads the whole file."""
@@ -121,15 +135,31 @@ class Database:
     def close(self) -> None:
         with self._lock:
             self._is_closed = True
+            self._deadline_s = math.inf
             if self._connection:
-                self._connection.close()
+                self._close_connection(self._connection)
+
+    def _close_connection(self, connection: sqlite3.Connection) -> None:
+        """The last connection deletes the journal by name, which must not be that of a new file by then."""
+        with (
+            closing(connection),
+            suppress(StorageError, OSError),
+            self._hold_directory_lock(self._is_replaceable),
+        ):
+            connection.close()
+
+    def _get_timeout(self) -> float:
+        return min(BUSY_TIMEOUT_S, max(self._deadline_s - time.monotonic(), 0.0))
+
+    def _set_busy_timeout(self, connection: sqlite3.Connection) -> None:
+        connection.execute(f"PRAGMA busy_timeout = {1000 * self._get_timeout():.0f}")
 
     @contextmanager
     def _use_connection(self) -> Iterator[sqlite3.Connection]:
         if self._is_closed:
             raise StorageError(f"{self._path} is closed")
         if self._connection and self._is_replaced():
-            self._connection.close()
+            self._close_connection(self._connection)
             self._connection = None
         if self._connection is None:
             try:
@@ -141,16 +171,34 @@ class Database:
         if self._connection:
             yield self._connection
         else:  # A full disk has no space for the `-shm` file. This mode needs none, but excludes all others.
-            with closing(self._open_connection("EXCLUSIVE")) as connection:
+            with (
+                self._hold_directory_lock(self._is_replaceable),
+                closing(self._open_connection("EXCLUSIVE")) as connection,
+            ):
                 yield connection
+
+    @contextmanager
+    def _hold_directory_lock(self, is_needed: bool) -> Iterator[None]:
+        if self._path is None or self._has_directory_lock or not is_needed:
+            yield
+            return
+        with _lock_directory(self._path, self._get_timeout()):
+            self._has_directory_lock = True
+            try:
+                yield
+            finally:
+                self._has_directory_lock = False
 
     def _open_connection(self, locking_mode: str) -> sqlite3.Connection:
         if self._path:
-            _create_file(self._path)
-            self._inode = get_inode(self._path)
-        connection = _connect_to(self._path or ":memory:")
-        try:
-            with self._report_damage():
+            self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with ExitStack() as stack:
+            # SQLite opens the journal by name, later than the file, which nobody may replace in between.
+            with self._hold_directory_lock(self._is_replaceable), self._report_damage():
+                self._create_file()
+                connection = _connect_to(self._path or ":memory:")
+                stack.callback(self._close_connection, connection)
+                self._set_busy_timeout(connection)
                 # Without `cache_spill`, only a commit writes to the journal.
                 connection.executescript(
                     f"PRAGMA locking_mode = {locking_mode}; PRAGMA journal_mode = WAL; "
@@ -159,10 +207,16 @@ class Database:
                 self._verify_schema(connection)
                 self._verify_write_access(connection)
             self._apply_migrations(connection)
-        except BaseException:
-            connection.close()
-            raise
+            stack.pop_all()
         return connection
+
+    def _create_file(self) -> None:
+        if self._path:
+            if self._is_replaceable and not self._path.exists():
+                for suffix in _JOURNAL_SUFFIXES:  # A connection to a deleted file may still use them.
+                    Path(f"{self._path}{suffix}").unlink(missing_ok=True)
+            self._path.touch(mode=0o600)
+            self._inode = get_inode(self._path)
 
     def _is_replaced(self) -> bool:
         return self._is_replaceable and self._path is not None and get_inode(self._path) != self._inode
@@ -170,7 +224,7 @@ class Database:
     def _commit_transaction(self, connection: sqlite3.Connection) -> None:
         """SQLite before 3.51.3 can corrupt a file if a commit overlaps the checkpoint that ends another."""
         if connection.in_transaction:
-            with _lock_directory(self._path) if self._path and self._is_shared else nullcontext():
+            with self._hold_directory_lock(self._is_shared):
                 if self._is_replaced():
                     raise CorruptDatabaseError(f"{self._path} was replaced during a transaction")
                 connection.commit()
@@ -204,15 +258,17 @@ class Database:
                 raise CorruptDatabaseError(f"{self._path} is damaged: its header forbids writes") from error
         finally:
             connection.rollback()
-            connection.execute(f"PRAGMA busy_timeout = {1000 * BUSY_TIMEOUT_S:.0f}")
+            self._set_busy_timeout(connection)
 
     def _apply_migrations(self, connection: sqlite3.Connection) -> None:
         """Apply each missing migration in a transaction of its own."""
         while (version := read_format_version(connection)) < len(self._migrations):
             try:
-                connection.executescript(
-                    f"BEGIN IMMEDIATE; {self._migrations[version]}; PRAGMA user_version = {version + 1}"
-                )
+                connection.executescript(f"BEGIN IMMEDIATE; {self._migrations[version]}")
+                if read_format_version(connection) != version:  # Another process applied it first.
+                    connection.rollback()
+                    continue
+                connection.execute(f"PRAGMA user_version = {version + 1}")
                 self._commit_transaction(connection)
             except sqlite3.OperationalError:
                 connection.rollback()
@@ -259,26 +315,15 @@ def _connect_to(path: Path | str) -> sqlite3.Connection:
     return connection
 
 
-def _create_file(path: Path) -> None:
-    if not path.exists():
-        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        with _lock_directory(path):
-            if not path.exists():
-                for suffix in _JOURNAL_SUFFIXES:  # A connection to a deleted file may still use them.
-                    Path(f"{path}{suffix}").unlink(missing_ok=True)
-                path.touch(mode=0o600)
-    os.utime(path)  # Names a lack of permission, which SQLite does not.
-
-
 @contextmanager
-def _lock_directory(path: Path) -> Iterator[None]:
+def _lock_directory(path: Path, timeout_s: float) -> Iterator[None]:
     """Exclude commits and renames in the directory of `path`. A full disk could not create a lock file."""
     descriptor = os.open(path.parent, os.O_RDONLY)
     try:
         try:
-            acquire_file_lock(descriptor, BUSY_TIMEOUT_S, poll_interval_s=0.001)
+            acquire_file_lock(descriptor, timeout_s, poll_interval_s=0.001)
         except BlockingIOError as error:
-            raise StorageError(f"{path}: another process has locked it for {BUSY_TIMEOUT_S:g} s") from error
+            raise StorageError(f"{path}: another process has locked it for {timeout_s:.3g} s") from error
         yield
     finally:
         os.close(descriptor)

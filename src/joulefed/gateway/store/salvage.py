@@ -36,10 +36,10 @@ def read_intact_chunks(path: Path, migrations: Sequence[str]) -> Iterator[Salvag
             for row_id, series_id, _ in _read_agreed_keys(
                 connection, "series_id, 0 FROM chunks", _CHUNK_SOURCES
             ):
-                query = f"SELECT checksum, content FROM chunks WHERE rowid = {row_id}"
+                query = f"SELECT series_id, checksum, content FROM chunks WHERE rowid = {row_id}"
                 match series.get(series_id), list(_read_until_damage(connection, query)):
-                    case (str(sensor_id), str(channels)), [(checksum, bytes(content))]:
-                        if content and zlib.crc32(content) == checksum:
+                    case (str(sensor_id), str(channels)), [(row_series_id, checksum, bytes(content))]:
+                        if row_series_id == series_id and content and zlib.crc32(content) == checksum:
                             yield SalvagedChunk(sensor_id, channels, content)
     except (sqlite3.Error, OSError) as error:
         raise StorageError(f"{path}: {error}") from error
