@@ -18,26 +18,43 @@ GAUGE_COLUMNS = {
     "battery_percent": EnergyUnit.BATTERY_PERCENT,
     "voltage_mv": EnergyUnit.CAPACITOR_MILLIVOLTS,
 }
+StorageChanges = dict[str, float | None]  # By field of EnergyStorage. None stands for an empty cell.
 
 
 def parse_energy_storages(sheet: Spreadsheet) -> list[EnergyStorage]:
     """Return each row's storage from STORAGE_COLUMNS."""
+    return [update_storage(EnergyStorage(), changes) for changes in parse_storage_changes(sheet)]
+
+
+def update_storage(storage: EnergyStorage, changes: StorageChanges) -> EnergyStorage:
+    """Return `storage` with `changes`. Raises msgspec.ValidationError if a cell then lacks a field."""
+    fields = msgspec.structs.asdict(storage) | changes
+    if fields["service_life_days"] is None:
+        del fields["installed_unix_s"]
+    return msgspec.convert(
+        {name: value for name, value in fields.items() if value is not None}, EnergyStorage
+    )
+
+
+def parse_storage_changes(sheet: Spreadsheet) -> list[StorageChanges]:
+    """Return each row's cells in those of STORAGE_COLUMNS that the file has."""
     installed_s = parse_times(sheet, "installed_on", default_s=0).tolist()
-    storages = []
+    empty_fields = dict.fromkeys(filter(sheet.__contains__, _NUMBER_COLUMNS))
+    changes = []
     for row, fields in enumerate(sheet.parse_filled_numbers(_NUMBER_COLUMNS)):
         for column, value in fields.items():
             if value == 0 and column in _POSITIVE_COLUMNS:
                 raise sheet.build_cell_error(column, row, "is not positive: leave an unused cell empty")
         if fields.get("gauge_step_percent", 0) > 100:
             raise sheet.build_cell_error("gauge_step_percent", row, "exceeds 100")
-        if "service_life_days" in fields:
-            if "battery_capacity_j" not in fields or not installed_s[row]:
-                raise sheet.build_cell_error(
-                    "service_life_days", row, "requires battery_capacity_j and installed_on"
-                )
-            fields["installed_unix_s"] = installed_s[row]
-        storages.append(msgspec.convert(fields, EnergyStorage))
-    return storages
+        if "service_life_days" in fields and not ("battery_capacity_j" in fields and installed_s[row]):
+            raise sheet.build_cell_error(
+                "service_life_days", row, "requires battery_capacity_j and installed_on"
+            )
+        if "installed_on" in sheet:
+            fields["installed_unix_s"] = installed_s[row] or None
+        changes.append(empty_fields | fields)
+    return changes
 
 
 def parse_charges(sheet: Spreadsheet, storages: Sequence[EnergyStorage]) -> list[tuple[float, Battery]]:

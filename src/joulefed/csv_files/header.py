@@ -6,6 +6,7 @@ import re
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from itertools import islice, zip_longest
 
 from joulefed.csv_files.time_zones import UTC_OFFSET
@@ -46,10 +47,13 @@ class Header:
         return repr(delimiter.join(self.cells)[:MAX_QUOTED_HEADER_LENGTH])
 
 
-def read_rows(text: str, delimiter: str, *, is_strict: bool = False) -> Iterator[list[str]]:
+def read_rows(text: str, delimiter: str, *, skipped_count: int | None = None) -> Iterator[list[str]]:
+    """With `skipped_count`, omit that many rows, and raise csv.Error for a stray quote in the others."""
     file = io.StringIO(text, newline="")
     lines = map(str.strip, file) if delimiter == SPACES else file
-    return csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=is_strict)
+    create_reader = partial(csv.reader, lines, delimiter=delimiter, skipinitialspace=True)
+    list(islice(create_reader(), skipped_count or 0))
+    return create_reader(strict=skipped_count is not None)
 
 
 def find_header(text: str, columns: Sequence[str], sources: Mapping[str, str]) -> Header:

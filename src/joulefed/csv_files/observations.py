@@ -1,12 +1,12 @@
 """CSV files of scouting results: `plot_id`, a time, `value`, and optionally `farm_id`."""
 
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from pathlib import Path
 from typing import NamedTuple
 
 from joulefed.csv_files.spreadsheet import Spreadsheet, read_spreadsheet
-from joulefed.csv_files.times import TIME_COLUMNS, find_time_column, parse_times
+from joulefed.csv_files.times import TIME_COLUMNS, check_other_time_columns, find_time_column, parse_times
 from joulefed.errors import InputError
 
 INSPECTION_HOUR = 12  # For a date without a time of day.
@@ -50,17 +50,19 @@ def load_observations(
     farm_id: str | None,
     value_range: tuple[float, float],
     now_s: float,
-    known_plot_ids: Iterable[str] = (),
+    known_plot_ids: Collection[str] = (),
     notes: list[str] | None = None,
 ) -> list[Observation]:
     """Return the distinct observations of `farm_id`, or of the whole file if that is None."""
     sheet = read_spreadsheet(path, ("plot_id", "value"), ("farm_id", *TIME_COLUMNS), notes=notes)
-    sheet.remove_unit_rows()
+    sheet.remove_unit_rows("plot_id", known_plot_ids)
     sheet.keep_rows(select_farm_rows(sheet, farm_id))
     plot_ids = sheet.parse_ids("plot_id", known_ids=known_plot_ids)
     time_column = find_time_column(sheet)
-    local_times_s: dict[int, int] = {}
+    local_times_s: list[int | None] = []
     times_s = parse_times(sheet, time_column, INSPECTION_HOUR, local_times_s=local_times_s)
+    remedy = "rename the column that is not the time of the inspection"
+    check_other_time_columns(sheet, time_column, remedy, allow_other_zone=False)
     sheet.check_cells(time_column, times_s <= now_s + MAX_FUTURE_S, "is in the future")
     values = sheet.parse_numbers("value", *value_range, default=math.nan, has_missing_markers=True).tolist()
     rows = [row for row, value in enumerate(values) if not math.isnan(value)]
@@ -68,15 +70,13 @@ def load_observations(
         raise InputError(f"{path}: no row has a number in the column value")
     if len(rows) < len(values):
         sheet.add_note(f"skipped {len(values) - len(rows)} row(s) without a value")
-    distinct: dict[tuple[str, int], float] = {}
+    distinct: dict[tuple[str, int], Observation] = {}
     for row in rows:
-        first_value = distinct.setdefault((plot_ids[row], int(times_s[row])), values[row])
+        observation = Observation(plot_ids[row], int(times_s[row]), values[row], local_times_s[row])
+        first_value = distinct.setdefault(observation[:2], observation).value
         if first_value != values[row]:
             problem = (
                 f"differs from {first_value:g} for the same plot and time: keep one row, or add times of day"
             )
             raise sheet.build_cell_error("value", row, problem)
-    return [
-        Observation(plot_id, time_s, value, local_times_s.get(time_s))
-        for (plot_id, time_s), value in distinct.items()
-    ]
+    return list(distinct.values())

@@ -12,7 +12,13 @@ from joulefed.csv_files.header import MissingColumnsError
 from joulefed.csv_files.ids import resolve_spellings
 from joulefed.csv_files.observations import select_farm_rows
 from joulefed.csv_files.spreadsheet import Spreadsheet, read_spreadsheet
-from joulefed.csv_files.times import DATE_COLUMNS, TIME_COLUMNS, find_time_column, parse_times
+from joulefed.csv_files.times import (
+    DATE_COLUMNS,
+    TIME_COLUMNS,
+    check_other_time_columns,
+    find_time_column,
+    parse_times,
+)
 from joulefed.errors import InputError
 from joulefed.learning.field_mapping import FieldSource, parse_mappings
 from joulefed.learning.plausibility import ChannelDeclarations, get_channel_ranges
@@ -46,9 +52,10 @@ def load_readings(
     `known_ids`, and `skip_unknown` leaves out the rows of other sensors. A row without a value is no reading.
     """
     sources = parse_mappings(mappings, trainer.channel_names, _OTHER_TARGETS)
-    sheet = _read_sheet(path, trainer.channel_names, sources, notes)
+    known_ids = set(known_ids)
+    sheet = _read_sheet(path, trainer.channel_names, sources, known_ids, notes)
     sheet.keep_rows(select_farm_rows(sheet, farm_id))
-    sensor_ids = _select_sensors(sheet, default_sensor_id, set(known_ids), skip_unknown)
+    sensor_ids = _select_sensors(sheet, default_sensor_id, known_ids, skip_unknown)
     times_s = _parse_reading_times(sheet, sources, sensor_ids, latest_s, allow_skipped_times)
     row_lists = defaultdict(list)
     for row in times_s.argsort(kind="stable").tolist():
@@ -90,7 +97,11 @@ def load_sensor_readings(
 
 
 def _read_sheet(
-    path: Path, channel_names: Sequence[str], sources: Mapping[str, FieldSource], notes: list[str] | None
+    path: Path,
+    channel_names: Sequence[str],
+    sources: Mapping[str, FieldSource],
+    known_ids: set[str],
+    notes: list[str] | None,
 ) -> Spreadsheet:
     # A mapped column of dates takes precedence over those that the file names in the standard way.
     has_mapped_dates = not sources.keys().isdisjoint(("datetime", "date", "time", "day"))
@@ -99,7 +110,7 @@ def _read_sheet(
     names = {target: source.name for target, source in sources.items()}
     try:
         sheet = read_spreadsheet(path, channel_names, optional, sources=names, notes=notes)
-        sheet.remove_unit_rows()
+        sheet.remove_unit_rows("sensor_id", known_ids)
         find_time_column(sheet)
     except MissingColumnsError as error:
         options = " ".join(
@@ -157,6 +168,9 @@ def _parse_reading_times(
         if isinstance(error.__cause__, AmbiguousDateError):
             raise InputError(f"{error}, or pass {format_option(sheet, column, 'ORDER')}") from error
         raise
+    if column not in sources:
+        remedy = "name the right column with --column 'timestamp=NAME' or --column 'date=NAME'"
+        check_other_time_columns(sheet, column, remedy, allow_other_zone=True)
     sheet.check_cells(column, times_s <= latest_s, "is in the future: check the time zone and the clock")
     return times_s
 

@@ -6,6 +6,7 @@ import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from itertools import islice
+from operator import itemgetter
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -20,7 +21,7 @@ from joulefed.csv_files.header import (
     find_header,
     read_rows,
 )
-from joulefed.csv_files.ids import normalize_eui, resolve_spellings
+from joulefed.csv_files.ids import normalize_eui, normalize_id, resolve_spellings
 from joulefed.csv_files.numbers import AMBIGUOUS_NUMBER, find_decimal_marks, parse_number
 from joulefed.errors import InputError
 from joulefed.protocol.fields import MAX_QUANTITY
@@ -34,7 +35,12 @@ MISSING_MARKER = re.compile(
 )
 # What a spreadsheet leaves of a long numeric id, such as 7.03457E+15.
 ROUNDED_ID = re.compile(r"^\d(?:[.,]\d+)?E\+\d{2,3}$", re.MULTILINE | re.IGNORECASE)
-_LEADING_DIGIT = re.compile(r"[-+.,]?\d")
+_NUMBER_OR_DATE = re.compile(
+    r"[-+.,]?\d|(?:\w+,? )?(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\W+\d", re.IGNORECASE
+)
+# In a row's text: an unquoted decimal comma, and a comma between two words.
+_SPLIT_NUMBER = re.compile(r"(?:^|,)[-+\N{MINUS SIGN}]?\d+,\d+ ?%?(?:,|$)")
+_SPLIT_TEXT = re.compile(r"(?:^|,)[^\W\d][^,]*,[^\W\d]")
 _RULER_CHARACTERS = "-=_+ "
 ValueT = TypeVar("ValueT")
 
@@ -83,12 +89,17 @@ class Spreadsheet:
             self._columns = {name: [cells[row] for row in rows] for name, cells in self._columns.items()}
             self._row_numbers = [self._row_numbers[row] for row in rows]
 
-    def remove_unit_rows(self) -> None:
-        """Remove the rows without a number or a date that a logger writes directly below the header."""
-        rows = islice(zip(*self._columns.values(), strict=True), MAX_UNIT_ROW_COUNT + 1)
-        count = next((row for row, cells in enumerate(rows) if any(map(_LEADING_DIGIT.match, cells))), 0)
+    def remove_unit_rows(self, id_column: str, known_ids: Iterable[str]) -> None:
+        """Remove the rows without a number, a date or an id that a logger writes below the header."""
+        rows = list(islice(zip(*self._columns.values(), strict=True), MAX_UNIT_ROW_COUNT + 1))
+        count = next((row for row, cells in enumerate(rows) if any(map(_NUMBER_OR_DATE.match, cells))), 0)
         if count:
-            self.add_note(f"skipped {count} row(s) of units below the header")
+            ids = self.get_texts(id_column)
+            data_ids = set(map(normalize_id, {*known_ids, *ids[count:]})) - {""}
+            count = next((row for row in range(count) if normalize_id(ids[row]) in data_ids), count)
+        if count:
+            text = " ".join(cell for cells in rows[:count] for cell in cells if cell)
+            self.add_note(f"skipped {count} row(s) of units below the header: {text[:80]!r}")
             self._unit_cells = {name: cells[:count] for name, cells in self._columns.items()}
             self.keep_rows(range(count, self.row_count))
 
@@ -301,9 +312,11 @@ def _read_columns(text: str, header: Header) -> tuple[dict[str, list[str]], list
     row_numbers: list[int] = []
     row_number = header.row_number
     repeatable_rows = header.rows[-2:]
-    rows = enumerate(read_rows(text, header.delimiter, is_strict=True), start=1)
+    rows = read_rows(text, header.delimiter, skipped_count=header.row_number)
+    cell_counts: set[int] = set()
+    split_rows: dict[int, int] = {}  # Cell counts by row number.
     try:
-        for row_number, row in islice(rows, header.row_number, None):
+        for row_number, row in enumerate(rows, start=header.row_number + 1):
             if row_number > header.row_number + MAX_ROW_COUNT:
                 raise ValueError(f"the file exceeds the limit of {MAX_ROW_COUNT:,} rows")
             if not "".join(row).strip().strip(_RULER_CHARACTERS) or row in repeatable_rows:
@@ -314,10 +327,13 @@ def _read_columns(text: str, header: Header) -> tuple[dict[str, list[str]], list
                     f"header of {width}: save the file with commas or tabs"
                 )
             if len(row) > len(header.cells) and "".join(row[width:]).strip():
-                raise ValueError(
-                    f"row {row_number} has {len(row)} cells and the header has {len(header.cells)}: "
-                    f"quote each cell that contains {header.delimiter!r}"
-                )
+                raise _build_surplus_error(header, row_number, len(row), len(header.cells))
+            cell_counts.add(len(row))
+            if len(row) > width and header.delimiter == ",":
+                if _SPLIT_NUMBER.fullmatch(",".join(row[width - 1 : width + 1])) and width - 1 in positions:
+                    raise _build_surplus_error(header, row_number, width + 1, width)
+                if len(row) > len(header.cells) and _may_be_split(row[: max(positions) + 2]):
+                    split_rows[row_number] = len(row)
             if len(row) < width:
                 row += [""] * (width - len(row))
             cells += map(row.__getitem__, positions)
@@ -332,4 +348,26 @@ def _read_columns(text: str, header: Header) -> tuple[dict[str, list[str]], list
         name: list(map(str.strip, cells[index :: len(positions)]))
         for index, name in enumerate(header.positions)
     }
+    # Some loggers end every row with a delimiter. An unquoted comma in every row looks the same, but not
+    # beside decimal points, and it would leave the last column empty throughout.
+    has_trailing_delimiters = len(cell_counts) == 1 and (
+        len(split_rows) < len(row_numbers)
+        or (width - 1 in positions and len(row_numbers) > 1)
+        or "." in find_decimal_marks(cells)
+    )
+    if split_rows and not has_trailing_delimiters:
+        raise _build_surplus_error(header, *max(split_rows.items(), key=itemgetter(1)), len(header.cells))
     return columns, row_numbers
+
+
+def _may_be_split(cells: Sequence[str]) -> bool:
+    """Return True if two neighbours in `cells` could be one cell with an unquoted comma."""
+    text = ",".join(cell.strip().replace(",", ".") for cell in cells)
+    return bool(_SPLIT_NUMBER.search(text) or _SPLIT_TEXT.search(text))
+
+
+def _build_surplus_error(header: Header, row_number: int, cell_count: int, width: int) -> ValueError:
+    return ValueError(
+        f"row {row_number} has {cell_count} cells and the header has {width}: "
+        f"quote each cell that contains {header.delimiter!r}, or remove the surplus ones"
+    )

@@ -2,33 +2,84 @@
 
 import os
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta, timezone, tzinfo
+from functools import cache
 from itertools import pairwise
 from pathlib import Path
-from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
+from zoneinfo import ZoneInfo, ZoneInfoNotFoundError, available_timezones
 
-# A space can follow the sign, but `UTC - 15 minute means` has no offset.
-_OFFSET = r"([-+\N{MINUS SIGN}\N{EN DASH}])(?: (?=\d\d?(?::\d\d|[)\]]|\s*$)))?(\d\d?)(?::?(\d\d))?"
-UTC_OFFSET = re.compile(rf"(?<![a-z/])(?:UTC|GMT)(?![a-z])(?: ?{_OFFSET})?", re.IGNORECASE)
+_SIGN = r"[-+\N{MINUS SIGN}\N{EN DASH}]"
+# No zone is 25, 50 or 75 minutes past an hour, so those digits are a decimal fraction.
+_MINUTES = {"0": 0, "00": 0, "25": 15, "30": 30, "45": 45, "5": 30, "50": 30, "75": 45}
+_DURATION = r" ?-?(?:min|sec|day|(?:h|hrs?|hours?) (?:mean|av|interval|data|value))"
+_OFFSET = (
+    rf"({_SIGN}) ?(\d\d?)(?::?([0-5]\d)(?::00)?|(?:[.,h]| (?=7?5\s*$))({'|'.join(_MINUTES)}))?"
+    rf"(?!\d|[.:]\d|{_DURATION})(?: ?(?:h|hrs?|hours?)\b)?"
+)
+UTC_OFFSET = re.compile(
+    rf"(?<![a-z])(?<!etc/)(?:UTC|GMT)(?![a-z])(?:(?:[ _]offset)?[ :=(]{{0,3}}{_OFFSET})?", re.IGNORECASE
+)
 _ZONE_NAME = re.compile(r"\b(?:US|[A-Z][a-z]{2,12})(?:/[A-Z][-+\w]{1,30}){1,2}")
-_ZONE_STATEMENT = re.compile(r"\b(?:time[ _]?zone|times|timestamps)\b(.{0,80})", re.IGNORECASE)
+_ZONE_STATEMENT = re.compile(
+    r"\b(?:time[ _]?zone\b|times\b|timestamps\b|(?=(?:UTC|GMT)[ _]offset\b))(.{0,80})", re.IGNORECASE
+)
 _LABELLED_NAME = re.compile(r"time[ _]?zone\W+(?!local\b)(\w+(?:[-+]\d+)?)", re.IGNORECASE)
-# One abbreviation can stand for several zones, so it is only compared with those of the local zone.
-_ABBREVIATION = re.compile(r"\b(?:(?:[PMCE]|A[CEW]|NZ)[SD]T|[CEW]EST|[CE]ET|BST|SAST|JST|IST)\b")
+_UTC_NAME = re.compile(r"\b(?:z|zulu|universal|greenwich mean)\b", re.IGNORECASE)
+# Such as `Pacific Time`, whose offset may change with the season.
+_REGION_NAME = re.compile(
+    r"\b(?!Local|Standard|Daylight|Summer|Winter|Universal|Mean|Date|Start|End|Logger|Station|Time)"
+    r"[A-Z][a-z]+ [Tt]ime\b"
+)
+# These two are searched in a statement whose UTC offset is replaced by `@`.
+_SEASONAL_OFFSET = re.compile(
+    r"\(@\) *(?!(?:coordinated )?universal|\w+ (?:standard|daylight))[a-z]|@ ?/ ?(?:[-+]\d|[a-z]{3,4}\b)"
+    r"|\b[a-z]{3}/[a-z]{3,4} \(?@|(?<!no )(?<!not )(?<!without )"
+    r"\b(?:DST|daylight.saving|(?:with|in|observes) summer)(?!.{0,12}\b(?:off|no|not|false|disabled)\b)",
+    re.IGNORECASE,
+)
+_OTHER_THAN_UTC = re.compile(
+    r"\b(?:not|not in|non|no|ahead of|behind|east of|west of|from)[- ]@|@[ _](?:plus|minus|offset)\b"
+    rf"|@[ :=(]{{0,3}}(?:{_SIGN} ?\d+|\d\d?)(?!\d|{_DURATION})|{_SIGN} ?\d[\d:.]* ?\w{{0,5}} \(?@",
+    re.IGNORECASE,
+)
+# Capitals where a zone is expected. Those that the zone database has count anywhere.
+_POSITIONED_ABBREVIATION = re.compile(
+    r"(?:[(\[_]|(?i:\b(?:are|in|time|zone)\W{1,3}))"
+    r"(?!(?:L[SD]?T|DS?T|TZ|AT|NOT|START|FIRST|LAST|TEXT|UNIT|EVENT|POINT|VISIT)\b)([A-Z]{1,4}[TZ])\b"
+)
+_CAPITALS = re.compile(r"(?<![A-Za-z])[A-Z]{3,5}\b|(?<=[(\[_])[a-z]{3,4}\b(?! )")
+_ALIASES = {"MEZ": "CET", "MESZ": "CEST", "OEZ": "EET", "OESZ": "EEST", "WEZ": "WET", "WESZ": "WEST"}
+_ALIASES |= {f"{region}T": f"{region}ST" for region in ("P", "M", "C", "E", "H", "AK", "AE", "NZ")}
+_ALIASES |= {"UT": "UTC"}
 _POSIX_ZONE = re.compile(r"(?:[A-Za-z]{3,}|<[-+\w]+>)[-+]?\d.*")
 
 
 def find_zone(text: str) -> tzinfo | None:
-    """Return the zone that `text` mentions, as in `Time (UTC)`, `GMT-07:00` or `Europe/Berlin`."""
+    """Return the zone that `text` states, as in `Time (UTC)`, `GMT-07:00` or `Europe/Berlin`.
+
+    Return None if it states none, or qualifies its offset, as in `not UTC` or `(UTC+01:00) Berlin`.
+    """
+    offsets, remainder = _parse_offsets(text)
     if (match := _ZONE_NAME.search(text)) and (zone := _load_zone(match[0])):
-        return zone
-    if match := UTC_OFFSET.search(text) or re.fullmatch(_OFFSET, text.strip(" :=")):
-        offset = timedelta(hours=int(match[2] or 0), minutes=int(match[3] or 0))
-        with suppress(ValueError):
-            return timezone(offset if match[1] == "+" else -offset)
+        return zone if offsets <= _list_seasons(zone).keys() else None
+    if len(offsets) == 1 and not _SEASONAL_OFFSET.search(remainder):
+        is_region = re.search(rf"{_REGION_NAME.pattern}\W+@", remainder) and _ZONE_STATEMENT.match(text)
+        return None if is_region else timezone(offsets.pop())
     return None
+
+
+def _parse_offsets(text: str) -> tuple[set[timedelta], str]:
+    """Return the UTC offsets that `text` states, and `text` with `@` for each mention of UTC."""
+    remainder, value = UTC_OFFSET.sub("@", text), _ZONE_STATEMENT.sub(r"\1", text).strip(" :=")
+    offsets = set()
+    for match in filter(None, [*UTC_OFFSET.finditer(text), re.fullmatch(_OFFSET, value)]):
+        minutes = int(match[3] or _MINUTES.get(match[4], 0))
+        offset = timedelta(hours=int(match[2] or 0), minutes=minutes)
+        if offset <= timedelta(hours=14) and (match[1] or not _OTHER_THAN_UTC.search(remainder)):
+            offsets.add(offset if match[1] == "+" else -offset)
+    return offsets, remainder
 
 
 def find_title_zone(title_rows: Sequence[Sequence[str]]) -> tzinfo | None:
@@ -36,8 +87,9 @@ def find_title_zone(title_rows: Sequence[Sequence[str]]) -> tzinfo | None:
     for names, values in pairwise(title_rows):
         with suppress(ValueError, IndexError, OverflowError):
             return timezone(timedelta(seconds=int(values[names.index("utc_offset_seconds")])))
-    texts = (_ZONE_STATEMENT.sub(r"\1", statement) for statement in list_zone_statements(title_rows))
-    return next(filter(None, map(find_zone, texts)), None)
+    zones = list(filter(None, map(find_zone, list_zone_statements(title_rows))))
+    offsets = {offset for zone in zones for offset in _list_seasons(zone)}
+    return next((zone for zone in zones if offsets <= _list_seasons(zone).keys()), None)
 
 
 def list_zone_statements(title_rows: Sequence[Sequence[str]]) -> list[str]:
@@ -45,24 +97,60 @@ def list_zone_statements(title_rows: Sequence[Sequence[str]]) -> list[str]:
 
 
 def check_stated_names(zone: tzinfo | None, names: Iterable[str], texts: Sequence[str]) -> None:
-    """Raise ValueError if one of `names`, or an abbreviation in `texts`, is not that of the local `zone`.
+    """Raise ValueError unless the local `zone` fits `names` and `texts`, in which `find_zone` finds none.
 
-    Another name, as in `Time zone: Pacific Time`, cannot be compared, so it requires `TZ`.
+    One abbreviation can stand for several zones, so it is only compared with those of the local zone.
+    Another statement, such as `Time zone: Pacific Time`, requires a `TZ` that it does not contradict.
     """
-    year = datetime.now(UTC).year
-    local_names = {datetime(year, month, 1, tzinfo=UTC).astimezone(zone).tzname() for month in (1, 7)}
-    for name in (*names, *_ABBREVIATION.findall(" ".join(texts))):
-        if name.upper() not in local_names:
+    seasons, statements = _list_seasons(zone), list(texts)
+    abbreviations = [name for text in texts for name in _list_abbreviations(text)]
+    for name in names:
+        (statements if UTC_OFFSET.search(name) else abbreviations).append(name)
+    offsets = {offset for text in statements for offset in _parse_offsets(text)[0]}
+    is_fitting = not offsets.isdisjoint(seasons) if offsets else any(seasons)
+    for text in statements:
+        if _has_unknown_name(text, seasons.values()) and not (
+            os.environ.get("TZ") and (is_fitting or _UTC_NAME.search(text))
+        ):
+            raise ValueError(
+                f"has no UTC offset, and {text.strip()!r} names no known zone: "
+                "set TZ to the file's zone, as in TZ=America/Los_Angeles, or state it as a UTC offset"
+            )
+    # The zone database writes a zone without a usual abbreviation as its offset, such as `-03`.
+    is_unnamed = not any(map(str.isalpha, seasons.values()))
+    for name in abbreviations:
+        key = _ALIASES.get(name.upper(), name.upper())
+        is_comparable = not (is_unnamed and key.isalpha() and key not in _load_abbreviations())
+        if is_comparable and key not in seasons.values():
             raise ValueError(
                 f"has no UTC offset, and the file's time zone {name[:80]!r} is not the local one: "
                 "set TZ to that zone, as in TZ=America/Los_Angeles, or state it as a UTC offset"
             )
-    for match in filter(None, map(_LABELLED_NAME.match, texts)):
-        if match[1].upper() not in local_names and not os.environ.get("TZ"):
-            raise ValueError(
-                f"has no UTC offset, and {match.string.strip()!r} names no known zone: "
-                "set TZ to the file's zone, as in TZ=America/Los_Angeles"
-            )
+
+
+def _has_unknown_name(text: str, local_names: Container[str]) -> bool:
+    if UTC_OFFSET.search(text) or (_ZONE_STATEMENT.match(text) and _REGION_NAME.search(text)):
+        return True
+    return (match := _LABELLED_NAME.match(text)) is not None and match[1].upper() not in local_names
+
+
+def _list_abbreviations(text: str) -> list[str]:
+    text = UTC_OFFSET.sub("@", text)
+    known = [name for name in _CAPITALS.findall(text) if name.upper() in _load_abbreviations()]
+    return known + _POSITIONED_ABBREVIATION.findall(text)
+
+
+@cache
+def _load_abbreviations() -> set[str]:
+    zones = filter(None, map(_load_zone, available_timezones()))
+    return {name for zone in zones for name in _list_seasons(zone).values()} | _ALIASES.keys()
+
+
+def _list_seasons(zone: tzinfo | None, year: int | None = None) -> dict[timedelta, str]:
+    """Return the abbreviation of `zone` by UTC offset, in January and July of `year` or the present one."""
+    year = year or datetime.now(UTC).year
+    moments = [datetime(year, month, 1, tzinfo=UTC).astimezone(zone) for month in (1, 7)]
+    return {moment.utcoffset() or timedelta(): moment.tzname() or "" for moment in moments}
 
 
 def load_local_zone() -> tzinfo | None:
@@ -76,8 +164,7 @@ def load_local_zone() -> tzinfo | None:
 
 def format_standard_zone(zone: tzinfo | None, year: int) -> str | None:
     """Return the `TZ` of `zone` without summer time, such as `CST6`, or None if it has no summer time."""
-    moments = [datetime(year, month, 1, tzinfo=UTC).astimezone(zone) for month in (1, 7)]
-    names = {moment.utcoffset() or timedelta(): moment.tzname() or "" for moment in moments}
+    names = _list_seasons(zone, year)
     if len(names) == 1:
         return None
     offset, name = min(names.items())

@@ -2,15 +2,16 @@
 
 import re
 from collections.abc import Sequence
+from contextlib import suppress
 from datetime import UTC, datetime, time, timedelta, tzinfo
-from functools import cache, partial
-from operator import countOf
+from functools import cache, lru_cache, partial
 
 import numpy as np
 
 from joulefed.csv_files.dates import DateOrder, find_date_orders, parse_date, parse_time_of_day
 from joulefed.csv_files.header import MissingColumnsError
 from joulefed.csv_files.spreadsheet import Spreadsheet
+from joulefed.csv_files.summer_time import describe_skipped_time, find_second_pass
 from joulefed.csv_files.time_zones import (
     check_stated_names,
     find_title_zone,
@@ -25,6 +26,7 @@ DATE_COLUMNS = ("timestamp", "datetime", "date", "time")  # The first that a fil
 _DATE_PART_COLUMNS = ("year", "month", "day")
 TIME_COLUMNS = (*DATE_COLUMNS, *_DATE_PART_COLUMNS, "hour", "minute", "time_zone")
 
+_MAX_OFFSET_S = 14 * 3600
 _UNIX_TIME = re.compile(r"(\d{9,10})(?:[.,]\d*)?|(\d{10})\d{3}")  # Seconds or milliseconds.
 _COMPACT_TIME = re.compile(
     r"((?:19|20)\d\d(?:0[1-9]|1[0-2])(?:0[1-9]|[12]\d|3[01]))[T_: ]?([01]\d|2[0-4])(\d\d(?:\d\d)?)?([-+Z].*)?"
@@ -58,13 +60,13 @@ def parse_times(
     *,
     date_order: DateOrder | None = None,
     series_ids: Sequence[str] | None = None,
-    local_times_s: dict[int, int] | None = None,
+    local_times_s: list[int | None] | None = None,
     allow_skipped_times: bool = False,
 ) -> Times:
     """Return `column` as Unix seconds. A date alone means `default_hour`, and an empty cell `default_s`.
 
     With `series_ids`, the order of a series' rows separates the two passes of a repeated local hour.
-    `local_times_s` receives, for each result that depends on the machine's zone, the same cell read as UTC.
+    `local_times_s` receives each row's cell read as UTC, or None if the machine's zone does not affect it.
     A time that the start of summer time skips is refused, unless `allow_skipped_times` is set.
     """
     cells = _join_columns(sheet, column)
@@ -76,6 +78,7 @@ def parse_times(
     keys = list(zip(cells, _list_zones(sheet, column), strict=True))
     times_s: dict[tuple[str, tzinfo | None], int] = {}
     repeated_s: dict[tuple[str, tzinfo | None], int] = {}
+    local_s: dict[tuple[str, tzinfo | None], int] = {}
     skipped: dict[tuple[str, tzinfo | None], datetime] = {}
     for key in dict.fromkeys(keys):
         (date_text, time_text), zone = parts[key[0]], key[1]
@@ -92,7 +95,7 @@ def parse_times(
                 moment = datetime.combine(day, time_of_day, time_of_day.tzinfo or zone or get_local_zone())
                 times_s[key] = int(moment.timestamp())
                 if local_times_s is not None and not (time_of_day.tzinfo or zone):
-                    local_times_s[times_s[key]] = int(moment.replace(tzinfo=UTC).timestamp())
+                    local_s[key] = int(moment.replace(tzinfo=UTC).timestamp())
                 if (folded_s := int(moment.replace(fold=1).timestamp())) > times_s[key]:
                     repeated_s[key] = folded_s
                 elif folded_s < times_s[key] and time_text and not allow_skipped_times:
@@ -102,32 +105,65 @@ def parse_times(
         except (ValueError, OverflowError) as error:
             problem = str(error) if isinstance(error, ValueError) else "is outside the years 1970 to 2105"
             raise sheet.build_cell_error(column, keys.index(key), problem) from error
-    for key, moment in skipped.items():
-        if problem := _describe_skipped_time(moment, countOf(times_s.values(), times_s[key])):
-            raise sheet.build_cell_error(column, keys.index(key), problem)
     result = np.array([times_s[key] for key in keys], np.int64)
+    for key, moment in skipped.items():
+        if problem := describe_skipped_time(moment, times_s.values()):
+            raise sheet.build_cell_error(column, keys.index(key), problem)
     if series_ids and repeated_s:
-        rows = [row for row, key in enumerate(keys) if key in repeated_s]
-        first_rows: dict[tuple[str, str], int] = {}
-        for row in rows if np.sign(np.diff(result)).sum() >= 0 else reversed(rows):
-            if first_rows.setdefault((series_ids[row], cells[row]), row) != row:
-                result[row] = repeated_s[keys[row]]
+        shifts_s = np.array([repeated_s.get(key, times_s[key]) for key in keys]) - result
+        rows = find_second_pass(result, shifts_s, series_ids, sheet.add_note)
+        result[rows] += shifts_s[rows]
+    if local_times_s is not None:
+        local_times_s += map(local_s.get, keys)
     return result
 
 
-def _describe_skipped_time(moment: datetime, spelling_count: int) -> str:
-    """Return the problem of a skipped `moment`, whose instant the column spells in `spelling_count` ways.
+def check_other_time_columns(sheet: Spreadsheet, column: str, remedy: str, *, allow_other_zone: bool) -> None:
+    """Refuse a file in which another column of dates disagrees with `column`.
 
-    A logger that follows summer time may still write the instant of the change in the old time, but only so.
+    With `allow_other_zone`, the two can differ by a UTC offset, as can Unix seconds and a written time.
     """
-    previous = moment - timedelta(seconds=1)
-    if spelling_count == 1 and previous.timestamp() == previous.replace(fold=1).timestamp():
-        return ""
-    return (
-        f"has the time {moment:%R on %F}, which does not exist in {moment.tzinfo or 'the local zone'}: "
-        f"if the logger stays on standard time, set TZ={format_standard_zone(moment.tzinfo, moment.year)}, "
-        "or state that UTC offset as the file's zone"
-    )
+    others = [name for name in DATE_COLUMNS[:-1] if name in sheet] + ["time"] * _has_dates(sheet)
+    others += ["day"] * all(part in sheet for part in _DATE_PART_COLUMNS)
+    if not (others := [name for name in others if name != column]):
+        return
+    cells = _join_columns(sheet, column)
+    parts = _split_cells(set(cells))
+    for other in others:
+        other_cells = _join_columns(sheet, other)
+        other_parts = _split_cells(set(other_cells))
+        for row, (cell, other_cell) in enumerate(zip(cells, other_cells, strict=True)):
+            if other_cell and not any(
+                abs(time_s - other_s) <= error_s + other_error_s + allow_other_zone * _MAX_OFFSET_S
+                for time_s, error_s in _list_written_times(*parts[cell])
+                for other_s, other_error_s in _list_written_times(*other_parts[other_cell])
+            ):
+                problem = f"differs from {cell[:80]!r} in the column {column}, so the time is ambiguous"
+                raise sheet.build_cell_error(other, row, f"{problem}: {remedy}")
+    sheet.add_note(f"the times were read from the column {column}, not {' or '.join(others)}")
+
+
+def _list_written_times(date_text: str, time_text: str) -> list[tuple[float, float]]:
+    """Return (seconds, uncertainty) for each order in which a cell is valid, with its zone left out."""
+    if not time_text and (match := _UNIX_TIME.fullmatch(date_text)):
+        return [(int(match[1] or match[2]), _MAX_OFFSET_S)]
+    time_s = error_s = 86399 / 2
+    if time_text:
+        try:
+            clock, carry = parse_time_of_day(time_text)
+        except ValueError:
+            return []
+        time_s, error_s = carry.total_seconds() + 3600 * clock.hour + 60 * clock.minute, 30
+    return [(midnight_s + time_s, error_s) for midnight_s in _list_midnights(date_text)]
+
+
+@lru_cache(4096)
+def _list_midnights(date_text: str) -> set[float]:
+    times_s = set()
+    for order in DateOrder:
+        with suppress(ValueError):
+            times_s.add(datetime.combine(parse_date(date_text, [order]), time(), UTC).timestamp())
+    return times_s
 
 
 def _has_dates(sheet: Spreadsheet) -> bool:
@@ -182,7 +218,8 @@ def _list_zones(sheet: Spreadsheet, column: str) -> list[tzinfo | None]:
 
 
 def _join_headings(sheet: Spreadsheet, column: str) -> str:
-    return " ".join(sheet.get_heading(name) for name in (column, "time", "hour"))
+    names = (column, "time", "hour") if column in ("date", "day") else (column,)
+    return ", ".join(filter(None, map(sheet.get_heading, names)))
 
 
 def _load_and_note_local_zone(sheet: Spreadsheet, column: str) -> tzinfo | None:

@@ -1,0 +1,230 @@
+"""Rows, columns and zone statements that have several readings."""
+
+from datetime import UTC, datetime, timedelta
+from types import SimpleNamespace
+from zoneinfo import ZoneInfo
+
+import pytest
+
+from joulefed.csv_files.observations import load_observations
+from joulefed.csv_files.readings import load_readings
+from joulefed.errors import InputError
+
+CHANNELS = SimpleNamespace(channel_names=("a", "b"))
+BERLIN = ZoneInfo("Europe/Berlin")
+
+
+@pytest.fixture
+def load_text(tmp_path, monkeypatch):
+    def load_file(text, *mappings, zone="Europe/Berlin", notes=None):
+        monkeypatch.setenv("TZ", zone)
+        (path := tmp_path / "file.csv").write_text(text)
+        if "value" in text.lower():
+            return load_observations(path, None, (0, 1), 2e9, ["creek"], notes)
+        return load_readings(path, CHANNELS, "s", mappings, notes=notes)["s"]
+
+    return load_file
+
+
+@pytest.fixture
+def find_offset_hours(load_text):
+    """Return a function that gives the UTC offset at which a July row under `heading` is read."""
+
+    def find_offset(heading, zone):
+        *title, name = heading.splitlines()
+        text = "\n".join([*title, f'"{name}",a,b', "2025-07-01 14:00,1,2"])
+        (time_s,) = load_text(text, f"timestamp={name}:", zone=zone).times_s
+        return (datetime(2025, 7, 1, 14, tzinfo=UTC).timestamp() - time_s) / 3600
+
+    return find_offset
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "plot_id,date,value,remarks\ncreek,2025-06-01,0,dry\ncreek,2025-06-02,0,8,",
+        "plot_id,date,value,remarks\ncreek,2025-06-01,0,5,\ncreek,2025-06-02,0,8,",
+        "plot_id,date,value,\ncreek,2025-06-01,0,\ncreek,2025-06-02,0,8",
+        "date,value,plot_id,remarks\n2025-06-01,0,creek,dry\n2025-06-02,1,north, upper,",
+        "time,a,b\n2025-06-01,21,93\n2025-06-02,21,5,",
+        "time,a,b\n2025-06-01,21,93,\n2025-06-02,-21,5,,\n2025-06-03,22,94,",
+        "time,a,b\n2025-06-02,21,5,",
+    ],
+)
+def test_row_that_an_unquoted_comma_may_have_shifted_is_refused(load_text, text):
+    with pytest.raises(InputError, match=r"row [23] has \d cells.*quote each cell"):
+        load_text(text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "time,a,b\n2025-06-01,21,93,\n2025-06-02,22,94,",
+        "time,a,b,battery\n2025-06-01,21.0,93,100,\n2025-06-02,22.0,94,99,",
+        "time,a,b\n2025-06-01,21.0,93\n2025-06-02,22.0,94,,",
+        "time;a;b\n2025-06-01;21;93\n2025-06-02;22;94;",
+        '"North" block, hourly\ntime,a,b\n2025-06-01,21,93\n2025-06-02,22,94',
+    ],
+)
+def test_trailing_delimiters_and_quotes_in_a_title_make_no_difference(load_text, text):
+    assert load_text(text).values.tolist() == [[21, 93], [22, 94]]
+
+
+@pytest.mark.parametrize(
+    "row", ['ridge,"January 06, 2025",yes', "ridge,Jan-06-2025,yes", "Creek,yesterday,yes", "north,,yes"]
+)
+def test_bad_first_row_is_not_skipped_as_units(load_text, row):
+    with pytest.raises(InputError, match="row 2, column"):
+        load_text(f"plot_id,date,value\n{row}\nnorth,2025-01-07,0")
+
+
+def test_note_quotes_the_skipped_row_of_units(load_text):
+    notes = []
+    assert len(load_text("plot_id,date,value\ntext,ISO 8601,share\nnorth,2025-01-07,0", notes=notes)) == 1
+    assert "ISO 8601" in notes[0]
+
+
+@pytest.mark.parametrize(
+    ("heading", "expected_hours"),
+    [
+        ("Time zone: UTC + 10 hours\ntime", 10),
+        ("Time zone: GMT - 7 (MST)\ntime", -7),
+        ("Time zone: UTC +9.5\ntime", 9.5),
+        ("Time zone: UTC+9,5\ntime", 9.5),
+        ("Time zone: UTC+5.45\ntime", 5.75),
+        ("Time zone,UTC offset,-7\ntime", -7),
+        ("UTC offset: -07:00\ntime", -7),
+        ("Time zone: UTC (+2)\ntime", 2),
+        ("Time zone: UTC+1, no DST\ntime", 1),
+        ("Time zone: UTC,Station,12\ntime", 0),
+        ("Time zone: (UTC) Coordinated Universal Time\ntime", 0),
+        ("All times are UTC (not local)\ntime", 0),
+        ("Time zone: Europe/Berlin (UTC+1)\ntime", 2),
+        ("Time (UTC+5.75)", 5.75),
+        ("Time (GMT + 10 h)", 10),
+    ],
+)
+def test_stated_offset_outranks_the_local_zone(find_offset_hours, heading, expected_hours):
+    assert find_offset_hours(heading, "Asia/Tokyo") == expected_hours
+
+
+@pytest.mark.parametrize(
+    ("heading", "zone", "expected_hours"),
+    [
+        ("All times are local (not UTC)\ntime", "America/Los_Angeles", -7),
+        ("Times are 10 hours ahead of UTC\ntime", "Australia/Brisbane", 10),
+        ("Time zone: UTC minus 7\ntime", "America/Phoenix", -7),
+        ("Time zone: UTC 10\ntime", "Australia/Brisbane", 10),
+        ("Time zone: (UTC+01:00) Amsterdam Berlin Rome\ntime", "Europe/Berlin", 2),
+        ("Time zone: (UTC) Dublin, Edinburgh, Lisbon, London\ntime", "Europe/London", 1),
+        ("Time zone: UTC+1/UTC+2\ntime", "Europe/Berlin", 2),
+        ("Time zone: UTC+1/+2\ntime", "Europe/Berlin", 2),
+        ("Time zone: GMT/BST\ntime", "Europe/London", 1),
+        ("Time zone: UTC-8 with daylight saving\ntime", "America/Los_Angeles", -7),
+        ("Time zone: Pacific Time (UTC-8)\ntime", "America/Los_Angeles", -7),
+        ("All times are Pacific Time\ntime", "America/Los_Angeles", -7),
+        ("Time (local, not UTC)", "Europe/Berlin", 2),
+    ],
+)
+def test_statement_that_is_not_one_offset_needs_a_fitting_local_zone(
+    find_offset_hours, heading, zone, expected_hours
+):
+    assert find_offset_hours(heading, zone) == expected_hours
+    with pytest.raises(InputError, match="set TZ"):
+        find_offset_hours(heading, "")
+    with pytest.raises(InputError, match="set TZ"):
+        find_offset_hours(heading, "Asia/Tokyo" if zone == "Europe/London" else "UTC")
+
+
+@pytest.mark.parametrize("form", ["Time ({})", "All times are {}\nTime", "Time zone: {}\nTime", "time_{}"])
+@pytest.mark.parametrize(
+    ("name", "zone", "expected_hours"),
+    [
+        ("HST", "Pacific/Honolulu", -10),
+        ("AKDT", "America/Anchorage", -8),
+        ("MESZ", "Europe/Berlin", 2),
+        ("MSK", "Europe/Moscow", 3),
+        ("KST", "Asia/Seoul", 9),
+        ("ART", "America/Argentina/Mendoza", -3),
+        ("PT", "America/Los_Angeles", -7),
+    ],
+)
+def test_any_abbreviation_must_fit_the_local_zone(find_offset_hours, form, name, zone, expected_hours):
+    assert find_offset_hours(form.format(name), zone) == expected_hours
+    for other_zone in ("UTC", "Asia/Tokyo"):
+        with pytest.raises(InputError, match=f"{name}.*set TZ"):
+            find_offset_hours(form.format(name), other_zone)
+
+
+@pytest.mark.parametrize(
+    "heading", ["DATE TIME", "Time (START)", "Time (LT)", "Times are local, ALT 100 FT\ntime", "time_first"]
+)
+def test_other_capitals_are_no_zone(find_offset_hours, heading):
+    assert find_offset_hours(heading, "UTC") == 0
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Timestamp,Plot ID,Date,Value\n2025-08-20T21:14:00Z,creek,2025-08-14,1",
+        "Timestamp,Plot ID,Date,Value\n8/15/2025 7:02:11,creek,8/14/2025,1",
+        "Timestamp,Plot ID,Date,Value\n2025-08-20 07:02,creek,8/5/2025,1",
+        "Timestamp,Plot ID,Date,Value\n2025-08-20 07:02,creek,last Monday,1",
+        "Timestamp,Plot ID,Date,Time,Value\n2025-08-14 21:14,creek,2025-08-14,09:00,1",
+        "datetime,year,month,day,a,b\n2025-08-20 07:00,2025,8,14,1,2",
+    ],
+)
+def test_two_columns_that_disagree_on_the_time_are_refused(load_text, text):
+    with pytest.raises(InputError, match=r"row 2, column (date|day).*column (timestamp|datetime)"):
+        load_text(text)
+
+
+@pytest.mark.parametrize(
+    ("text", "mappings"),
+    [
+        ("Timestamp,Plot ID,Date,Value\n2025-08-14T23:00:00Z,creek,2025-08-14,1", []),
+        ("timestamp,date,time,a,b\n1755212400,15/08/2025,01:00,1,2", []),
+        ("timestamp,time,a,b\n2025-08-14T23:00:00Z,01:00,1,2", []),
+        ("timestamp,date,a,b\n2025-08-14T23:00:00Z,2020-01-01,1,2", ["timestamp=timestamp"]),
+    ],
+)
+def test_redundant_or_unselected_time_column_makes_no_difference(load_text, text, mappings):
+    rows = load_text(text, *mappings)
+    assert (rows[0].time_s if isinstance(rows, list) else rows.times_s[0]) == 1755212400
+
+
+def format_rows(moments):
+    return "time,a,b\n" + "\n".join(f"{moment:%F %T},{index},0" for index, moment in enumerate(moments))
+
+
+@pytest.mark.parametrize("interval_h", [1, 2, 6, 24])
+def test_logger_on_standard_time_is_refused_at_any_interval(load_text, interval_h):
+    moments = [datetime(2025, 3, 30, 2) + timedelta(hours=index * interval_h) for index in range(-3, 4)]
+    with pytest.raises(InputError, match="does not exist in Europe/Berlin"):
+        load_text(format_rows(moments))
+
+
+def test_logger_may_write_the_instant_of_the_change_in_the_old_time(load_text):
+    times_s, _ = load_text(format_rows(datetime(2025, 3, 30, hour) for hour in (0, 1, 2, 4, 5)))
+    assert set(times_s[1:] - times_s[:-1]) == {3600}
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+@pytest.mark.parametrize(
+    ("interval_s", "missing_index"),
+    [(901, None), (420, None), (3601, None), (3599, None), (900, 9), (1800, 4)],
+)
+def test_row_order_separates_the_repeated_hour_at_any_interval(
+    load_text, interval_s, missing_index, direction
+):
+    start_s = int(datetime(2025, 10, 25, 22, 5, tzinfo=UTC).timestamp())
+    expected = [start_s + index * interval_s for index in range(50) if index != missing_index]
+    moments = (datetime.fromtimestamp(time_s, BERLIN) for time_s in expected[::direction])
+    times_s, values = load_text(format_rows(moments))
+    assert times_s.tolist() == expected
+    assert values[::direction, 0].tolist() == list(range(len(expected)))
+
+
+def test_row_with_an_offset_takes_no_local_time_from_another_row(load_text):
+    rows = load_text("plot_id,time,value\ncreek,2025-01-07 18:00+01:00,0\nnorth,2025-01-07 18:00,1")
+    assert [row.local_time_s for row in rows] == [None, rows[1].time_s + 3600]
