@@ -129,6 +129,8 @@ class Gateway:
         config = self._config
         async with AsyncExitStack() as stack:
             store = stack.enter_context(await asyncio.to_thread(FarmStore, config.data_directory))
+            self._labels.store = store
+            stack.callback(self._labels.save_uses)
             await self._session.save_changes()
             outbox = stack.enter_context(closing(await asyncio.to_thread(Outbox, config.data_directory)))
             stack.enter_context(self.readings)
@@ -188,6 +190,7 @@ class Gateway:
         while True:
             await asyncio.sleep(RELOAD_INTERVAL_S)
             try:
+                await asyncio.to_thread(self._labels.save_uses)
                 await self._labels.save_key_answer(store)
                 # A write of scores holds the connection for as long as it waits for an import.
                 if (data_version := await asyncio.to_thread(store.read_data_version)) != loaded_version:

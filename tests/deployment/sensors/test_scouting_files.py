@@ -41,6 +41,11 @@ def record_answer(gateway, farm_key):
         store.record_farm_key_id(store.read_label_key()._replace(farm_key_id=farm_key.key_id))
 
 
+def confirm_clock(gateway):
+    config = load_config(Path(f"{gateway}.toml"), GatewayConfig)
+    asyncio.run(WallClock(Path(gateway)).adopt_time(time.time(), config))
+
+
 def get_severity(gateway):
     return check_labels(load_config(Path(f"{gateway}.toml"), GatewayConfig))[0].status
 
@@ -77,6 +82,7 @@ def test_lost_key_is_replaced_only_after_a_refusal_and_only_for_later_observatio
         import_observations("spare", "elsewhere", "--new-label-key")
     for gateway in ("a", "spare"):
         record_answer(gateway, lost_key)
+    confirm_clock("spare")
     key = import_observations("spare", "elsewhere", "--new-label-key")
     assert key.replaced_key_id == lost_key.key_id and key.start_unix_s > time.time() + 86400
     assert load_config(Path("elsewhere/farm.labels.key"), LabelKey) == key
@@ -102,7 +108,10 @@ def test_one_file_yields_the_same_labels_in_any_time_zone_and_spelling_of_the_pl
         import_observations(gateway, rows="\n".join(rows))
         config = replace(load_config(Path(f"{gateway}.toml"), GatewayConfig), label_epsilon=epsilon)
         with FarmStore(config.data_directory) as store:
-            farm = JobLabels(config, load_trainer(config.model), lambda *_: None).load_farm(store)
+            labels = JobLabels(config, load_trainer(config.model), lambda *_: None)
+            labels.store = store
+            labels.set_farm(farm := labels.load_farm(store))
+            labels.record_use(plot_id, farm.observations[plot_id].times_s)
         return farm.observations[plot_id]
 
     first = draw_labels("a", "UTC", "north")
@@ -120,7 +129,15 @@ def test_import_and_new_key_use_the_clusters_time_when_the_system_clock_is_behin
     lost_key, _ = import_observations("a"), import_observations("spare", "elsewhere")
     record_answer("spare", lost_key)
     now_s = time.time()
-    asyncio.run(WallClock(Path("spare")).adopt_time(now_s, load_config(Path("spare.toml"), GatewayConfig)))
+    confirm_clock("spare")
     monkeypatch.setattr(time, "time", lambda: now_s - 30 * 86400)
     assert import_observations("spare", "elsewhere", "--new-label-key").start_unix_s > now_s + 86400
     import_observations("spare", "elsewhere", rows=f"north,{date.fromtimestamp(now_s)},1")
+
+
+def test_new_key_is_refused_until_the_cluster_has_confirmed_the_clock(import_observations):
+    lost_key, refused_key = import_observations("a"), import_observations("spare", "elsewhere")
+    record_answer("spare", lost_key)
+    with pytest.raises(InputError, match="needs the cluster's time"):
+        import_observations("spare", "elsewhere", "--new-label-key")
+    assert read_key_state("spare").key == refused_key

@@ -1,4 +1,6 @@
 import math
+import sqlite3
+from contextlib import closing
 
 import numpy as np
 import pytest
@@ -169,3 +171,22 @@ async def test_successor_of_a_lost_key_names_it_and_randomizes_only_later_observ
     await farm.start_gateway()
     assert farm.coordinator.list_requests(Declare)[-1].replaced_key_id == 7
     assert (await fetch_observations(farm)).times_s.tolist() == [TIMES_S[-1]]
+
+
+@pytest.mark.parametrize(("earlier", "later", "expected"), [(math.inf, 2.0, 0.6565), (2.0, math.inf, 0.5)])
+async def test_changed_epsilon_applies_to_observations_that_no_job_has_used(farm, earlier, later, expected):
+    await farm.start_gateway(label_epsilon=earlier)
+    assert (await send_check_in(farm)).has_labels
+    await farm.stop_device()
+    await farm.start_gateway(label_epsilon=later)
+    assert np.abs((await fetch_observations(farm)).values - 0.5) == pytest.approx(expected, abs=1e-4)
+
+
+async def test_use_of_a_label_is_stored_once_the_file_can_be_written(farm):
+    await farm.start_gateway()
+    with closing(sqlite3.connect(farm.directory / "gateway/farm.sqlite")) as connection:
+        connection.execute("BEGIN IMMEDIATE")
+        earlier = await fetch_observations(farm)
+    await farm.stop_device()
+    await farm.start_gateway(label_epsilon=math.inf)
+    assert ((await fetch_observations(farm)).values == earlier.values).all()

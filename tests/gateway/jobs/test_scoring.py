@@ -4,12 +4,14 @@ import numpy as np
 import pytest
 from prometheus_client import generate_latest
 
+from joulefed.csv_files.observations import Observation
 from joulefed.gateway import daemon
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.learning.blocks import ModelSlice
 from joulefed.learning.labels import randomize_labels
 from joulefed.learning.series import Observations
 from joulefed.protocol.messages import Declare
+from joulefed.protocol.outcomes import LabelPolicy
 from tests.support.gateway_farm import LABEL_KEY, START_S, TRAINER, create_readings
 from tests.support.waiting import wait_until
 
@@ -85,3 +87,24 @@ async def test_corrected_observations_replace_their_scores(farm):
     await import_observations(farm, corrected := NEW._replace(values=1 - NEW.values))
     week = (await wait_for_scores(farm)).week
     assert (week.observation_count, week.loss_sum) == (60, pytest.approx(compute_loss_sum(500, corrected)))
+
+
+async def test_scores_follow_a_corrected_zone_and_end_with_a_deletion(farm):
+    (await start_trained_gateway(farm)).readings.import_readings({"a": READINGS})
+    with FarmStore(farm.directory / "gateway") as store:
+        for offset_s in (0, 7200):
+            rows = [Observation("plot", time_s - offset_s, 1.0, time_s) for time_s in NEW.times_s.tolist()]
+            store.add_observations(rows)
+            assert (await wait_for_scores(farm)).week.observation_count == len(rows)
+        store.remove_observations(rows)
+    await wait_until(lambda: [item.scores for item in farm.coordinator.list_requests(Declare)[-1:]] == [None])
+
+
+async def test_scores_do_not_leave_under_a_key_that_has_been_replaced_meanwhile(farm):
+    (await start_trained_gateway(farm)).readings.import_readings({"a": READINGS})
+    farm.coordinator.label_key_id = 7
+    await import_observations(farm, NEW)
+    await wait_until(
+        lambda: farm.coordinator.list_requests(Declare)[-1].label_policy is LabelPolicy.MISSING_KEY
+    )
+    assert not any(request.scores for request in farm.coordinator.list_requests(Declare))

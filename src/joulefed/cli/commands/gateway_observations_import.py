@@ -35,7 +35,7 @@ def run_command(
         key_path = scouting_files.get_key_path(file, gateway.farm_id)
         scouting_files.import_label_key(store, key_path)  # First, or a running gateway would create its own.
         if is_key_lost:
-            scouting_files.replace_lost_key(store, WallClock(gateway.data_directory).get_unix_time())
+            scouting_files.replace_lost_key(store, WallClock(gateway.data_directory))
         store.add_observations(observations)
         notes += scouting_files.export_label_key(store, key_path)
         without_observations = sorted(

@@ -73,6 +73,7 @@ def run_command(
             if mappings:
                 rows = [row._replace(settings=row.settings | {"columns": tuple(mappings)}) for row in rows]
             new_count = enrollment.import_sensors(rows, uri, key_generation, readings, is_mqtt)
+        notes += enrollment.notes
         new_counts[gateway.farm_id] = max(new_counts[gateway.farm_id], new_count)
     directory = sensor_directory if cluster else enrollment.files.directory
     sensor_count, new_count = sum(map(len, farm_rows.values())), sum(new_counts.values())

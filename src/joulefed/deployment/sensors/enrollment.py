@@ -5,13 +5,15 @@ A sensor's file is written before the gateway's record, so an interrupted operat
 
 import secrets
 from collections.abc import Sequence
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from joulefed.csv_files.energy import GAUGE_COLUMNS
+from joulefed.csv_files.energy import GAUGE_COLUMNS, StorageChanges, update_storage
 from joulefed.csv_files.ids import resolve_spellings
 from joulefed.csv_files.spreadsheet import MAX_ID_LENGTH
 from joulefed.deployment.sensors.sensor_files import SensorFiles
@@ -33,12 +35,17 @@ class Enrollment:
 
     def __init__(self, gateway: GatewayConfig, store: FarmStore, sensor_directory: Path) -> None:
         self.files = SensorFiles(sensor_directory, gateway.farm_id)
+        self.notes: list[str] = []
         self._gateway = gateway
         self._store = store
         store.remove_plot_blocks(gateway.model)
         self._records = {record.sensor_id: record for record in store.list_sensors()}
         self.known_ids = {*self._records, *self.files.list_ids()}  # Also those of the farm's other gateways.
         self.plot_ids = {record.plot_id for record in self._records.values()}
+
+    @cached_property
+    def _has_built_in_slices(self) -> bool:
+        return has_built_in_slices(self._gateway.model)
 
     def resolve_ids(self, sensor_ids: Sequence[str]) -> list[str]:
         """Return `sensor_ids`, each in its enrolled spelling if it has one."""
@@ -60,17 +67,34 @@ class Enrollment:
         elif key_generation < generation:
             raise InputError(f"key_generation={key_generation} is below the gateway's {generation}")
         trainer = load_trainer(self._gateway.model)
-        configs = [self._build_config(row, uri, readings_file) for row in rows]
-        if has_built_in_slices(self._gateway.model):  # A stored slice may have plot blocks.
-            configs = [replace(config, blocks=None) for config in configs]
+        retired_ids = [record.sensor_id for record in self._records.values() if self._is_retired(record)]
+        for sensor_id in retired_ids:
+            del self._records[sensor_id]
         configs = [
-            self._assign_slice(config, row, trainer) for config, row in zip(configs, rows, strict=True)
+            self._assign_slice(self._build_config(row, uri, readings_file), row, trainer) for row in rows
         ]
-        self.files.store_configs(configs)
-        self._store.add_sensors(
-            self._build_record(config, key_generation, row.storage, is_mqtt)
+        records = {
+            row.sensor_id: self._build_record(
+                config, key_generation, self._merge_storage(config, row.storage), is_mqtt
+            )
             for config, row in zip(configs, rows, strict=True)
-        )
+        }
+        for (
+            sensor_id,
+            record,
+        ) in self._records.items():  # The former gateway knows the lower generation's keys.
+            if sensor_id not in records and record.key_generation < key_generation:
+                config = self._find_config(sensor_id)
+                assert config is not None
+                secret = self._derive_secret(config, key_generation)
+                records[sensor_id] = replace(record, master_secret=secret, key_generation=key_generation)
+        if retired_ids:
+            self._store.remove_sensors(retired_ids)
+            self.notes.append(
+                f"removed the keys of {len(retired_ids)} retired sensor(s), such as {retired_ids[0]!r}"
+            )
+        self.files.store_configs(configs)
+        self._store.add_sensors(records.values())
         return sum(row.sensor_id not in self._records for row in rows)
 
     def replace_sensor(self, old_id: str, new_id: str, now_s: float) -> list[str]:
@@ -113,6 +137,25 @@ class Enrollment:
         if sensor_id not in self._records:
             raise InputError(f"sensor {sensor_id!r} is not enrolled on gateway {self._gateway.gateway_id!r}")
         return self._records[sensor_id]
+
+    def _is_retired(self, record: SensorRecord) -> bool:
+        """Return True if the secret of `record` was retired on another gateway or copy of this one."""
+        config = self.files.find_retired_config(record.sensor_id)
+        return config is not None and record.master_secret == self._derive_secret(
+            config, record.key_generation
+        )
+
+    def _merge_storage(self, config: FileSensorConfig, changes: StorageChanges) -> EnergyStorage:
+        record = self._records.get(config.sensor_id)
+        stored = record.energy if record else EnergyStorage()
+        name = f"sensor {config.sensor_id!r}"
+        with translate_errors(ValueError, name), translate_errors(msgspec.ValidationError, name):
+            storage = update_storage(stored, changes)
+            storage.compute_charge(*config.get_energy_level())
+        for name, value in changes.items():
+            if value is None and getattr(stored, name):
+                self.notes.append(f"empty cells have cleared the {name} of enrolled sensors")
+        return storage
 
     def _find_config(self, sensor_id: str) -> FileSensorConfig | None:
         """Return the sensor's file. Raises InputError if using it would lock out an enrolled sensor."""
@@ -161,11 +204,15 @@ class Enrollment:
         )
 
     def _assign_slice(self, config: FileSensorConfig, row: SensorRow, trainer: Trainer) -> FileSensorConfig:
-        """Return `config` with a slice, which is new only if its plot or the model has changed."""
+        """Return `config` with a slice, which is new only if what the trainer chooses it from has changed."""
         model = replace(self._gateway.model, initial_weights=None)
         plot_id = row.attributes.get("plot_id") or config.plot_id or row.sensor_id
-        blocks = config.blocks
-        if blocks is None or (config.plot_id, config.model) != (plot_id, model):
+        blocks = config.blocks if config.plot_id == plot_id else None
+        if self._has_built_in_slices:  # The file's slice may have plot blocks.
+            is_stated = "variety_farm_count" in row.attributes or "slice_bytes" in row.settings
+            record = self._records.get(row.sensor_id)
+            blocks = record.blocks if record and not is_stated else None
+        if blocks is None or config.model != model:
             attributes = row.attributes | {"farm_id": self._gateway.farm_id, "plot_id": plot_id}
             chosen = trainer.choose_blocks(attributes, count_slice_blocks(model.layout, config.slice_bytes))
             blocks = np.asarray(chosen).astype(BLOCK_DTYPE).tobytes()

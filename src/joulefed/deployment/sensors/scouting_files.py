@@ -48,12 +48,17 @@ def import_label_key(store: FarmStore, path: Path) -> None:
     store.set_label_key(key)
 
 
-def replace_lost_key(store: FarmStore, now_s: float) -> None:
+def replace_lost_key(store: FarmStore, wall_clock: WallClock) -> None:
     """Create a successor of the farm's key, for the observations that the lost key cannot have randomized."""
     state = store.read_label_key()
     if state is None or not state.is_refused:
         raise InputError("--new-label-key is only for a gateway whose label key the coordinator has refused")
-    start_unix_s = int(now_s) + MAX_FUTURE_S + MAX_ZONE_ERROR_S
+    if wall_clock.get_offset() is None:
+        raise InputError(
+            "--new-label-key needs the cluster's time, which the gateway has not received since this machine "
+            "booted: repeat the command once the running gateway has connected"
+        )
+    start_unix_s = int(wall_clock.get_unix_time()) + MAX_FUTURE_S + MAX_ZONE_ERROR_S
     store.set_label_key(LabelKey(secrets.token_bytes(LABEL_KEY_BYTES), state.farm_key_id, start_unix_s))
 
 

@@ -27,9 +27,14 @@ class SensorFiles:
         return [unquote(path.stem) for path in self.directory.glob("*.toml")]
 
     def find_config(self, sensor_id: str, *, include_retired: bool = False) -> FileSensorConfig | None:
-        path = self.get_path(sensor_id)
-        if include_retired and not path.exists():
-            path = self.get_path(sensor_id, ".retired")
+        config = self._read_config(sensor_id, ".toml")
+        return config or (self.find_retired_config(sensor_id) if include_retired else None)
+
+    def find_retired_config(self, sensor_id: str) -> FileSensorConfig | None:
+        return self._read_config(sensor_id, ".retired")
+
+    def _read_config(self, sensor_id: str, suffix: str) -> FileSensorConfig | None:
+        path = self.get_path(sensor_id, suffix)
         if not path.exists():
             return None
         config = load_config(path, FileSensorConfig)

@@ -9,8 +9,10 @@ from typing import Any, NamedTuple
 from joulefed.csv_files.energy import (
     GAUGE_COLUMNS,
     STORAGE_COLUMNS,
+    StorageChanges,
     parse_charges,
-    parse_energy_storages,
+    parse_storage_changes,
+    update_storage,
 )
 from joulefed.csv_files.observations import group_farm_rows
 from joulefed.csv_files.spreadsheet import Spreadsheet, read_spreadsheet
@@ -34,7 +36,7 @@ class SensorRow(NamedTuple):
     attributes: dict[str, str]  # Every cell that is not empty.
     settings: dict[str, Any]  # Fields of FileSensorConfig.
     link: dict[str, float]  # Fields of GatewayAddress.
-    storage: EnergyStorage
+    storage: StorageChanges
 
 
 class Inventory:
@@ -66,8 +68,9 @@ def _parse_sheet(
     sensor_ids = columns["sensor_id"] = sheet.parse_ids("sensor_id", is_unique=True, known_ids=known_ids)
     if "plot_id" in sheet:
         columns["plot_id"] = sheet.parse_ids("plot_id", known_ids=known_plot_ids)
-    storages = parse_energy_storages(sheet)
-    parse_charges(sheet, storages)  # Refuses a gauge that the gateway could not convert.
+    storages = parse_storage_changes(sheet)
+    # Refuses a gauge that the gateway could not convert.
+    parse_charges(sheet, [update_storage(EnergyStorage(), changes) for changes in storages])
     settings = sheet.parse_filled_numbers(_SETTING_COLUMNS, limits=_BYTE_COLUMNS)
     links = sheet.parse_filled_numbers(("goodput_bps",))
     return [

@@ -42,6 +42,8 @@ class Declarer:
         self._label_policy: LabelPolicy | None = None
         self._label_key: LabelKey | None = None
         self._scores: Scores | None = None
+        # `_scores`, once the coordinator has accepted the key again: it may have been replaced meanwhile.
+        self._sendable_scores: Scores | None = None
         self._is_due = asyncio.Event()
         self._declared_capacity = profile.capacity
         self._peak = (0, 0)  # (round_id, the highest capacity that was replaced during that round)
@@ -53,11 +55,13 @@ class Declarer:
     def set_label_policy(self, policy: LabelPolicy, key: LabelKey | None) -> None:
         if (policy, key) != (self._label_policy, self._label_key):
             self._label_policy, self._label_key = policy, key
+            self._scores = self._sendable_scores = None
             self._is_due.set()
 
-    def set_scores(self, scores: Scores) -> None:
-        self._scores = scores
-        self._is_due.set()
+    def set_scores(self, scores: Scores | None) -> None:
+        if scores != self._scores:
+            self._scores, self._sendable_scores = scores, None
+            self._is_due.set()
 
     def repeat_declaration(self) -> None:
         """Declare again, because the coordinator may have been restored from a backup."""
@@ -91,7 +95,9 @@ class Declarer:
     async def _declare_on_connection(self, connection_number: int) -> None:
         for sequence in itertools.count(1):
             self._is_due.clear()
-            key = self._label_key
+            key, scores = self._label_key, self._scores
+            if self._label_policy is LabelPolicy.OPTED_OUT:
+                self._sendable_scores = scores
             key_ids: tuple[int | None, int | None] = (
                 (key.key_id, key.replaced_key_id) if key else (None, None)
             )
@@ -100,7 +106,7 @@ class Declarer:
                 sequence,
                 self._profile,
                 self._label_policy,
-                self._scores,
+                self._sendable_scores,
                 *key_ids,
                 health=self.take_health(),
             )
@@ -108,6 +114,9 @@ class Declarer:
             self.on_declared(reply)
             if key:
                 self.on_key_answer(LabelKeyState(key, reply.label_key_id))
+                if reply.label_key_id == key.key_id and scores is self._scores != request.scores:
+                    self._sendable_scores = scores
+                    self._is_due.set()
             status = reply.status
             self._peak = (status.round_id, self.get_job_limit(status.round_id))
             self._declared_capacity = request.profile.capacity

@@ -2,12 +2,15 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 
+import numpy as np
 import structlog
 
 from joulefed.csv_files.ids import normalize_id
 from joulefed.gateway.config import GatewayConfig
+from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.farm_store import FarmStore, LabelKeyState, SensorRecord
 from joulefed.learning.labels import (
     POLICY_FIXES,
@@ -16,9 +19,11 @@ from joulefed.learning.labels import (
     choose_label_policy,
     randomize_labels,
 )
-from joulefed.learning.series import NO_OBSERVATIONS, Observations
+from joulefed.learning.series import NO_OBSERVATIONS, Observations, Times
 from joulefed.learning.trainer import Trainer
 from joulefed.protocol.outcomes import LabelPolicy
+
+WRITE_TIMEOUT_S = 0.2  # A sensor's request writes from the event loop.
 
 logger = structlog.get_logger()
 
@@ -31,6 +36,8 @@ class Farm:
     # By plot: the whole history, which is randomized unless the farm has opted out.
     observations: dict[str, Observations] = field(default_factory=dict)
     key_state: LabelKeyState | None = None  # None unless the policy is RANDOMIZED and there are observations.
+    # By plot and time: the draw time of each observation that has no stored epsilon.
+    unused_times_s: dict[str, dict[int, int]] = field(default_factory=dict)
 
 
 class JobLabels:
@@ -43,6 +50,8 @@ class JobLabels:
         declare_policy: Callable[[LabelPolicy, LabelKey | None], None],
     ) -> None:
         self.farm = Farm()
+        self.store: FarmStore | None = None  # Set while the gateway serves.
+        self._unsaved_uses: set[tuple[str, tuple[int, ...]]] = set()
         self._config = config
         self._trainer = trainer
         self._declare_policy = declare_policy
@@ -57,14 +66,17 @@ class JobLabels:
         return self._key_state is not None and self._key_state.farm_key_id is None
 
     def load_farm(self, store: FarmStore) -> Farm:
-        """Read `store`, in which each new observation gets the configured epsilon for good."""
+        """Read `store`. An observation that nothing has used yet has the configured epsilon."""
         sensors = store.list_sensors()
         if not self._configured_policy.has_labels or (key_state := store.read_label_key()) is None:
             return Farm(sensors)
-        store.assign_epsilon(self._config.label_epsilon)
-        key, observations = key_state.key, {}
+        store.respell_plot_ids()  # Release 0.3.0 stored those of earlier imports as they were written.
+        key, epsilon, observations, unused = key_state.key, self._config.label_epsilon, {}, {}
         for plot_id in {sensor.plot_id for sensor in sensors}:
             history, draw_times_s, epsilons = store.read_history(plot_id, key.start_unix_s)
+            is_unused = np.isnan(epsilons)
+            epsilons[is_unused] = epsilon
+            unused[plot_id] = dict(np.column_stack([history.times_s, draw_times_s])[is_unused].tolist())
             # Any other trainer gets here only if the farm has opted out.
             if accepts_randomized_labels(self._trainer):
                 drawn, value_range = history._replace(times_s=draw_times_s), self._trainer.observation_range
@@ -72,7 +84,23 @@ class JobLabels:
                 history = history._replace(values=labels.values)
             observations[plot_id] = history
         is_randomized = self._configured_policy is LabelPolicy.RANDOMIZED
-        return Farm(sensors, observations, key_state if is_randomized else None)
+        return Farm(sensors, observations, key_state if is_randomized else None, unused)
+
+    def record_use(self, plot_id: str, times_s: Times) -> None:
+        """Fix the epsilon of these labels. Call this before anything that depends on them leaves."""
+        unused = self.farm.unused_times_s.get(plot_id, {})
+        draws_s = [draw_s for time_s in times_s.tolist() if (draw_s := unused.pop(time_s, None)) is not None]
+        if draws_s:
+            self._unsaved_uses.add((plot_id, tuple(draws_s)))
+            self.save_uses()
+
+    def save_uses(self) -> None:
+        """A use that cannot be stored stays in memory: two epsilons reveal no more than the higher one."""
+        with suppress(StorageError):
+            for use in self._unsaved_uses.copy():
+                assert self.store is not None
+                self.store.assign_epsilon(self._config.label_epsilon, *use, WRITE_TIMEOUT_S)
+                self._unsaved_uses.discard(use)
 
     def set_farm(self, farm: Farm) -> None:
         self.farm = farm

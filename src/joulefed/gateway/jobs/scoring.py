@@ -85,7 +85,7 @@ class Scorer:
             except Exception as error:  # A full disk or a fault in the user's trainer must not stop the jobs.
                 logger.warning("observations_not_scored", error=str(error))
                 continue
-            if scores is not None and scores != self.scores:
+            if not self._has_new_labels:  # Otherwise the key may have changed.
                 self.scores = scores
                 self.declarer.set_scores(scores)
 
@@ -101,12 +101,16 @@ class Scorer:
         pending, self._pending, losses = self._pending, [], []
         if pending:
             untrained = self.trainer.initialize_weights()
+            scored_times_s = defaultdict(list)
             for item in pending:
                 item.attempt_count += 1
                 if pair := self._compute_losses(item, sensors[item.label.plot_id], untrained):
+                    scored_times_s[item.label.plot_id].append(item.label.time_s)
                     losses.append((item.label, *pair))
                 elif item.attempt_count < MAX_ATTEMPT_COUNT:
                     self._pending.append(item)
+            for plot_id, times_s in scored_times_s.items():
+                self.labels.record_use(plot_id, np.array(times_s))
             store.add_losses(losses, self.readings.wall_clock.get_unix_time())
         return store.sum_losses()
 

@@ -235,7 +235,9 @@ class SensorService:
             raise UnavailableError("the coordinator has not yet accepted the gateway's label key")
         history = self._get_history(sensor, is_offload)
         if len(history.times_s):
-            return sample_history(history, sensor.sensor_id, round_id)
+            sample = sample_history(history, sensor.sensor_id, round_id)
+            self.labels.record_use(sensor.plot_id, sample.times_s)
+            return sample
         detail = f"plot_id={sensor.plot_id!r} has no observation for this sensor"
         raise JobRefusedError(round_id, JobState.NO_LABELS, detail)
 

@@ -2,7 +2,9 @@
 
 import itertools
 import secrets
-from collections.abc import Iterable
+import sqlite3
+from collections.abc import Collection, Iterable
+from operator import itemgetter
 from pathlib import Path
 from typing import NamedTuple, Self
 
@@ -10,6 +12,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from joulefed.csv_files.ids import resolve_spellings
 from joulefed.csv_files.observations import Observation
 from joulefed.errors import InputError, translate_errors
 from joulefed.gateway.store.database import Database
@@ -47,7 +50,26 @@ CREATE TABLE scores (
 ) WITHOUT ROWID;
 INSERT INTO scores (plot_id, time_s) SELECT plot_id, time_s FROM observations;
 """,
+    # Two files can put rows at one instant while the zone of one is wrong. The highest `id` then counts, and
+    # the others return when it moves. `first_id` is that of the earliest row that a row has replaced.
+    # An observation that has no row in `scores` has not reached a job.
+    """
+ALTER TABLE observations RENAME TO former_observations;
+CREATE TABLE observations (
+    id INTEGER PRIMARY KEY, plot_id TEXT NOT NULL, time_s INTEGER NOT NULL, value REAL NOT NULL, epsilon REAL,
+    local_time_s INTEGER, first_id INTEGER
+);
+INSERT INTO observations
+SELECT NULL, plot_id, time_s, value, CASE WHEN scores.plot_id NOT NULL THEN epsilon END, local_time_s, NULL
+FROM former_observations LEFT JOIN scores USING (plot_id, time_s);
+DROP TABLE former_observations;
+CREATE INDEX observations_by_time ON observations (plot_id, time_s);
+CREATE INDEX observations_by_local_time ON observations (plot_id, local_time_s);
+DELETE FROM scores
+WHERE NOT EXISTS (SELECT 1 FROM observations WHERE plot_id = scores.plot_id AND time_s = scores.time_s);
+""",
 ]
+_BY_OBSERVATION = "FROM observations GROUP BY plot_id, local_time_s IS NULL, COALESCE(local_time_s, time_s)"
 
 
 class SensorRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -84,7 +106,7 @@ class History(NamedTuple):
 
     observations: Observations
     draw_times_s: Times  # `local_time_s` if the observation has one, so that no draw depends on a time zone.
-    epsilons: Floats
+    epsilons: Floats  # NaN until a job or a score has used the observation.
 
 
 class FarmStore:
@@ -115,6 +137,7 @@ class FarmStore:
                 "DO UPDATE SET record = excluded.record, may_have_plot_blocks = FALSE",
                 rows,
             )
+        self.respell_plot_ids()
 
     def remove_sensors(self, sensor_ids: Iterable[str]) -> int:
         """Remove `sensor_ids` and their keys, and return how many of them were enrolled."""
@@ -129,56 +152,84 @@ class FarmStore:
     def list_plot_ids(self) -> set[str]:
         return {sensor.plot_id for sensor in self.list_sensors()}
 
+    def respell_plot_ids(self) -> None:
+        """Give the observations of each plot the spelling that its sensors have."""
+        with self._database.begin_transaction() as connection:
+            if _respell_plot_ids(connection):
+                _merge_observations(connection)
+
     def add_observations(self, observations: Iterable[Observation | tuple[str, int, float]]) -> None:
         """Store `observations`. Each replaces the one of its plot with the same local time, or else time.
 
         A replaced observation keeps its epsilon and its draw.
         """
         rows = []
+        for plot_id, time_s, value, local_time_s in itertools.starmap(Observation, observations):
+            if not (0 <= time_s <= MAX_TIME_S and abs(value) <= _MAX_VALUE):
+                raise InputError(f"plot_id={plot_id!r}: time_s={time_s} or value={value} is out of range")
+            rows.append((plot_id, int(time_s), float(value), local_time_s))
         with self._database.begin_transaction() as connection:
-            for plot_id, time_s, value, local_time_s in itertools.starmap(Observation, observations):
-                if not (0 <= time_s <= MAX_TIME_S and abs(value) <= _MAX_VALUE):
-                    raise InputError(f"plot_id={plot_id!r}: time_s={time_s} or value={value} is out of range")
-                # All deletions come first: in another zone, a row can take its neighbour's former time.
-                source, key = "observations WHERE plot_id = ? AND local_time_s = ?", (plot_id, local_time_s)
-                (epsilon,) = connection.execute(f"SELECT epsilon FROM {source}", key).fetchone() or (None,)
-                connection.execute(f"DELETE FROM {source}", key)
-                rows.append((plot_id, int(time_s), float(value), epsilon, local_time_s))
-            connection.executemany(
-                "INSERT INTO observations VALUES (?, ?, ?, ?, ?) "
-                "ON CONFLICT (plot_id, time_s) DO UPDATE SET value = excluded.value",
-                rows,
-            )
+            connection.executemany("INSERT INTO observations VALUES (NULL, ?, ?, ?, NULL, ?, NULL)", rows)
+            _respell_plot_ids(connection)
+            _merge_observations(connection)
 
-    def remove_observations(self, observations: Iterable[Observation]) -> int:
+    def remove_observations(self, observations: Collection[Observation]) -> int:
         """Remove the observations with the same plot and local time, or else time. Return their count."""
         with self._database.begin_transaction() as connection:
-            return connection.executemany(
-                "DELETE FROM observations WHERE plot_id = ? AND COALESCE(local_time_s = ?, time_s = ?)",
-                [(item.plot_id, item.local_time_s, item.time_s) for item in observations],
-            ).rowcount
+            connection.execute("BEGIN IMMEDIATE")
+            _respell_plot_ids(connection)
+            spellings = resolve_spellings(
+                (item.plot_id for item in observations), _list_observed_ids(connection)
+            )
+            removed_count = 0
+            for item in observations:
+                row_count = sum(
+                    connection.execute(
+                        f"DELETE FROM observations WHERE plot_id = :plot_id AND {condition}",
+                        item._asdict() | {"plot_id": spellings[item.plot_id]},
+                    ).rowcount
+                    for condition in (
+                        "local_time_s = :local_time_s",
+                        "time_s = :time_s AND (local_time_s = :local_time_s) IS NULL",
+                    )
+                )
+                removed_count += row_count > 0
+            _merge_observations(connection)
+        return removed_count
 
     def read_observations(self, plot_id: str) -> Observations:
         """Return the true observations of `plot_id`, oldest first."""
-        return self._select_observations(plot_id, "TRUE").observations
+        return self.read_history(plot_id, 0).observations
 
-    def assign_epsilon(self, epsilon: float) -> None:
-        """Give `epsilon` to each observation that has none yet."""
-        with self._database.begin_transaction() as connection:
-            connection.execute("UPDATE observations SET epsilon = ? WHERE epsilon IS NULL", (epsilon,))
+    def assign_epsilon(
+        self, epsilon: float, plot_id: str, draw_times_s: Iterable[int], timeout_s: float
+    ) -> None:
+        """Give `epsilon` for good to those of the plot's observations at `draw_times_s` that have none."""
+        with self._database.begin_transaction(timeout_s) as connection:
+            for time_s in draw_times_s:
+                for condition in ("local_time_s = ?", "time_s = ? AND +local_time_s IS NULL"):
+                    connection.execute(
+                        "UPDATE observations SET epsilon = ? "
+                        f"WHERE epsilon IS NULL AND plot_id = ? AND {condition}",
+                        (epsilon, plot_id, time_s),
+                    )
 
     def read_history(self, plot_id: str, start_s: int) -> History:
-        """Return the plot's true observations from `start_s` on that have an epsilon."""
-        return self._select_observations(plot_id, f"epsilon IS NOT NULL AND time_s >= {start_s:d}")
-
-    def _select_observations(self, plot_id: str, condition: str) -> History:
+        """Return the plot's true observations from `start_s` on."""
         with self._database.begin_transaction() as connection:
             rows = connection.execute(
-                "SELECT time_s, value, COALESCE(local_time_s, time_s), epsilon FROM observations "
-                f"WHERE plot_id = ? AND {condition} ORDER BY time_s",
-                (plot_id,),
+                "SELECT time_s, value, COALESCE(local_time_s, time_s), epsilon, "
+                "COALESCE(first_id, id), local_time_s "
+                "FROM observations WHERE plot_id = ? AND time_s >= ? ORDER BY time_s, id",
+                (plot_id, start_s),
             ).fetchall()
-        times_s, values, draw_times_s, epsilons = np.array(rows, np.float64).reshape(-1, 4).T
+        table = []
+        for _, group in itertools.groupby(rows, itemgetter(0)):
+            *others, newest = group
+            # A row that has gained or lost its zone keeps the draw of its first form.
+            forms = [newest, *(row for row in others if (row[-1] is None) != (newest[-1] is None))]
+            table.append(newest[:2] + min(forms, key=itemgetter(4))[2:4])
+        times_s, values, draw_times_s, epsilons = np.array(table, np.float64).reshape(-1, 4).T
         observations = Observations(times_s.astype(np.int64), values.astype(np.float32))
         return History(observations, draw_times_s.astype(np.int64), epsilons)
 
@@ -199,6 +250,9 @@ class FarmStore:
         record = msgspec.msgpack.encode(key)
         with self._database.begin_transaction() as connection:
             connection.execute("INSERT OR REPLACE INTO label_key VALUES (1, ?, NULL)", (record,))
+            connection.execute(
+                "UPDATE scores SET scored_unix_s = NULL"
+            )  # They are of the former key's draws.
 
     def record_farm_key_id(self, state: LabelKeyState) -> None:
         """Store the coordinator's answer, unless `state.key` has been replaced."""
@@ -223,3 +277,33 @@ class FarmStore:
     def read_data_version(self) -> int:
         """Return a number that changes whenever another FarmStore commits to the same file."""
         return self._database.read_data_version()
+
+
+def _list_observed_ids(connection: sqlite3.Connection) -> list[str]:
+    rows = connection.execute("SELECT plot_id FROM observations GROUP BY plot_id ORDER BY MIN(id)")
+    return [plot_id for (plot_id,) in rows]
+
+
+def _respell_plot_ids(connection: sqlite3.Connection) -> bool:
+    """Give each plot one spelling, that of its sensors if it has any. Return True if a row has changed."""
+    known_ids = {
+        _decode_record(record).plot_id for (record,) in connection.execute("SELECT record FROM sensors")
+    }
+    spellings = resolve_spellings(_list_observed_ids(connection), known_ids)
+    changes = [(new_id, old_id) for old_id, new_id in spellings.items() if new_id != old_id]
+    for table in ("observations", "scores") if changes else ():
+        connection.executemany(f"UPDATE OR IGNORE {table} SET plot_id = ? WHERE plot_id = ?", changes)
+    return bool(changes)
+
+
+def _merge_observations(connection: sqlite3.Connection) -> None:
+    """Keep the newest row of each observation, with its earlier epsilon, and remove orphaned scores."""
+    repeated = connection.execute(
+        f"SELECT MIN(epsilon), MIN(COALESCE(first_id, id)), MAX(id) {_BY_OBSERVATION} HAVING COUNT(*) > 1"
+    ).fetchall()
+    connection.executemany("UPDATE observations SET epsilon = ?, first_id = ? WHERE id = ?", repeated)
+    connection.execute(f"DELETE FROM observations WHERE id NOT IN (SELECT MAX(id) {_BY_OBSERVATION})")
+    connection.execute(
+        "DELETE FROM scores WHERE NOT EXISTS "
+        "(SELECT 1 FROM observations WHERE plot_id = scores.plot_id AND time_s = scores.time_s)"
+    )
