@@ -141,3 +141,16 @@ def test_new_key_is_refused_until_the_cluster_has_confirmed_the_clock(import_obs
     with pytest.raises(InputError, match="needs the cluster's time"):
         import_observations("spare", "elsewhere", "--new-label-key")
     assert read_key_state("spare").key == refused_key
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-rewritten-file-draws-label-twice.md"
+)
+def test_row_that_gains_its_zone_keeps_its_draw_on_another_gateway(import_observations, monkeypatch):
+    monkeypatch.setenv("TZ", "Europe/Berlin")
+    draw_times_s = []
+    for gateway, offset in (("a", ""), ("spare", "+02:00")):
+        import_observations(gateway, rows=f"north,2025-06-30 09:00{offset},1")
+        with FarmStore(Path(gateway)) as store:
+            draw_times_s += store.read_history("north", 0).draw_times_s.tolist()
+    assert draw_times_s[0] == draw_times_s[1]

@@ -1,6 +1,8 @@
 import math
+import shutil
 import sqlite3
 from contextlib import closing
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -10,11 +12,12 @@ from joulefed.errors import UnavailableError
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.learning.labels import LabelKey, randomize_labels
 from joulefed.learning.series import Observations, decode_observations, encode_readings
-from joulefed.protocol.messages import Declare
+from joulefed.protocol.messages import Batch, Declare
 from joulefed.protocol.outcomes import LabelPolicy, Mode
 from joulefed.protocol.sensor_messages import (
     CheckInReply,
     JobRefusedError,
+    JobState,
     JobStatus,
     ReadingsUpload,
     SliceReply,
@@ -190,3 +193,13 @@ async def test_use_of_a_label_is_stored_once_the_file_can_be_written(farm):
     await farm.stop_device()
     await farm.start_gateway(label_epsilon=math.inf)
     assert ((await fetch_observations(farm)).values == earlier.values).all()
+
+
+async def test_batch_that_release_0_1_0_sealed_on_true_labels_is_not_sent(farm):
+    (outbox_path,) = (Path(__file__).parents[2] / "compatibility/release-0.1.0").rglob("outbox.sqlite")
+    shutil.copy(outbox_path, farm.directory / "gateway")
+    await farm.start_gateway()
+    delivery = farm.gateways["gateway"]._service.delivery
+    await wait_until(lambda: delivery.get_job_status("s1").state is not JobState.RECEIVED)
+    assert not farm.coordinator.list_requests(Batch)
+    assert delivery.get_job_status("s1") == JobStatus(4, JobState.EXPIRED)

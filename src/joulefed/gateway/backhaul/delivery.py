@@ -34,6 +34,7 @@ class UpdateDelivery:
         self._jobs: dict[str, JobStatus] = {}
         self._core = rounds.core
         self._unanswered: dict[bytes, SealedBatch] = {}  # By digest.
+        self._withheld_digests: list[bytes] = []
         self._recovered_round_id = 0  # The newest round of an earlier run's updates.
         self._request_slots = asyncio.Semaphore(MAX_BATCHES_IN_FLIGHT)
         self._changes = OutboxChanges()
@@ -42,6 +43,7 @@ class UpdateDelivery:
         """Load what an earlier run left in `outbox`."""
         self._jobs = outbox.load_jobs()
         self._unanswered = {sealed.digest: sealed for sealed in outbox.load_batches()}
+        self._withheld_digests = outbox.list_unrandomized_digests()
         sealed_jobs = {
             (batch.round_id, member.sensor_id)
             for _, batch in self._unanswered.values()
@@ -121,6 +123,8 @@ class UpdateDelivery:
     async def _send_batch(self, sealed: SealedBatch) -> dict[str, JobState]:
         """Return the final state of each member that has one."""
         sensor_ids = {member.sensor_id for member in sealed.batch.members}
+        if sealed.digest in self._withheld_digests:
+            return dict.fromkeys(sensor_ids, JobState.EXPIRED)
         try:
             reply = await self._backhaul.send_request(sealed.batch)
         except RequestRejectedError as error:

@@ -180,6 +180,12 @@ class Outbox:
                     _insert_update(connection, StoredUpdate(*fields, *member_arrays))
         return batches
 
+    def list_unrandomized_digests(self) -> list[bytes]:
+        """Return the digests of the batches that release 0.1.0 sealed, which depend on true labels."""
+        with self._database.begin_transaction() as connection:
+            rows = map(_decode_batch, _read_intact_rows(connection, "batches"))
+            return [compute_batch_digest(batch) for batch, arrays in rows if arrays]
+
     def load_updates(self) -> list[StoredUpdate]:
         """Return the updates that have no final answer, sealed or not, each with an empty `delta`."""
         with self._database.begin_transaction() as connection:
