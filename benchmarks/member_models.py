@@ -14,8 +14,8 @@ from tests.supervisor.start_gate.test_cluster_lives import run_schedules
 
 
 def explore_gate() -> dict[str, int]:
-    """Explore clean stops and unreadable disks together. Raise LostWriteError if a state loses a write."""
-    state_count, unrecoverable = GateModel(has_clean_stops=True, has_unreadable_disks=True).explore_states()
+    """Let every machine fail to run etcd. Raise LostWriteError if a state loses a write."""
+    state_count, unrecoverable = GateModel(unreadable_indexes=(0, 1, 2)).explore_states()
     return {"state_count": state_count, "unrecoverable_count": len(unrecoverable)}
 
 

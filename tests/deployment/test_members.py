@@ -87,6 +87,13 @@ async def test_pilot_grows_to_three_and_its_first_machine_is_removed_for_good(tm
         with pytest.raises(InputError, match="would strand 1 gateway"):
             await machines.run_command("replica", "remove", "replica-1")
         serial = get_identity(load_certificates(pilot.tls.certificate)[0]).serial
+        connected_stores = [
+            EtcdStore([address.etcd_client_url], create_client_context(pilot.tls))
+            for address in operator.membership.addresses[1:]
+        ]
+        for store in connected_stores:
+            stack.push_async_callback(store.close)
+            await store.call_api("/v3/maintenance/status", {}, timeout_s=30.0)
         await operator.remove_replica("replica-1", [serial])  # As if the command were interrupted here.
         await wait_for_phase(pilot, Phase.REMOVED)
         await wait_until(lambda: serial in read_revocation_list(tmp_path / "replica-2/data/revoked.crl"))
@@ -95,6 +102,9 @@ async def test_pilot_grows_to_three_and_its_first_machine_is_removed_for_good(tm
             "replica-3",
         ]
         await publish_round(operator, gateway)
+        for store in connected_stores:
+            with pytest.raises(UnavailableError):
+                await store.call_api("/v3/maintenance/status", {}, timeout_s=30.0)
 
         store = EtcdStore(
             [operator.membership.addresses[0].etcd_client_url], create_client_context(pilot.tls)

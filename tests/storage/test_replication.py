@@ -352,3 +352,16 @@ async def test_catch_up_is_throttled_while_a_peer_runs_a_round(replicas, monkeyp
     await wait_until(lambda: is_round_active.call_count > call_count + 10)
     tasks.cancel()
     assert not all(map(replicas[0].has_blob, refs))
+
+
+@pytest.mark.parametrize("path", ["blobs", "blobs/0", "blobs/0/1"])
+async def test_unlistable_directory_holds_up_no_catch_up_and_is_rebuilt(replicas, path):
+    ref = BlobRef(0, BlobKind.SEGMENT, 1, compute_digest(b"segment"))
+    for replica in replicas[1:]:
+        replica.disk.write_blob(ref, b"segment")
+    shutil.rmtree(directory := replicas[2].config.data_directory / path)
+    directory.touch()
+    async with asyncio.timeout(30):
+        for replica in replicas:
+            await replica.store.catch_up(False)
+            assert replica.has_blob(ref)

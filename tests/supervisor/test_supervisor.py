@@ -205,7 +205,7 @@ async def test_second_stop_before_the_replica_is_ready_needs_no_operator(cluster
     await check_recovery(cluster, operator, gateway, *await publish_round(operator, gateway))
 
 
-async def test_restarted_peers_serve_while_an_etcd_that_never_starts_keeps_its_data(
+async def test_restarted_peers_wait_for_a_position_that_etcd_cannot_read_until_they_are_vouched_for(
     cluster, operator, gateway, tmp_path
 ):
     for name in NAMES:
@@ -214,6 +214,10 @@ async def test_restarted_peers_serve_while_an_etcd_that_never_starts_keeps_its_d
     start_with_etcd_script(cluster, FIRST, tmp_path, FAIL_WITH_UNKNOWN_ERROR)
     cluster.start()
     await wait_for_gate(cluster, FIRST, Phase.UNREADABLE, "invalid wire-format data")
+    for name in (SECOND, THIRD):
+        await wait_for_gate(cluster, name, Phase.WAITING, f"{FIRST} (unreadable)")
+    for name in (SECOND, THIRD):
+        await vouch_for_disk(cluster, name)
     saved = await publish_round(operator, gateway)
     cluster.kill_replica(FIRST)
     await check_recovery(cluster, operator, gateway, *saved)

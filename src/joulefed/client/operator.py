@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import astuple, replace
 
 from joulefed.client.calls import OutdatedMembershipError, call_endpoint
-from joulefed.client.replicas import inspect_replicas
+from joulefed.client.replicas import inspect_replicas, list_lagging_replicas
 from joulefed.config import ClientConfig
 from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.membership_cache import MembershipCache
@@ -129,6 +129,10 @@ class OperatorClient(AsyncClosable):
     async def add_replica(self, address: ReplicaAddress) -> Membership:
         """Register a replica. It joins by itself once it runs."""
         return await self.call_endpoint(endpoints.ADD_REPLICA, operator.NewReplica(*astuple(address)))
+
+    async def list_lagging_replicas(self) -> list[str]:
+        """Return the reachable replicas whose supervisor or etcd member may still serve a removed one."""
+        return await list_lagging_replicas(self._session, self.membership)
 
     async def remove_replica(self, name: str, serials: Iterable[str] = ()) -> Membership:
         """Begin a removal, which the replicas finish. Unlike the command, this checks no gateway."""

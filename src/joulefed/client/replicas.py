@@ -22,6 +22,7 @@ class _GateReply(msgspec.Struct):
     state: str
     detail: str = ""
     membership: Membership | None = None
+    pending_serials: frozenset[str] = frozenset()
 
 
 async def inspect_replicas(session: aiohttp.ClientSession, cache: MembershipCache) -> list[ReplicaStatus]:
@@ -35,15 +36,32 @@ async def inspect_replicas(session: aiohttp.ClientSession, cache: MembershipCach
             return mark_lost_majority(replicas)
 
 
+async def list_lagging_replicas(session: aiohttp.ClientSession, membership: Membership) -> list[str]:
+    """Return the reachable members that may still serve a replica that `membership` has removed."""
+    replies = await asyncio.gather(
+        *(_fetch_gate_status(session, address) for address in membership.addresses), return_exceptions=True
+    )
+    return [
+        address.name
+        for address, reply in zip(membership.addresses, replies, strict=True)
+        if isinstance(reply, _GateReply)
+        and (reply.pending_serials or (reply.membership or membership).generation < membership.generation)
+    ]
+
+
+async def _fetch_gate_status(session: aiohttp.ClientSession, address: ReplicaAddress) -> _GateReply:
+    status, content = await send_http_request(session, address.supervisor_url + GATE_STATUS_PATH, TIMEOUT_S)
+    if status != 200:
+        raise UnavailableError(describe_error_reply(status, content))
+    return msgspec.json.decode(content, type=_GateReply)
+
+
 async def _inspect_replica(
     session: aiohttp.ClientSession, member: Member, cache: MembershipCache
 ) -> ReplicaStatus:
-    address, url = member.address, member.address.supervisor_url + GATE_STATUS_PATH
+    address = member.address
     try:
-        status, content = await send_http_request(session, url, TIMEOUT_S)
-        if status != 200:
-            raise UnavailableError(describe_error_reply(status, content))
-        gate = msgspec.json.decode(content, type=_GateReply)
+        gate = await _fetch_gate_status(session, address)
     except (UnavailableError, msgspec.DecodeError) as error:
         return ReplicaStatus(address.name, False, "unreachable", str(error), (), member.state)
     cache.adopt_membership(gate.membership)

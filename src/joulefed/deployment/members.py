@@ -54,6 +54,10 @@ async def remove_replica(
     for serial in serials:
         deployment.authority.record_revocation(serial)
     deployment.record_membership(client.membership)
+    if names := await client.list_lagging_replicas():
+        report_progress(f"waiting for {' and '.join(names)} to close the connections of {name}")
+        while await client.list_lagging_replicas():
+            await asyncio.sleep(POLL_INTERVAL_S)
     await client.revoke_certificates(serials)
 
 

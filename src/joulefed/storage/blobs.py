@@ -5,9 +5,11 @@ A file's path is a string. `Path` interns its parts, and Python 3.12.1 never fre
 
 # ruff: noqa: PTH108, PTH119, PTH123, PTH202, PTH208
 
+import errno
 import itertools
 import os
 import threading
+import time
 from collections.abc import Collection, Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -21,6 +23,8 @@ from joulefed.storage.refs import FILE_NAME_PATTERN, LOG_KINDS, BlobKind, BlobRe
 
 FORMAT_MARKER = "format-1"
 TEMPORARY_SUFFIX = ".partial"
+# ext4 and XFS report a bad checksum as EBADMSG, and a bad structure as EUCLEAN, which only Linux has.
+DAMAGE_ERROR_NAMES = ("ENOTDIR", "ELOOP", "EIO", "EBADMSG", "EUCLEAN")
 
 logger = structlog.get_logger()
 
@@ -86,7 +90,11 @@ class LocalBlobStore:
         return data
 
     def sync_intact_blobs(self, round_id: int, refs: Iterable[BlobRef]) -> set[BlobRef]:
-        """Return those of `refs`, all of round `round_id`, that are intact, after making them durable."""
+        """Return those of `refs`, all of round `round_id`, that are intact, after making them durable.
+
+        The caller copies the others from a peer, so a damaged directory is first moved out of their way.
+        """
+        self._set_aside_damaged_directory(round_id)
         intact_refs = set()
         for ref in refs:
             with suppress(BlobNotFoundError, OSError):
@@ -136,6 +144,13 @@ class LocalBlobStore:
             f"{directory}/{name}" for name in _list_directory(directory) if name.partition(".")[0] in kinds
         ]
 
+    def _set_aside_damaged_directory(self, round_id: int) -> None:
+        with self._directory_lock:
+            for directory in (self._directory.parent, self._directory, self._directory / str(round_id)):
+                if _read_directory(directory) is None:
+                    logger.error("blob_directory_damaged", path=str(directory))
+                    directory.rename(f"{directory}-damaged-{time.time_ns()}")
+
     def _create_round_directory(self, round_id: int) -> None:
         directory = self._directory / str(round_id)
         with self._directory_lock:
@@ -147,7 +162,17 @@ class LocalBlobStore:
 
 
 def _list_directory(directory: Path) -> list[str]:
+    """A damaged directory has lost its blobs, like a corrupt file."""
+    return _read_directory(directory) or []
+
+
+def _read_directory(directory: Path) -> list[str] | None:
+    """Return None if `directory` is damaged."""
     try:
         return os.listdir(directory)
     except FileNotFoundError:
         return []
+    except OSError as error:
+        if errno.errorcode.get(error.errno or 0) in DAMAGE_ERROR_NAMES:
+            return None
+        raise

@@ -1,10 +1,16 @@
-"""The metadata store of several replicas: etcd, through its JSON API."""
+"""The metadata store of several replicas: etcd, through its JSON API.
+
+One member's response is never enough. Its database may be corrupt, so that it also evaluates swaps wrongly.
+After a pause, it can answer a read from stale state. After a restore, its address may belong to another etcd
+cluster. So a second member, the *witness*, must have the same entries before a read or a swap returns.
+"""
 
 import asyncio
 import ssl
 import time
 from collections import deque
-from collections.abc import AsyncGenerator, Mapping, Sequence
+from collections.abc import AsyncGenerator, Callable, Coroutine, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import aiohttp
@@ -12,10 +18,12 @@ import msgspec
 from aiohttp.http import HttpProcessingError
 
 from joulefed.errors import UnavailableError
+from joulefed.protocol.membership import Membership
 from joulefed.runtime.http import create_session, send_http_request
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.runtime.timeouts import limit_wait
-from joulefed.storage.metadata import Entry, Snapshot, SwapResult
+from joulefed.storage.etcd_records import Header, KeyRange, Record, append_checksum, build_snapshot
+from joulefed.storage.metadata import MEMBERS_KEY, Snapshot, SwapResult, parse_membership
 
 # A proposal that a member forwards to a dead leader is dropped, and etcd reports that only after 5 s
 # plus two election timeouts.
@@ -28,6 +36,7 @@ LATENCY_SAMPLE_COUNT = 8
 PREFERRED_MEMBER_TIMEOUT_S = 3.0
 # After the first event of a new leader. A proposal that has survived the election precedes that event.
 NEW_LEADER_TIMEOUT_S = 0.05
+NEXT_WITNESS_DELAY_S = 0.1
 WATCH_BUFFER_BYTES = 2**22  # A response is one line, whose length aiohttp limits.
 
 ALL_KEYS = {"key": b"\0", "range_end": b"\0"}
@@ -37,35 +46,22 @@ _NO_OP_WRITE = {"request_delete_range": {"key": b"absent"}}
 _REQUIRE_LEADER = {"Grpc-Metadata-Hasleader": "true"}
 
 
-class _KeyValue(msgspec.Struct):
-    key: bytes
-    mod_revision: int
-    value: bytes = b""  # The JSON API omits every field that has its zero value.
-
-
-class _Range(msgspec.Struct):
-    kvs: list[_KeyValue] = []
-
-
 class _Operation(msgspec.Struct):
-    response_range: _Range = msgspec.field(default_factory=_Range)
+    response_range: KeyRange = msgspec.field(default_factory=KeyRange)
 
 
 class _Transaction(msgspec.Struct):
+    header: Header
     responses: list[_Operation]
     succeeded: bool = False
 
 
 class _Event(msgspec.Struct):
-    kv: _KeyValue
-
-
-class _Header(msgspec.Struct):
-    raft_term: int = 0
+    kv: Record
 
 
 class _WatchResponse(msgspec.Struct):
-    header: _Header = msgspec.field(default_factory=_Header)
+    header: Header = msgspec.field(default_factory=Header)
     events: list[_Event] = []
     canceled: bool = False
 
@@ -75,9 +71,17 @@ class _WatchLine(msgspec.Struct):
 
 
 class EtcdStore:
-    """A `MetadataStore` on the members at `urls`. It starts with the first, and moves on if one fails."""
+    """A `MetadataStore` on the members at `urls`. It starts with the first, and moves on if one fails.
 
-    def __init__(self, urls: Sequence[str], ssl_context: ssl.SSLContext) -> None:
+    The witnesses are the members of `membership`, and of each later list. Without one, nothing is confirmed.
+    """
+
+    def __init__(
+        self, urls: Sequence[str], ssl_context: ssl.SSLContext, membership: Membership | None = None
+    ) -> None:
+        self.membership = membership
+        self._cluster_id = 0  # Of the first of `urls`, once it has responded.
+        self._witness_url = ""  # The last one that confirmed a response.
         self._urls = list(urls)
         self._url_index = 0
         self._latencies_s = deque([0.0, 0.0], LATENCY_SAMPLE_COUNT)
@@ -93,30 +97,50 @@ class EtcdStore:
             self._urls, self._url_index = list(urls), 0
 
     async def read_snapshot(self, after_revision: int = 0) -> Snapshot:
-        content = await self._send_request(
-            "/v3/kv/range", {**ALL_KEYS, "min_mod_revision": after_revision + 1}
-        )
-        return _build_snapshot(msgspec.json.decode(content, type=_Range, strict=False).kvs)
+        async def confirm_read(witness_url: str) -> KeyRange:
+            witnessed = await self._read_range(witness_url, after_revision)
+            if witnessed.header.revision < own.header.revision:
+                raise UnavailableError(f"{witness_url} lacks revision={own.header.revision}")
+            if own.has_same_entries(witnessed):
+                return witnessed
+            # Either a swap fell between the two reads, or the first was stale.
+            repeated = await self._read_range(url, after_revision, witnessed.header.revision)
+            return _require_same_entries(repeated, witnessed, witness_url)
+
+        with self._use_member() as url:
+            own = await self._read_range(url, after_revision)
+            return await self._confirm_response(url, own, confirm_read)
 
     async def compare_and_swap(
         self, expected: Mapping[str, int], values: Mapping[str, bytes], after_revision: int = 0
     ) -> SwapResult:
+        async def confirm_swap(witness_url: str) -> KeyRange:
+            witnessed = await self._read_range(witness_url, after_revision, own.header.revision)
+            if witnessed.header.revision > own.header.revision and not (values and response.succeeded):
+                # This fails on a member that has stopped at an earlier revision, with the right keys for it.
+                await self._read_range(url, witnessed.header.revision, witnessed.header.revision)
+            return _require_same_entries(own, witnessed, witness_url)
+
         read = {"request_range": {**ALL_KEYS, "min_mod_revision": after_revision + 1}}
-        puts = [{"request_put": {"key": key.encode(), "value": value}} for key, value in values.items()]
+        puts = [
+            {"request_put": {"key": key.encode(), "value": append_checksum(key.encode(), value)}}
+            for key, value in values.items()
+        ]
         comparisons = [
             {"key": key.encode(), "target": "MOD", "result": "EQUAL", "mod_revision": revision}
             for key, revision in expected.items()
         ]
-        content = await self._send_request(
-            "/v3/kv/txn",
-            {"compare": comparisons, "success": [*(puts or [_NO_OP_WRITE]), read], "failure": [read]},
-        )
-        response = msgspec.json.decode(content, type=_Transaction, strict=False)
-        return SwapResult(response.succeeded, _build_snapshot(response.responses[-1].response_range.kvs))
+        body = {"compare": comparisons, "success": [*(puts or [_NO_OP_WRITE]), read], "failure": [read]}
+        with self._use_member() as url:
+            content = await self._send_request(url + "/v3/kv/txn", body)
+            response = msgspec.json.decode(content, type=_Transaction, strict=False)
+            own = KeyRange(response.header, response.responses[-1].response_range.records)
+            return SwapResult(response.succeeded, await self._confirm_response(url, own, confirm_swap))
 
     async def watch_changes(self, after_revision: int) -> AsyncGenerator[Snapshot, None]:
         """etcd ends the watch if `after_revision` is compacted, or if its member has lost the leader."""
-        url = self._urls[self._url_index] + "/v3/watch"
+        member_url = self._urls[self._url_index]
+        url = member_url + "/v3/watch"
         body = msgspec.json.encode({"create_request": {**ALL_KEYS, "start_revision": after_revision + 1}})
         try:
             async with self._session.post(
@@ -126,9 +150,10 @@ class EtcdStore:
                     result = msgspec.json.decode(line, type=_WatchLine, strict=False).result
                     if result is None or result.canceled:
                         break
+                    self._check_cluster_id(member_url, result.header)
                     self._record_term(result.header.raft_term)
                     if result.events:
-                        yield _build_snapshot([event.kv for event in result.events])
+                        yield build_snapshot(event.kv for event in result.events)
         except (aiohttp.ClientError, HttpProcessingError, OSError, ValueError, msgspec.DecodeError) as error:
             raise UnavailableError(f"{url}: {error}") from error
         raise UnavailableError(f"{url}: etcd ended the watch after revision {after_revision}")
@@ -140,27 +165,95 @@ class EtcdStore:
 
         The message of an `UnavailableError` includes etcd's own.
         """
-        return msgspec.json.decode(await self._send_request(path, body, timeout_s), type=dict[str, Any])
+        with self._use_member() as url:
+            return msgspec.json.decode(
+                await self._send_request(url + path, body, timeout_s), type=dict[str, Any]
+            )
+
+    async def read_range(self, revision: int = 0, is_local: bool = False) -> KeyRange:
+        """Return one member's unconfirmed records at `revision` (0: the newest).
+
+        With `is_local` the member needs no leader, and may lag.
+        """
+        with self._use_member() as url:
+            return await self._read_range(url, 0, revision, is_local)
+
+    async def wait_until_current(self) -> None:
+        """Return when the member has applied every log entry that was committed before this call."""
+        await self.call_api("/v3/kv/txn", {"success": [_NO_OP_WRITE]})
 
     async def close(self) -> None:
         await self._session.close()
 
-    async def _send_request(
-        self, path: str, body: Mapping[str, Any], timeout_s: float | None = None
-    ) -> bytes:
+    @contextmanager
+    def _use_member(self) -> Iterator[str]:
+        """Yield the current member's URL, and count an `UnavailableError` as its failure."""
         url_index, started_at_s = self._url_index, time.monotonic()
-        url = self._urls[url_index] + path
         try:
-            if timeout_s or (self._sample and not self._sample.done()):
-                content = await self._post_request(url, body, timeout_s or self.timeout_s)
-            else:
-                content = await self._post_sampled_request(url, body)
+            yield self._urls[url_index]
         except UnavailableError:
             if url_index == self._url_index:
                 self._record_failure(started_at_s)
             raise
         self._failing_since_s = None
-        return content
+
+    async def _confirm_response(
+        self, url: str, own: KeyRange, ask_witness: Callable[[str], Coroutine[Any, Any, KeyRange]]
+    ) -> Snapshot:
+        """Return the entries of the first `ask_witness` that succeeds. `own` is the response of `url`."""
+        self._check_cluster_id(url, own.header)
+        witness_urls = self._list_witness_urls(url, own)
+        if not witness_urls:
+            return build_snapshot(own.records)
+        requests: dict[asyncio.Task[KeyRange], str] = {}
+        errors = []
+        while witness_urls or requests:  # A request is never cancelled, which would close its connection.
+            if witness_urls:
+                witness_url = witness_urls.pop(0)
+                requests[self._tasks.start_task(ask_witness(witness_url))] = witness_url
+            delay_s = NEXT_WITNESS_DELAY_S if witness_urls else None
+            for task in (await asyncio.wait(requests, timeout=delay_s, return_when="FIRST_COMPLETED"))[0]:
+                witness_url = requests.pop(task)
+                try:
+                    snapshot = build_snapshot(task.result().records)
+                except UnavailableError as error:
+                    errors.append(str(error))
+                else:
+                    self._witness_url = witness_url
+                    self.membership = parse_membership(snapshot) or self.membership
+                    return snapshot
+        raise UnavailableError(f"no second etcd member confirms the response of {url}: {'; '.join(errors)}")
+
+    def _list_witness_urls(self, url: str, own: KeyRange) -> list[str]:
+        """Return none if `url` can be a quorum alone. The list in `own` may be newer, so it counts too."""
+        if self.membership is None:
+            return []
+        memberships = [self.membership]
+        with suppress(msgspec.DecodeError, UnicodeError):  # No witness will confirm such a value.
+            snapshot = build_snapshot(item for item in own.records if item.key == MEMBERS_KEY.encode())
+            memberships.insert(0, parse_membership(snapshot) or self.membership)
+        if all(len(membership.owner_names) == 1 for membership in memberships):
+            return []
+        urls = dict.fromkeys(address.etcd_client_url for item in memberships for address in item.addresses)
+        return sorted((item for item in urls if item != url), key=lambda item: item != self._witness_url)
+
+    def _check_cluster_id(self, url: str, header: Header) -> None:
+        if url == self._urls[0] or not self._cluster_id:
+            self._cluster_id = header.cluster_id
+        elif header.cluster_id != self._cluster_id:
+            raise UnavailableError(f"{url} has cluster_id={header.cluster_id}, expected {self._cluster_id}")
+
+    async def _read_range(
+        self, url: str, after_revision: int, revision: int = 0, is_local: bool = False
+    ) -> KeyRange:
+        options = {"min_mod_revision": after_revision + 1, "revision": revision, "serializable": is_local}
+        content = await self._send_request(url + "/v3/kv/range", {**ALL_KEYS, **options})
+        return msgspec.json.decode(content, type=KeyRange, strict=False)
+
+    async def _send_request(self, url: str, body: Mapping[str, Any], timeout_s: float | None = None) -> bytes:
+        if timeout_s or (self._sample and not self._sample.done()):
+            return await self._post_request(url, body, timeout_s or self.timeout_s)
+        return await self._post_sampled_request(url, body)
 
     @property
     def timeout_s(self) -> float:
@@ -169,7 +262,7 @@ class EtcdStore:
         return min(max(timeout_s, REQUEST_TIMEOUT_S), MAX_REQUEST_TIMEOUT_S)
 
     async def _post_request(self, url: str, body: Mapping[str, Any], timeout_s: float) -> bytes:
-        headers = _REQUIRE_LEADER if "/v3/kv/" in url else None
+        headers = _REQUIRE_LEADER if "/v3/kv/" in url and not body.get("serializable") else None
         try:
             async with asyncio.timeout(None) as interruption:
                 if headers:
@@ -215,5 +308,7 @@ class EtcdStore:
             self._failing_since_s = None
 
 
-def _build_snapshot(items: Sequence[_KeyValue]) -> Snapshot:
-    return {item.key.decode(): Entry(item.value, item.mod_revision) for item in items}
+def _require_same_entries(own: KeyRange, witnessed: KeyRange, witness_url: str) -> KeyRange:
+    if not own.has_same_entries(witnessed):
+        raise UnavailableError(f"{witness_url} has other entries")
+    return witnessed

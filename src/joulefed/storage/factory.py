@@ -24,9 +24,8 @@ def open_metadata_store(config: ReplicaConfig) -> MetadataStore:
     """Call this inside the event loop."""
     if not uses_etcd(config):
         return SqliteStore(config.data_directory / SQLITE_FILE_NAME)
-    return EtcdStore(
-        list_etcd_urls(config, MembershipCache(config).membership), create_client_context(config.tls)
-    )
+    membership = MembershipCache(config).membership
+    return EtcdStore(list_etcd_urls(config, membership), create_client_context(config.tls), membership)
 
 
 def list_etcd_urls(config: ReplicaConfig, membership: Membership) -> list[str]:

@@ -61,8 +61,8 @@ def initialize_data_directory(config: ReplicaConfig, origin: str, is_alone: bool
 
 
 def prepare_for_rebuild(config: ReplicaConfig) -> None:
-    """Discard the metadata, which a majority of the other replicas holds. The blobs stay."""
-    EtcdData(config).erase_data()
+    """Set aside the metadata, which a majority of the other replicas holds. The blobs stay."""
+    EtcdData(config).set_aside_data()
     (config.data_directory / JOINED_FILE_NAME).touch()
     delete_sqlite_store(config)
 

@@ -6,7 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from joulefed.errors import InputError, UnavailableError
-from joulefed.supervisor.etcd.data import EtcdData
+from joulefed.supervisor.etcd.data import EtcdData, UnknownPositionError
+from joulefed.supervisor.etcd.executable import find_etcd
 
 WAL, DATABASE = "member/wal/*.wal", "member/snap/db"
 
@@ -60,3 +61,22 @@ def test_missing_certificate_is_a_fault_of_the_machine(config, tmp_path):
     config = replace(config, tls=replace(config.tls, certificate=tmp_path / "absent.pem"))
     with pytest.raises(InputError, match=r"absent\.pem"):
         EtcdData(config).check_machine()
+
+
+@pytest.mark.parametrize(
+    "failure",
+    [
+        "kill -KILL $$",
+        "echo 'SIGQUIT: quit' >&2; exit 2",
+        "echo 'fatal error: runtime: out of memory' >&2; exit 2",
+        "echo 'panic: open db: permission denied' >&2; exit 2",
+        """echo '{"level":"fatal","error":"write 0.tmp: no space left on device"}' >&2; exit 1""",
+    ],
+)
+def test_signal_or_lack_of_a_resource_leaves_the_position_unknown(config, tmp_path, failure):
+    executable, data = tmp_path / "etcd", EtcdData(replace(config, etcd_executable=tmp_path / "etcd"))
+    script = f'if [ "$2" = --data-dir={data.directory} ]; then {failure}; fi'
+    executable.write_text(f'#!/bin/sh\n{script}\nexec "{find_etcd().path}" "$@"\n')
+    executable.chmod(0o700)
+    with pytest.raises(UnknownPositionError):
+        data.read_position()

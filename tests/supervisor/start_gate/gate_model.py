@@ -2,8 +2,9 @@
 
 The gates run the product's transition function. Any replica may crash at any time, and messages may be
 delayed or lost. A damaged disk may be a copy from any clean stop, with its token. One replica at a time may
-have a damaged disk, until it serves again. Raft is reduced to its election rule: two running voters commit
-the log of the one that is more up to date.
+have a damaged disk, until it serves again. On any number of machines, also with intact disks, etcd may exit
+repeatedly or be unable to run. Raft is reduced to its election rule: two running voters commit the log of the
+one that is more up to date.
 """
 
 import functools
@@ -60,6 +61,12 @@ def update_replica(world: World, index: int, **changes: object) -> World:
     return (*world[:index], replace(world[index], **changes), *world[index + 1 :])
 
 
+def read_disk(world: World, index: int) -> Disk:
+    return Disk(
+        RaftPosition(1, index, VOTER_IDS, world[index].log, 0) if world[index].has_usable_data else None
+    )
+
+
 def commit_entry(world: World, leader: int, follower: int) -> World:
     if world[leader].log < COMPLETE:
         raise LostWriteError(f"leader={leader} lacks a committed entry in {world}")
@@ -71,7 +78,8 @@ def rescale_levels(replica: Replica, has_new_entry: bool) -> Replica:
     """Levels are relative to the newest commit, so a commit also lowers every position read before it."""
 
     def lower_position(disk: Disk) -> Disk:
-        return Disk(disk.position and replace(disk.position, term=min(disk.position.term, LAGGING)))
+        position = disk.position and replace(disk.position, term=min(disk.position.term, LAGGING))
+        return replace(disk, position=position)
 
     return replace(
         replica,
@@ -83,8 +91,8 @@ def rescale_levels(replica: Replica, has_new_entry: bool) -> Replica:
 
 
 def normalize_state(state: GateState) -> GateState:
-    """Reset the generation, and the flag that affects only the blobs."""
-    return replace(state, generation=0, is_disk_complete=False)
+    """Reset the generation, the failures that `_fail_inspection` sets, and a flag that only blobs need."""
+    return replace(state, generation=0, failure_count=0, is_disk_complete=False)
 
 
 def drop_void_tokens(world: World, holder: int) -> World:
@@ -113,8 +121,8 @@ class GateModel:
     stops_member_before_token: bool = True
     confirms_first_position: bool = True
     has_clean_stops: bool = True
-    has_unreadable_disks: bool = False  # To the other gates, such a disk is an empty one.
-    fails_on_intact_data: bool = False
+    unreadable_indexes: tuple[int, ...] = ()  # Of the replicas whose machines may fail to run etcd.
+    may_know_unreadable_position: bool = True
 
     def __post_init__(self) -> None:
         self.apply_event = functools.cache(self.apply_event)
@@ -172,8 +180,9 @@ class GateModel:
     def _run_replica(self, world: World, index: int) -> Iterator[World]:
         replica = world[index]
         if replica.gate.phase is Phase.INSPECTING:
-            position = RaftPosition(1, index, VOTER_IDS, replica.log, 0) if replica.has_usable_data else None
-            yield self._send_event(update_replica(world, index, is_running=False), index, Disk(position))
+            yield self._send_event(
+                update_replica(world, index, is_running=False), index, read_disk(world, index)
+            )
         if replica.gate.phase is Phase.STARTING and not replica.is_running:
             yield update_replica(world, index, is_running=True)
         if replica.gate.phase is Phase.JOINING and not replica.is_running:
@@ -251,6 +260,7 @@ class GateModel:
         disks = [world[COLLECTOR].gate.disk, world[1].report[0], world[2].report[0]]
         for names in self.list_starting_groups(dict(zip(NAMES, disks, strict=True)), MEMBERSHIP):
             yield from self._send_grants(world, names)
+        yield clear_reports(world)  # Without a group, it asks again.
 
     def _send_grants(self, world: World, names: tuple[str, ...]) -> Iterator[World]:
         for index in (1, 2):
@@ -260,6 +270,18 @@ class GateModel:
         if NAMES[COLLECTOR] in names:
             yield self._send_event(world, COLLECTOR, Signal.START_GRANTED)
 
+    def _fail_inspection(self, world: World, index: int) -> Iterator[World]:
+        """Inspect a disk after etcd has exited again and again, or on a machine that cannot run it."""
+        state, disk = (
+            replace(world[index].gate, failure_count=gate.MAX_FAILURE_COUNT),
+            read_disk(world, index),
+        )
+        yield self._send_event(update_replica(world, index, gate=state), index, disk)
+        if index in self.unreadable_indexes:
+            if self.may_know_unreadable_position:
+                yield self._send_event(world, index, replace(disk, can_start=False))
+            yield self._send_event(world, index, Disk(is_unknown=True, can_start=False))
+
     def _run_faults(self, world: World) -> Iterator[World]:
         yield clear_reports(world)
         is_fault_free = not any(replica.has_fault for replica in world)
@@ -268,9 +290,8 @@ class GateModel:
             if index != COLLECTOR:
                 yield self._send_event(world, index, Signal.POSITION_REQUESTED)
             stopped = update_replica(world, index, is_running=False)
-            may_fail = self.fails_on_intact_data or (replica.has_fault and self.has_unreadable_disks)
-            if replica.gate.phase is Phase.INSPECTING and may_fail:
-                yield self._send_event(stopped, index, Signal.ETCD_UNUSABLE)
+            if replica.gate.phase is Phase.INSPECTING:
+                yield from self._fail_inspection(stopped, index)
             yield (crashed := self._begin_generation(stopped, index, GateState(0)))
             if self.has_clean_stops and replica.gate.phase in gate.RUNNING_PHASES:
                 for holder in {0, 1, 2} - {index}:

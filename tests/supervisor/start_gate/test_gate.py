@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from joulefed.supervisor.start_gate.gate import (
+    MAX_FAILURE_COUNT,
     Disk,
     GateState,
     Phase,
@@ -19,10 +20,8 @@ from tests.supervisor.start_gate.gate_model import MEMBERSHIP, NAMES, VOTER_IDS,
 POSITION = RaftPosition(1, 0, VOTER_IDS, term=2, index=10)
 
 
-@pytest.mark.parametrize("has_clean_stops", [True, False])
-def test_no_interleaving_loses_a_write_or_prevents_recovery(has_clean_stops):
-    model = GateModel(has_clean_stops=has_clean_stops, has_unreadable_disks=not has_clean_stops)
-    exploration = model.explore_states()
+def test_no_interleaving_loses_a_write_or_prevents_recovery():
+    exploration = GateModel(unreadable_indexes=(2,), may_know_unreadable_position=False).explore_states()
     print(f"state_count={exploration.state_count}")
     assert exploration.unrecoverable_states[:1] == []
 
@@ -44,6 +43,16 @@ def reply_while_running(state, event, generation):
 
 def keep_tokens_after_a_transition(state, event, generation):
     return replace(apply_event(state, event, generation), stop_tokens=state.stop_tokens)
+
+
+def count_unreadable_disk_as_empty(state, event, generation):
+    is_unreadable = isinstance(event, Disk) and not event.can_start
+    return apply_event(state, Disk(can_start=False) if is_unreadable else event, generation)
+
+
+def count_repeated_exits_as_empty_disk(state, event, generation):
+    has_failed = isinstance(event, Disk) and state.failure_count >= MAX_FAILURE_COUNT
+    return apply_event(state, Disk() if has_failed else event, generation)
 
 
 def read_token_without_taking(state, peer_name):
@@ -71,12 +80,17 @@ def choose_first_two_replicas(disks, _):
         ("list_starting_groups", choose_all_replicas),
         ("list_starting_groups", choose_first_two_replicas),
         ("list_starting_groups", choose_any_usable_pair),
-        ("fails_on_intact_data", True),
     ],
 )
 def test_exploration_finds_the_write_that_a_planted_bug_loses(function_name, planted_bug):
     with pytest.raises(LostWriteError):
         GateModel(has_clean_stops=False, **{function_name: planted_bug}).explore_states()
+
+
+@pytest.mark.parametrize("planted_bug", [count_unreadable_disk_as_empty, count_repeated_exits_as_empty_disk])
+def test_exploration_finds_the_write_that_is_lost_if_an_intact_disk_counts_as_empty(planted_bug):
+    with pytest.raises(LostWriteError):
+        GateModel(has_clean_stops=False, unreadable_indexes=(2,), apply_event=planted_bug).explore_states()
 
 
 @pytest.mark.parametrize(
@@ -117,14 +131,14 @@ def test_unreadable_data_is_only_inspected_again():
     assert phases == {Phase.UNREADABLE, Phase.INSPECTING, Phase.REMOVED}
 
 
-def test_data_on_which_etcd_fails_twice_counts_as_lost():
-    state, disks = GateState(0), []
+def test_data_on_which_etcd_fails_twice_keeps_its_position_until_rule_1_rebuilds_it():
+    state, outcomes = GateState(0), []
     for _ in range(3):
-        state = apply_event(state, Disk(POSITION), state.generation)
-        disks.append(state.disk)
-        for event in (Signal.EPOCH_COMMITTED, Signal.ETCD_FAILED):
-            state = apply_event(state, event, state.generation)
-    assert disks == [Disk(POSITION), Disk(POSITION), Disk()]
+        waiting = apply_event(state, Disk(POSITION), state.generation)
+        state = apply_event(waiting, Signal.EPOCH_COMMITTED, waiting.generation)
+        outcomes.append((waiting.disk, state.phase))
+        state = apply_event(state, Signal.ETCD_FAILED, state.generation)
+    assert outcomes == [(Disk(POSITION), phase) for phase in (Phase.STARTING, Phase.STARTING, Phase.JOINING)]
 
 
 def list_groups(*changes):
@@ -146,3 +160,8 @@ def test_disk_of_another_cluster_is_not_chosen():
 
 def test_nothing_starts_after_two_disks_are_lost():
     assert list_groups({}, None, None) == []
+
+
+def test_member_that_needs_a_snapshot_starts_only_if_no_other_can_be_compared():
+    assert list_groups({"index": 11, "snapshot_index": 9}, {}, {"index": 8}) == [("a", "b")]
+    assert list_groups({"index": 11, "snapshot_index": 9}, None, {"index": 8}) == [("a", "c")]

@@ -1,4 +1,4 @@
-"""Membership changes, consistency checks and maintenance, through etcd's JSON API."""
+"""Membership changes and maintenance, through etcd's JSON API."""
 
 import asyncio
 import contextlib
@@ -12,8 +12,9 @@ import structlog
 
 from joulefed.config import ReplicaAddress, ReplicaConfig
 from joulefed.errors import UnavailableError
+from joulefed.protocol.membership import Membership
 from joulefed.runtime.http import send_http_request
-from joulefed.storage.etcd_store import ALL_KEYS, EtcdStore
+from joulefed.storage.etcd_store import EtcdStore
 from joulefed.supervisor.etcd.executable import MIN_VERSION, EtcdExecutable, format_version, parse_version
 
 VERSION_TIMEOUT_S = 2.0
@@ -90,7 +91,12 @@ class EtcdCluster(msgspec.Struct, frozen=True):
 
 async def fetch_etcd_cluster(store: EtcdStore) -> EtcdCluster:
     """Return the current list from the single member of `store`."""
-    await store.compare_and_swap({}, {})  # etcd 3.4 answers the next request from its local state.
+    await store.wait_until_current()  # etcd 3.4 answers the next request from its local state.
+    return await read_etcd_cluster(store)
+
+
+async def read_etcd_cluster(store: EtcdStore) -> EtcdCluster:
+    """Return the list as the single member of `store` knows it, which needs no quorum."""
     reply = await store.call_api("/v3/cluster/member/list", {})
     return msgspec.convert({**reply["header"], **reply}, EtcdCluster, strict=False)
 
@@ -121,13 +127,20 @@ class EtcdAdmin:
     def __init__(self, config: ReplicaConfig, ssl_context: ssl.SSLContext) -> None:
         self._address = config.address
         self._ssl_context = ssl_context
+        self._membership: Membership | None = None
         self._stores: dict[ReplicaAddress, EtcdStore] = {}
         self.own_store = self.get_store(config.address)
 
     def get_store(self, replica: ReplicaAddress) -> EtcdStore:
         if replica not in self._stores:
-            self._stores[replica] = EtcdStore([replica.etcd_client_url], self._ssl_context)
+            self._stores[replica] = EtcdStore([replica.etcd_client_url], self._ssl_context, self._membership)
         return self._stores[replica]
+
+    def set_membership(self, membership: Membership) -> None:
+        """Name the members that confirm each store's reads and swaps."""
+        self._membership = membership
+        for store in self._stores.values():
+            store.membership = membership
 
     async def close(self) -> None:
         for store in self._stores.values():
@@ -149,9 +162,7 @@ class EtcdAdmin:
         request = {"peerURLs": [self._address.etcd_peer_url], "isLearner": True}
         members = (await store.call_api("/v3/cluster/member/add", request))["members"]
         # The learner takes its id from any peer, so each must have applied the change.
-        await asyncio.gather(
-            *(self.get_store(peer).read_snapshot() for peer in voters), return_exceptions=True
-        )
+        await asyncio.gather(*(self.get_store(peer).read_range() for peer in voters), return_exceptions=True)
         return {
             item["ID"]: item["peerURLs"][0] for item in members if item["peerURLs"] != request["peerURLs"]
         }
@@ -166,26 +177,13 @@ class EtcdAdmin:
             await self.own_store.call_api("/v3/maintenance/status", {})
             await store.call_api("/v3/cluster/member/promote", {"ID": str(member.member_id)})
 
-    async def is_consistent_with_peers(self, peers: Sequence[ReplicaAddress]) -> bool:
-        """Return True if a peer has the same keys as this caught-up member, and False if two differ.
-
-        etcd checksums its log, but not the values in its database file.
-        """
-        if len(peers) < 2:
-            return True  # No third member could say which of two is damaged.
-        own = await self.own_store.call_api("/v3/kv/range", ALL_KEYS)
-        request = {**ALL_KEYS, "revision": own["header"]["revision"]}
-        mismatch_count = 0
-        for peer in peers:
-            with contextlib.suppress(UnavailableError):
-                if (await self.get_store(peer).call_api("/v3/kv/range", request)).get("kvs") == own.get(
-                    "kvs"
-                ):
-                    return True
-                mismatch_count += 1
-        if mismatch_count < 2:
-            raise UnavailableError(f"no peer has confirmed the keys at revision={request['revision']}")
-        return False
+    async def add_checksums(self) -> None:
+        """Write the values of release 0.3.0 or earlier again, in their order."""
+        snapshot, records = await self.own_store.read_snapshot(), (await self.own_store.read_range()).records
+        old_keys = {record.key for record in records if not record.has_checksum}
+        for key, entry in sorted(snapshot.items(), key=lambda item: item[1].revision):
+            if key.encode() in old_keys:
+                await self.own_store.compare_and_swap({key: entry.revision}, {key: entry.value})
 
     async def defragment_if_sparse(self) -> None:
         """Shrink this member's database file if most of it is free. Compaction alone never shrinks it."""

@@ -1,9 +1,11 @@
-"""The data directory of a stopped etcd member: creating, inspecting and erasing it. Every call blocks.
+"""The data directory of a stopped etcd member: creating, inspecting and replacing it. Every call blocks.
 
 No message of etcd is taken to mean damage, because each series has others. Instead, `check_machine` starts
-etcd on new data. If that works, and the member's own data does not, the data is at fault.
+etcd on new data. If that works, and the member's own data does not, the data is at fault. A signal, a
+timeout or a lack of resources proves nothing, because its cause can end before that experiment.
 """
 
+import errno
 import os
 import re
 import selectors
@@ -12,6 +14,7 @@ import socket
 import subprocess
 import tempfile
 from collections.abc import Sequence
+from pathlib import Path
 
 import msgspec
 import structlog
@@ -28,22 +31,37 @@ from joulefed.supervisor.etcd.command import (
 )
 from joulefed.supervisor.etcd.executable import EtcdExecutable, find_etcd
 from joulefed.supervisor.processes import set_parent_death_signal
-from joulefed.supervisor.start_gate.gate import RaftPosition
+from joulefed.supervisor.start_gate.gate import MAX_FAILURE_COUNT, RaftPosition
 from joulefed.tls import create_client_context
 
 ORIGIN_FILE_NAME = "origin"
+REPLACED_DIRECTORY_NAME = "etcd-replaced"
 # Waits are counted in polls, so that a pause of the whole replica does not end them.
 POLL_INTERVAL_S = 0.1
 BOOT_POLL_COUNT = 300
 LEARNER_POLL_COUNT = 30
-POSITION_PATTERN = re.compile(r"newRaft (\w+) \[.*lastindex: (\d+), lastterm: (\d+)\]")
+POSITION_PATTERN = re.compile(r"newRaft (\w+) \[.*applied: (\d+), lastindex: (\d+), lastterm: (\d+)\]")
 CLUSTER_ID_PATTERN = re.compile(r'starting local member".*?"cluster-id":"(\w+)"')
 VOTERS_PATTERN = re.compile(r"switched to configuration voters=\(([\d ]*)\)")
 # A voter campaigns only after it has saved and applied the membership entries of its log.
 CAMPAIGN_PATTERN = re.compile("became (pre-)?candidate")
 FATAL_LINE_PATTERN = re.compile(r'^(\{"level":"(fatal|panic)"|panic: |fatal error: ).*', re.MULTILINE)
 MAX_CAUSE_LENGTH = 400
+# Go's messages for these are the C library's, in lower case.
+MACHINE_ERROR_NAMES = ("ENOSPC", "EDQUOT", "EFBIG", "EROFS", "EACCES", "EPERM", "EMFILE", "ENOMEM", "EAGAIN")
+MACHINE_ERROR_MESSAGES = (
+    *(os.strerror(getattr(errno, name)).lower() for name in MACHINE_ERROR_NAMES),
+    "input/output error",
+    "out of memory",
+    "newosproc",
+    "file already locked",
+    "listen tcp",
+)
 logger = structlog.get_logger()
+
+
+class UnknownPositionError(UnavailableError):
+    """etcd runs on new data, but was killed, hung or lacked a resource on the member's own."""
 
 
 class StopProof(msgspec.Struct, frozen=True):
@@ -61,6 +79,7 @@ class EtcdData:
         self._executable: EtcdExecutable | None = None
         self._origin_path = config.data_directory / ORIGIN_FILE_NAME
         self._stop_proof_path = self.directory / "stop-proof"
+        self._corruption_path = self.directory / "corrupt"
 
     def get_executable(self) -> EtcdExecutable:
         """Return the etcd that the last inspection found. Raise InputError if there is none."""
@@ -89,23 +108,39 @@ class EtcdData:
         sync_path(self.directory.parent)
 
     def read_position(self) -> RaftPosition | None:
-        """Return the end of the log, or None if the data is absent or etcd fails on it twice.
+        """Return the end of the log, or None if the data is absent, marked corrupt, or crashes etcd twice.
 
         No etcd API reports it, so this boots the member in isolation and parses its log. If etcd fails for
-        another cause than the data, this raises the error of `check_machine`.
+        another cause than the data, this raises the error of `check_machine`, or UnknownPositionError.
         """
         self._executable = None
-        command = build_isolated_command(self._config, self.get_executable())
         # Without a write-ahead log, etcd would start empty under its old member id.
-        if not any(self.directory.glob("member/wal/*.wal")):
+        if not self._has_log() or self._corruption_path.exists():
             return None
-        for _ in range(2):
-            log, has_exited = self._boot_isolated(command)
-            if not has_exited and (position := _parse_position(log)):
+        command, crash_count = build_isolated_command(self._config, self.get_executable()), 0
+        for _ in range(MAX_FAILURE_COUNT):
+            log, exit_code = self._boot_isolated(command)
+            if exit_code is None and (position := _parse_position(log)):
                 return position
             self.check_machine()
+            crash_count += is_crash(exit_code, log)
+        if crash_count < MAX_FAILURE_COUNT:
+            raise UnknownPositionError(f"etcd did not read {self.directory}: {describe_exit(exit_code, log)}")
         logger.error("etcd_data_unusable", cause=find_exit_cause(log))
         return None
+
+    def read_position_of_copy(self) -> RaftPosition | None:
+        """Inspect a temporary copy, because etcd cannot boot on a full or read-only disk."""
+        with tempfile.TemporaryDirectory(prefix="joulefed-etcd-") as directory:
+            copy = EtcdData(replace(self._config, data_directory=Path(directory)))
+            command = build_isolated_command(copy._config, self.get_executable())
+            shutil.copytree(self.directory, copy.directory, ignore=shutil.ignore_patterns("*.tmp"))
+            log, exit_code = copy._boot_isolated(command)
+        return _parse_position(log) if exit_code is None else None
+
+    def mark_corrupt(self, cause: str) -> None:
+        logger.error("etcd_data_unusable", cause=cause)
+        self._corruption_path.touch()
 
     def check_machine(self) -> None:
         """Raise OSError or JoulefedError if a member would fail on this machine, whatever its data."""
@@ -121,6 +156,15 @@ class EtcdData:
             trial_data.create_first_entries("check", [self._config.address])
         finally:
             shutil.rmtree(directory, ignore_errors=True)
+
+    def set_aside_data(self) -> None:
+        """Leave an empty directory, and keep the data until the next call that finds a log."""
+        if self._has_log():
+            replaced_directory = self.directory.with_name(REPLACED_DIRECTORY_NAME)
+            shutil.rmtree(replaced_directory, ignore_errors=True)
+            self.directory.rename(replaced_directory)
+            sync_path(self.directory.parent)
+        self.erase_data()
 
     def erase_data(self) -> None:
         """Leave an empty directory. A crash leaves either that or all of the data."""
@@ -143,8 +187,14 @@ class EtcdData:
             return None
         return proof if position is not None and proof.position == position else None
 
-    def _boot_isolated(self, command: Sequence[str]) -> tuple[str, bool]:
-        """Run the member until it has replayed its log. Return its output, and whether it exited."""
+    def _has_log(self) -> bool:
+        try:  # `Path.glob` would take a directory that it may not read for an empty one.
+            return any(path.suffix == ".wal" for path in (self.directory / "member/wal").iterdir())
+        except OSError as error:
+            return error.errno not in (errno.ENOENT, errno.ENOTDIR)
+
+    def _boot_isolated(self, command: Sequence[str]) -> tuple[str, int | None]:
+        """Run the member until it has replayed its log. Return its output, and any exit code."""
         with (
             tempfile.TemporaryDirectory(prefix="joulefed-etcd-") as socket_directory,
             subprocess.Popen(
@@ -162,6 +212,20 @@ class EtcdData:
                 process.kill()
 
 
+def is_crash(exit_code: int | None, log: str) -> bool:
+    """Return whether etcd ended itself with a fatal error that its data may have caused."""
+    fatal_line = FATAL_LINE_PATTERN.search(log)
+    if exit_code is None or exit_code <= 0 or fatal_line is None:
+        return False
+    return not any(message in fatal_line[0] for message in MACHINE_ERROR_MESSAGES)
+
+
+def describe_exit(exit_code: int | None, log: str) -> str:
+    if exit_code is None:
+        return f"no progress within {BOOT_POLL_COUNT * POLL_INTERVAL_S:g} s"
+    return find_exit_cause(log) if exit_code >= 0 else f"signal {-exit_code}"
+
+
 def find_exit_cause(log: str) -> str:
     """Return the line of `log` that best explains why etcd ended."""
     fatal_line = FATAL_LINE_PATTERN.search(log)
@@ -174,12 +238,11 @@ def _parse_position(log: str) -> RaftPosition | None:
     if position is None or cluster_id is None or not (voter_lists := VOTERS_PATTERN.findall(log)):
         return None
     voter_ids = frozenset(map(int, voter_lists[-1].split()))
-    return RaftPosition(
-        int(cluster_id[1], 16), int(position[1], 16), voter_ids, term=int(position[3]), index=int(position[2])
-    )
+    snapshot_index, index, term = map(int, position.groups()[1:])
+    return RaftPosition(int(cluster_id[1], 16), int(position[1], 16), voter_ids, term, index, snapshot_index)
 
 
-def _read_until_replayed(process: subprocess.Popen[bytes]) -> tuple[str, bool]:
+def _read_until_replayed(process: subprocess.Popen[bytes]) -> tuple[str, int | None]:
     """Read until the member campaigns, exits or hangs. One that is no voter only falls silent."""
     assert process.stderr is not None
     selector = selectors.PollSelector()
@@ -191,7 +254,7 @@ def _read_until_replayed(process: subprocess.Popen[bytes]) -> tuple[str, bool]:
             poll_count += 1
             learner_poll_count += position is not None and position.member_id not in position.voter_ids
         elif not (chunk := os.read(process.stderr.fileno(), 65536)):
-            return log, True
+            return log, process.wait()
         elif CAMPAIGN_PATTERN.search(log := log + chunk.decode(errors="replace")):
             break
-    return log, False
+    return log, None

@@ -1,6 +1,7 @@
 """The process of this replica's etcd member."""
 
 import asyncio
+import contextlib
 from collections.abc import Mapping
 
 import structlog
@@ -16,7 +17,7 @@ from joulefed.supervisor.etcd.command import (
     build_environment,
     build_member_command,
 )
-from joulefed.supervisor.etcd.data import EtcdData, find_exit_cause
+from joulefed.supervisor.etcd.data import EtcdData, describe_exit, is_crash
 from joulefed.supervisor.processes import set_parent_death_signal, set_timer_slack, stop_process
 from joulefed.supervisor.start_gate.gate import Signal
 
@@ -37,12 +38,16 @@ class EtcdMember:
     def __init__(self, config: ReplicaConfig, lock_descriptor: int) -> None:
         self.data = EtcdData(config)
         self.exit_cause = ""  # Of the last unrequested exit.
+        self.crash_count = 0  # Of the consecutive exits that the data may have caused.
         self._config = config
         self._lock_descriptor = lock_descriptor
         self._process: asyncio.subprocess.Process | None = None
         self._log_tail = b""
         self._revocation_list_path = config.data_directory.absolute() / "revoked.crl"
         self._revoked_serials: frozenset[str] | None = None
+        self.refused_serials: frozenset[str] = frozenset()  # The process has no connection from these.
+        self._is_restarting = False
+        self._peer_urls: Mapping[str, str] | None = None
 
     def read_revoked_serials(self) -> frozenset[str]:
         return read_revocation_list(self._revocation_list_path)
@@ -52,6 +57,18 @@ class EtcdMember:
         if serials != self._revoked_serials:
             replace_file(self._revocation_list_path, encode_revocation_list(serials))
             self._revoked_serials = serials
+
+    def close_connections(self, serials: frozenset[str]) -> None:
+        """End any connection from `serials`, which `revoke_certificates` has been given.
+
+        etcd checks a certificate only at the handshake, and has no request that closes a connection. So
+        `wait_for_exit` restarts it. That needs no permission of the gate: the disk has stayed mounted.
+        """
+        if self._process is not None and not self._is_restarting and not serials <= self.refused_serials:
+            with contextlib.suppress(ProcessLookupError):
+                self._process.kill()
+                self._is_restarting = True
+                logger.info("restarting_etcd_for_revocation")
 
     async def start(self, peer_urls: Mapping[str, str] | None = None) -> None:
         """Start the member, unless it was started and not stopped since."""
@@ -65,8 +82,8 @@ class EtcdMember:
 
     async def _start_process(self, peer_urls: Mapping[str, str] | None) -> None:
         self.data.delete_origin()
-        self._revoked_serials = None
-        self.revoke_certificates(self.read_revoked_serials())
+        self._revoked_serials, self._peer_urls = None, peer_urls
+        self.revoke_certificates(serials := self.read_revoked_serials())
         trusted_root = self.data.directory / "replica-root.pem"
         trusted_root.write_bytes(read_replica_root(self._config.tls))
         self._log_tail = b""
@@ -80,6 +97,7 @@ class EtcdMember:
             pass_fds=[self._lock_descriptor],
             preexec_fn=_prepare_process,
         )
+        self.refused_serials, self._is_restarting = serials, False
 
     async def stop(self) -> None:
         if self._process is not None:
@@ -88,11 +106,19 @@ class EtcdMember:
 
     async def wait_for_exit(self) -> Signal:
         """Read the running member's log until it exits, and return what the exit means for the gate."""
+        exit_code = await self._read_log()
+        while self._is_restarting:
+            await self._start_process(self._peer_urls)
+            exit_code = await self._read_log()
+        log = self._log_tail.decode(errors="replace")
+        self.exit_cause = describe_exit(exit_code, log)
+        self.crash_count = self.crash_count + 1 if is_crash(exit_code, log) else 0
+        logger.error("etcd_exited", exit_code=exit_code, cause=self.exit_cause)
+        return Signal.ETCD_FAILED if exit_code >= 0 else Signal.RESTART_NEEDED
+
+    async def _read_log(self) -> int:
+        """Return the exit code."""
         assert self._process is not None and self._process.stderr is not None
         while chunk := await self._process.stderr.read(LOG_TAIL_BYTES):
             self._log_tail = (self._log_tail + chunk)[-LOG_TAIL_BYTES:]
-        exit_code = await self._process.wait()
-        log = self._log_tail.decode(errors="replace")
-        self.exit_cause = find_exit_cause(log) if exit_code >= 0 else f"signal {-exit_code}"
-        logger.error("etcd_exited", exit_code=exit_code, cause=self.exit_cause)
-        return Signal.ETCD_FAILED
+        return await self._process.wait()

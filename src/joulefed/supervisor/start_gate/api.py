@@ -1,5 +1,7 @@
 """The supervisor's HTTP API."""
 
+import asyncio
+import contextlib
 import secrets
 from functools import cache
 from typing import Any, TypeVar
@@ -9,6 +11,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from joulefed import __version__
+from joulefed.errors import UnavailableError
 from joulefed.protocol.endpoints import GATE_STATUS_PATH
 from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.membership import Membership
@@ -29,10 +32,11 @@ from joulefed.supervisor.start_gate.client import (
     TokenReply,
 )
 from joulefed.supervisor.start_gate.driver import GateDriver
-from joulefed.supervisor.start_gate.gate import Event, Signal, store_stop_token, take_stop_token
+from joulefed.supervisor.start_gate.gate import Event, Phase, Signal, store_stop_token, take_stop_token
 from joulefed.tls import parse_identity
 
 MAX_REQUEST_BYTES = 2**16
+REVOCATION_READ_TIMEOUT_S = 1.0
 BodyT = TypeVar("BodyT")
 
 
@@ -67,7 +71,13 @@ class GateApi:
         return handle_request
 
     async def _handle_status(self, request: web.Request) -> web.Response:
-        self.authorize_request(request, Role.REPLICA, Role.OPERATOR, Role.READ_ONLY)
+        roles = (Role.REPLICA, Role.OPERATOR, Role.READ_ONLY)
+        # A replica's probe must not wait for etcd. `replica remove` waits until each supervisor knows of it.
+        is_client = self.authorize_request(request, *roles).role is not Role.REPLICA
+        if is_client and self._driver.state.phase is Phase.SERVING:
+            with contextlib.suppress(UnavailableError, TimeoutError):  # The status explains an outage.
+                await asyncio.wait_for(self._driver.read_metadata(), REVOCATION_READ_TIMEOUT_S)
+            self.authorize_request(request, *roles)
         return _build_response(self._driver.build_status())
 
     async def _handle_members(self, request: web.Request) -> web.Response:

@@ -39,6 +39,8 @@ class GateStatus(msgspec.Struct, frozen=True):
     membership: Membership | None = None
     stored_generation: int = 0  # Of the member list in the replica's bundle.
     copied_generation: int = -1  # The last one for which its workers have fetched the blobs that they lack.
+    pending_serials: frozenset[str] = frozenset()  # Of removed replicas that may still be connected to etcd.
+    is_rebuilding: bool = False
 
 
 class PositionReport(msgspec.Struct, frozen=True):

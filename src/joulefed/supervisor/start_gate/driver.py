@@ -73,11 +73,13 @@ class GateDriver(ABC):
         self.detail = ""
         self.is_store_available = False  # Whether the last read succeeded.
         self.is_round_active = False
+        self.is_rebuilding = False  # From finding its metadata corrupt until it serves again.
         self.revoked_serials: frozenset[str] = frozenset()
         self.other_releases: dict[str, str] = {}  # Of the reachable peers that do not run this release.
         self.membership_changed = asyncio.Event()
         self._workers = workers
         self._metadata_revision = 0
+        self._metadata_read_at_s = 0.0  # The start of the read that gave `revoked_serials`.
         self._cache = MembershipCache(config)
         self._state_changed = asyncio.Event()
         self.adopt_membership(None)
@@ -89,6 +91,11 @@ class GateDriver(ABC):
     @property
     def peers(self) -> list[ReplicaAddress]:
         return [address for address in self.membership.addresses if address.name != self.config.name]
+
+    @property
+    def pending_serials(self) -> frozenset[str]:
+        """Of the removed replicas that may still have a connection to the metadata store."""
+        return frozenset()
 
     @abstractmethod
     async def run_phase(self, state: GateState) -> Event:
@@ -118,6 +125,8 @@ class GateDriver(ABC):
             self.membership,
             self._cache.stored_generation,
             self._workers.copied_generation,
+            self.pending_serials,
+            self.is_rebuilding,
         )
 
     def adopt_membership(self, membership: Membership | None) -> None:
@@ -133,13 +142,16 @@ class GateDriver(ABC):
 
     async def read_metadata(self, store: MetadataStore | None = None) -> Snapshot:
         """Read every key, and adopt the member list and the revocations."""
+        started_at_s = time.monotonic()
         try:
             snapshot = await (store or self.store).read_snapshot()
         except UnavailableError:
             self.is_store_available = False
             raise
         self.is_store_available = True
-        self._metadata_revision = get_newest_revision(snapshot)
+        if started_at_s < self._metadata_read_at_s:
+            return snapshot
+        self._metadata_read_at_s, self._metadata_revision = started_at_s, get_newest_revision(snapshot)
         self.adopt_membership(parse_membership(snapshot))
         if entry := snapshot.get(ROUND_KEY):
             self.is_round_active = not decode_stored(entry.value, RoundEntry).has_ended

@@ -25,9 +25,10 @@ import structlog
 
 from joulefed.config import ReplicaAddress, ReplicaConfig
 from joulefed.errors import JoulefedError, UnavailableError
-from joulefed.protocol.membership import MemberState
+from joulefed.protocol.membership import Membership, MemberState
 from joulefed.runtime.retries import RETRY_INTERVAL_S, retry_until_available
 from joulefed.runtime.tasks import wait_for_first
+from joulefed.storage.etcd_store import EtcdStore
 from joulefed.storage.metadata import MetadataStore, Snapshot, increment_epoch
 from joulefed.supervisor.bootstrap import prepare_for_rebuild, set_aside_blobs
 from joulefed.supervisor.etcd.admin import (
@@ -35,14 +36,17 @@ from joulefed.supervisor.etcd.admin import (
     fetch_etcd_cluster,
     fetch_member_versions,
     find_version_mismatch,
+    read_etcd_cluster,
 )
+from joulefed.supervisor.etcd.comparison import compare_members, read_at_barrier
+from joulefed.supervisor.etcd.data import UnknownPositionError
 from joulefed.supervisor.etcd.leadership import watch_leader
 from joulefed.supervisor.etcd.member import EtcdMember
 from joulefed.supervisor.members.steps import is_stored_on_majority
 from joulefed.supervisor.start_gate import gate
 from joulefed.supervisor.start_gate.client import GateClient, Grant, PeerStatuses, PositionReport
 from joulefed.supervisor.start_gate.driver import GateDriver
-from joulefed.supervisor.start_gate.gate import Disk, Event, Formation, GateState, Phase, Signal
+from joulefed.supervisor.start_gate.gate import Disk, Event, Formation, GateState, Phase, RaftPosition, Signal
 from joulefed.supervisor.workers import WorkerGroup
 from joulefed.tls import create_client_context
 
@@ -54,10 +58,11 @@ SERVING_STOP_POLL_COUNT = 2  # After one poll, a peer's grant may still be in fl
 STARTING_STOP_POLL_COUNT = 6  # With fewer etcd voters than replicas, a minority needs time to elect a leader.
 REINSPECT_INTERVAL_S = 20.0
 UNREADABLE_INTERVAL_S = 5.0
-# The others start without an unreadable replica, which uses up a tolerated fault. A short failure must not.
 UNREADABLE_AFTER_S = 10.0
 MEMBERSHIP_TIMEOUT_S = 30.0
 DEFRAGMENT_INTERVAL_S = 60.0
+COMPARISON_INTERVAL_S = 2.0
+MAX_STOP_DELAY_S = 15.0
 logger = structlog.get_logger()
 
 
@@ -66,16 +71,19 @@ class EtcdGateDriver(GateDriver):
         self, config: ReplicaConfig, config_path: Path, workers: WorkerGroup, member: EtcdMember
     ) -> None:
         self._admin = EtcdAdmin(config, create_client_context(config.tls))
+        self._member = member
         super().__init__(config, workers, self._admin.own_store)
         self.revoked_serials = member.read_revoked_serials()  # Until etcd has a quorum.
-        self._member = member
         self._failed_grant_count = 0
         self._inspected_at_s = 0.0
         self._failing_since_s = math.inf
+        self._known_position: RaftPosition | None = None  # Until the member starts.
         self._token_lock = asyncio.Lock()  # A stop must not fall between taking a token and using it.
         self._vouch_command = f"joulefed cluster vouch --config {shlex.quote(str(config_path))}"
 
     async def run_phase(self, state: GateState) -> Event:
+        if state.phase in (Phase.STARTING, Phase.JOINING):
+            self._known_position = None
         match state.phase:
             case Phase.INSPECTING:
                 await self._member.stop()
@@ -96,7 +104,8 @@ class EtcdGateDriver(GateDriver):
                 await self._member.start(peer_urls)
                 return await self._run_with_member(self._promote_learner)
             case Phase.SERVING:
-                self._failed_grant_count, self._member.exit_cause = 0, ""
+                self.is_rebuilding = False
+                self._failed_grant_count, self._member.crash_count, self._member.exit_cause = 0, 0, ""
                 return await self._run_with_member(
                     self._supervise_workers, self._run_defragmentation, self._watch_etcd_leader
                 )
@@ -110,6 +119,8 @@ class EtcdGateDriver(GateDriver):
 
         async def wait_for_stop() -> None:
             await stop_requested.wait()
+            with contextlib.suppress(UnavailableError, TimeoutError):
+                await asyncio.wait_for(self._wait_for_rebuilds(), MAX_STOP_DELAY_S)
             await self._token_lock.acquire()
 
         await wait_for_first(wait_for_stop(), self.run_gate())
@@ -119,16 +130,48 @@ class EtcdGateDriver(GateDriver):
             except (OSError, JoulefedError) as error:
                 logger.warning("stop_proof_failed", error=str(error))
 
+    @property
+    def pending_serials(self) -> frozenset[str]:
+        if self.state.phase in (*gate.STOPPED_PHASES, Phase.REMOVED):
+            return frozenset()
+        return self.membership.revoked_serials - self._member.refused_serials
+
+    def adopt_membership(self, membership: Membership | None) -> None:
+        super().adopt_membership(membership)
+        self._admin.set_membership(self.membership)
+        if membership is not None:
+            self._enforce_revocations()
+
     async def read_metadata(self, store: MetadataStore | None = None) -> Snapshot:
         snapshot = await super().read_metadata(store)
-        with contextlib.suppress(OSError):  # The next read tries again.
-            self._member.revoke_certificates(self.revoked_serials)
+        self._enforce_revocations()
         return snapshot
 
     async def close(self) -> None:
         await self._admin.close()
         await self.client.close()
         await self._member.stop()
+
+    def _enforce_revocations(self) -> None:
+        """etcd trusts only the certificates of replicas, and only a removal revokes one."""
+        self.revoked_serials |= self.membership.revoked_serials
+        with contextlib.suppress(OSError):  # The next call tries again.
+            self._member.revoke_certificates(self.revoked_serials)
+            if self.state.phase is not Phase.REMOVED:
+                self._member.close_connections(self.membership.revoked_serials)
+
+    async def _wait_for_rebuilds(self) -> None:
+        """Keep serving while a corrupt member is replaced, which the others cannot do without a majority."""
+        while self.state.phase is Phase.SERVING and self.is_store_available:
+            statuses = await self.poll_peers()
+            if not self._is_peer_majority(list(statuses.replies)):
+                return
+            if not await self._compare_members():
+                statuses = await self.poll_peers()  # A corrupt member may have stopped meanwhile.
+                if not any(status.is_rebuilding for status in statuses.replies.values()):
+                    return
+            self.set_detail("stops once a corrupt etcd member of another replica is rebuilt")
+            await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _leave_stop_proof(self) -> None:
         async with GateClient(self.config.tls) as client:
@@ -144,11 +187,11 @@ class EtcdGateDriver(GateDriver):
         try:
             disk = await asyncio.to_thread(self._read_disk, state)
         except (OSError, JoulefedError) as error:
-            self._member.exit_cause = str(error)
+            self._member.exit_cause, self._member.crash_count = str(error), 0
             self._failing_since_s = min(self._failing_since_s, time.monotonic())
             if time.monotonic() - self._failing_since_s < UNREADABLE_AFTER_S:
                 raise UnavailableError(str(error)) from error
-            return Signal.ETCD_UNUSABLE
+            return await asyncio.to_thread(self._read_unusable_disk)
         finally:
             self._inspected_at_s = time.monotonic()
         self._failing_since_s = math.inf
@@ -160,13 +203,35 @@ class EtcdGateDriver(GateDriver):
             data.create_first_entries(state.formation.token, self.membership.addresses)
         elif self._member.exit_cause:
             data.check_machine()
-        return Disk(data.read_position(), data.read_origin())
+        if self._member.crash_count >= gate.MAX_FAILURE_COUNT:
+            data.mark_corrupt(self._member.exit_cause)
+            self._member.crash_count = 0
+        try:
+            self._known_position = data.read_position()
+        except UnknownPositionError as error:
+            self._member.exit_cause = str(error)
+            return Disk(is_unknown=True)
+        data.get_executable()
+        return Disk(self._known_position, data.read_origin())
+
+    def _read_unusable_disk(self) -> Disk:
+        """Return what can be learned of the data on a machine that cannot run its member."""
+        data = self._member.data
+        with contextlib.suppress(OSError, JoulefedError):
+            return Disk(data.read_position(), data.read_origin(), can_start=False)
+        with contextlib.suppress(OSError, JoulefedError):
+            self._known_position = self._known_position or data.read_position_of_copy()
+            if self._known_position is not None:
+                return Disk(self._known_position, data.read_origin(), can_start=False)
+        return Disk(is_unknown=True, can_start=False)
 
     async def _wait_for_permission(self, state: GateState) -> Event:
         is_waiting = state.phase is Phase.WAITING
-        deadline_s = self._inspected_at_s + (REINSPECT_INTERVAL_S if is_waiting else UNREADABLE_INTERVAL_S)
+        deadline_s = self._inspected_at_s + REINSPECT_INTERVAL_S if state.disk == Disk() else math.inf
+        if state.disk.is_unknown or not is_waiting:
+            deadline_s = self._inspected_at_s + UNREADABLE_INTERVAL_S
         confirming_names: set[str] = set()
-        while state.disk != Disk() or time.monotonic() < deadline_s:
+        while time.monotonic() < deadline_s:
             statuses = await self.poll_peers()
             running_peers = statuses.select_replicas(*gate.RUNNING_PHASES)
             detail = self._describe_wait(state, statuses)
@@ -207,8 +272,13 @@ class EtcdGateDriver(GateDriver):
     async def _commit_epoch(self, state: GateState, peers: list[ReplicaAddress]) -> Signal:
         """Apply rule 1."""
         store, position = self._admin.get_store(random.choice(peers)), state.disk.position
-        await increment_epoch(store)
+        ranges = list((await read_at_barrier(self.config.name, store, self._get_stores(peers))).values())
         cluster = await fetch_etcd_cluster(store)
+        # This member may get a copy of the leader's database, and would then confirm any corruption in it.
+        if len(ranges) < min(2, len(cluster.voter_ids)) or any(
+            keys.is_corrupt or not keys.has_same_values(ranges[0]) for keys in ranges
+        ):
+            raise UnavailableError("the running etcd members have not confirmed each other's values")
         if gate.has_current_voters(position, cluster.cluster_id, cluster.voter_ids):
             return Signal.EPOCH_COMMITTED
         if position is not None and position.cluster_id != cluster.cluster_id:
@@ -264,7 +334,7 @@ class EtcdGateDriver(GateDriver):
     def _describe_wait(self, state: GateState, statuses: PeerStatuses) -> str:
         if self.other_releases:
             return self.describe_mixed_releases(self.other_releases)
-        if state.phase is Phase.UNREADABLE:
+        if state.phase is Phase.UNREADABLE or state.disk.is_unknown:
             return self._member.exit_cause
         peers = " and ".join(
             f"{peer.name} ({phase or 'unreachable'})" for peer, phase in statuses.phases.items()
@@ -282,20 +352,51 @@ class EtcdGateDriver(GateDriver):
     async def _run_with_member(self, *activities: Callable[[], Coroutine[Any, Any, Signal]]) -> Signal:
         """Run `activities` until one ends, or the started member exits or must stop."""
         return await wait_for_first(
-            self._member.wait_for_exit(), self._watch_peers(), *(activity() for activity in activities)
+            self._member.wait_for_exit(),
+            self._watch_peers(),
+            self._watch_database(),
+            *(activity() for activity in activities),
         )
 
     async def _catch_up(self) -> Signal:
         await retry_until_available(lambda: increment_epoch(self.store))
+        if await retry_until_available(self._detect_corruption):
+            return Signal.RESTART_NEEDED
+        await retry_until_available(self._admin.add_checksums)
         await retry_until_available(self.read_metadata)
+        return Signal.CAUGHT_UP
 
-        async def compare_keys() -> bool:
-            names = self.membership.owner_names
-            return await self._admin.is_consistent_with_peers(
-                [peer for peer in self.peers if peer.name in names]
-            )
+    async def _watch_database(self) -> Signal:
+        """Return when the member's database is corrupt, or belongs to no current etcd cluster."""
+        while True:
+            await asyncio.sleep(COMPARISON_INTERVAL_S)
+            with contextlib.suppress(UnavailableError):
+                if not self.is_store_available and await self._is_member_superseded():
+                    return Signal.RESTART_NEEDED
+            with contextlib.suppress(UnavailableError):
+                if await self._detect_corruption():
+                    return Signal.RESTART_NEEDED
 
-        return Signal.CAUGHT_UP if await retry_until_available(compare_keys) else Signal.ETCD_FAILED
+    async def _compare_members(self) -> set[str]:
+        return await compare_members(self.config.name, self._get_stores([self.config.address, *self.peers]))
+
+    async def _detect_corruption(self) -> bool:
+        if is_corrupt := self.config.name in await self._compare_members():
+            self.is_rebuilding = True
+            self._member.data.mark_corrupt("its keys fail their checksums, or contradict the other members'")
+        return is_corrupt
+
+    async def _is_member_superseded(self) -> bool:
+        """Return whether the member is the sole voter of a cluster that has grown, or predates a restore."""
+        own = await read_etcd_cluster(self._admin.own_store)
+        if len(own.voter_ids) == 1 < len(self.membership.owner_names):
+            return len((await fetch_etcd_cluster(self._admin.own_store)).voter_ids) == 1
+        foreign_peers = []
+        for peer in self.peers:
+            with contextlib.suppress(UnavailableError):
+                if (await read_etcd_cluster(self._admin.get_store(peer))).cluster_id != own.cluster_id:
+                    foreign_peers.append(peer)
+        return self._is_peer_majority(foreign_peers)
 
     async def _add_learner(self) -> dict[str, str]:
         statuses = await self.poll_peers()
@@ -354,6 +455,9 @@ class EtcdGateDriver(GateDriver):
             await asyncio.sleep(DEFRAGMENT_INTERVAL_S)
             with contextlib.suppress(UnavailableError):
                 await self._admin.defragment_if_sparse()
+
+    def _get_stores(self, replicas: list[ReplicaAddress]) -> dict[str, EtcdStore]:
+        return {replica.name: self._admin.get_store(replica) for replica in replicas}
 
     def _is_peer_majority(self, peers: list[ReplicaAddress]) -> bool:
         return gate.is_voter_majority([peer.name for peer in peers], self.membership)

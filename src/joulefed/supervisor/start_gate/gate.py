@@ -3,13 +3,14 @@
 etcd trusts its disk. A member that restarts from an old copy can help to elect a leader that lacks a
 committed write, and one whose copy has an old list of voters can even elect itself. Nothing on a disk proves
 that it is current, because a copy has the same content. A stopped member therefore starts only under one of
-these rules. They are safe while fewer than half of the disks are damaged: old, empty or unreadable.
+these rules. They are safe while fewer than half of the disks are damaged: old, empty or corrupt.
 
-1. A majority committed this replica's epoch increment without it, and so holds every committed write. If the
+1. A majority committed a write of this replica without it, and so holds every committed write. If the
    disk has another list of voters than they have, the member is rebuilt.
 2. All replicas reported their log positions with etcd stopped. A bare majority starts, chosen so that it can
    only elect a member with the newest log. Each peer reports again after the last one, because rule 4 could
-   have restarted it in between.
+   have restarted it in between. A disk counts as empty only if its data is absent or proven corrupt. While
+   a position is unknown, or only a member that cannot run has the newest log, all wait.
 3. The operator vouches for the disk.
 4. The disk has the single-use tokens that peers issued when this replica last stopped, and have kept in
    memory since. With this replica they are a majority, so rule 1, which first voids the tokens at a majority,
@@ -29,7 +30,7 @@ from msgspec.structs import replace
 
 from joulefed.protocol.membership import Membership, MemberState, is_majority
 
-MAX_FAILURE_COUNT = 2  # Consecutive failures of etcd after which the member's data counts as lost.
+MAX_FAILURE_COUNT = 2  # Consecutive failures of etcd after which rule 1 rebuilds the member.
 
 
 class Phase(StrEnum):
@@ -54,13 +55,16 @@ class RaftPosition(msgspec.Struct, frozen=True):
     voter_ids: frozenset[int]
     term: int
     index: int
+    snapshot_index: int = 0  # As the leader, it sends its database to a member whose log ends earlier.
 
 
 class Disk(msgspec.Struct, frozen=True):
     """The result of an inspection, with etcd and the workers stopped."""
 
-    position: RaftPosition | None = None  # None if etcd has no data on which it starts.
+    position: RaftPosition | None = None  # None if the data is absent or proven corrupt, or `is_unknown`.
     origin: str | None = None  # From `cluster bootstrap` or `cluster restore`, until the first start.
+    is_unknown: bool = False  # The data could not be read, and may have the newest log.
+    can_start: bool = True  # False if etcd fails on this machine whatever its data.
 
 
 class Formation(msgspec.Struct, frozen=True):
@@ -77,7 +81,6 @@ class Signal(Enum):
     VOUCHED = auto()  # Rule 3.
     STOP_PROVEN = auto()  # Rule 4.
     EARLY_STOP_PROVEN = auto()  # Rule 4, for a stop before the workers had fetched the blobs.
-    ETCD_UNUSABLE = auto()
     CAUGHT_UP = auto()
     ETCD_FAILED = auto()
     RESTART_NEEDED = auto()
@@ -96,7 +99,7 @@ class GateState(msgspec.Struct, frozen=True):
 
     generation: int
     phase: Phase = Phase.INSPECTING
-    disk: Disk = Disk()  # Only in WAITING.
+    disk: Disk = Disk()  # Only in `STOPPED_PHASES`.
     formation: Formation | None = None  # Only in INSPECTING.
     failure_count: int = 0
     is_disk_complete: bool = False  # It is known to have every blob that it ever acknowledged.
@@ -111,19 +114,20 @@ def apply_event(state: GateState, event: Event, generation: int) -> GateState:
     reset = GateState(generation + 1, failure_count=state.failure_count)
     has_data = state.disk.position is not None
     match state.phase, event:
+        case Phase.INSPECTING, Disk(can_start=False) as disk:
+            return replace(reset, phase=Phase.UNREADABLE, disk=disk, failure_count=0)
         case Phase.INSPECTING, Disk(position=RaftPosition()) if state.is_disk_complete:
             # The operator vouched for the disk before the formation.
             return replace(reset, phase=Phase.STARTING, is_disk_complete=True)
         case Phase.INSPECTING, Disk() as disk:
-            is_lost = state.failure_count >= MAX_FAILURE_COUNT
-            return replace(reset, phase=Phase.WAITING, disk=Disk() if is_lost else disk)
-        case Phase.INSPECTING, Signal.ETCD_UNUSABLE:
-            return replace(reset, phase=Phase.UNREADABLE, failure_count=0)
+            return replace(reset, phase=Phase.WAITING, disk=disk)
         case Phase.WAITING | Phase.UNREADABLE, Signal.POSITION_REQUESTED:
             return same
         case Phase.WAITING, Formation() as formation if state.disk.origin is not None:
             return replace(same, phase=Phase.INSPECTING, disk=Disk(), formation=formation)
         case Phase.WAITING, Signal.REBUILD_PERMITTED:
+            return replace(reset, phase=Phase.JOINING, failure_count=0)
+        case Phase.WAITING, Signal.EPOCH_COMMITTED if state.failure_count >= MAX_FAILURE_COUNT:
             return replace(reset, phase=Phase.JOINING, failure_count=0)
         case Phase.WAITING, Signal.EPOCH_COMMITTED | Signal.START_GRANTED | Signal.EARLY_STOP_PROVEN if (
             has_data
@@ -191,10 +195,10 @@ def choose_founders(disks: Mapping[str, Disk], membership: Membership) -> list[s
     the log, and a copy of a disk from before the formation is only one damaged disk.
     """
     positions = _select_comparable_positions(disks, membership)
-    if any(disks[name].origin is None for name in positions):
+    if _has_unknown_disk(disks) or any(disks[name].origin is None for name in positions):
         return []
     for origin in {disk.origin for disk in disks.values()} - {None}:
-        names = [name for name, disk in disks.items() if disk.origin == origin]
+        names = [name for name, disk in disks.items() if disk.origin == origin and disk.can_start]
         if is_majority(names, membership.owner_names) and not positions.keys() >= set(names):
             return names
     return []
@@ -203,19 +207,30 @@ def choose_founders(disks: Mapping[str, Disk], membership: Membership) -> list[s
 def list_starting_groups(disks: Mapping[str, Disk], membership: Membership) -> list[tuple[str, ...]]:
     """Return the groups that may start under rule 2, given every disk; the newest logs are first.
 
-    The other groups are for when a member does not reach the others, such as behind a firewall.
+    The other groups are for when a member does not reach the others, such as behind a firewall. A group in
+    which a member would copy another's database is the last resort: the copy could not show corruption.
     """
     positions = _select_comparable_positions(disks, membership)
     names = sorted(positions, key=lambda name: _get_log_end(positions[name]), reverse=True)
-    if not names:
+    if not names or _has_unknown_disk(disks):
         return []
     newest = positions[names[0]]
     voters = [name for name in names if positions[name].member_id in newest.voter_ids]
-    return [
+    groups = [
         group
         for group in combinations(voters, len(newest.voter_ids) // 2 + 1)
         if not _can_elect_older_log([positions[name] for name in group], newest)
     ]
+    independent = [group for group in groups if not _needs_snapshot([positions[name] for name in group])]
+    return [group for group in independent or groups if all(disks[name].can_start for name in group)]
+
+
+def _has_unknown_disk(disks: Mapping[str, Disk]) -> bool:
+    return any(disk.is_unknown for disk in disks.values())
+
+
+def _needs_snapshot(group: Collection[RaftPosition]) -> bool:
+    return min(position.index for position in group) < max(position.snapshot_index for position in group)
 
 
 def _select_comparable_positions(

@@ -1,0 +1,95 @@
+"""`EtcdStore` uses no response that a second member has not confirmed. The members are fakes."""
+
+import ssl
+from dataclasses import dataclass, field
+
+import msgspec
+import pytest
+
+from joulefed.errors import UnavailableError
+from joulefed.protocol.membership import Member, Membership, ReplicaAddress
+from joulefed.storage import etcd_store
+from joulefed.storage.etcd_records import Header, KeyRange, Record, append_checksum, build_snapshot
+from joulefed.storage.metadata import Entry
+
+ADDRESSES = [ReplicaAddress(f"replica-{index}", "127.0.0.1", 10 * index) for index in (1, 2, 3)]
+URLS = [address.etcd_client_url for address in ADDRESSES]
+
+
+@dataclass
+class FakeMember:
+    values: list[bytes] = field(default_factory=lambda: [b"first"])  # Of the key `round`, one per revision.
+    cluster_id: int = 1
+    stale_read_count: int = 0
+
+    def read_range(self, request):
+        newest = len(self.values) - (self.stale_read_count > 0)
+        self.stale_read_count -= 1
+        if (revision := request.get("revision") or newest) > newest:
+            raise UnavailableError("mvcc: required revision is a future revision")
+        record = Record(b"round", revision, append_checksum(b"round", self.values[revision - 1]))
+        return KeyRange(Header(self.cluster_id, newest), [record] * (revision >= request["min_mod_revision"]))
+
+
+@pytest.fixture
+def members(monkeypatch):
+    members = [FakeMember() for _ in URLS]
+
+    async def send_request(session, url, timeout_s, body, **_):
+        member, request = members[URLS.index(url.partition("/v3")[0])], msgspec.json.decode(body)
+        if url.endswith("range"):
+            return 200, msgspec.json.encode(member.read_range(request))
+        keys = member.read_range(request["failure"][0]["request_range"])
+        return 200, msgspec.json.encode({"header": keys.header, "responses": [{"response_range": keys}]})
+
+    monkeypatch.setattr(etcd_store, "send_http_request", send_request)
+    return members
+
+
+@pytest.fixture
+async def store():
+    membership = Membership(partition_count=1, members=tuple(map(Member, ADDRESSES)))
+    store = etcd_store.EtcdStore(URLS, ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), membership)
+    yield store
+    await store.close()
+
+
+async def test_stale_read_after_a_pause_is_repeated(members, store):
+    for member in members:
+        member.values.append(b"second")
+    members[0].stale_read_count = 1
+    assert await store.read_snapshot(after_revision=1) == {"round": Entry(b"second", 2)}
+
+
+@pytest.mark.parametrize("own_values", [[b"first"], [b"first", b"other"], [b"first", b"second", b"third"]])
+async def test_member_that_has_diverged_confirms_no_read_and_no_swap(members, store, own_values):
+    members[0].values = own_values
+    for member in members[1:]:
+        member.values.append(b"second")
+    with pytest.raises(UnavailableError, match="no second etcd member confirms"):
+        await store.read_snapshot(after_revision=1)
+    with pytest.raises(UnavailableError, match="no second etcd member confirms"):
+        await store.compare_and_swap({}, {}, after_revision=1)
+
+
+async def test_one_diverged_witness_is_replaced_by_another(members, store):
+    members[1].values = [b"other"]
+    assert await store.read_snapshot() == {"round": Entry(b"first", 1)}
+
+
+async def test_members_of_another_cluster_confirm_nothing(members, store, monkeypatch):
+    monkeypatch.setattr(etcd_store, "PREFERRED_MEMBER_TIMEOUT_S", -1.0)
+    await store.read_snapshot()
+    members[1].cluster_id = members[2].cluster_id = 2
+    for _ in members:
+        with pytest.raises(UnavailableError):
+            await store.read_snapshot(after_revision=1)
+
+
+def test_every_flipped_bit_of_a_key_or_a_value_fails_the_checksum():
+    content = b"key" + append_checksum(b"key", b"value")
+    assert build_snapshot([Record(content[:3], 1, content[3:])]) == {"key": Entry(b"value", 1)}
+    for bit in range(8 * len(content)):
+        flipped = (int.from_bytes(content) ^ 1 << bit).to_bytes(len(content))
+        with pytest.raises(UnavailableError, match="fails its checksum"):
+            build_snapshot([Record(flipped[:3], 1, flipped[3:])])
