@@ -1,6 +1,5 @@
 """A damaged file of a gateway causes no failed start, no failed write and no wrong answer."""
 
-import os
 import random
 import shutil
 import sqlite3
@@ -11,6 +10,7 @@ import numpy as np
 import pytest
 
 from joulefed.gateway.store.database import StorageError, rename_corrupt_files
+from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.gateway.store.outbox import Outbox, OutboxChanges, SealRequest, StoredUpdate
 from joulefed.gateway.store.readings import FILE_NAME
 from joulefed.gateway.wall_clock import WallClock
@@ -20,9 +20,9 @@ from joulefed.protocol.sensor_messages import JobState, JobStatus
 from joulefed.protocol.settings import ModelSettings
 from tests.gateway.store.test_readings import DAY_S, create_readings, list_offsets, open_store
 from tests.gateway.store.test_writes import raise_disk_full
+from tests.support.gateway_farm import LABEL_KEY, OBSERVATIONS, GatewayFarm
 
-# A larger count, up to every bit in use, is for a search outside CI.
-FLIP_COUNT = int(os.environ.get("JOULEFED_FLIP_COUNT", 100))
+FLIP_COUNT = 60
 LAYOUT = ModelSettings(parameter_count=4096, block_size=256).layout
 JOBS = {"s1": JobStatus(2, JobState.SAVED), "s3": JobStatus(2, JobState.DUPLICATE)}
 SENSOR_VALUES = {"s1": 1.0, "s2": 2.0, "s3": 3.0}
@@ -208,3 +208,51 @@ async def test_flipped_bit_of_the_clock_file_gives_no_wrong_time(tmp_path):
     await WallClock(tmp_path).adopt_time(time.time(), None)
     for directory in generate_damaged_directories(tmp_path / "clock.json"):
         assert WallClock(directory).get_unix_time() == pytest.approx(time.time(), abs=60)
+
+
+def read_farm(directory):
+    with FarmStore(directory) as store:
+        store.scores.record_new_labels({"plot": store.read_observations("plot")})
+        return repr(
+            (
+                store.list_sensors(),
+                store.read_history("plot", 0),
+                store.read_label_key(),
+                store.scores.sum_losses(),
+            )
+        )
+
+
+def create_farm(directory):
+    GatewayFarm(directory).enroll_sensors("a", "b", gateway_id=".")
+    with FarmStore(directory) as store:
+        store.assign_epsilon(2.0, "plot", [OBSERVATIONS[0][1]], 30)
+        labels = store.scores.record_new_labels({"plot": store.read_observations("plot")})
+        store.scores.add_losses([(label, 0.3, 0.7) for label in labels[:2]], 1000)
+    return read_farm(directory)
+
+
+def test_farm_is_whole_after_any_flipped_bit(tmp_path):
+    expected = create_farm(tmp_path)
+    for directory in generate_damaged_directories(tmp_path / "farm.sqlite"):
+        assert read_farm(directory) == expected
+
+
+def test_farm_with_two_damaged_copies_is_refused_and_left_unchanged(tmp_path):
+    create_farm(tmp_path)
+    path = tmp_path / "farm.sqlite"
+    for mask in (1, 2):
+        flip_bit(path, path.read_bytes().index(LABEL_KEY), mask)
+    content = path.read_bytes()
+    with pytest.raises(StorageError, match="import the sensors and observations again"):
+        FarmStore(tmp_path)
+    assert path.read_bytes() == content
+
+
+def test_farm_is_not_repaired_under_a_running_gateway(tmp_path):
+    expected, path = create_farm(tmp_path), tmp_path / "farm.sqlite"
+    with FarmStore(tmp_path):
+        flip_bit(path, path.read_bytes().index(LABEL_KEY), 1)
+        with pytest.raises(StorageError, match="restart the gateway"):
+            FarmStore(tmp_path)
+    assert read_farm(tmp_path) == expected

@@ -43,7 +43,7 @@ class CorruptDatabaseError(StorageError):
 def rename_corrupt_files(path: Path, name: str, inode: int | None) -> None:
     """Give the database `path` and its journal the `name`, unless `path` no longer has `inode`."""
     try:
-        with _lock_directory(path, BUSY_TIMEOUT_S):
+        with lock_directory(path, BUSY_TIMEOUT_S):
             if (present_inode := get_inode(path)) is None or present_inode != inode:
                 return
             for suffix in (*_JOURNAL_SUFFIXES, ""):
@@ -58,6 +58,14 @@ def get_inode(path: Path) -> int | None:
     with suppress(FileNotFoundError):
         return path.stat().st_ino
     return None
+
+
+def inherit_directory_owner(path: Path) -> None:
+    """Let the gateway's user open a file that a command of root has replaced."""
+    if os.geteuid() == 0:
+        directory = path.parent.stat()
+        with suppress(PermissionError):  # The file system has no owners.
+            os.chown(path, directory.st_uid, directory.st_gid, follow_symlinks=False)
 
 
 def is_damage(error: Exception) -> bool:
@@ -182,7 +190,7 @@ class Database:
         if self._path is None or self._has_directory_lock or not is_needed:
             yield
             return
-        with _lock_directory(self._path, self._get_timeout()):
+        with lock_directory(self._path, self._get_timeout()):
             self._has_directory_lock = True
             try:
                 yield
@@ -215,6 +223,8 @@ class Database:
             if self._is_replaceable and not self._path.exists():
                 for suffix in _JOURNAL_SUFFIXES:  # A connection to a deleted file may still use them.
                     Path(f"{self._path}{suffix}").unlink(missing_ok=True)
+                self._path.touch(mode=0o600)
+                inherit_directory_owner(self._path)
             self._path.touch(mode=0o600)
             self._inode = get_inode(self._path)
 
@@ -301,6 +311,16 @@ class Database:
             raise
 
 
+def open_verified_database(path: Path, migrations: Sequence[str], **options: bool) -> Database:
+    database = Database(path, migrations, **options)
+    try:
+        database.verify_integrity()
+    except StorageError:
+        database.close()
+        raise
+    return database
+
+
 def read_format_version(connection: sqlite3.Connection) -> int:
     return int(connection.execute("PRAGMA user_version").fetchone()[0])
 
@@ -316,7 +336,7 @@ def _connect_to(path: Path | str) -> sqlite3.Connection:
 
 
 @contextmanager
-def _lock_directory(path: Path, timeout_s: float) -> Iterator[None]:
+def lock_directory(path: Path, timeout_s: float) -> Iterator[None]:
     """Exclude commits and renames in the directory of `path`. A full disk could not create a lock file."""
     descriptor = os.open(path.parent, os.O_RDONLY)
     try:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from joulefed.csv_files.ids import resolve_spellings
 from joulefed.csv_files.observations import Observation
 from joulefed.errors import InputError, translate_errors
-from joulefed.gateway.store.database import Database
+from joulefed.gateway.store.repair import build_copy_indexes, open_repaired_database
 from joulefed.gateway.store.scores import ScoreStore
 from joulefed.isolation.loading import has_built_in_slices
 from joulefed.learning.blocks import BLOCK_DTYPE, Floats
@@ -68,6 +68,10 @@ CREATE INDEX observations_by_local_time ON observations (plot_id, local_time_s);
 DELETE FROM scores
 WHERE NOT EXISTS (SELECT 1 FROM observations WHERE plot_id = scores.plot_id AND time_s = scores.time_s);
 """,
+    build_copy_indexes("sensors", "sensor_id, key_id, record, may_have_plot_blocks")
+    + build_copy_indexes("observations", "id, plot_id, time_s, value, epsilon, local_time_s, first_id")
+    + build_copy_indexes("label_key", "id, record, farm_key_id")
+    + build_copy_indexes("scores", "plot_id, time_s, label, loss, untrained_loss, scored_unix_s"),
 ]
 _BY_OBSERVATION = "FROM observations GROUP BY plot_id, local_time_s IS NULL, COALESCE(local_time_s, time_s)"
 
@@ -113,7 +117,8 @@ class FarmStore:
     """`farm.sqlite` in a gateway's `data_directory`. Each method is one transaction."""
 
     def __init__(self, data_directory: Path) -> None:
-        self._database = Database(data_directory / "farm.sqlite", _MIGRATIONS)
+        fix = "move it away, and import the sensors and observations again, with the label key"
+        self._database = open_repaired_database(data_directory / "farm.sqlite", _MIGRATIONS, fix)
         self.scores = ScoreStore(self._database)
 
     def __enter__(self) -> Self:

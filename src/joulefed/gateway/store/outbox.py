@@ -19,7 +19,13 @@ import numpy as np
 import structlog
 from blake3 import blake3
 
-from joulefed.gateway.store.database import CorruptDatabaseError, Database, StorageError, rename_corrupt_files
+from joulefed.gateway.store.database import (
+    CorruptDatabaseError,
+    Database,
+    StorageError,
+    open_verified_database,
+    rename_corrupt_files,
+)
 from joulefed.learning.aggregation import Update, build_batch
 from joulefed.learning.block_sums import round_batch
 from joulefed.learning.blocks import BLOCK_DTYPE, VALUE_DTYPE
@@ -107,7 +113,7 @@ class Outbox:
         """Open the outbox. A damaged file is renamed: it holds no update that was reported as saved."""
         self._path = data_directory / FILE_NAME
         try:
-            self._database = self._file = _open_checked_database(self._path)
+            self._database = self._file = open_verified_database(self._path, _MIGRATIONS, is_shared=False)
         except CorruptDatabaseError as error:
             self._replace_file(error)
         self._retry_at_s = 0.0
@@ -133,7 +139,7 @@ class Outbox:
     def _replace_file(self, error: CorruptDatabaseError) -> None:
         logger.warning("outbox_replaced", error=str(error))
         rename_corrupt_files(self._path, f"corrupt-{FILE_NAME}", error.inode)
-        self._database = self._file = _open_checked_database(self._path)
+        self._database = self._file = open_verified_database(self._path, _MIGRATIONS, is_shared=False)
 
     def _move_to_memory(self) -> None:
         self._retry_at_s = time.monotonic() + DISK_RETRY_INTERVAL_S
@@ -199,16 +205,6 @@ class Outbox:
             rows = connection.execute(query).fetchall()
         states = {state.value: state for state in JobState}  # A row can be older than its checksum.
         return {key: JobStatus(round_id, states[state]) for key, round_id, state in rows if state in states}
-
-
-def _open_checked_database(path: Path) -> Database:
-    database = Database(path, _MIGRATIONS, is_shared=False)
-    try:
-        database.verify_integrity()
-    except CorruptDatabaseError:
-        database.close()
-        raise
-    return database
 
 
 class _UpdateReader(Mapping[str, Update]):

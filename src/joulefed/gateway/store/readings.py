@@ -6,7 +6,6 @@ chunks of other channels stay until the quota evicts them.
 """
 
 import asyncio
-import itertools
 import math
 import shutil
 import sqlite3
@@ -27,6 +26,7 @@ from joulefed.gateway.store.database import (
     Database,
     StorageError,
     get_inode,
+    open_verified_database,
     rename_corrupt_files,
 )
 from joulefed.gateway.store.salvage import SalvagedChunk, read_intact_chunks
@@ -74,7 +74,7 @@ _ARE_KEYS_INTACT = """
     AND (series.series_id, day) = (SELECT series_id, day FROM chunks AS t WHERE t.rowid = chunks.rowid)
 """
 _UNSALVAGED_NAME = "unsalvaged-{}-" + FILE_NAME
-_SALVAGE_BATCH_SIZE = 64
+_SALVAGE_BATCH_BYTES = 2**22
 
 ResultT = TypeVar("ResultT")
 
@@ -331,9 +331,8 @@ class ReadingsStore:
 
     def _open_databases(self) -> None:
         """Open two connections, so that a read never waits for a write."""
-        self._writer = Database(self._path, _MIGRATIONS, is_replaceable=True)
+        self._writer = open_verified_database(self._path, _MIGRATIONS, is_replaceable=True)
         try:
-            self._writer.verify_integrity()
             self._reader = Database(self._path, _MIGRATIONS, is_replaceable=True)
         except StorageError:
             self._writer.close()
@@ -362,15 +361,16 @@ class ReadingsStore:
                 if shutil.disk_usage(path).free < required_bytes:  # New readings come first.
                     raise StorageError(f"{path}: free {required_bytes} bytes, and restart the gateway")
                 chunks, chunk_count = read_intact_chunks(path, _MIGRATIONS), 0
-                while batch := list(itertools.islice(chunks, _SALVAGE_BATCH_SIZE)):
-                    self._write_salvaged_chunks(batch)
-                    chunk_count += len(batch)
+                while batch_count := self._write_salvaged_chunks(chunks):
+                    chunk_count += batch_count
                 rename_corrupt_files(path, f"corrupt-{FILE_NAME}", get_inode(path))
                 logger.info("readings_salvaged", sensor_day_count=chunk_count)
             except (StorageError, OSError) as error:
                 logger.warning("readings_not_salvaged", error=str(error))
 
-    def _write_salvaged_chunks(self, chunks: Sequence[SalvagedChunk]) -> None:
+    def _write_salvaged_chunks(self, chunks: Iterator[SalvagedChunk]) -> int:
+        """Store the next batch of `chunks`, and return its length."""
+        chunk_count = batch_bytes = 0
         with self._writer.begin_transaction() as connection:
             connection.execute("BEGIN IMMEDIATE")
             for sensor_id, channels, content in chunks:
@@ -378,6 +378,10 @@ class ReadingsStore:
                     rows = Readings(*decode_rows(content, len(msgspec.json.decode(channels, type=list[str]))))
                     day = int(rows.times_s[0]) // CHUNK_S
                     _write_chunk(connection, _Series(sensor_id, channels), day, rows, is_older=True)
+                chunk_count, batch_bytes = chunk_count + 1, batch_bytes + len(content)
+                if batch_bytes >= _SALVAGE_BATCH_BYTES:
+                    break
+        return chunk_count
 
     def _migrate_recent_readings(self) -> None:
         path = self._path.with_name("recent-readings.bin")

@@ -45,6 +45,13 @@ def read_intact_chunks(path: Path, migrations: Sequence[str]) -> Iterator[Salvag
         raise StorageError(f"{path}: {error}") from error
 
 
+def serialize_first_page(connection: sqlite3.Connection) -> bytes:
+    """Return the header and the schema of `connection`, as the first page of a file of any size."""
+    page = bytearray(connection.serialize()[: connection.execute("PRAGMA page_size").fetchone()[0]])
+    page[_PAGE_COUNT_FIELD] = bytes(4)
+    return bytes(page)
+
+
 def _open_file(path: Path) -> sqlite3.Connection:
     connection = sqlite3.connect(f"{path.resolve().as_uri()}?mode=ro", uri=True)
     connection.text_factory = lambda text: text.decode(errors="replace")
@@ -59,8 +66,7 @@ def _restore_first_page(path: Path, migrations: Sequence[str]) -> None:
         with closing(_open_file(path)) as damaged:
             if list(_read_until_damage(damaged, query)) == intact.execute(query).fetchall():
                 return
-        page = bytearray(intact.serialize()[: intact.execute("PRAGMA page_size").fetchone()[0]])
-    page[_PAGE_COUNT_FIELD] = bytes(4)
+        page = serialize_first_page(intact)
     with path.open("r+b") as file:
         file.write(page)
 
