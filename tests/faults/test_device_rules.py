@@ -77,7 +77,7 @@ BREACHES = [
     ("budget.upload_exceeded", lambda history: history.device_sensors["sensor"].uploads.append((2, 8))),
     ("budget.low_estimate", lambda history: add_job(history, round_id=2, upload_limit_bytes=12_600)),
     ("budget.low_estimate", lambda history: add_job(history, round_id=2, upload_limit_bytes=0)),
-    ("budget.second_job", lambda history: add_job(history, upload_limit_bytes=0)),
+    ("budget.second_job", lambda history: add_job(history, upload_limit_bytes=12_000)),
     ("budget.unassigned_job", lambda history: hand_over_job(history, 2.1, upload_limit_bytes=0)),
     ("budget.unaffordable_job", lambda history: hand_over_job(history, 2.09)),
     ("uplinks.lost", lambda history: history.stored_uplinks["gateway"].uplinks.clear()),

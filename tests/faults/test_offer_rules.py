@@ -21,6 +21,7 @@ from tests.faults.test_checker import (
 OFFER = messages.Offer(
     "sensor", Mode.OFFLOAD, DecisionReason.FASTEST, "gateway", 1.2, 1.0, 1.0, 0.0, 0, 1, 0, 0, 0.0
 )
+WITHHELD = messages.Decision(Mode.SIT_OUT, DecisionReason.LOW_ENERGY, budget_j=3.5)
 RELEASE = messages.Release(2, "sensor")
 
 
@@ -57,6 +58,16 @@ def offer_again_after_release_and_lower_report(history):
     add_report(history, OFFER, releases=(RELEASE,))
 
 
+def repeat_job(history, decision=JOB, **changes):
+    add_check_in(history, 2, JOB, sequence=2)
+    add_check_in(history, 2, decision, sequence=3, **changes)
+
+
+def deliver_decided_job(history, **changes):
+    add_check_in(history, 2, JOB, sequence=2)
+    history.told_jobs.append(ToldJob(45.0, "gateway", 2, replace(CHECK_IN, sequence=3, **changes), JOB))
+
+
 def spend_daily_share_twice(history):
     battery = messages.Battery(3500.0, 0.0, history.started_unix_s + 1000 * 86400)
     for round_id in (3, 4):
@@ -81,6 +92,9 @@ def history():
     "add_events",
     [
         add_hand_over,
+        deliver_decided_job,
+        lambda history: repeat_job(history, replace(JOB, estimated_j=1.25), goodput_bps={"gateway": 8e5}),
+        lambda history: repeat_job(history, WITHHELD, goodput_bps={"gateway": 1e5}),
         lambda history: offer_the_slot_again(history, releases=(RELEASE,)),
         lambda history: add_report(history, OFFER, round_id=3, releases=(RELEASE,)),
         lambda history: (add_hand_over(history), history.quarantines.append(Quarantine("farm", 2, 32.0))),
@@ -112,6 +126,12 @@ BREACHES = [
     ),
     ("budget.unaffordable_job", lambda history: add_hand_over(history, energy_j=2.9)),
     ("budget.unaffordable_job", hand_over_twice_on_one_measurement),
+    ("budget.unaffordable_job", lambda history: deliver_decided_job(history, energy_j=2.9)),
+    ("budget.low_estimate", lambda history: deliver_decided_job(history, goodput_bps={"gateway": 9e5})),
+    ("budget.low_estimate", lambda history: repeat_job(history, goodput_bps={"gateway": 9e5})),
+    ("budget.exceeded", lambda history: repeat_job(history, energy_j=2.9)),
+    ("budget.second_job", lambda history: repeat_job(history, replace(JOB, estimated_j=1.25))),
+    ("budget.lost_assignment", lambda history: repeat_job(history, WITHHELD)),
     ("budget.job_before_opening", hand_over_before_opening),
     (
         "whole.false_refusal",

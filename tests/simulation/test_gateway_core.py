@@ -21,6 +21,7 @@ from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 from joulefed.simulation.virtual.partition import VirtualPartition
 from joulefed.simulation.virtual.report_forwarder import LOSS
 from joulefed.simulation.virtual.runner import RoundRunner, Simulation
+from tests.support.messages import build_job_terms
 from tests.support.worlds import build_world
 
 FIELD = """
@@ -190,6 +191,7 @@ class Replay:
                 row["estimated_j"],
                 row["budget_j"],
                 max(row["wake_at_s"] - planned_s, 0) if row["wake_at_s"] < math.inf else None,
+                row["upload_limit_bytes"],
             )
             for row in plan.decisions
         }
@@ -206,10 +208,20 @@ class Replay:
                 self.build_offer(*row) for row in zip(*offers, strict=True) if row[0]["holder"] == gateway
             ],
             cancelled_sensor_ids=list(map(str, plan.cancelled)),
+            job_terms=[
+                build_job_terms(
+                    item,
+                    job,
+                    messages.SensorProfile(*self.profiles[int(item.sensor_id)].item()),
+                    limit_j=job.estimated_j + 1e-9,
+                )
+                for item in sent[0].check_ins
+                if (job := decisions.get(item.sensor_id)) and job.gateway_id
+            ],
         )
         core.record_reply(reply, now_s)
 
-    def build_offer(self, row, cost_scale, boot_count, pending_j):
+    def build_offer(self, row, cost_scale, boot_count, pending_j, min_energy_j):
         return messages.Offer(
             sensor_id=str(row["sensor"]),
             mode=Mode(row["mode"]),
@@ -221,6 +233,7 @@ class Replay:
             min_job_round_id=0,
             pending_round_id=self.round_index + 1,
             pending_j=pending_j,
+            min_energy_j=min_energy_j,
             **{name: row[name].item() for name in ("limit_j", "priority_scale", "headroom_j")},
         )
 

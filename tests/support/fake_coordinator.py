@@ -1,6 +1,7 @@
 """An in-memory coordinator whose decisions and outages a gateway test controls."""
 
 import asyncio
+import math
 
 import numpy as np
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ from joulefed.learning.validation import find_batch_errors
 from joulefed.protocol import messages
 from joulefed.protocol.codec import compute_batch_digest, decode_request, encode_message
 from joulefed.protocol.outcomes import DecisionReason, Mode, RefusalReason, RoundPhase
+from tests.support.messages import build_job_terms
 
 SIT_OUT = messages.Decision(Mode.SIT_OUT, DecisionReason.NOT_NEEDED)
 
@@ -29,6 +31,7 @@ class FakeCoordinator:
         self.blocked_types = ()  # Requests of these types do not arrive.
         self.unanswered_types = ()  # Requests of these types take effect, but their replies do not arrive.
         self.scripted_replies = {}  # By request type: one reply, or an exception to raise.
+        self._profiles = {}
         self._receipts = {}
         self._changes = ChangeSignal()
 
@@ -78,7 +81,13 @@ class FakeCoordinator:
                 return messages.RoundChanged(self.status, self.precision_bits)
             case messages.CheckIns():
                 decisions = [self.decisions.get(item.sensor_id, SIT_OUT) for item in request.check_ins]
-                return messages.Decisions(decisions, self.status, **self.repair)
+                self._profiles |= {item.sensor_id: item.profile for item in request.check_ins if item.profile}
+                job_terms = tuple(
+                    build_job_terms(item, decision, self._profiles[item.sensor_id], limit_j=math.inf)
+                    for item, decision in zip(request.check_ins, decisions, strict=True)
+                    if decision.mode is not Mode.SIT_OUT
+                )
+                return messages.Decisions(decisions, self.status, job_terms=job_terms, **self.repair)
             case messages.FetchModel():
                 block_count, version = len(request.block_gaps), self.status.version
                 values = np.full((block_count, self.layout.block_size), version / 1024, "<f4")

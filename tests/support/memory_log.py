@@ -35,6 +35,7 @@ class MemoryLog:
     def __init__(self, quorum=3):
         self.blobs = {}
         self.now_s = 0.0
+        self.clock_stepped_at_s = -np.inf
         self.partition = Partition(0, MODEL.layout)
         settings = RoundSettings(quorum=quorum)
         self.control = Control(partition_count=1, model=MODEL, settings=settings, is_paused=False)
@@ -88,7 +89,9 @@ class MemoryLog:
         pairs = [(sender, request) for request in requests]
         if not (registration := build_registration(self.partition, pairs, self.now_s)).is_empty:
             self.commit_segment(registration)
-        with propose_segment(self.partition, self.view, pairs, self.now_s) as (segment, replies):
+        with propose_segment(
+            self.partition, self.view, pairs, self.now_s, clock_stepped_at_s=self.clock_stepped_at_s
+        ) as (segment, replies):
             if not segment.is_empty:
                 self.commit_segment(segment)
         if error := self.partition.planner.pop_error():

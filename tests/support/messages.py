@@ -1,6 +1,7 @@
 """Builders of gateway messages for a small model."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from joulefed.learning.aggregation import Update, build_batch
 from joulefed.protocol.messages import (
@@ -9,6 +10,7 @@ from joulefed.protocol.messages import (
     CheckIns,
     Connect,
     GatewayProfile,
+    Offer,
     SensorProfile,
 )
 from joulefed.protocol.settings import ModelSettings
@@ -37,6 +39,15 @@ def build_check_ins(sensor_ids, gateway_id="g", sequence=0, profile=SENSOR_PROFI
             for name in sensor_ids
         ],
     )
+
+
+def build_job_terms(check_in, decision, profile, **changes):
+    """Return the terms of the job in `decision`, for a sensor without earlier charges."""
+    job = (decision.mode, decision.reason, decision.gateway_id, decision.estimated_j)
+    terms = Offer(
+        check_in.sensor_id, *job, 1.0, 0.0, 0.0, profile.compute_tag(), check_in.boot_count, 0, 0, 0.0
+    )
+    return replace(terms, **changes)
 
 
 def build_constant_batch(round_id, base_version, sensor_ids, value=0.25):

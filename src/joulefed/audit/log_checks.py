@@ -107,8 +107,10 @@ class LogChecker:
             if not (arrays := record_inputs(ledger, segment)):
                 return
             _, plan = arrays
+            # The release that added this column was the first to price a repeated job again.
+            reprices_jobs = bool(segment.plan and "upload_limit_bytes" in segment.plan.hand_over_columns)
             try:
-                check_plan(ledger, plan, segment.now_s)
+                check_plan(ledger, plan, segment.now_s, reprices_jobs=reprices_jobs)
             except BudgetViolationError as error:
                 yield f"budget: {error}"
         farms = ledger.sensors.farm[np.append(plan.assignments["sensor"], plan.offers["sensor"])]

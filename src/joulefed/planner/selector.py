@@ -17,6 +17,7 @@ from joulefed.planner.estimates.contacts import record_relays
 from joulefed.planner.estimates.history import CYCLE_ROUND_COUNT, History
 from joulefed.planner.estimates.round_state import RoundState
 from joulefed.planner.ledger.ledger import Ledger
+from joulefed.planner.ledger.repeats import repeat_jobs
 from joulefed.planner.ledger.tables import JobPhase
 from joulefed.planner.next_quorum import add_returning_sensors, forecast_next_round
 from joulefed.planner.policies import quotas
@@ -94,8 +95,7 @@ class Selector:
         overwrite_records(decisions, rows, jobs.take(job_rows))
         if len(holders := senders[ledger.gateways.takes_offers[senders]]) and state.arrivals.known_count:
             plan = _add_offers(snapshot, admission, plan, holders)
-        if len(rows := ledger.find_repeated_jobs(sensors).nonzero()[0]):
-            overwrite_records(decisions, rows, ledger.get_jobs(sensors[rows]))
+        repeat_jobs(ledger, decisions, now_s)
         return plan
 
     def get_partition_forecast(self, now_s: float) -> PartitionForecast:

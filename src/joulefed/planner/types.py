@@ -89,6 +89,7 @@ HAND_OVER_DTYPE = np.dtype(
         ("wake_at_s", "<f8"),
         ("estimated_j", "<f8"),
         ("is_of_earlier_round", "?"),
+        ("upload_limit_bytes", "<i8"),  # 0 if the gateway does not state it.
     ]
 )
 TERMS_DTYPE = np.dtype(  # See `OfferTerms`.
@@ -159,3 +160,4 @@ class PartitionForecast(msgspec.Struct, frozen=True, array_like=True):
     tallied_counts: tuple[float, int] = (0.0, 0)
     healthy_update_count: float = 0.0  # If every sensor but the last resorts gets a job.
     last_resort_count: int = 0
+    raised_update_counts: tuple[float, ...] = ()  # Added to `capped_update_count` by limits 1, 2, 4.. higher.

@@ -27,7 +27,7 @@ from joulefed.protocol.outcomes import (
 from joulefed.protocol.settings import ModelLayout, PrecisionBits
 
 MIN_PROTOCOL_VERSION = 2  # Version 1 is release 0.1.0.
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3  # Version 2 is releases 0.2.0 and 0.3.0.
 MAX_GATEWAYS_PER_FARM = 16
 MAX_SENSORS_PER_FARM = 100_000
 MAX_ITEMS_PER_REQUEST = 4096
@@ -156,7 +156,7 @@ class Decision(Row, frozen=True):
 class Offer(Row, frozen=True):
     """A committed job, which the gateway hands over if the sensor's next check-in affords it.
 
-    No field has a default, so that the encoder needs no Python call per offer.
+    In `Decisions.job_terms`, it states the same conditions for the job of a decision.
     """
 
     sensor_id: str
@@ -173,6 +173,7 @@ class Offer(Row, frozen=True):
     min_job_round_id: int
     pending_round_id: int  # Of the newest earlier job.
     pending_j: float  # Of all unsettled earlier jobs. It lowers a budget that was measured before that job.
+    min_energy_j: float = 0.0  # With a lower `energy_j`, the sensor is a last resort.
 
 
 class OfferTerms(Row, frozen=True):
@@ -281,6 +282,9 @@ class HandOver(Row, frozen=True):
     gateway_id: Name
     estimated_j: NonNegative  # On the links of the sensor's check-in.
     start_after_s: Annotated[float, Meta(ge=-MAX_QUANTITY, le=MAX_QUANTITY)]
+    upload_limit_bytes: Count = 0  # The readings that an offload's `estimated_j` covers.
+    # From the start to the round's deadline. Unlike `start_after_s`, it still holds if the report is delayed.
+    start_to_deadline_s: NonNegative = 0.0
 
 
 class Release(Row, frozen=True):
@@ -316,6 +320,7 @@ class Decisions(Message, frozen=True):
     terms: OfferTerms | None = None  # Without them, the gateway relays every check-in at once.
     offers: tuple[Offer, ...] = ()  # Each replaces the sensor's earlier one, unless that was handed over.
     cancelled_sensor_ids: tuple[str, ...] = ()  # The gateway releases the offers that it still holds.
+    job_terms: tuple[Offer, ...] = ()  # One per decision with a job.
 
 
 class Batch(Message, frozen=True):

@@ -30,7 +30,7 @@ from tests.faults.checker.forward import (
     check_round_statuses,
     check_version_order,
 )
-from tests.faults.checker.hand_overs import check_hand_overs, check_openings
+from tests.faults.checker.hand_overs import check_deliveries, check_hand_overs, check_openings
 from tests.faults.checker.labels import check_labels
 from tests.faults.checker.liveness import check_liveness
 from tests.faults.checker.saved import check_majority_sync, check_receipts, check_versions
@@ -50,6 +50,7 @@ _CHECKS = (
     check_budgets,
     check_offer_budgets,
     check_hand_overs,
+    check_deliveries,
     check_openings,
     check_profiles,
     check_capacities,

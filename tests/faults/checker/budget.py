@@ -26,6 +26,8 @@ from tests.faults.checker.evidence import (
 )
 from tests.faults.history import Exchange
 
+_WITHHOLDING_REASONS = (DecisionReason.LOW_ENERGY, DecisionReason.NO_LINK)
+
 
 class Claim(NamedTuple):
     """An interval in which a job or an offer certainly held its sensor's energy and its gateway's slot."""
@@ -38,7 +40,10 @@ class Claim(NamedTuple):
 
 
 def check_single_jobs(evidence: Evidence) -> Iterator[Violation]:
-    """While its round is open, every check-in after an assignment gets the same job."""
+    """While its round is open, every check-in after an assignment gets the same job.
+
+    Only a report that changes the job's cost may change its price, and only one that cannot pay may lose it.
+    """
     for sensor_id, reports in evidence.reports.items():
         for report in reports:
             _, decision, exchange = report
@@ -52,9 +57,12 @@ def check_single_jobs(evidence: Evidence) -> Iterator[Violation]:
             status = exchange.reply.status
             detail = f"{sensor_id} in round {status.round_id} got {job.decision}, then {decision}"
             if decision.mode != Mode.SIT_OUT:
-                yield Violation("budget.second_job", detail)
+                is_same_work = get_job_terms(decision)[:2] == get_job_terms(job.decision)[:2]
+                if not (is_same_work and _has_cost_changed(evidence, report, job)):
+                    yield Violation("budget.second_job", detail)
             elif (
                 _is_unassigned(report)
+                and not _may_be_unaffordable(evidence, report, job)
                 and not _asks_for_profile_after_reboot(report, job)
                 and exchange.sent_at_s > job.exchange.received_at_s
                 and not _may_be_withdrawn(evidence, report)
@@ -63,18 +71,24 @@ def check_single_jobs(evidence: Evidence) -> Iterator[Violation]:
 
 
 def check_budgets(evidence: Evidence) -> Iterator[Violation]:
-    """Recompute each firm job's cost and budget from what the sensor sent and received."""
+    """Recompute the cost and budget of the job in each reply, repeated or not, from the sensor's reports."""
 
-    def precedes_job(report: Report, round_id: int) -> bool:
-        return precedes_assignment(report, round_id) and (
+    def precedes_reply(report: Report, exchange: Exchange) -> bool:
+        round_id = exchange.reply.status.round_id
+        is_recorded = report.decision and report.decision.reason != DecisionReason.UNREGISTERED
+        is_earlier = report.exchange is exchange or report.exchange.received_at_s < exchange.sent_at_s
+        return bool((is_recorded and is_earlier) or precedes_assignment(report, round_id)) and (
             report.exchange.reply.status.round_id < round_id or not _may_be_withdrawn(evidence, report)
         )
 
-    for sensor_id, jobs in evidence.firm_jobs.items():
-        for round_id, (_, job, exchange) in jobs.items():
-            is_recorded = partial(precedes_job, round_id=round_id)
+    for sensor_id, replies_by_round in evidence.job_replies.items():
+        for reply in chain.from_iterable(replies_by_round.values()):
+            _, job, exchange = reply
+            is_recorded = partial(precedes_reply, exchange=exchange)
             reports = _list_possible_reports(evidence, sensor_id, exchange, is_recorded)
-            yield from _check_price(evidence, reports, job, job.estimated_j, exchange, job.budget_j)
+            is_assignment = reply is evidence.firm_jobs[sensor_id].get(exchange.reply.status.round_id)
+            stated_budget_j = job.budget_j if is_assignment else float("inf")
+            yield from _check_price(evidence, reports, job, job.estimated_j, exchange, stated_budget_j)
 
 
 def check_offer_budgets(evidence: Evidence) -> Iterator[Violation]:
@@ -225,8 +239,9 @@ def check_cell_allowances(evidence: Evidence) -> Iterator[Violation]:
 
 
 def _list_claims(evidence: Evidence, sensor_id: str) -> Iterator[Claim]:
-    for round_id, (_, job, exchange) in evidence.firm_jobs[sensor_id].items():
-        yield Claim(round_id, job, job.estimated_j, exchange.received_at_s, float("inf"))
+    for round_id in evidence.firm_jobs[sensor_id]:
+        for _, job, exchange in evidence.job_replies[sensor_id][round_id]:
+            yield Claim(round_id, job, job.estimated_j, exchange.received_at_s, float("inf"))
     for told in chain.from_iterable(evidence.hand_overs[sensor_id].values()):
         yield Claim(told.round_id, told.decision, told.decision.estimated_j, told.sent_at_s, float("inf"))
     for round_id, offers in evidence.offers[sensor_id].items():
@@ -238,6 +253,31 @@ def _asks_for_profile_after_reboot(report: Report, job: Report) -> bool:
     has_rebooted = report.check_in.boot_count != job.check_in.boot_count
     return (
         has_rebooted and not report.check_in.profile and report.decision.reason == DecisionReason.UNREGISTERED
+    )
+
+
+def _has_cost_changed(evidence: Evidence, report: Report, job: Report) -> bool:
+    """Whether the reports on which the two replies can be based differ in what `job` costs."""
+    sensor_id, gateway_id = job.check_in.sensor_id, job.decision.gateway_id
+    is_recorded = partial(precedes_assignment, round_id=job.exchange.reply.status.round_id)
+    last = max(report.exchange, job.exchange, key=lambda exchange: exchange.received_at_s)
+    inputs = {
+        (item.goodput_bps.get(gateway_id), item.missing_bytes > 0, item.boot_count)
+        for item, _, _ in _list_possible_reports(evidence, sensor_id, last, is_recorded)
+    }
+    return len(inputs) > 1
+
+
+def _may_be_unaffordable(evidence: Evidence, report: Report, job: Report) -> bool:
+    """Whether the sit-out in `report` is explained by its budget, its link or a revocation."""
+    _, decision, exchange = report
+    if decision.reason not in _WITHHOLDING_REASONS:
+        return False
+    reserve_j = find_reserve(evidence, exchange.reply.status.round_id, exchange.received_at_s)
+    return (
+        job.decision.estimated_j > decision.budget_j - (exchange.reply.reserve_j or reserve_j) - TOLERANCE_J
+        or _has_cost_changed(evidence, report, job)
+        or any(item.gateway_id == job.decision.gateway_id for item in evidence.history.revoked_exchanges)
     )
 
 
@@ -281,11 +321,12 @@ def precedes_assignment(report: Report, round_id: int) -> bool:
     if report.decision is None or report.decision.reason == DecisionReason.UNREGISTERED:
         return False
     status = report.exchange.reply.status
-    return status.round_id < round_id or (status.round_id == round_id and _is_unassigned(report))
+    has_no_job = _is_unassigned(report) and report.decision.reason not in _WITHHOLDING_REASONS
+    return status.round_id < round_id or (status.round_id == round_id and has_no_job)
 
 
 def _is_unassigned(report: Report) -> bool:
-    """Whether the reply says that the sensor has no job. One that will not poll gets only a placeholder."""
+    """Whether the reply gives the sensor no job. One that will not poll gets only a placeholder."""
     is_open = report.exchange.reply.status.phase == RoundPhase.OPEN
     return is_open and report.decision.mode == Mode.SIT_OUT and report.check_in.poll_after_s < NO_POLL_S
 

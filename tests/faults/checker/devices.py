@@ -22,10 +22,10 @@ def check_relayed_jobs(evidence: Evidence) -> Iterator[Violation]:
     told_jobs = _index_told_jobs(evidence)  # `check_hand_overs` checks these.
     for sensor_id, sensor in evidence.history.device_sensors.items():
         for received_at_s, round_id, decision, energy_j in sensor.jobs:
-            job = evidence.jobs[sensor_id].get(round_id)
+            replies = evidence.job_replies[sensor_id].get(round_id, ())
             detail = f"{sensor_id} got {decision} for round {round_id}"
             jobs = [(item.sent_at_s, item.decision) for item in told_jobs[sensor_id, round_id]]
-            jobs += [(job.exchange.received_at_s, job.decision)] if job else []
+            jobs += [(item.exchange.received_at_s, item.decision) for item in replies]
             if get_job_terms(decision) not in (
                 get_job_terms(item) for time_s, item in jobs if time_s < received_at_s
             ):
@@ -41,7 +41,10 @@ def check_upload_sizes(evidence: Evidence) -> Iterator[Violation]:
         for round_id, byte_count in sensor.uploads:
             limits_bytes = [
                 job.decision.upload_limit_bytes or evidence.find_profile(job.check_in).raw_bytes
-                for job in (evidence.firm_jobs[sensor_id].get(round_id), *told_jobs[sensor_id, round_id])
+                for job in (
+                    *evidence.job_replies[sensor_id].get(round_id, ()),
+                    *told_jobs[sensor_id, round_id],
+                )
                 if job and job.decision.mode == Mode.OFFLOAD
             ]
             limit_bytes = max(limits_bytes, default=0)

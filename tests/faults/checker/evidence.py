@@ -102,6 +102,8 @@ class Evidence:
         ]
         # By round and sensor: the reports that were answered while the round was open.
         self.open_round_reports: dict[int, dict[str, list[Report]]] = defaultdict(lambda: defaultdict(list))
+        # By sensor and round: every reply that named a job. A later one may have raised its price.
+        self.job_replies: dict[str, dict[int, list[Report]]] = defaultdict(dict)
         # By sensor and round: the first reply that named the job, or else its first hand-over.
         self.jobs: dict[str, dict[int, Report]] = defaultdict(dict)
         for exchange in sorted(history.select_exchanges(CheckIns), key=lambda item: item.received_at_s):
@@ -265,7 +267,8 @@ class Evidence:
             ):
                 self.open_round_reports[exchange.reply.status.round_id][check_in.sensor_id].append(report)
             if decision and decision.mode != Mode.SIT_OUT:
-                self.jobs[check_in.sensor_id].setdefault(exchange.reply.status.round_id, report)
+                self.jobs[check_in.sensor_id].setdefault(round_id := exchange.reply.status.round_id, report)
+                self.job_replies[check_in.sensor_id].setdefault(round_id, []).append(report)
 
 
 def _index_offers(history: History) -> dict[str, dict[int, list[HeldOffer]]]:

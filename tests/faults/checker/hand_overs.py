@@ -3,8 +3,9 @@
 from collections.abc import Iterator
 from itertools import chain
 
+from joulefed.protocol.messages import CheckIns
 from tests.faults.checker.budget import compute_budget, compute_cost, find_reserve
-from tests.faults.checker.evidence import TOLERANCE_J, Evidence, Violation, covers_job, get_job_terms
+from tests.faults.checker.evidence import TOLERANCE_J, Evidence, Violation, covers_job
 from tests.faults.history import ToldJob
 
 _TOLERANCE_S = 0.005  # Real seconds.
@@ -12,7 +13,6 @@ _TOLERANCE_S = 0.005  # Real seconds.
 
 def check_hand_overs(evidence: Evidence) -> Iterator[Violation]:
     for sensor_id, jobs_by_round in evidence.hand_overs.items():
-        told_terms = set()
         for job in chain.from_iterable(jobs_by_round.values()):
             offers = [
                 held
@@ -25,9 +25,15 @@ def check_hand_overs(evidence: Evidence) -> Iterator[Violation]:
                 yield Violation("budget.unoffered_job", _describe_job(job))
             elif all(held.released_at_s < float("inf") for held in offers):
                 yield Violation("budget.released_job", f"{_describe_job(job)}, and released its offer")
-            if (terms := (job.round_id, get_job_terms(job.decision))) not in told_terms:
-                told_terms.add(terms)  # A repetition answers a sensor that did not get the first reply.
-                yield from _check_affordability(evidence, job)
+
+
+def check_deliveries(evidence: Evidence) -> Iterator[Violation]:
+    """Every job fits the check-in that it answers. A gateway that numbers no report only relays decisions."""
+    exchanges = evidence.history.select_exchanges(CheckIns)
+    gateway_ids = {exchange.gateway_id for exchange in exchanges if exchange.request.sequence}
+    for job in evidence.history.told_jobs:
+        if job.gateway_id in gateway_ids:
+            yield from _check_affordability(evidence, job)
 
 
 def check_openings(evidence: Evidence) -> Iterator[Violation]:

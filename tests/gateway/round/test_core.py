@@ -14,6 +14,7 @@ from joulefed.protocol import messages
 from joulefed.protocol.codec import decode_request, encode_message
 from joulefed.protocol.messages import NO_POLL_S, CheckIn, Decision, HandOver, LostJob, Release
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
+from tests.support.messages import build_job_terms
 
 PROFILE = messages.SensorProfile(2.0, 150.0, 1.0, 0.1, 0.001, 0.005, 20.0, 125000, 4096)
 POLL = CheckIn("a", 1, 1, 6.0, 30.0, 0, {"gateway": 1e6})  # An offload takes 1 s and 1 J.
@@ -70,6 +71,11 @@ class Driver:
 
     def send_reply(self, report, now_s, decision=STANDBY, **fields):
         decisions = [decision] * len(report.check_ins)
+        if decision.mode is not Mode.SIT_OUT:  # The terms of JOB: 1.5 J of a budget of 5 J.
+            charges = {"cost_scale": 1.5, "pending_round_id": 4, "pending_j": 0.97}
+            fields["job_terms"] = [
+                build_job_terms(item, decision, PROFILE, **charges) for item in report.check_ins
+            ]
         self.core.record_reply(messages.Decisions(decisions, self.build_status(now_s), 2.0, **fields), now_s)
 
     def exchange_report(self, sent_s, received_s, decision=STANDBY, **fields):
@@ -136,9 +142,9 @@ def test_job_and_offer_are_handed_over_only_while_their_round_is_open(change, re
     [
         ({"energy_j": 4.5}, False),
         ({"energy_j": 4.4}, True),
-        ({"energy_j": 3.5, "last_job_round_id": 4}, False),
-        ({"energy_j": 3.4, "last_job_round_id": 4}, True),
-        ({"goodput_bps": {"gateway": 5e5}}, False),
+        ({"energy_j": 3.54, "last_job_round_id": 4}, False),
+        ({"energy_j": 3.5, "last_job_round_id": 4}, True),
+        ({"goodput_bps": {"gateway": 2e6}}, False),
         ({"goodput_bps": {"gateway": 4e5}}, True),
         ({"goodput_bps": {}}, True),
     ],
@@ -148,6 +154,13 @@ def test_job_that_the_poll_does_not_afford_is_reported_as_lost(changes, is_withh
     reason, report = driver.check_in(1.0, POLL, **changes).reason, driver.take_report(1.0)
     expected = (DecisionReason.LOW_ENERGY, (LostJob(5, "a"),)) if is_withheld else (JOB.reason, None)
     assert (reason, report and report.lost_jobs) == expected
+
+
+def test_poll_that_affords_a_higher_price_than_the_charged_one_is_relayed():
+    driver = start_with_decision(JOB)
+    assert driver.check_in(1.0, POLL, goodput_bps={"gateway": 5.1e5}).reason is DecisionReason.AWAITING_PLAN
+    assert not driver.exchange_report(1.0, 1.5, replace(JOB, estimated_j=2.95)).lost_jobs
+    assert driver.check_in(2.0, POLL, goodput_bps={"gateway": 5.1e5}).estimated_j == 2.95
 
 
 def test_check_in_of_a_waiting_sensor_is_resent_while_it_sleeps_and_only_once():
@@ -214,7 +227,7 @@ def test_offer_is_handed_over_in_the_first_reply_and_reported_once():
         [replace(FIRST_CHECK_IN, age_s=37.0, waited_s=7.0, poll_after_s=NO_POLL_S)],
         connection_number=7,
         sequence=2,
-        hand_overs=(HandOver(5, "a", Mode.OFFLOAD, "gateway", 1.0, -7.0),),
+        hand_overs=(HandOver(5, "a", Mode.OFFLOAD, "gateway", 1.0, -7.0, 125000, 599.0),),
     )
 
 
@@ -289,7 +302,7 @@ def test_profile_that_changed_at_a_sibling_is_requested_again():
     [
         (["gateway", "sibling"], {"sequence": 2}, False),
         (["gateway", "sibling"], {"sequence": 3}, True),
-        (["gateway"], {"sequence": 3}, False),
+        (["gateway"], {"sequence": 3}, True),
         (["gateway"], {"boot_count": 0}, True),
     ],
 )

@@ -4,8 +4,10 @@ import numpy as np
 import pytest
 
 from joulefed.coordinator.state.explanations import explain_sensor
+from joulefed.planner.ledger.batteries import BatteryKind
 from joulefed.planner.ledger.checkpoint import encode_ledger
 from joulefed.protocol.outcomes import DecisionReason
+from joulefed.protocol.sensor_energy import DAY_S
 from tests.support.planner_fleet import build_reports, build_sensors
 from tests.support.planner_rounds import create_planner, load_planner, run_round
 
@@ -62,6 +64,26 @@ def test_reboot_with_ample_energy_is_no_brownout():
     for round_id in range(1, 6):
         plan = run_round(planner, round_id, 1, build_reports([0], energy_j=15.0, boot_count=round_id))
         assert plan.assignments["estimated_j"].tolist() == [2.0]
+
+
+def test_reboot_with_a_changed_declaration_is_no_brownout():
+    planner = create_local_planner(storage_j=6.0)
+    run_round(planner, 1, 1, build_reports([0], energy_j=5.9))
+    planner.declare_sensors(build_sensors([0], raw_bytes=10**7, slice_bytes=0, storage_j=6.0, train_j=3.0))
+    for round_id in range(2, 5):
+        plan = run_round(planner, round_id, 1, build_reports([0], energy_j=5.9, boot_count=1))
+        assert plan.assignments["estimated_j"].tolist() == [3.0]
+
+
+def test_reboot_of_a_full_cell_with_a_small_allowance_is_no_brownout():
+    planner = create_local_planner(storage_j=30_000.0)
+    cell = {"energy_j": 30_000.0, "battery_kind": BatteryKind.CELL, "remaining_life_s": 4000 * DAY_S}
+    assert len(run_round(planner, 1, 1, build_reports([0], **cell)).assignments) == 1
+    with planner.ledger.trial():
+        planner.ledger.record_reports(build_reports([0], boot_count=1, **cell), 900.0)
+        assert explain_sensor(planner.ledger, 0, 900.0).cost_scale == 1
+    run_round(planner, 2, 1, build_reports([0], boot_count=1, **cell))
+    assert explain_sensor(planner.ledger, 0, 900.0).cost_scale == pytest.approx(1)
 
 
 def test_frost_is_not_attributed_to_jobs():

@@ -55,6 +55,30 @@ def test_guard_refuses_an_answer_that_is_not_charged():
         check_plan(ledger, Plan(plan.assignments[:1], plan.decisions), 0.0)
 
 
+@pytest.mark.parametrize(
+    ("report_changes", "job_changes", "message"),
+    [
+        ({"goodput_bps": 9e5}, {}, "is below the cost"),
+        ({"missing_bytes": 8}, {"upload_limit_bytes": 10**7}, "is below the cost"),
+        ({"energy_j": 2.1}, {}, "exceeds the recorded budget"),
+        ({}, {"estimated_j": 8.001}, "exceeds the recorded budget"),
+        ({"last_job_round_id": 1}, {"estimated_j": 3.0}, "not a recorded assignment"),
+    ],
+)
+def test_guard_refuses_a_repeated_job_that_does_not_fit_the_newest_report(
+    report_changes, job_changes, message
+):
+    ledger, plan = build_proposal()
+    ledger.record_plan(plan, 0.0)
+    repetition = Plan(plan.assignments[:0], plan.assignments)
+    check_plan(ledger, repetition, 0.0)
+    ledger.record_reports(build_reports(np.arange(4), sequence=1, **report_changes), 0.0)
+    for name, value in job_changes.items():
+        repetition.decisions[name] = value
+    with pytest.raises(BudgetViolationError, match=message):
+        check_plan(ledger, repetition, 0.0)
+
+
 def test_guard_refuses_the_greedy_policy_above_capacity():
     with pytest.raises(BudgetViolationError, match="capacity"):
         check_plan(*build_proposal("greedy", capacity=3), 0.0)

@@ -19,10 +19,13 @@ import numpy as np
 
 from joulefed.coordinator.log.formats import PlanEntry
 from joulefed.coordinator.log.records import Control, View
+from joulefed.coordinator.state.measurement_times import find_stale_reports, invalidate_delay_bounds
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.reports import ResolvedCheckIns, build_reports, find_lost_sensors
 from joulefed.coordinator.state.rounds import OVERDUE_POLL_S, build_round_status, is_opening_overdue
-from joulefed.planner.types import Indexes, Plan, Records, Reports
+from joulefed.planner.arrays import build_records
+from joulefed.planner.ledger.guard import RELATIVE_TOLERANCE
+from joulefed.planner.types import OFFER_DTYPE, Indexes, Mask, Plan, Records, Reports
 from joulefed.protocol.decision_reasons import UNREGISTERED_DECISION
 from joulefed.protocol.messages import NO_POLL_S, Decision, Decisions, Offer, OfferTerms
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
@@ -30,6 +33,8 @@ from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 _MODES = {mode.value: mode for mode in Mode}
 _REASONS = {reason.value: reason for reason in DecisionReason}
 _IGNORED_DECISION = Decision(Mode.SIT_OUT, DecisionReason.NOT_NEEDED)  # For a sensor that will not ask again.
+
+_Answers = tuple[list[Decision], tuple[Offer, ...]]  # A reply's `decisions` and `job_terms`.
 
 
 class PlannedCheckIns(NamedTuple):
@@ -42,7 +47,11 @@ class PlannedCheckIns(NamedTuple):
 
 
 def plan_check_ins(
-    partition: Partition, view: View, requests: Sequence[ResolvedCheckIns], now_s: float
+    partition: Partition,
+    view: View,
+    requests: Sequence[ResolvedCheckIns],
+    now_s: float,
+    clock_stepped_at_s: float,
 ) -> PlannedCheckIns:
     """Record `requests` in the ledger, which must be in a trial, and answer them."""
     if not requests:
@@ -50,7 +59,9 @@ def plan_check_ins(
     ledger = partition.ledger
     reports, received, report_rows = build_reports(ledger, view, requests, now_s)
     sensors = reports.rows["sensor"]
-    exclusions = _find_exclusions(view.control, requests, reports.rows, now_s)
+    invalidate_delay_bounds(ledger, reports.rows, now_s, clock_stepped_at_s)
+    is_stale, needs_poll = find_stale_reports(ledger, view, requests, reports.rows, report_rows, now_s)
+    exclusions = _find_exclusions(view.control, requests, reports.rows, is_stale)
     # For the selector, an excluded sensor has nothing to train on, so no forecast counts on it either.
     is_disputed = ~ledger.sensors.has_profile[sensors]
     reports.rows["has_labels"][(exclusions >= 0) | is_disputed] = False
@@ -67,6 +78,8 @@ def plan_check_ins(
         plan, planner_error = _build_plan(partition, view, reports, now_s)
         reasons = plan.decisions["reason"]
         np.copyto(reasons, exclusions, where=(exclusions >= 0) & (reasons == DecisionReason.NO_LABELS.value))
+        needs_poll &= reasons == DecisionReason.STALE_REPORT.value
+        plan.decisions["wake_at_s"][needs_poll] = now_s + OVERDUE_POLL_S
         # While a failover delays the opening, sensors poll instead of sleeping through the round.
         default_wait_s = OVERDUE_POLL_S if is_opening_overdue(view, now_s) else None
         decisions = _prepare_decisions(
@@ -88,10 +101,9 @@ def plan_check_ins(
 
 
 def _find_exclusions(
-    control: Control, requests: Sequence[ResolvedCheckIns], rows: Records, now_s: float
+    control: Control, requests: Sequence[ResolvedCheckIns], rows: Records, is_stale: Mask
 ) -> Indexes:
     """Return the DecisionReason for which each report in `rows` may get no job, or -1."""
-    is_stale = now_s - rows["age_s"] < control.restored_at_s
     reasons = np.where(is_stale, DecisionReason.STALE_REPORT.value, -1)
     if relays := [item.gateway for item in requests if item.entry.farm_id in control.quarantined_farm_ids]:
         reasons[np.isin(rows["gateway"], relays)] = DecisionReason.QUARANTINED.value
@@ -110,15 +122,24 @@ def _prepare_decisions(
     report_rows: Indexes,
     now_s: float,
     default_wait_s: float | None,
-) -> Callable[[slice], list[Decision]]:
-    """Return a function from a slice of `received` to its decisions. `report_rows` index `planned`."""
+) -> Callable[[slice], _Answers]:
+    """Return a function from a slice of `received` to its answers. `report_rows` index `planned`."""
     is_awaited = (report_rows >= 0) & (received["poll_after_s"] < NO_POLL_S)
     rows, offsets = planned.take(report_rows[is_awaited]), np.append(0, is_awaited.cumsum())
     waits_s = np.maximum(rows["wake_at_s"] - now_s, 0.0)
     limits_bytes = rows["upload_limit_bytes"] * (received["missing_bytes"][is_awaited] > 0)
     indexes, gateway_ids = is_awaited.nonzero()[0], partition.registry.gateway_ids.copy()
+    has_job = rows["mode"] != Mode.SIT_OUT.value
+    jobs, job_offsets = rows.compress(has_job), np.append(0, has_job.cumsum())
+    terms = build_records(
+        OFFER_DTYPE,
+        len(jobs),
+        limit_j=jobs["estimated_j"] * (1 + RELATIVE_TOLERANCE),
+        **{name: jobs[name] for name in ("sensor", "mode", "reason", "gateway")},
+    )
+    list_terms = _prepare_offers(partition, terms)
 
-    def list_decisions(check_ins: slice) -> list[Decision]:
+    def list_decisions(check_ins: slice) -> _Answers:
         known_rows, part = (
             report_rows[check_ins].tolist(),
             slice(offsets[check_ins.start], offsets[check_ins.stop]),
@@ -135,7 +156,7 @@ def _prepare_decisions(
         )
         for index, decision in zip(indexes[part].tolist(), map(Decision, *columns), strict=True):
             decisions[index - check_ins.start] = decision
-        return decisions
+        return decisions, tuple(list_terms(slice(job_offsets[part.start], job_offsets[part.stop])))
 
     return list_decisions
 
@@ -146,7 +167,7 @@ def _build_replies(
     requests: Sequence[ResolvedCheckIns],
     reports: Reports,
     plan: Plan,
-    list_decisions: Callable[[slice], list[Decision]],
+    list_decisions: Callable[[slice], _Answers],
     now_s: float,
 ) -> Iterator[Decisions]:
     ledger = partition.ledger
@@ -171,14 +192,16 @@ def _build_replies(
         # A late copy of an earlier report must not carry offers: the gateway has stopped waiting for it.
         holder = gateway if 0 < request.report_number == report_numbers.item(gateway) else -1
         sensors = cancelled[cancelled_slices[holder]].tolist() if holder in cancelled_slices else ()
+        decisions, job_terms = list_decisions(slice(*bounds))
         return Decisions(
-            list_decisions(slice(*bounds)),
+            decisions,
             status,
             reserve_j,
             holds_s.get(gateway) or None,
             terms.get(holder),
             tuple(list_offers(offer_slices[holder])) if holder in offer_slices else (),
             tuple(map(sensor_ids.__getitem__, sensors)),
+            job_terms,
         )
 
     ends = accumulate((request.check_in_count for request in requests), initial=0)
@@ -190,6 +213,8 @@ def _prepare_offers(partition: Partition, rows: Records) -> Callable[[slice], It
     ledger, registry, sensors = partition.ledger, partition.registry, rows["sensor"].copy()
     charges, boot_counts = ledger.get_earlier_charges(sensors), ledger.reports.boot_count[sensors]
     cost_scales, profile_tags = ledger.get_cost_scales(sensors), ledger.sensors.profile_tag[sensors]
+    min_energy_j = ledger.batteries.compute_last_resort_levels(sensors, ledger.sensors.idle_power_w)
+    min_energy_j[rows["reason"] == DecisionReason.LAST_RESORT.value] = 0.0
     gateway_ids = registry.gateway_ids.copy()  # The same segment may replace a gateway.
 
     def list_offers(part: slice) -> Iterator[Offer]:
@@ -205,7 +230,7 @@ def _prepare_offers(partition: Partition, rows: Records) -> Callable[[slice], It
             rows["headroom_j"][part].tolist(),
             profile_tags[part].tolist(),
             boot_counts[part].tolist(),
-            *(column[part].tolist() for column in charges),
+            *(column[part].tolist() for column in (*charges, min_energy_j)),
         )
 
     return list_offers

@@ -11,6 +11,7 @@ import numpy as np
 
 from joulefed.planner.ledger.guard import check_plan
 from joulefed.planner.ledger.ledger import Ledger
+from joulefed.planner.ledger.repeats import repeat_jobs
 from joulefed.planner.selector import Selector
 from joulefed.planner.types import DECISION_DTYPE, PartitionForecast, Plan, Reports
 from joulefed.protocol.outcomes import DecisionReason
@@ -42,8 +43,7 @@ class GuardedPlanner:
             -1,
             np.inf,
         )
-        is_repeated = self._ledger.find_repeated_jobs(sensors)
-        decisions[is_repeated] = self._ledger.get_jobs(sensors[is_repeated])
+        repeat_jobs(self._ledger, decisions, now_s)
         return Plan(decisions[:0], decisions), repr(self._error)
 
     def get_partition_forecast(self, now_s: float) -> PartitionForecast:

@@ -81,7 +81,16 @@ _CHECK_IN = _RowFormat(
     gauge_step_j="d",
     service_end_unix_s="d",
 )
-_HAND_OVER = _RowFormat(sensor="q", round_id="q", mode="q", gateway="q", start_after_s="d", estimated_j="d")
+_HAND_OVER = _RowFormat(
+    sensor="q",
+    round_id="q",
+    mode="q",
+    gateway="q",
+    start_after_s="d",
+    start_to_deadline_s="d",
+    estimated_j="d",
+    upload_limit_bytes="q",
+)
 _JOB_CLAIM = _RowFormat(sensor="q", round_id="q", gateway="q", report_number="q")  # A release or a lost job.
 _NO_BATTERY = Battery()
 
@@ -94,6 +103,7 @@ class ResolvedCheckIns(msgspec.Struct, frozen=True, gc=False):
     entry: GatewayEntry
     # As in `Reports`. 0 if the gateway takes no offers, and -1 for a request of an earlier connection.
     report_number: int
+    min_version: int
     check_in_count: int
     has_profile: bool
     check_ins: bytes  # `sensor` may be UNKNOWN_SENSOR.
@@ -136,7 +146,9 @@ def resolve_check_ins(registry: Registry, sender: Identity, request: CheckIns) -
             item.mode,
             carrier.index,
             item.start_after_s,
+            item.start_to_deadline_s,
             item.estimated_j,
+            item.upload_limit_bytes,
         )
         for item in request.hand_overs
         if item.sensor_id in sensors and (carrier := farm.gateways.get(item.gateway_id))
@@ -146,6 +158,7 @@ def resolve_check_ins(registry: Registry, sender: Identity, request: CheckIns) -
         gateway.index,
         gateway.entry,
         number,
+        request.min_version,
         len(check_ins),
         bool(declared_ids),
         _pack_check_ins(check_ins, sensors),
@@ -297,12 +310,14 @@ def _build_hand_overs(ledger: Ledger, requests: Sequence[ResolvedCheckIns], now_
     is_charged = claims["round_id"] == ledger.charges.job_round_ids[claims["sensor"], -1]
     claims = claims.compress(is_charged & (claims["mode"] != Mode.SIT_OUT.value))[::-1]
     claims = claims.take(np.unique(claims["sensor"], return_index=True)[1])  # Each sensor's last.
+    # A message's delay only makes either time later.
+    latest_start_s = ledger.expiries.ends_at_s[-1] - claims["start_to_deadline_s"]
     rows = build_records(
         HAND_OVER_DTYPE,
         len(claims),
-        wake_at_s=now_s + claims["start_after_s"],
+        wake_at_s=np.minimum(now_s + claims["start_after_s"], latest_start_s),
         is_of_earlier_round=claims["round_id"] < ledger.round_id,
-        **{name: claims[name] for name in ("sensor", "mode", "gateway", "estimated_j")},
+        **{name: claims[name] for name in ("sensor", "mode", "gateway", "estimated_j", "upload_limit_bytes")},
     )
     is_offered = ledger.find_jobs_at(rows["sensor"], rows["gateway"]) & ~ledger.find_new_offloads(rows)
     return rows.compress(is_offered | rows["is_of_earlier_round"])

@@ -1,5 +1,6 @@
 """Step 1 of a group commit: decide on the waiting requests."""
 
+import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 
@@ -49,6 +50,7 @@ def propose_segment(
     now_s: float,
     batch_digests: Mapping[int, bytes] = {},
     restored_key_ids: Mapping[str, int] = {},
+    clock_stepped_at_s: float = -math.inf,
 ) -> Iterator[tuple[Segment, Iterator[Reply]]]:
     """Yield the segment for `requests` and one reply each, which holds only if the segment commits.
 
@@ -57,6 +59,7 @@ def propose_segment(
 
     The planner needs a sensor's profile before its report, so `build_registration` is committed first.
     `batch_digests` has those that staging has already computed, by index in `requests`.
+    The clock of `now_s` has run without a step since `clock_stepped_at_s`.
     """
     registry = partition.registry
     status = build_round_status(view, now_s)
@@ -89,7 +92,7 @@ def propose_segment(
     with ExitStack() as trial:
         trial.enter_context(partition.ledger.trial())
         record_updates(partition.ledger, validator.accepted, now_s)
-        planned = plan_check_ins(partition, view, list(check_ins.values()), now_s)
+        planned = plan_check_ins(partition, view, list(check_ins.values()), now_s, clock_stepped_at_s)
         counts = _count_totals(partition, view, planned) if planned.entry or validator.accepted else None
         decisions, indexes = iter(planned.replies), range(len(replies) + len(check_ins))
         segment = Segment(

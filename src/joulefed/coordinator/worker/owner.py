@@ -210,7 +210,10 @@ class PartitionOwner:
                 await self.log.commit_segment(registration, view)
             requests = ((queued.sender, expand_request(queued.request)) for queued in taken)
             digests = {index: queued.digest for index, queued in enumerate(taken) if queued.digest}
-            proposal = propose_segment(self.partition, view, requests, now_s, digests, self._restored_key_ids)
+            stepped_at_s = self._tracker.clock.stepped_at_s
+            proposal = propose_segment(
+                self.partition, view, requests, now_s, digests, self._restored_key_ids, stepped_at_s
+            )
             with proposal as (segment, replies):
                 await self.log.commit_segment(segment, view)
         except BaseException:

@@ -26,7 +26,15 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from joulefed.errors import UnavailableError
-from joulefed.gateway.round.hand_over import JobPrice, JobQueues, TimedTerms, compute_budget, compute_price
+from joulefed.gateway.round.hand_over import (
+    JobPrice,
+    JobQueues,
+    TimedTerms,
+    Verdict,
+    compute_budget,
+    compute_price,
+    judge_delivery,
+)
 from joulefed.gateway.round.relay import CheckInRelay, Exchange
 from joulefed.gateway.round.status import RoundView
 from joulefed.gateway.round.waiting_updates import WaitingUpdates, has_free_slot
@@ -49,12 +57,17 @@ from joulefed.protocol.settings import CLOSE_FRACTION
 
 IDLE_REPORT_INTERVAL_S = 10.0  # Between rounds. It also keeps the last report out of the way of the fetch.
 MAX_UNAFFORDABLE_COUNT = 3  # After this many offers in a row, the gateway is running out of work.
+MAX_REPRICING_COUNT = 3  # Per job, so that a link that keeps fading does not keep its sensor polling.
 # With terms, most sensors need no decision, so a silent coordinator is tolerated this many times longer.
 OFFER_TIMEOUT_FACTOR = 4
 FETCH_LEAD_S = 1.0  # Before the last update batches, so that the coordinator does not get both at once.
 MAX_FETCH_HOLD_S = 60.0
 
 _ROUND_NOT_OPEN = Decision(Mode.SIT_OUT, DecisionReason.ROUND_NOT_OPEN)
+_WITHHOLDING_REASONS = {
+    Verdict.NO_LABELS: DecisionReason.NO_LABELS,
+    Verdict.LAST_RESORT: DecisionReason.LAST_RESORT,
+}
 
 RowT = TypeVar("RowT")
 
@@ -271,11 +284,8 @@ class RoundCore:
         plan, known = self._plan, self._relay.profiles[report.sensor_id]
         price = self._compute_price(offer.mode, offer.gateway_id, report, offer.cost_scale)
         budget_j = compute_budget(offer, report, known.profile)
-        is_affordable = (
-            (known.tag, report.boot_count, report.has_labels) == (offer.profile_tag, offer.boot_count, True)
-            and price.cost_j <= offer.limit_j
-            and price.cost_j + offer.headroom_j <= budget_j - self._reserve_j
-        )
+        verdict = judge_delivery(offer, price.cost_j, report, known, self._reserve_j)
+        is_affordable = verdict is Verdict.DELIVERABLE
         plan.unaffordable_count = 0 if is_affordable else plan.unaffordable_count + 1
         plan.needs_repair |= plan.unaffordable_count == MAX_UNAFFORDABLE_COUNT
         # A sibling's queues are unknown here. The coordinator's repair corrects for them.
@@ -296,16 +306,27 @@ class RoundCore:
         job = Decision(
             offer.mode, offer.reason, offer.gateway_id, price.cost_j, budget_j, start_s - now_s, limit_bytes
         )
-        self._record_hand_over(job, report, now_s)
+        self._record_hand_over(job, price.upload_bytes, report, now_s)
         return job
 
-    def _record_hand_over(self, job: Decision, report: CheckIn, now_s: float) -> None:
+    def _record_hand_over(self, job: Decision, upload_bytes: int, report: CheckIn, now_s: float) -> None:
         offer, status = self._plan.offers.pop(report.sensor_id), self.view.status
         self._plan.assigned_ids.add(report.sensor_id)
         start_s = now_s + (job.wait_s or 0.0)  # `take_report` makes it a duration.
-        row = HandOver(status.round_id, offer.sensor_id, job.mode, offer.gateway_id, job.estimated_j, start_s)
+        row = HandOver(
+            status.round_id,
+            offer.sensor_id,
+            job.mode,
+            offer.gateway_id,
+            job.estimated_j,
+            start_s,
+            upload_bytes,
+            max(self.view.deadline_at_s - start_s, 0.0),
+        )
         self._hand_overs[row] = None
         exchange = Exchange(report, now_s, status, decision=job, decided_at_s=now_s, is_job_started=True)
+        # The report of this hand-over lowers the charge from the offer's limit to the job's price.
+        exchange.job_terms = replace(offer, limit_j=job.estimated_j, headroom_j=0.0)
         self._relay.queue_exchange(exchange)
         self._relay.keep_exchange(exchange)  # The sensor asks again if this reply is lost.
 
@@ -361,20 +382,26 @@ class RoundCore:
         return self._deliver_job(exchange, replace(decision, wait_s=wake_at_s - now_s), poll, now_s)
 
     def _deliver_job(self, exchange: Exchange, job: Decision, poll: CheckIn, now_s: float) -> Decision:
-        """Return `job`, unless `poll` shows that the energy or the link has fallen too far since."""
-        decided, gateway_id = exchange.report, job.gateway_id or ""
-        # The budget already lacks the jobs that ended between the two measurements.
-        is_comparable = poll.last_job_round_id == decided.last_job_round_id
-        lost_j = max(decided.energy_j - poll.energy_j, 0.0) * is_comparable
-        budget_j, cost_j = min(job.budget_j - lost_j, poll.energy_j), job.estimated_j
-        old_bps, new_bps = decided.goodput_bps.get(gateway_id, 0.0), poll.goodput_bps.get(gateway_id, 0.0)
-        if job.mode is Mode.OFFLOAD and new_bps < old_bps:
-            cost_j = cost_j * old_bps / new_bps if new_bps else math.inf
-        if cost_j > budget_j - self._reserve_j:
+        """Return `job` if `poll` meets its terms. If they are only outdated, relay `poll` for new ones."""
+        terms, known = exchange.job_terms, self._relay.profiles[poll.sensor_id]
+        verdict, budget_j, airtime_s = Verdict.OUTDATED_TERMS, job.budget_j, 0.0
+        if terms:
+            # The upload has the job's limit, whichever gateway relays the poll.
+            limited = replace(poll, missing_bytes=poll.missing_bytes and job.upload_limit_bytes)
+            cost_j, airtime_s, _ = compute_price(
+                job.mode, terms.gateway_id, terms.gateway_id, limited, known.profile, terms.cost_scale
+            )
+            verdict = judge_delivery(terms, max(cost_j, job.estimated_j), poll, known, self._reserve_j)
+            budget_j = min(budget_j, max(compute_budget(terms, poll, known.profile), 0.0))
+        if verdict is Verdict.OUTDATED_TERMS and exchange.repricing_count < MAX_REPRICING_COUNT:
+            retry = Exchange(poll, now_s, exchange.status, now_s, is_job_started=exchange.is_job_started)
+            retry.repricing_count = exchange.repricing_count + 1
+            return self._queue_urgently(retry, now_s)
+        if verdict is not Verdict.DELIVERABLE:
             self.record_lost_job(self.view.status.round_id, poll.sensor_id, now_s)
-            return Decision(Mode.SIT_OUT, DecisionReason.LOW_ENERGY, budget_j=budget_j)
-        if not exchange.is_job_started and gateway_id == self._gateway_id and new_bps:
-            airtime_s = self._compute_price(job.mode, gateway_id, poll).airtime_s
+            reason = _WITHHOLDING_REASONS.get(verdict, DecisionReason.LOW_ENERGY)
+            return Decision(Mode.SIT_OUT, reason, budget_j=budget_j)
+        if not exchange.is_job_started and job.gateway_id == self._gateway_id:
             self._plan.queues.book_job(poll.sensor_id, job.mode, airtime_s, now_s)
         exchange.is_job_started = True
         self._relay.keep_exchange(exchange)

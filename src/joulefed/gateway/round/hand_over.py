@@ -4,14 +4,18 @@ The coordinator made each offer from last round's report. At the check-in the ga
 fresh report, and hands it over only if it is affordable, is cheap enough for the terms, and finishes in time
 behind the jobs that are already booked. Only the first test protects a battery. The others choose among
 committed jobs, so a mistake in them costs only time or energy.
+
+That first test, `judge_delivery`, also applies to the job of a decision, and to every repetition of a job.
 """
 
 import math
 from bisect import bisect_right
 from collections import deque
 from collections.abc import Sequence
+from enum import Enum, auto
 from typing import NamedTuple
 
+from joulefed.gateway.round.profiles import KnownProfile
 from joulefed.protocol.messages import CheckIn, GatewayProfile, Offer, OfferTerms, SensorProfile
 from joulefed.protocol.outcomes import Mode
 from joulefed.protocol.sensor_timing import (
@@ -51,6 +55,29 @@ def compute_budget(offer: Offer, report: CheckIn, profile: SensorProfile) -> flo
         return -math.inf
     pending_j = offer.pending_j if report.last_job_round_id < offer.pending_round_id else 0.0
     return report.energy_j - profile.idle_power_w * report.age_s - pending_j
+
+
+class Verdict(Enum):
+    DELIVERABLE = auto()
+    OUTDATED_TERMS = auto()  # The sensor may afford the job, but the coordinator must price it again.
+    UNAFFORDABLE = auto()
+    LAST_RESORT = auto()
+    NO_LABELS = auto()
+
+
+def judge_delivery(
+    terms: Offer, cost_j: float, report: CheckIn, known: KnownProfile, reserve_j: float
+) -> Verdict:
+    """Decide whether the committed job with `terms` may answer `report`, on which it costs `cost_j`."""
+    if not report.has_labels:
+        return Verdict.NO_LABELS
+    if (known.tag, report.boot_count) != (terms.profile_tag, terms.boot_count):
+        return Verdict.OUTDATED_TERMS
+    if not cost_j + terms.headroom_j <= compute_budget(terms, report, known.profile) - reserve_j:
+        return Verdict.UNAFFORDABLE
+    if report.energy_j < terms.min_energy_j:
+        return Verdict.LAST_RESORT
+    return Verdict.DELIVERABLE if cost_j <= terms.limit_j else Verdict.OUTDATED_TERMS
 
 
 class JobQueues:

@@ -16,7 +16,6 @@ class KnownProfile:
     tag: int
     boot_count: int
     sequence: int  # Of the newest check-in.
-    has_sibling: bool = False  # The sensor has named several gateways.
     is_reported: bool = False
 
 
@@ -26,18 +25,16 @@ class SensorProfiles(dict[str, KnownProfile]):
     def record_check_in(self, report: CheckIn) -> bool:
         """Return whether `report` has a profile other than the known one."""
         known, profile = self.get(report.sensor_id), report.profile
-        has_sibling = len(report.goodput_bps) > 1 or (known is not None and known.has_sibling)
         if profile is not None:
             self[report.sensor_id] = KnownProfile(
-                profile, profile.compute_tag(), report.boot_count, report.sequence, has_sibling
+                profile, profile.compute_tag(), report.boot_count, report.sequence
             )
             return known is None or known.profile != profile
         if known is not None:
-            if report.boot_count != known.boot_count or (
-                has_sibling and report.sequence > known.sequence + 1
-            ):
+            # The links do not show whether there is a sibling: a sensor lists only the gateways in reach.
+            if report.boot_count != known.boot_count or report.sequence - known.sequence not in (0, 1):
                 del self[report.sensor_id]
-            known.sequence, known.has_sibling = report.sequence, has_sibling
+            known.sequence = report.sequence
         return False
 
     def get_unreported_profile(self, sensor_id: str) -> SensorProfile | None:

@@ -25,6 +25,7 @@ from joulefed.protocol.messages import (
     CheckIn,
     Decision,
     Decisions,
+    Offer,
     RoundStatus,
 )
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
@@ -53,6 +54,8 @@ class Exchange:
     is_sent: bool = False
     decision: Decision | None = None
     decided_at_s: float = 0.0
+    job_terms: Offer | None = None  # Of the job in `decision`.
+    repricing_count: int = 0  # Earlier exchanges whose terms for that job a poll has outdated.
     is_job_started: bool = False  # The sensor was told to run `decision`.
     error: str | None = None
 
@@ -145,6 +148,7 @@ class CheckInRelay:
     def record_decisions(self, reply: Decisions, sent_at_s: float, now_s: float) -> list[str]:
         """Keep the decisions for their polls, and return the ids of the sensors that got a job."""
         exchanges, self._in_flight, assigned_ids = self._in_flight, [], []
+        job_terms = {terms.sensor_id: terms for terms in reply.job_terms}
         for exchange, decision in zip(exchanges, reply.decisions, strict=True):
             sensor_id, profile = exchange.report.sensor_id, exchange.report.profile
             if profile is not None:
@@ -154,6 +158,7 @@ class CheckInRelay:
             if exchange.decision is None:
                 exchange.decision, exchange.status, exchange.decided_at_s = decision, reply.status, now_s
                 if decision.mode is not Mode.SIT_OUT:
+                    exchange.job_terms = job_terms.get(sensor_id)
                     assigned_ids.append(sensor_id)
         if exchanges:  # The coordinator may let an empty report wait for others.
             self.latency_s = float(update_latency(self.latency_s, now_s - sent_at_s))

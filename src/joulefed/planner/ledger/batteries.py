@@ -42,6 +42,7 @@ class BatteryTable(Table):
     capacity_j: Floats = add_column("f4", 0.0)
     gauge_step_j: Floats = add_column("f4", 0.0)
     reading_j: Floats = add_column("f4", np.nan)
+    counted_until_s: Floats = add_column("f8", np.nan)  # The time up to which the other columns count.
     # Sums that decay over TREND_WINDOW_S: of time, of the reading's changes, and of the jobs' estimates.
     observed_s: Floats = add_column("f4", 0.0)
     change_j: Floats = add_column("f4", 0.0)
@@ -54,6 +55,20 @@ class BatteryTable(Table):
     allowance_j: Floats = add_column("f8", 0.0)
     lowest_reading_j: Floats = add_column("f8", 0.0)
     counted_j: Floats = add_column("f8", 0.0)  # Used since the gauge first read `lowest_reading_j`.
+
+    def advance_times(self, reports: Records, now_s: float) -> Floats:
+        """Advance to the measurements of new `reports`, and return the elapsed times; NaN at first.
+
+        `age_s` may be wrong, and elapsed time releases a cell's energy. So the time never moves back, and a
+        cell's count starts at `now_s`. The elapsed times then sum to at most the time since that start.
+        """
+        sensors = reports["sensor"].copy()
+        is_new_cell = (reports["battery_kind"] == BatteryKind.CELL.value) & ~self.is_cell[sensors]
+        previous_s = self.counted_until_s[sensors]
+        until_s = np.fmax(previous_s, now_s - np.minimum(reports["age_s"], DAY_S) * ~is_new_cell)
+        self.write_rows(sensors, counted_until_s=until_s)
+        elapsed_s: Floats = until_s - previous_s
+        return elapsed_s
 
     def record_reports(
         self, reports: Records, elapsed_s: Floats, job_j: Floats, standing_w: Floats, storage_j: Floats
@@ -94,14 +109,19 @@ class BatteryTable(Table):
 
         A cell within its service life never is: its allowance protects it. `idle_power_w` is by sensor.
         """
-        deficit_j = LOW_CHARGE * self.capacity_j[sensors] - self.reading_j[sensors]
-        is_low: Mask = deficit_j > 0
+        is_low: Mask = self.reading_j[sensors] < LOW_CHARGE * self.capacity_j[sensors]
         low = sensors[rows := is_low.nonzero()[0]]
-        # Until a whole day has been observed, assume a harvester that is sized for the sensor's idle use.
-        assumed_j = idle_power_w[low] * DAY_S * (self.observed_s[low] < DAY_S)
-        will_recover = deficit_j[rows] <= np.maximum(self.daily_recovery_j[low], assumed_j)
-        is_low[rows] = ~will_recover & (self.remaining_life_s[low] <= 0)
+        is_low[rows] = self.reading_j[low] < self.compute_last_resort_levels(low, idle_power_w)
         return is_low
+
+    def compute_last_resort_levels(self, sensors: Indexes, idle_power_w: Floats) -> Floats:
+        """Return the charge below which each of `sensors` is a last resort; 0 if it never is."""
+        # Until a whole day has been observed, assume a harvester that is sized for the sensor's idle use.
+        assumed_j = idle_power_w[sensors] * DAY_S * (self.observed_s[sensors] < DAY_S)
+        low_j = LOW_CHARGE * self.capacity_j[sensors] - np.maximum(self.daily_recovery_j[sensors], assumed_j)
+        # The factor covers the rounding of these columns: a gateway compares the unrounded reading.
+        levels_j: Floats = low_j.clip(0) * (1 - 1e-6) * (self.remaining_life_s[sensors] <= 0)
+        return levels_j
 
     def _compute_trends(
         self, sensors: Indexes, new: Columns, elapsed_s: Floats, job_j: Floats

@@ -10,6 +10,7 @@ from msgspec.structs import astuple
 from joulefed.errors import InputError
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.table import Columns, Table
+from joulefed.protocol.sensor_energy import DAY_S
 
 FORMAT_VERSION = 3
 
@@ -64,6 +65,9 @@ def decode_ledger(data: bytes | memoryview) -> Ledger:
         raise InputError(f"invalid planner checkpoint: {error}") from error
     for table in ledger.get_sensor_tables():
         table.ensure_rows(ledger.sensors.row_count)
+    if "counted_until_s" not in stored.get("batteries", ()):  # Until release 0.3.0.
+        excess_age_s = np.maximum(ledger.reports.age_s - DAY_S, 0.0)
+        ledger.batteries.counted_until_s[:] = ledger.reports.measured_at_s + excess_age_s
     if version == 1:
         ledger.update_profile_tags(np.arange(ledger.sensors.row_count))
     return ledger

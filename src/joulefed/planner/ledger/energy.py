@@ -2,9 +2,10 @@
 
 import numpy as np
 
+from joulefed.planner.ledger.batteries import BatteryTable
 from joulefed.planner.ledger.tables import JobPhase, JobTable, ReportTable, SensorTable
 from joulefed.planner.table import Table, add_column
-from joulefed.planner.types import Floats, Indexes, RoundSpec
+from joulefed.planner.types import Floats, Indexes, Mask, RoundSpec
 
 GAUGE_ERROR_FRACTION = 0.05  # Of `storage_j`. A job that costs much less says little about its cost.
 GAIN = 0.5  # The weight of the newest sample.
@@ -27,17 +28,26 @@ class EnergyTable(Table):
     spent_j: Floats = add_column("f4", 0.0)
     spent_at_s: Floats = add_column("f8", 0.0)  # The opening of the first of those rounds.
 
-    def estimate_cost_scales(self, sensors: Indexes, boot_counts: Indexes) -> Floats:
+    def reset_costs(self, sensors: Indexes) -> None:
+        """Discard the scales of `sensors`, and the measurements from which earlier jobs would change them."""
+        self.write_rows(sensors, cost_scale=1.0, energy_j=np.nan, measured_at_s=np.nan, spent_j=0.0)
+
+    def estimate_cost_scales(self, sensors: Indexes, boot_counts: Indexes, batteries: BatteryTable) -> Floats:
         """Return the factor, at least 1, on each declared cost. It covers a reboot not yet learned from."""
         scales: Floats = np.maximum(self.cost_scale[sensors], 1.0, dtype=np.float64)
         if len(rows := (boot_counts > self.boot_count[sensors]).nonzero()[0]):
             stored_j, spent_j = self.energy_j[sensors[rows]], self.spent_j[sensors[rows]]
-            is_brownout = (spent_j < stored_j) & (stored_j <= MAX_COST_RATIO * spent_j)
+            is_brownout = (spent_j < stored_j) & self._find_emptied_stores(sensors[rows], spent_j, batteries)
             scales[rows[is_brownout]] *= stored_j[is_brownout] / spent_j[is_brownout]
         return scales
 
     def learn_round(
-        self, new: ReportTable, profiles: SensorTable, jobs: JobTable, spec: RoundSpec
+        self,
+        new: ReportTable,
+        profiles: SensorTable,
+        jobs: JobTable,
+        batteries: BatteryTable,
+        spec: RoundSpec,
     ) -> Floats | None:
         """Learn from the reports since the last round's end. Return their drain rates, if they show any."""
         # Costs are learned from the jobs that have started, not from the limits that were charged.
@@ -55,13 +65,19 @@ class EnergyTable(Table):
         rates = self._learn_income(new, profiles, sensors, spec.settings.period_s) if len(sensors) else None
         self.cost_scale[:] += COST_DECAY * (1 - self.cost_scale)
         sensors = (has_interval & (spent_j > 1e-9)).nonzero()[0]
-        self._learn_costs(new, profiles, sensors, spent_j[sensors], rates)
+        self._learn_costs(new, profiles, batteries, sensors, spent_j[sensors], rates)
 
         self.spent_j[:] = np.where(is_usable, unmeasured_j, self.spent_j + assigned_j)
         np.copyto(self.spent_at_s, spec.opened_at_s, where=is_usable)
         for name in ("energy_j", "measured_at_s", "boot_count"):
             np.copyto(getattr(self, name), getattr(new, name), where=is_usable)
         return rates
+
+    def _find_emptied_stores(self, sensors: Indexes, spent_j: Floats, batteries: BatteryTable) -> Mask:
+        """Return which batteries the jobs of `spent_j` can have emptied. A cell's `energy_j` is no charge."""
+        held_j = np.where(batteries.is_cell[sensors], batteries.reading_j[sensors], 0.0)
+        is_emptied: Mask = np.maximum(held_j, self.energy_j[sensors]) <= MAX_COST_RATIO * spent_j
+        return is_emptied
 
     def _learn_income(
         self, new: ReportTable, profiles: SensorTable, sensors: Indexes, period_s: float
@@ -84,7 +100,13 @@ class EnergyTable(Table):
         return rates
 
     def _learn_costs(
-        self, new: ReportTable, profiles: SensorTable, sensors: Indexes, spent_j: Floats, rates: Floats | None
+        self,
+        new: ReportTable,
+        profiles: SensorTable,
+        batteries: BatteryTable,
+        sensors: Indexes,
+        spent_j: Floats,
+        rates: Floats | None,
     ) -> None:
         old_j, new_j, storage_j = self.energy_j[sensors], new.energy_j[sensors], profiles.storage_j[sensors]
         old_at_s, new_at_s = self.measured_at_s[sensors], new.measured_at_s[sensors]
@@ -92,9 +114,8 @@ class EnergyTable(Table):
         full_j = compute_full_level(storage_j)
         income_w = np.maximum(self.income_w[sensors], 0.0) - profiles.idle_power_w[sensors]
         stored_j = np.minimum(old_j + income_w * (spent_at_s - old_at_s), np.maximum(old_j, full_j))
-        is_brownout = (new.boot_count[sensors] > self.boot_count[sensors]) & (
-            old_j <= MAX_COST_RATIO * spent_j
-        )
+        has_rebooted = new.boot_count[sensors] > self.boot_count[sensors]
+        is_brownout = has_rebooted & self._find_emptied_stores(sensors, spent_j, batteries)
         real_j = np.where(is_brownout, stored_j, stored_j + income_w * (new_at_s - spent_at_s) - new_j)
         ratios = np.clip(real_j / spent_j, 1 / MAX_COST_RATIO, MAX_COST_RATIO)
 

@@ -20,8 +20,11 @@ class BudgetViolationError(JoulefedError):
     """A plan exceeds a sensor's budget or a gateway's capacity, and must not be committed."""
 
 
-def check_plan(ledger: Ledger, plan: Plan, now_s: float) -> None:
-    """Raise BudgetViolationError unless `plan` keeps the promise. Call it just before `record_plan`."""
+def check_plan(ledger: Ledger, plan: Plan, now_s: float, *, reprices_jobs: bool = True) -> None:
+    """Raise BudgetViolationError unless `plan` keeps the promise. Call it just before `record_plan`.
+
+    `reprices_jobs` is false for a logged plan of a release that left a repeated job's price to the gateway.
+    """
     answers = plan.decisions.compress(plan.decisions["mode"] != Mode.SIT_OUT.value)
     parts = [jobs for jobs in (plan.assignments, plan.offers) if len(jobs)]
     if not parts and not len(answers):
@@ -30,14 +33,15 @@ def check_plan(ledger: Ledger, plan: Plan, now_s: float) -> None:
         raise BudgetViolationError("the plan names a job, but no round is open")
     _check_answers(ledger, answers, plan.assignments)
     table, reserve_j = ledger.gateways, ledger.spec.settings.reserve_j
+    if reprices_jobs and len(jobs := answers.compress(ledger.find_repeated_jobs(answers["sensor"]))):
+        _check_repeated_jobs(ledger, jobs, reserve_j, now_s)
     job_counts = table.job_count
     for jobs in parts:
         sensors, gateways = jobs["sensor"].copy(), jobs["gateway"].copy()
         _require_all(ledger.jobs.phase[sensors] < JobPhase.RUNNING.value, jobs, "is the sensor's second job")
         _require_all((gateways >= 0) & (gateways < table.row_count), jobs, "names an undeclared gateway")
         _require_all(table.farm[gateways] == ledger.sensors.farm[sensors], jobs, "leaves the sensor's farm")
-        is_priced = jobs["estimated_j"] >= _recompute_costs(ledger, jobs) * (1 - RELATIVE_TOLERANCE)
-        _require_all(is_priced, jobs, "is below the cost that the recorded profile and report give")
+        _check_prices(ledger, jobs, _recompute_upload_sizes(ledger, jobs))
         charge_j = jobs["limit_j" if jobs is plan.offers else "estimated_j"]
         is_affordable = charge_j <= ledger.get_budgets(sensors, now_s) - reserve_j
         _require_all(is_affordable, jobs, f"exceeds the recorded budget minus reserve_j={reserve_j:g}")
@@ -57,10 +61,23 @@ def _check_answers(ledger: Ledger, answers: Records, assignments: Records) -> No
     """Each job that a sensor is told to run must be charged, by this plan or an earlier one."""
     is_charged = ledger.find_repeated_jobs(answers["sensor"])
     if is_charged.any():
-        is_charged &= _compare_jobs(answers, ledger.get_jobs(answers["sensor"]))
+        recorded = ledger.get_jobs(answers["sensor"])
+        is_raised = answers["estimated_j"] > recorded["estimated_j"]  # `record_plan` charges the difference.
+        is_raised &= ~ledger.find_settled_jobs(answers["sensor"])
+        np.copyto(recorded["estimated_j"], answers["estimated_j"], where=is_raised)
+        is_charged &= _compare_jobs(answers, recorded)
     rows, job_rows = match_keys(answers["sensor"], assignments["sensor"])
     is_charged[rows] = _compare_jobs(answers.take(rows), assignments.take(job_rows))
     _require_all(is_charged, answers, "is not a recorded assignment")
+
+
+def _check_repeated_jobs(ledger: Ledger, jobs: Records, reserve_j: float, now_s: float) -> None:
+    """A repeated job must fit the newest report, which may differ from the one that it was assigned on."""
+    sensors, limits_bytes = jobs["sensor"].copy(), jobs["upload_limit_bytes"]
+    has_limit = (limits_bytes > 0) & (ledger.reports.missing_bytes[sensors] > 0)
+    _check_prices(ledger, jobs, np.where(has_limit, limits_bytes, ledger.sensors.raw_bytes[sensors]))
+    is_affordable = jobs["estimated_j"] <= ledger.get_job_budgets(sensors, now_s) - reserve_j
+    _require_all(is_affordable, jobs, f"exceeds the recorded budget minus reserve_j={reserve_j:g}")
 
 
 def _check_offers(ledger: Ledger, offers: Records) -> None:
@@ -75,15 +92,22 @@ def _check_offers(ledger: Ledger, offers: Records) -> None:
     _require_all(is_eligible, offers, "names a sensor or a gateway that may get no job")
 
 
-def _recompute_costs(ledger: Ledger, jobs: Records) -> Floats:
-    """Return each job's energy. This repeats `costs.py` on purpose: a defect there must not pass here."""
-    profiles, reports, sensors = ledger.sensors, ledger.reports, jobs["sensor"].copy()
-    is_offload, missing_bytes = jobs["mode"] == Mode.OFFLOAD.value, reports.missing_bytes[sensors]
-    raw_bytes, slice_bytes = profiles.raw_bytes[sensors], profiles.slice_bytes[sensors]
+def _recompute_upload_sizes(ledger: Ledger, jobs: Records) -> Floats:
+    """Return the bytes of readings that each of the new `jobs` uploads, if it is an offload."""
+    reports, sensors = ledger.reports, jobs["sensor"].copy()
+    raw_bytes: Floats = ledger.sensors.raw_bytes[sensors]
+    missing_bytes = reports.missing_bytes[sensors]
     has_other_readings = (jobs["gateway"] == reports.relay[sensors]) & (missing_bytes > 0)
     np.minimum(raw_bytes, missing_bytes, out=raw_bytes, where=has_other_readings)
     if "upload_limit_bytes" in (jobs.dtype.names or ()):
         raw_bytes = np.maximum(raw_bytes, jobs["upload_limit_bytes"])
+    return raw_bytes
+
+
+def _check_prices(ledger: Ledger, jobs: Records, raw_bytes: Floats) -> None:
+    """This repeats `costs.py` on purpose: a defect there must not pass here."""
+    profiles, reports, sensors = ledger.sensors, ledger.reports, jobs["sensor"].copy()
+    is_offload, slice_bytes = jobs["mode"] == Mode.OFFLOAD.value, profiles.slice_bytes[sensors]
     sent_bits, received_bits = 8 * np.where(is_offload, raw_bytes, slice_bytes), 8 * slice_bytes * ~is_offload
     goodput_bps = reports.goodput_bps[sensors, ledger.gateways.slot[jobs["gateway"]]]
     radio_j = np.divide(
@@ -93,7 +117,8 @@ def _recompute_costs(ledger: Ledger, jobs: Records) -> Floats:
         where=goodput_bps > 0,
     )
     costs_j: Floats = (radio_j + profiles.train_j[sensors] * ~is_offload) * ledger.get_cost_scales(sensors)
-    return costs_j
+    is_priced = jobs["estimated_j"] >= costs_j * (1 - RELATIVE_TOLERANCE)
+    _require_all(is_priced, jobs, "is below the cost that the recorded profile and report give")
 
 
 def _compare_jobs(left: Records, right: Records) -> Mask:

@@ -135,9 +135,8 @@ class Ledger:
         for table in self.get_sensor_tables():
             table.ensure_rows(int(sensors.max(initial=-1)) + 1)
         self.dispute_profiles(sensors[self.find_changed_profiles(rows)])
-        self.energy.cost_scale[
-            sensors[self.find_changed_profiles(rows, "train_j", "tx_power_w", "rx_power_w")]
-        ] = 1
+        has_new_costs = self.find_changed_profiles(rows, "train_j", "tx_power_w", "rx_power_w")
+        self.energy.reset_costs(sensors[has_new_costs])
         self._upsert_rows(self.sensors, rows, sensors)
         self.sensors.has_profile[sensors] = True
         self.update_profile_tags(sensors)
@@ -161,10 +160,11 @@ class Ledger:
         self.jobs.is_withdrawn[sensors] = True
 
     def find_silent_sensors(self, since_s: float) -> Indexes:
-        """Return the sensors without a measurement since `since_s`, once their jobs have expired too."""
+        """Return the sensors without a new report since `since_s`, once their jobs have expired too."""
         seen = self.reports.seen_round_number
         sensors = (seen < self.round_number - EXPIRY_ROUND_COUNT).nonzero()[0]
-        is_silent: Mask = (seen[sensors] != UNDECLARED) & ~(self.reports.measured_at_s[sensors] >= since_s)
+        reported_at_s = self.reports.measured_at_s[sensors] + self.reports.age_s[sensors]
+        is_silent: Mask = (seen[sensors] != UNDECLARED) & ~(reported_at_s >= since_s)
         return sensors[is_silent]
 
     def forget_sensors(self, sensors: Indexes) -> None:
@@ -207,7 +207,7 @@ class Ledger:
             reports.served_observation_tag[served] = jobs.observation_tag[served]
         for reason in (DecisionReason.STANDBY, DecisionReason.AWAITING_PLAN):
             reports.reason[reports.reason == reason.value] = DecisionReason.NOT_NEEDED.value
-        rates = self.energy.learn_round(reports, self.sensors, jobs, spec)
+        rates = self.energy.learn_round(reports, self.sensors, jobs, self.batteries, spec)
         if rates is not None:
             self.drain_rates = [*self.drain_rates, rates.tolist()][-DRAIN_HISTORY_LENGTH:]
 
@@ -239,8 +239,18 @@ class Ledger:
         )
         return budget_j
 
+    def get_job_budgets(self, sensors: Indexes, now_s: float) -> Floats:
+        """Return what the started jobs of `sensors` may cost: the budgets before those jobs' own charges."""
+        own_j = self.jobs.charge_j[sensors] * ~self.find_settled_jobs(sensors)
+        budget_j: Floats = self.get_budgets(sensors, now_s) + own_j
+        return budget_j
+
+    def find_settled_jobs(self, sensors: Indexes) -> Mask:
+        """Return which of `sensors` have a report that reflects their job of the newest round."""
+        return self.reports.last_job_round_id[sensors] >= self.round_id
+
     def get_cost_scales(self, sensors: Indexes) -> Floats:
-        return self.energy.estimate_cost_scales(sensors, self.reports.boot_count[sensors])
+        return self.energy.estimate_cost_scales(sensors, self.reports.boot_count[sensors], self.batteries)
 
     def get_upload_bytes(self, sensors: Indexes, gateways: Indexes) -> Floats:
         """Return the size of each sensor's offload to its gateway, by the recorded reports."""
@@ -287,7 +297,8 @@ class Ledger:
         if not len(numbers):
             return
         reconnected = senders[numbers >> SEQUENCE_BITS > table.report_number[senders] >> SEQUENCE_BITS]
-        table.write_rows(senders[numbers > table.report_number[senders]], numbered_at_s=now_s)
+        advanced = senders[numbers > table.report_number[senders]]
+        table.write_rows(advanced, previous_numbered_at_s=table.numbered_at_s[advanced], numbered_at_s=now_s)
         table.write_rows(senders, report_number=numbers)
         # The earlier connection may have handed these over, so the new one gets them but cannot release.
         if len(held := self.find_held_offers(reconnected)):
@@ -338,7 +349,7 @@ class Ledger:
         )
         energy_j = self.batteries.record_reports(
             rows,
-            elapsed_s=now_s - age_s - table.measured_at_s[sensors],
+            elapsed_s=self.batteries.advance_times(rows, now_s),
             job_j=table.pending_j[sensors] - pending_j,
             standing_w=self.compute_standing_power(sensors),
             storage_j=self.sensors.storage_j[sensors],
@@ -368,6 +379,8 @@ class Ledger:
             charges.resolver[sensors] = -1
             self._start_jobs(sensors)
         sensors = decisions["sensor"].copy()
+        if len(repeated := self.find_repeated_jobs(sensors).nonzero()[0]):
+            self._record_repeated_jobs(decisions.take(repeated), now_s)
         has_job, poll_at_s = self.jobs.phase[sensors] >= _RUNNING, table.poll_at_s[sensors]
         poll_at_s = np.where(poll_at_s > now_s, poll_at_s, decisions["wake_at_s"])
         table.poll_at_s[sensors] = np.where(has_job, np.inf, poll_at_s)
@@ -472,6 +485,19 @@ class Ledger:
         self.charges.write_rows(sensors, job_costs_j=costs_j)
         self.jobs.write_rows(sensors, charge_j=charge_j * (self.jobs.update_slots[sensors] != 0))
 
+    def _record_repeated_jobs(self, decisions: Records, now_s: float) -> None:
+        """Charge the prices that `decisions` raise, and count the jobs that they withhold as lost."""
+        jobs, sensors, reasons = self.jobs, decisions["sensor"].copy(), decisions["reason"]
+        is_withheld = (reasons == DecisionReason.LOW_ENERGY.value) | (reasons == DecisionReason.NO_LINK.value)
+        is_withheld &= (self.reports.poll_at_s[sensors] < np.inf) & ~self.find_settled_jobs(sensors)
+        if is_withheld.any():
+            self.record_lost_jobs(sensors[is_withheld], now_s)
+        if len(raised := decisions.compress(decisions["estimated_j"] > jobs.estimated_j[sensors])):
+            sensors = raised["sensor"].copy()
+            jobs.write_records(sensors, raised[["estimated_j", "budget_j", "upload_limit_bytes"]])
+            self._change_charges(sensors, np.maximum(jobs.charge_j[sensors], raised["estimated_j"]))
+            self.charges.resolver[sensors] = -1  # A late hand-over must not lower this charge.
+
     def _start_jobs(self, sensors: Indexes) -> None:
         """Record that `sensors`, which have had a job or an offer in this round, were told to run one."""
         phases, tags = np.maximum(self.jobs.phase[sensors], _RUNNING), self.reports.observation_tag[sensors]
@@ -489,8 +515,9 @@ class Ledger:
         is_resolved = self.charges.resolver[sensors] >= 0
         self._change_charges(sensors[is_resolved], costs_j[is_resolved])
         self.charges.write_rows(sensors, resolver=-1)
-        # The gateway priced the upload from the check-in that it reports with the hand-over.
-        upload_bytes = self.get_upload_bytes(sensors, rows["gateway"])
+        # A limit from the recorded report may exceed the priced one. `repeat_jobs` then raises the price.
+        stated_bytes = rows["upload_limit_bytes"]
+        upload_bytes = np.where(stated_bytes, stated_bytes, self.get_upload_bytes(sensors, rows["gateway"]))
         jobs.write_rows(sensors, upload_limit_bytes=upload_bytes * (rows["mode"] == _OFFLOAD))
         if self.spec is None:  # `end_round` did not know of these jobs.
             spent_j = self.energy.spent_j[sensors] + costs_j * (jobs.phase[sensors] < _RUNNING)

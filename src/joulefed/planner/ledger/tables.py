@@ -28,6 +28,7 @@ class GatewayTable(Table):
     contact_at_s: Floats = add_column("f8", -np.inf)  # Of the last report, update or declaration.
     report_number: Indexes = add_column("i8", 0)  # The highest; see `Reports`.
     numbered_at_s: Floats = add_column("f8", -np.inf)  # When that report was first recorded.
+    previous_numbered_at_s: Floats = add_column("f8", -np.inf)  # That report was sent after this time.
     hold_until_s: Floats = add_column("f8", 0.0)  # The latest that it was told. It explains late updates.
     takes_offers: Mask = add_column("?", False)  # As its last report in the newest round said.
 

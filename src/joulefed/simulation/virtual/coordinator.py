@@ -119,7 +119,9 @@ class VirtualRound:
         min_round_ids, round_ids, pending_j = ledger.get_earlier_charges(sensors)
         pending_j *= round_ids > reported_ids
         pending_j[min_round_ids > reported_ids] = np.inf
-        return Offers(rows, ledger.get_cost_scales(sensors), ledger.reports.boot_count[sensors], pending_j)
+        min_energy_j = ledger.batteries.compute_last_resort_levels(sensors, ledger.sensors.idle_power_w)
+        boot_counts = ledger.reports.boot_count[sensors]
+        return Offers(rows, ledger.get_cost_scales(sensors), boot_counts, pending_j, min_energy_j)
 
     def _find_end_time(self) -> float:
         publish_s = self._latencies.publish_s

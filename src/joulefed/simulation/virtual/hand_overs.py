@@ -40,6 +40,7 @@ class Offers(NamedTuple):
     cost_scales: Floats
     boot_counts: Indexes
     pending_j: Floats  # Of the charges that the sensor's report of this round does not settle.
+    min_energy_j: Floats
 
 
 class Bookings(NamedTuple):
@@ -144,8 +145,9 @@ class OfferHolders:
         new = ((self.held_from_s[sensors] == np.inf) | (self.gateways[sensors] != holders)).nonzero()[0]
         overwrite_records(self._offers, sensors, offers.rows)
         self.held_from_s[sensors[new]] = self.received_s[holders[new]]
-        has_rebooted = offers.boot_counts != self._reports.boot_count[sensors]
-        self._pending_j[sensors] = np.where(has_rebooted, np.inf, offers.pending_j)
+        has_changed = offers.boot_counts != self._reports.boot_count[sensors]
+        has_changed |= self._reports.energy_j[sensors] < offers.min_energy_j
+        self._pending_j[sensors] = np.where(has_changed, np.inf, offers.pending_j)
         self._cost_scales[sensors], self._released_s[sensors] = offers.cost_scales, np.inf
 
     def release_offers(self, sensors: Indexes, released_s: Floats) -> None:

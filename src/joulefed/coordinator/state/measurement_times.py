@@ -1,0 +1,67 @@
+"""Whether a measurement certainly follows a restore, or the deadline of an unresolved offer.
+
+Either conclusion frees energy, so neither may rest on the arrival time less `age_s` alone: that omits the
+report's time in transit, and the clock may have stepped.
+"""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from joulefed.coordinator.log.records import View
+from joulefed.coordinator.state.reports import ResolvedCheckIns
+from joulefed.coordinator.state.rounds import ANNOUNCEMENT_LEAD_S
+from joulefed.planner.ledger.charges import EXPIRY_ROUND_COUNT
+from joulefed.planner.ledger.ledger import Ledger
+from joulefed.planner.types import Indexes, Mask, Records
+
+
+def invalidate_delay_bounds(ledger: Ledger, rows: Records, now_s: float, clock_stepped_at_s: float) -> None:
+    """Make `max_delay_s` infinite in the `rows` (REPORT_DTYPE) that must settle no offer.
+
+    A round that was announced before the clock's last step may really have all of its duration left then.
+    """
+    ended_at_s = clock_stepped_at_s + ANNOUNCEMENT_LEAD_S + ledger.expiries.deadline_s.max()
+    rows["max_delay_s"][now_s - rows["max_delay_s"] - rows["age_s"] < ended_at_s] = np.inf
+
+
+def find_stale_reports(
+    ledger: Ledger,
+    view: View,
+    requests: Sequence[ResolvedCheckIns],
+    rows: Records,
+    report_rows: Indexes,
+    now_s: float,
+) -> tuple[Mask, Mask]:
+    """Return which `rows` may have been measured before the restore, and which of those a poll can decide.
+
+    `report_rows` has the index in `rows` for each check-in of `requests`, or -1.
+    """
+    restored_at_s = view.control.restored_at_s
+    is_stale: Mask = now_s - rows["age_s"] < restored_at_s
+    # After that many rounds, the charges that the restore has dropped would have expired.
+    if restored_at_s == -math.inf or ledger.round_number > EXPIRY_ROUND_COUNT:
+        return is_stale, np.zeros_like(is_stale)
+    is_repeated = ledger.compare_counters(rows, now_s)[0] == 0
+    is_stale |= is_repeated & (ledger.reports.measured_at_s[rows["sensor"]] < restored_at_s)
+    bounds_s = [_bound_send_time(ledger, view, request) for request in requests]
+    sent_after_s = np.full(len(rows) + 1, now_s)  # The last entry is for index -1.
+    np.minimum.at(sent_after_s, report_rows, np.repeat(bounds_s, [item.check_in_count for item in requests]))
+    is_uncertain = ~is_stale & (sent_after_s[:-1] - rows["age_s"] < restored_at_s)
+    # Only the restore itself bounds a gateway's first report. That report then bounds the next.
+    return is_stale | is_uncertain, is_uncertain & (sent_after_s[:-1] <= restored_at_s)
+
+
+def _bound_send_time(ledger: Ledger, view: View, request: ResolvedCheckIns) -> float:
+    """Return a time before which `request` was not sent."""
+    table, gateway, number = ledger.gateways, request.gateway, request.report_number
+    if number == 0:  # A gateway of release 0.2.0 numbers no report, so its messages count as ordered.
+        return float(table.contact_at_s[gateway])
+    # A restore's version equals its round id. A sender without it may have addressed the former cluster.
+    if request.min_version < min(view.control.restored_round_id, view.round.version):
+        return -math.inf
+    if number < table.report_number[gateway]:
+        return view.control.restored_at_s
+    times_s = table.numbered_at_s if number > table.report_number[gateway] else table.previous_numbered_at_s
+    return max(float(times_s[gateway]), view.control.restored_at_s)

@@ -1,0 +1,110 @@
+"""A wrong or uncertain time of a measurement may delay a job, but frees no energy."""
+
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from joulefed.coordinator.worker.cluster_clock import ClusterClock
+from joulefed.protocol.messages import Battery, CheckIn, CheckIns
+from joulefed.protocol.outcomes import DecisionReason, Mode
+from joulefed.protocol.sensor_energy import DAY_S
+from tests.support.memory_farm import LOCAL_PROFILE, SENDERS, MemoryFarm
+from tests.support.memory_log import MemoryLog
+
+CHECK_IN = CheckIn("a", 1, 1, 5.0, 0.0, 0, {"g": 1e6}, True, LOCAL_PROFILE)
+RESTORED_VERSION = 1000
+
+
+def start_restored_log():
+    """Return a log that was restored at 0 s. Its gateway has sent report 1 at 1 s."""
+    log = MemoryLog(quorum=1)
+    log.control = replace(log.control, restored_round_id=RESTORED_VERSION, restored_at_s=0.0)
+    log.entry = replace(log.entry, round_id=RESTORED_VERSION, version=RESTORED_VERSION, next_open_at_s=1.0)
+    log.open_round()
+    log.connect_gateway()
+    log.send_request(CheckIns(RESTORED_VERSION, [], (), 1, 1))
+    return log
+
+
+def is_stale(log, sequence, age_s, min_version=RESTORED_VERSION):
+    request = CheckIns(min_version, [replace(CHECK_IN, age_s=age_s)], (), 1, sequence)
+    return log.send_request(request).decisions[0].reason is DecisionReason.STALE_REPORT
+
+
+@pytest.mark.parametrize("sequence", [0, 1, 2], ids=["unnumbered", "repeated", "new"])
+def test_delayed_report_of_a_measurement_from_before_the_restore_is_stale(sequence):
+    log = start_restored_log()
+    log.now_s = 300.0
+    assert is_stale(log, sequence, age_s=10.0)
+
+
+@pytest.mark.parametrize("sequence", [0, 2], ids=["unnumbered", "numbered"])
+def test_late_copies_of_a_stale_report_are_stale(sequence):
+    log = start_restored_log()
+    for log.now_s in (2.0, 300.0, 400.0):
+        assert is_stale(log, sequence, age_s=10.0)
+
+
+def test_copy_of_a_report_to_the_former_cluster_is_stale():
+    log = start_restored_log()
+    log.now_s = 300.0
+    assert is_stale(log, 500, age_s=0.0, min_version=7)
+
+
+@pytest.mark.parametrize("sequence", [0, 3])
+def test_measurement_from_after_the_restore_is_not_stale_in_a_retry(sequence):
+    log = start_restored_log()
+    log.now_s = 20.0
+    log.send_request(CheckIns(RESTORED_VERSION, [], (), 1, 2))
+    for log.now_s in (21.0, 22.0):
+        assert not is_stale(log, sequence, age_s=10.0)
+
+
+def test_sensor_polls_again_if_the_first_report_cannot_date_its_measurement():
+    log = start_restored_log()
+    log.now_s = 300.0
+    request = CheckIns(RESTORED_VERSION, [replace(CHECK_IN, age_s=10.0)], (), 1, 1)
+    log.connect_gateway(SENDERS["sibling"])
+    (decision,) = log.send_request(request, SENDERS["sibling"]).decisions
+    assert (decision.reason, decision.wait_s) == (DecisionReason.STALE_REPORT, 2.0)
+    (decision,) = log.send_request(replace(request, sequence=2), SENDERS["sibling"]).decisions
+    assert decision.reason is not DecisionReason.STALE_REPORT
+
+
+@pytest.mark.parametrize(("since_step_s", "is_settled"), [(30.0, False), (600.0, False), (700.0, True)])
+async def test_unresolved_offer_stays_charged_for_a_deadline_after_a_clock_step(since_step_s, is_settled):
+    farm = MemoryFarm(LOCAL_PROFILE, energy_j=7.6)
+    farm.request_decision()
+    await farm.start_next_round()
+    assert farm.send_check_in(energy_j=5.0).mode is Mode.LOCAL
+    farm.restart_gateway("g")
+    for _ in range(2):
+        await farm.log.end_round()
+        farm.open_round()
+    farm.log.clock_stepped_at_s = farm.log.now_s - since_step_s
+    decision = farm.request_decision(age_s=30.0, sequence=farm.report.sequence)
+    assert (decision.mode is Mode.LOCAL) is is_settled
+
+
+def test_clock_records_its_start_and_its_steps_but_no_small_correction(monkeypatch):
+    monkeypatch.setattr("time.monotonic", lambda: 50.0)
+    monkeypatch.setattr("time.time", lambda: 1e6)
+    clock, entry, times_s = ClusterClock(), replace(MemoryLog().entry, written_unix_s=1e6), []
+    for written_at_s, max_age_s in ((50.0, math.inf), (50.5, 0.1), (950.0, 0.1), (70.0, 0.1)):
+        clock.synchronize_with(replace(entry, written_at_s=written_at_s), max_age_s)
+        times_s.append(clock.stepped_at_s)
+    assert times_s == [50.0, 50.0, 950.0, 70.0]
+
+
+@pytest.mark.parametrize("ages_s", [(0, 1.8e9, 0), (0, 365 * DAY_S, 0), (365 * DAY_S, 0), (0, 3000, 0) * 9])
+@pytest.mark.parametrize("last_energy_j", [30_000.0, 29_700.0])
+def test_wrong_age_neither_releases_nor_locks_the_allowance_of_a_cell(ages_s, last_energy_j):
+    log = MemoryLog(quorum=1)
+    log.connect_gateway()
+    profile = replace(LOCAL_PROFILE, train_j=50.0, idle_power_w=0.05 / 900)
+    item = replace(CHECK_IN, energy_j=30_000.0, profile=profile, battery=Battery(30_000, 300, 1825 * DAY_S))
+    items = [replace(item, sequence=index, age_s=age_s) for index, age_s in enumerate(ages_s)]
+    items[-1] = replace(items[-1], energy_j=last_energy_j)
+    replies = [log.send_request(CheckIns(0, [item])) for item in items]
+    assert replies[-1].decisions[0].budget_j == pytest.approx(17_436 / 1825)
