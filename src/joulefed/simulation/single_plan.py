@@ -65,6 +65,7 @@ def _decide_jobs(fleet: ImportedFleet) -> Records:
     planner = VirtualPartition(seed=world.scenario.seed)
     planner.declare_gateways(world.build_gateway_profiles(0.0))
     planner.declare_sensors(world.build_sensor_profiles())
+    planner.ledger.energy.cost_scale[:] = world.sensors.cost_scale  # As a running cluster has learned it.
     planner.open_round(RoundSpec(1, 0.0, settings.quorum, settings))
     rows = world.build_reports(world.all_sensors, 0.0)
     rows["gateway"] = world.nearest_gateways
@@ -72,4 +73,7 @@ def _decide_jobs(fleet: ImportedFleet) -> Records:
     rows["age_s"] = fleet.report_age_s
     # As in a running fleet, the gateway holds all but one round's readings. 0 would stand for `raw_bytes`.
     rows["missing_bytes"] = np.minimum(world.sensors.reading_bytes, world.sensors.raw_bytes).clip(1)
-    return planner.commit_reports(Reports(rows, world.sensors.goodput_bps), 0.0).decisions
+    decisions = planner.commit_reports(Reports(rows, world.sensors.goodput_bps), 0.0).decisions
+    would_poll = np.isin(decisions["reason"], (DecisionReason.STANDBY, DecisionReason.AWAITING_PLAN))
+    decisions["reason"][would_poll] = DecisionReason.NOT_NEEDED.value
+    return decisions

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from joulefed.protocol.messages import Batch, CheckIns, Rejected, Retry
-from joulefed.protocol.outcomes import DecisionReason, PolicyName, RetryCause, RoundPhase
+from joulefed.protocol.outcomes import DecisionReason, RetryCause, RoundPhase
 from tests.faults.checker.evidence import Evidence, Report, Violation
 from tests.faults.history import Exchange, History, RoundOutcome
 
@@ -17,16 +17,11 @@ _INELIGIBLE_REASONS = (DecisionReason.LOW_ENERGY, DecisionReason.NO_CAPACITY, De
 
 
 def check_liveness(evidence: Evidence) -> Iterator[Violation]:
-    """An abandoned round left too few idle, eligible sensors on gateways served in its last third.
-
-    Policy `batch` plans once and replaces no lost job, so it only has to assign a quorum of jobs.
-    """
+    """An abandoned round left too few idle, eligible sensors on gateways served in its last third."""
     history = evidence.history
     window_s = max(history.settings.deadline_s / history.time_scale / 3, _MIN_WINDOW_S)
     for outcome in history.rounds:
         if outcome.phase != RoundPhase.ABANDONED or not (interval := _find_interval(history, outcome)):
-            continue
-        if history.settings.policy == PolicyName.BATCH and outcome.assigned_count >= outcome.quorum:
             continue
         opened_at_s, closed_at_s = interval
         gateway_ids = find_served_gateways(history, closed_at_s - window_s, closed_at_s)

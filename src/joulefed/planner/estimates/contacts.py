@@ -49,7 +49,7 @@ class Contacts:
         table.reported_at_s[ledger.gateways.takes_offers] = min(now_s, spec.opened_at_s)
         if self.contact_at_s > spec.opened_at_s:  # After a takeover, the predecessor's terms are unknown.
             end_at_s = spec.opened_at_s + (history.statistics.close_delay_s or 0.0)
-            table.hold_until_s[:] = end_at_s
+            table.hold_until_s[:] = np.minimum(end_at_s, ledger.gateways.hold_until_s)
             table.report_at_s[ledger.gateways.takes_offers] = (now_s + end_at_s) / 2
 
     def record_messages(self, missed_count: float, now_s: float) -> None:

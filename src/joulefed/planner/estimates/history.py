@@ -45,6 +45,7 @@ class Statistics(msgspec.Struct):
     scarce_round_number: int | None = None  # Of the last round that was short of energy.
     # The forecast of the next round; see next_quorum.py.
     ledger_fraction: float | None = None  # Of the known sensors, those whose budgets allow a job.
+    ledger_error: float = 0.0  # The last round's count of such sensors, less the one that was forecast.
     reachable_count: float | None = None
     sustainable_count: float = 0.0  # The part of it that following rounds could reach as well.
     known_count: int = 0  # The sensors that this forecast covers.

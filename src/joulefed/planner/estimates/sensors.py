@@ -59,7 +59,11 @@ class SensorPredictor:
         """Replace the recorded values in the `rows` of missing sensors, and links that are outdated."""
         reports, sensors, changes = self._ledger.reports, balances.sensors, self._link_changes
         farms, missing = self._ledger.sensors.farm.take(sensors), sensors[rows]
-        balances.budget_j[rows] = self._budget_j.take(missing) + self._budget_changes_j.take(farms[rows])
+        budget_j = self._budget_j.take(missing)
+        max_budget_j = np.maximum(self._ledger.sensors.storage_j.take(missing), budget_j)
+        balances.budget_j[rows] = np.minimum(
+            budget_j + self._budget_changes_j.take(farms[rows]), max_budget_j
+        )
         if reading_bytes := self._history.statistics.reading_bytes:
             has_uploaded = reports.served_round_number[missing] == reports.seen_round_number[missing]
             has_uploaded &= reports.mode[missing] == Mode.OFFLOAD.value

@@ -5,7 +5,8 @@ All jobs come from `Admission.fill_quota`. The policies differ only in the quota
 | quota | policies | from |
 | --- | --- | --- |
 | the forecast's | `incremental` | the target, less the jobs so far |
-| its floor | `incremental` | counts alone, so a wrong forecast cannot cost the round |
+| the floor | `incremental`, `batch` | counts alone, so losses or a wrong forecast cannot cost the round |
+| the schedule's | `incremental` | the greater of those two, at once, if the fastest jobs may be too few |
 | the window's | all others | zero until the wake window ends; then a fixed multiple of the quorum |
 | the last resort's | all | what is lacking if every healthy battery gets a job |
 
@@ -49,33 +50,47 @@ def fill_forecast_quota(
         state.arrivals.window_s,
     )
     # The quorum or the farms' limits can change once every sensor has woken. After that, polls back off.
-    asking, poll_at_s = options.select_rows(rows), np.full(len(asked_at_s), now_s + abs(window_s - elapsed_s))
+    poll_at_s = np.full(len(asked_at_s), now_s + abs(window_s - elapsed_s))
     latest_at_s, reason = np.inf, DecisionReason.QUORUM_UNREACHABLE if forecast else DecisionReason.STANDBY
+    is_farm_scheduled = (
+        forecast.is_farm_scheduled if forecast else snapshot.get_expected_schedule().is_contended
+    )
+    is_scheduled = is_farm_scheduled[options.farms]
     if forecast and forecast.is_reachable:
         # The forecast can be wrong about the sensors ahead, so every wait ends soon after the target.
         end_at_s, reason = max(forecast.target.end_at_s, now_s), DecisionReason.STANDBY
         latest_at_s = end_at_s + state.compute_min_interval(end_at_s)
         if not forecast.is_limited_by_farms:
-            poll_at_s[:] = np.inf
-        if len(rows):
-            poll_at_s[rows] = np.fmin(
-                poll_at_s[rows], admit_ranked_jobs(snapshot, forecast, admission, asking)
-            )
+            poll_at_s[~is_scheduled] = np.inf
+        if len(ranked := rows[~is_scheduled[rows]]):
+            turns_s = admit_ranked_jobs(snapshot, forecast, admission, options.select_rows(ranked))
+            poll_at_s[ranked] = np.fmin(poll_at_s[ranked], turns_s)
+    if is_scheduled.any():
+        poll_at_s = np.fmin(poll_at_s, _admit_scheduled_jobs(snapshot, admission, options, asked_at_s))
 
+    if _fill_floor(snapshot, admission, options.select_rows(rows), float(not forecast)):
+        reason = DecisionReason.STANDBY
+    return reason, schedule_polls(state, options, poll_at_s, latest_at_s, asked_at_s)
+
+
+def _fill_floor(snapshot: Snapshot, admission: Admission, asking: Options, min_urgency: float) -> bool:
+    """Return whether the round was below the floor of any sensor of `asking`."""
+    state, now_s = snapshot.state, admission.now_s
     # The floor is 0 after a third of the time that a sensor has to start a job, and the quorum after two. But
     # a slow sensor gets no job merely because the faster ones have not woken yet.
-    min_horizon_s = min(window_s / FORECAST_FRACTION, state.spec.settings.close_after_s) + 1e-9
-    urgencies = elapsed_s / FORECAST_FRACTION / _compute_horizons(state, asking).clip(min_horizon_s) - 1
-    if (urgencies := urgencies.clip(float(not forecast), 1.0)).any():
-        job_count = snapshot.added_job_count + len(admission.jobs)
-        floors = snapshot.compute_floors(urgencies, now_s) - DEFAULT_SUCCESS_RATE * job_count
-        if (floor := floors.max()) > 0:
-            choice = prioritize_sensors(state, asking, admission.queues, floor / DEFAULT_SUCCESS_RATE, now_s)
-            # The latencies are only learned, so they withhold no job here.
-            limits_s, reason = state.limit_at_s + admission.queues.latency_s, DecisionReason.STANDBY
-            yields = snapshot.farm_success_rates[asking.farms]
-            snapshot.added_update_count += admission.fill_quota(choice, limits_s, floors, yields)
-    return reason, schedule_polls(state, options, poll_at_s, latest_at_s, asked_at_s)
+    min_horizon_s = min(state.arrivals.window_s / FORECAST_FRACTION, state.spec.settings.close_after_s) + 1e-9
+    horizons_s = _compute_horizons(state, asking).clip(min_horizon_s)
+    urgencies = (state.get_elapsed_time(now_s) / FORECAST_FRACTION / horizons_s - 1).clip(min_urgency, 1.0)
+    if not urgencies.any():
+        return False
+    job_count = snapshot.added_job_count + len(admission.jobs)
+    floors = snapshot.compute_floors(urgencies, now_s) - DEFAULT_SUCCESS_RATE * job_count
+    if (floor := floors.max()) > 0:
+        choice = prioritize_sensors(state, asking, admission.queues, floor / DEFAULT_SUCCESS_RATE, now_s)
+        limits_s = state.limit_at_s + admission.queues.latency_s  # A learned latency withholds no job here.
+        yields = snapshot.farm_success_rates[asking.farms]
+        snapshot.added_update_count += admission.fill_quota(choice, limits_s, floors, yields)
+    return bool(floor > 0)
 
 
 def admit_ranked_jobs(
@@ -108,6 +123,32 @@ def admit_ranked_jobs(
     )
 
 
+def _admit_scheduled_jobs(
+    snapshot: Snapshot, admission: Admission, options: Options, asked_at_s: Floats
+) -> Floats:
+    """Admit the schedule's jobs. Return a poll time at which each sensor's job would still fit."""
+    state, forecast, now_s, quota = snapshot.state, snapshot.forecast, admission.now_s, 0.0
+    if forecast and forecast.is_reachable:
+        quota = forecast.target.quota - snapshot.added_update_count
+    if snapshot.has_window_ended or not forecast:
+        job_count = snapshot.added_job_count + len(admission.jobs)
+        quota = max(quota, snapshot.compute_floors(np.ones(1), now_s)[0] - DEFAULT_SUCCESS_RATE * job_count)
+    schedule, lowest_yield = (
+        snapshot.get_expected_schedule(),
+        snapshot.progress.estimate_yields(np.array([False, True])).min(),
+    )
+    rows, choice = schedule.choose_jobs(options, math.ceil(max(quota, 0) / lowest_yield))
+    snapshot.added_update_count += admission.fill_quota(
+        choice,
+        state.limit_at_s + admission.queues.latency_s,
+        np.where(asked_at_s[rows] <= now_s, quota, 0.0),
+        snapshot.progress.estimate_yields(choice.prefers_local),
+    )
+    (rows, choice), poll_at_s = schedule.choose_jobs(options), np.full(len(asked_at_s), np.inf)
+    poll_at_s[rows] = now_s + FORECAST_FRACTION * (state.limit_at_s - choice.priorities)
+    return poll_at_s
+
+
 def fill_window_quota(
     snapshot: Snapshot, admission: Admission, options: Options, asked_at_s: Floats
 ) -> tuple[DecisionReason, Floats]:
@@ -128,17 +169,23 @@ def fill_window_quota(
         else:
             quota = math.ceil(OVER_SELECTION * quorum * own_count / max(total_count, 1) - 1e-9) - job_count
             if quota > 0:
-                quota -= _fill_from_waiting_sensors(state, admission, quota)
-            if quota <= 0 or not is_limited:  # A farm's limit is lifted if no other farm wakes.
-                return DecisionReason.NOT_NEEDED, np.full(len(asked_at_s), np.inf)
+                quota -= _fill_from_waiting_sensors(snapshot, admission, quota)
+            if state.policy.has_floor:
+                asking = options.select_rows((asked_at_s <= admission.now_s).nonzero()[0])
+                _fill_floor(snapshot, admission, asking, 0.0)
+            if quota <= 0 or not is_limited:  # A farm's limit rises if no other farm wakes.
+                poll_at_s = np.full(len(asked_at_s), np.inf)
+                if not state.policy.has_floor:
+                    return DecisionReason.NOT_NEEDED, poll_at_s
+                return DecisionReason.STANDBY, schedule_polls(state, options, poll_at_s, np.inf, asked_at_s)
 
     wait_s = min(arrivals.window_s * arrivals.has_history, state.peer_wait_s) - elapsed_s
     if wait_s <= 0:
         wait_s = max(MIN_POLL_INTERVAL_S, POLL_BACKOFF_FRACTION * -wait_s)
     # Short uploads are served first, so their sensors poll first.
     spread_s = np.minimum(find_row_minimums(options.offload_airtime_s) / 4, POLL_SPREAD_S)
-    poll_at_s = state.opened_at_s + elapsed_s + wait_s
-    return reason, spread_s + (poll_at_s if poll_at_s < state.limit_at_s else np.inf)
+    due_at_s = state.opened_at_s + elapsed_s + wait_s
+    return reason, spread_s + (due_at_s if due_at_s < state.limit_at_s else np.inf)
 
 
 def fill_last_resort_quota(
@@ -182,13 +229,25 @@ def _compute_horizons(state: RoundState, options: Options) -> Floats:
     return np.asarray(state.spec.settings.close_after_s - DURATION_MARGIN * options.duration_s)
 
 
-def _fill_from_waiting_sensors(state: RoundState, admission: Admission, quota: float) -> float:
+def _fill_from_waiting_sensors(snapshot: Snapshot, admission: Admission, quota: float) -> float:
+    state = snapshot.state
     ledger, now_s, limit_at_s = state.ledger, admission.now_s, state.limit_at_s
     is_waiting = (ledger.reports.poll_at_s < np.inf) & (ledger.jobs.phase <= JobPhase.OFFERED)
+    # A sensor on standby would hear of a job only at its poll, which may be minutes away.
+    is_waiting &= (ledger.reports.reason != DecisionReason.STANDBY.value) | (
+        ledger.reports.poll_at_s <= now_s
+    )
     options = Options(state, ledger.get_balances(is_waiting.nonzero()[0], now_s), now_s)
     if not len(rows := (options.is_feasible & ~options.is_last_resort).nonzero()[0]):
         return 0.0
     if not state.policy.repairs:
         admission.queues.free_slot_counts[:], limit_at_s = len(rows), np.inf
     choice = prioritize_sensors(state, options.select_rows(rows), admission.queues, quota, now_s)
-    return admission.fill_quota(choice, limit_at_s, quota)
+    queues, job_count = admission.queues, 0.0
+    trial = Admission(queues.copy(queues.free_slot_counts), admission.farm_allowances.copy(), now_s)
+    if trial.fill_quota(choice, limit_at_s, quota) < quota:
+        schedule = snapshot.get_expected_schedule()
+        if np.minimum(schedule.job_counts, admission.farm_allowances.clip(0)).sum() > len(trial.jobs):
+            _, scheduled = schedule.choose_jobs(choice.options)
+            job_count = admission.fill_quota(scheduled, limit_at_s + queues.latency_s, quota)
+    return job_count + admission.fill_quota(choice, limit_at_s, quota - job_count)

@@ -47,8 +47,10 @@ class Admission:
         rows = rows[choice.priorities[rows].argsort()]
         while len(rows := self._keep_possible_rows(options, rows, limits_s)):
             farms, is_tried = options.farms[rows], np.ones(len(rows), bool)
+            is_new = ~options.is_in_farm_count[rows]
             if len(rows) > self.farm_allowances.min():
-                is_tried = arrays.rank_within_groups(farms, np.zeros(len(rows))) < self.farm_allowances[farms]
+                ranks = arrays.rank_within_groups(farms, np.where(is_new, 0.0, 1.0))
+                is_tried = ~is_new | (ranks < self.farm_allowances[farms])
             tried_yields = yields[rows] * is_tried
             is_tried &= total + tried_yields.cumsum() - tried_yields < quotas[rows] - 1e-9
             if not len(tried := rows[is_tried]):
@@ -56,7 +58,7 @@ class Admission:
             jobs = self._repair_jobs(options.select_rows(tried), choice.prefers_local[tried], limits_s)
             has_job = jobs["mode"] != Mode.SIT_OUT.value
             self.jobs = arrays.concatenate_records((self.jobs, jobs.compress(has_job)))
-            np.subtract.at(self.farm_allowances, farms[is_tried][has_job], 1.0)
+            np.subtract.at(self.farm_allowances, farms[is_tried][has_job & is_new[is_tried]], 1.0)
             total += float(yields[tried[has_job]].sum())
             rows = rows[~is_tried & ~has_job.all()]
         return total
@@ -70,9 +72,11 @@ class Admission:
         has_core = cores.free_at_s[cores.get_servers(np.arange(len(limits_s)))] + queues.tail_s <= limits_s
         upload_s = np.where(has_core & (queues.free_slot_counts > 0), channel_s - queues.tail_s, -1.0)
         can_offload = (options.offload_airtime_s <= upload_s[options.gateways]).any(axis=1)
-        local_s = limits_s[options.local_gateways] - self.now_s - options.train_s
-        can_train = options.local_airtime_s <= np.minimum(channel_s[options.local_gateways], local_s)
-        return rows.compress((can_offload | can_train)[rows])
+        local_s = limits_s[options.gateways] - self.now_s - options.train_s[:, None]
+        can_train = (options.local_slot_airtime_s <= np.minimum(channel_s[options.gateways], local_s)).any(
+            axis=1
+        )
+        return rows.compress((can_offload | (can_train & (options.local_airtime_s < np.inf)))[rows])
 
     def _repair_jobs(self, options: Options, prefers_local: Mask, limits_s: Floats) -> Records:
         """Return each sensor's job (in the preferred mode, at a sibling or in the other mode) or sit-out."""
@@ -92,10 +96,20 @@ class Admission:
         return jobs
 
     def _admit_local_jobs(self, options: Options, jobs: Records, is_tried: Mask, limits_s: Floats) -> None:
-        if not len(rows := (is_tried & (options.local_airtime_s < np.inf)).nonzero()[0]):
-            return
-        rows = rows[arrays.sort_within_groups(options.local_gateways[rows], options.local_airtime_s[rows])]
-        queues, gateways, airtime_s = self.queues, options.local_gateways[rows], options.local_airtime_s[rows]
+        """Try each sensor's first choice of gateway, and then its others by airtime."""
+        rows = (is_tried & (options.local_airtime_s < np.inf)).nonzero()[0]
+        untried_s, slots = options.local_slot_airtime_s.copy(), options.local_slots
+        while len(rows := rows[untried_s[rows, slots[rows]] < np.inf]):
+            untried_s[rows, slots[rows]] = np.inf
+            self._enqueue_local_jobs(options, jobs, rows, slots[rows], limits_s)
+            rows, slots = rows[jobs["mode"][rows] == Mode.SIT_OUT.value], untried_s.argmin(axis=1)
+
+    def _enqueue_local_jobs(
+        self, options: Options, jobs: Records, rows: Indexes, slots: Indexes, limits_s: Floats
+    ) -> None:
+        gateways, airtime_s = options.gateways[rows, slots], options.local_slot_airtime_s[rows, slots]
+        queues, order = self.queues, arrays.sort_within_groups(gateways, airtime_s)
+        rows, slots, gateways, airtime_s = rows[order], slots[order], gateways[order], airtime_s[order]
         # The downloads pass the sleeping offloads. But the channel must carry both transfers on top of those.
         transfers = (queues.slices_free_at_s, airtime_s / 2), (queues.channel_free_at_s, airtime_s)
         downloaded_at_s, sent_at_s = (
@@ -111,7 +125,7 @@ class Admission:
             np.add.at(free_at_s, gateways, duration_s[fits])
         jobs["mode"][rows], jobs["gateway"][rows] = Mode.LOCAL.value, gateways
         jobs["wake_at_s"][rows], jobs["finish_at_s"][rows] = self.now_s, finish_at_s[fits]
-        jobs["estimated_j"][rows] = options.local_j[rows]
+        jobs["estimated_j"][rows] = options.local_slot_j[rows, slots[fits]]
 
     def _admit_offloads(
         self, options: Options, jobs: Records, rows: Indexes, slots: Indexes, limits_s: Floats

@@ -7,6 +7,7 @@ round. In between, `choose_jobs` decides on any sensor from the stored ranking.
 
 import math
 import weakref
+from functools import cached_property
 
 import numpy as np
 
@@ -15,9 +16,9 @@ from joulefed.planner.estimates.history import DEFAULT_ATTENDANCE
 from joulefed.planner.selection.admission import Choice
 from joulefed.planner.selection.options import Options
 from joulefed.planner.selection.ranking import FinishTimes, Ranking, compute_tolerance
-from joulefed.planner.selection.tally import Tally, count_possible_jobs
+from joulefed.planner.selection.tally import Tally
 from joulefed.planner.selection.target import Target, TimeGrid
-from joulefed.planner.types import Floats, Indexes
+from joulefed.planner.types import Floats, Indexes, Mask
 
 MAX_RANKING_COUNT = 4  # The ranking depends on the target, and the target on the ranking.
 # While energy is short, a failed round spends what the next one needs. A sensor that has yet to check in then
@@ -25,6 +26,7 @@ MAX_RANKING_COUNT = 4  # The ranking depends on the target, and the target on th
 SCARCE_PREDICTION_WEIGHT = 0.6
 # An offload is a spare if it ranks within this time, plus this fraction of the round, past the target.
 SPARE_S, SPARE_FRACTION = 2.0, 0.08
+MAX_TARGET_FRACTION = 0.5  # Of the time left. With a later target, the number of jobs precedes their speed.
 
 
 class Forecast:
@@ -74,6 +76,20 @@ class Forecast:
             or tally.is_quorum_reachable(self.lossless_count, peers)
         )
 
+    @cached_property
+    def is_farm_scheduled(self) -> Mask:
+        """By farm: whether its jobs follow the schedule, because the fastest ones may not fill the quorum."""
+        tally, state = self.tally, self.state
+        now_s = max(tally.now_s, state.opened_at_s)
+        # A late target means nothing while a part of the fleet is unknown.
+        curve_count = sum(bool(peer.supply_curve) or not peer.farm_count for peer in tally.current_peers)
+        is_known = tally.has_window_ended or (
+            curve_count == len(tally.peers) and not tally.expects_unknown_sensors
+        )
+        if is_known and self.target.limit_at_s > now_s + MAX_TARGET_FRACTION * (state.limit_at_s - now_s):
+            return tally.get_expected_schedule().is_contended
+        return np.zeros(state.ledger.farms.row_count, bool)
+
     def choose_jobs(
         self,
         options: Options,
@@ -107,6 +123,10 @@ class Forecast:
         lateness_s = np.minimum(*times) - target.end_at_s
         priorities = np.where(lateness_s <= 0, -1 / (prices + 1e-9), lateness_s)
         choice = Choice(options.restrict_options(can_offload, can_train), priorities, prefers_local)
+        # A local job does not move to a gateway that may be down, merely to finish sooner.
+        is_allowed = self.state.find_heard_gateways()[options.gateways]
+        is_allowed |= options.gateways == options.local_gateways[:, None]
+        choice.options.local_slot_airtime_s = np.where(is_allowed, options.local_slot_airtime_s, np.inf)
         local_at_s = np.maximum(local_at_s, target.end_at_s * ~is_local_cheap)
         return choice, FinishTimes(local_at_s, np.maximum(offload_at_s, target.end_at_s * ~is_cheap))
 
@@ -137,9 +157,14 @@ class Forecast:
         """Count the jobs that are not lost, and the candidates that could finish by the close."""
         tally, state, candidates = self.tally, self.state, self.tally.candidates
         weights = np.minimum(candidates.probabilities / DEFAULT_ATTENDANCE, 1.0)  # So 100% is reachable.
-        if candidates.options.gateways.shape[1] == 1:  # Otherwise, repair may find room at a sibling.
-            weights *= np.minimum(*self.times) <= state.limit_at_s
-        count: float = tally.live_job_count + count_possible_jobs(state, candidates.options, weights).sum()
+        options = candidates.options
+        weights *= candidates.ready_at_s + options.duration_s <= state.limit_at_s
+        # The schedule lacks the copies that stand for unknown sensors.
+        job_counts, copies = tally.get_expected_schedule().job_counts, slice(candidates.known_count, None)
+        weights[copies] *= np.minimum(*self.times)[copies] <= state.limit_at_s
+        job_counts = job_counts + np.bincount(options.farms[copies], weights[copies], len(job_counts))
+        job_counts = np.minimum(job_counts, np.bincount(options.farms, weights, len(job_counts)))
+        count: float = tally.live_job_count + job_counts.sum()
         if tally.is_energy_scarce and self.target.end_at_s + state.arrivals.window_s < state.limit_at_s:
             predicted_count = candidates.probabilities[candidates.arrived_count :].sum()
             count = min(count, tally.lossless_count + int(SCARCE_PREDICTION_WEIGHT * predicted_count))

@@ -43,7 +43,8 @@ class OfferPlanner:
         discounts = np.where(is_missing & is_own, self._discount, 1.0)
         now_s = max(forecast.tally.now_s, state.opened_at_s)
         slack_s = (limit_at_s - np.where(is_missing, now_s, candidates.ready_at_s)).clip(0)
-        slack_s *= candidates.probabilities > 0
+        # The terms cannot express a schedule, so a farm that follows one gets no offers.
+        slack_s *= (candidates.probabilities > 0) & ~forecast.is_farm_scheduled.take(options.farms)
         airtime_s = options.select_home(options.offload_airtime_s) * options.priority_scales * discounts
         can_offload = (airtime_s < max_airtime_s) & (prices * discounts <= max_prices) & (slack_s > 0)
         is_local_cheap = options.local_prices <= max_prices
@@ -134,6 +135,7 @@ class OfferPlanner:
         ready_at_s = np.where(is_missing, max(now_s, state.opened_at_s), ledger.reports.poll_at_s[sensors])
         choice, _ = forecast.choose_jobs(affordable, ready_at_s, discounts, limits_s)
         quotas = np.where(options.is_last_resort | (np.arange(len(sensors)) >= len(candidates)), 0.0, np.inf)
+        quotas[forecast.is_farm_scheduled[options.farms]] = 0.0
         # The gateway's real queues will test the time, so only slots and the farms' limits count here.
         admission.fill_quota(choice, np.inf, quotas)
 

@@ -36,7 +36,8 @@ RISK_DELAY_FACTOR, MAX_RISK_DELAY_FRACTION = 30.0, 0.3
 class Options:
     """Arrays with one row per sensor. The airtime of an infeasible option is infinite.
 
-    `gateways` and an offload's bytes, energy, airtime and price have a column per gateway slot of the farm.
+    `gateways` and an offload's bytes, energy, airtime and price have a column per gateway slot of the farm,
+    as have the `local_slot_` arrays. The other values of a local job are those at its first choice.
     """
 
     def __init__(self, state: RoundState, balances: Balances, now_s: float) -> None:
@@ -51,6 +52,8 @@ class Options:
             costs.offload_j,
         )
         self.offload_bytes, self.train_s = costs.offload_bytes, ledger.sensors.train_s.take(sensors)
+        # An update for an earlier offer can still be accepted, so a job adds nothing to the farm's count.
+        self.is_in_farm_count: Mask = ledger.jobs.update_slots.take(sensors) != 0
 
         self.home_slots = local_slots = np.zeros(len(sensors), np.int64)  # An offload tries its home first.
         if has_siblings := costs.gateways.shape[1] > 1:
@@ -58,11 +61,17 @@ class Options:
             penalties_s = np.where(state.find_heard_gateways(), 0.0, remaining_s)
             airtime_s = costs.local_airtime_s + penalties_s[costs.gateways]
             local_slots = np.where(costs.local_j < np.inf, airtime_s, np.inf).argmin(axis=1)
-        self.local_gateways = select_slots(costs.gateways, local_slots)
-        self.local_j = select_slots(costs.local_j, local_slots)
-        airtime_s = select_slots(costs.local_airtime_s, local_slots)
-        local_s = np.where(self.local_j <= spendable_j, airtime_s + self.train_s, np.inf)
-        self.local_airtime_s = np.where(local_s <= remaining_s, airtime_s, np.inf)
+        slot_s = costs.local_airtime_s + self.train_s[:, None]
+        slot_s[~(costs.local_j <= spendable_j[:, None])] = np.inf
+        self.local_slot_j = costs.local_j
+        self.local_slot_airtime_s = np.where(slot_s <= remaining_s, costs.local_airtime_s, np.inf)
+        if has_siblings:
+            airtime_s = self.local_slot_airtime_s + penalties_s[costs.gateways]
+            local_slots = np.where(
+                find_row_minimums(airtime_s) < np.inf, airtime_s.argmin(axis=1), local_slots
+            )
+        self._set_local_slots(local_slots)
+        local_s = select_slots(slot_s, local_slots)
 
         unqueued_s = costs.offload_airtime_s + table.job_cpu_s.take(costs.gateways)
         unqueued_s[~(costs.offload_j <= spendable_j[:, None])] = np.inf
@@ -98,8 +107,18 @@ class Options:
         options.local_airtime_s = np.where(can_train, self.local_airtime_s, np.inf)
         return options
 
+    def prefer_slots(self, slots: Indexes) -> None:
+        """Make `slots` the first choice of each offload, and of each local job that is feasible there."""
+        self.home_slots, is_feasible = slots, select_slots(self.local_slot_airtime_s, slots) < np.inf
+        self._set_local_slots(np.where(is_feasible, slots, self.local_slots))
+
     def select_home(self, values: NDArray[Scalar]) -> NDArray[Scalar]:
         return select_slots(values, self.home_slots)
+
+    def _set_local_slots(self, slots: Indexes) -> None:
+        self.local_slots, self.local_gateways = slots, select_slots(self.gateways, slots)
+        self.local_j: Floats = select_slots(self.local_slot_j, slots)
+        self.local_airtime_s: Floats = select_slots(self.local_slot_airtime_s, slots)
 
     def _set_prices(self, state: RoundState, remaining_s: float) -> None:
         reports, sensors, storage_j = state.ledger.reports, self.sensors, state.ledger.sensors.storage_j

@@ -92,6 +92,7 @@ class Snapshot(Tally):
             committed_count=target.committed_count + self.added_update_count if target else 0.0,
             pending_count=max(self.pending_count + new_count, 0.0),
             capped_update_count=self.capped_update_count,
+            raised_update_counts=self.raised_update_counts,
             tallied_counts=(self.estimate_updates(tallied_count), tallied_count),
             healthy_update_count=self.healthy_update_count,
             last_resort_count=self.last_resort_count,

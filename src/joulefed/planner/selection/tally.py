@@ -5,7 +5,7 @@ these counts, summed over all partitions:
 
 - The *floor*: from a third of the round to two thirds, updates and running jobs must cover a part of the
   quorum that grows from none to all.
-- A *farm's limit*: no farm gets more than its share of the jobs, while the others can supply the rest.
+- A *farm's limit*: no farm gets more than its share of the jobs, plus what the others cannot supply.
 - The *last resort*: a battery that will not recover gets a job only if the others cannot supply the quorum.
 """
 
@@ -21,11 +21,11 @@ from joulefed.planner.estimates.round_state import RoundState
 from joulefed.planner.ledger.tables import JobPhase
 from joulefed.planner.quorum import compute_farm_fraction
 from joulefed.planner.selection.candidates import Candidates
-from joulefed.planner.selection.options import Options
+from joulefed.planner.selection.schedule import Schedule
 from joulefed.planner.types import Floats, Indexes, Mask, PartitionForecast
 
 PEER_TIMEOUT_S = 5.0  # An older forecast is that of a stalled partition.
-# Of a round. Lifting a farm's limit cannot be undone, so for it a job or a poll is lost only this long
+# Of a round. Raising a farm's limit cannot be undone, so for it a job or a poll is lost only this long
 # overdue.
 LIMIT_TIMEOUT_FRACTION = 0.05
 UNKNOWN_PEER_S = 2.0  # From the first check-in; see `has_unknown_peers`.
@@ -67,14 +67,19 @@ class Tally:
         self.waiting_count, self.missing_count = np.count_nonzero(is_waiting), len(missing)
         self.missing_fraction = len(missing) / max(arrivals.known_count, 1)
         # By farm: the further jobs that the sensors that have checked in could get, without last resorts.
-        self.possible_counts = count_possible_jobs(state, options, is_healthy)
-        possible_count = int(count_possible_jobs(state, options, is_waiting).sum())
+        self._schedules: dict[bytes, Schedule] = {}
+        self.possible_counts = self.get_schedule(is_healthy).job_counts
+        possible_count = int(np.maximum(self.get_schedule(is_waiting).job_counts, self.possible_counts).sum())
         self.lossless_count = self.live_job_count + possible_count  # The updates if no further job is lost.
         healthy_count = int(self.possible_counts.sum()) + len(healthy_missing)
         self.last_resort_count = possible_count + len(missing) - healthy_count
-        rate = min(self.success_rate, progress.offload_rate)
+        # Only losses take `offload_rate` below its default, and they show there first.
+        has_losses = progress.offload_rate < DEFAULT_SUCCESS_RATE - 1e-9
+        rate = min(self.success_rate, progress.offload_rate if has_losses else 1.0)
         self.healthy_update_count = self.accepted_count + rate * (self.pending_count + healthy_count)
-        self.capped_update_count = self._count_capped_updates(is_healthy, healthy_missing)
+        self.capped_update_count, self.raised_update_counts = self._count_capped_updates(
+            is_healthy, healthy_missing
+        )
 
     @property
     def current_peers(self) -> list[PartitionForecast]:
@@ -95,6 +100,22 @@ class Tally:
         fraction = compute_farm_fraction(self.farm_count)
         return max(math.floor(fraction * self.state.spec.quorum + 1e-9), 1) if fraction < 1 else math.inf
 
+    def get_schedule(self, is_included: Mask) -> Schedule:
+        """Return the schedule of the first candidates, for which `is_included` is true."""
+        options = self.candidates.options
+        key = (is_included & options.is_feasible[: len(is_included)]).tobytes().rstrip(b"\0")
+        if key not in self._schedules:
+            self._schedules[key] = Schedule(
+                self.state, self.progress.queues, options, is_included, self.now_s
+            )
+        return self._schedules[key]
+
+    def get_expected_schedule(self) -> Schedule:
+        """Return the schedule of the known sensors that are expected to ask for a job."""
+        is_expected, options = self.candidates.probabilities > 0, self.candidates.options
+        is_expected |= options.is_last_resort & (self.compute_last_resort_quota() > 0)
+        return self.get_schedule(is_expected[: self.candidates.known_count])
+
     def has_unknown_peers(self, now_s: float) -> bool:
         """For a moment, a peer without a curve is assumed to have as many updates per sensor; then, none."""
         is_early = self.state.get_elapsed_time(now_s) < self.state.arrivals.first_arrival_s + UNKNOWN_PEER_S
@@ -106,31 +127,43 @@ class Tally:
         is_new = self.expects_unknown_sensors and 4 * arrivals.unknown_count > arrivals.arrived_count
         return is_new or self.state.predictor.has_fleet_lost_energy or self.compute_last_resort_quota() > 0
 
-    def is_quorum_reachable_within_farm_limits(self) -> bool:
-        count = self.capped_update_count
-        elapsed_s = self.state.get_elapsed_time(self.now_s)
+    def compute_limit_increase(self) -> float:
+        """Return by how many jobs the farms' limit must rise for the quorum to be within reach."""
+        state, count, gains = self.state, self.capped_update_count, [self.raised_update_counts]
+        elapsed_s = state.get_elapsed_time(self.now_s)
         for peer in (peer for peer in self.peers if peer.farm_count):
-            if peer.round_id != self.state.spec.round_id or not peer.arrived_count:
-                count += math.inf if elapsed_s < self.state.peer_wait_s else 0.0
-            elif min(elapsed_s, 2 * (self.now_s - peer.created_at_s)) < self.state.floor_start_s:
+            if peer.round_id != state.spec.round_id or not peer.arrived_count:
+                count += math.inf if elapsed_s < state.peer_wait_s else 0.0
+            elif min(elapsed_s, 2 * (self.now_s - peer.created_at_s)) < state.floor_start_s:
                 count += peer.capped_update_count
+                gains.append(peer.raised_update_counts)
             else:  # It has long been stalled.
                 count += peer.accepted_count
-        # The square root is three standard deviations of the loss.
-        return count >= self.state.spec.quorum + math.sqrt(max(self.missing_update_count, 0))
+        margin_count = math.sqrt(max(self.missing_update_count, 0))  # Three standard deviations of the loss.
+        if (lacking_count := state.spec.quorum - count) + margin_count <= 0:
+            return 0.0
+        lacking_counts = np.array([lacking_count, lacking_count + margin_count])
+        totals = np.zeros(1 + max(map(len, gains)))
+        for counts in filter(None, gains):
+            totals[1:] += np.pad(counts, (0, len(totals) - 1 - len(counts)), "edge")
+        increases = np.interp(lacking_counts, totals, 2 ** np.arange(len(totals)) // 2, right=np.inf)
+        # Late in the round, a single farm may have to supply what is lacking.
+        increases = np.maximum(increases, self._late_fraction * lacking_counts / DEFAULT_SUCCESS_RATE)
+        # The limit was rounded down, so the last job of the margin does not raise it.
+        return float(np.ceil(increases - (1e-9, 1)).max(initial=0.0))
 
     def compute_farm_allowances(self) -> Floats:
         """Return how many more jobs each farm may have."""
-        limit = self.farm_limit if self.is_quorum_reachable_within_farm_limits() else math.inf
+        limit = self.farm_limit + self.compute_limit_increase()
         allowances: Floats = np.maximum(limit - self.farm_job_counts, 0.0)
         return allowances
 
     def count_farm_room(self) -> Floats:
-        """Return the allowances after the ledger's present jobs, with every offer counted as one."""
+        """Return the allowances after every job and offer whose update could still be accepted."""
         ledger, allowances = self.state.ledger, self.compute_farm_allowances()
         if allowances.min(initial=np.inf) >= self.state.max_farm_size:
             return np.full(len(allowances), np.inf)
-        farms = ledger.sensors.farm[(ledger.jobs.phase != JobPhase.NONE.value).nonzero()]
+        farms = ledger.sensors.farm[ledger.jobs.update_slots.nonzero()]
         return allowances + self.farm_job_counts - np.bincount(farms, minlength=len(allowances))
 
     def estimate_updates(self, lossless_count: float) -> float:
@@ -184,6 +217,8 @@ class Tally:
             return 0.0
         lacking_count = self.state.spec.quorum - self.healthy_update_count
         lacking_count -= sum(peer.healthy_update_count for peer in peers)
+        if lacking_count < 0.5:  # Updates are whole, so the round is expected to publish.
+            lacking_count = min(lacking_count, 0.0)
         total_count = self.last_resort_count + sum(peer.last_resort_count for peer in peers)
         return lacking_count * self.last_resort_count / total_count
 
@@ -201,33 +236,39 @@ class Tally:
             max(prior, DEFAULT_SUCCESS_RATE), is_success, max(prior**2, 1 - DEFAULT_SUCCESS_RATE)
         )
 
-    def _count_capped_updates(self, is_healthy: Mask, missing: Indexes) -> float:
-        """Return the updates that this partition can expect if no farm exceeds its limit."""
+    @property
+    def _late_fraction(self) -> float:
+        """From 0 to 1 over the second third of the round: the doubt that a jobless sensor will still poll."""
+        return min(max(self.state.get_elapsed_time(self.now_s) / self.state.floor_start_s - 1, 0), 1)
+
+    def _count_capped_updates(self, is_healthy: Mask, missing: Indexes) -> tuple[float, tuple[float, ...]]:
+        """Return the expected updates within the farms' limit, and what a limit 1, 2, 4... higher adds."""
         state, limit = self.state, self.farm_limit
         elapsed_s = state.get_elapsed_time(self.now_s)
         if state.arrivals.may_lack_farms(elapsed_s) and elapsed_s < state.floor_start_s:
-            return math.inf
+            return math.inf, ()
         timeout_at_s = state.contacts.get_evidence_time(self.now_s)
         timeout_at_s -= LIMIT_TIMEOUT_FRACTION * state.spec.settings.close_after_s
         options, progress = self.candidates.options, self.progress
         poll_at_s = np.maximum(state.ledger.reports.poll_at_s, state.sensors.second_poll_at_s)
         will_poll = (poll_at_s > timeout_at_s - OVERDUE_AFTER_S).take(options.sensors[: len(is_healthy)])
-        counts = count_possible_jobs(state, options, is_healthy & will_poll)
-        counts += np.bincount(state.ledger.sensors.farm.take(missing), minlength=len(counts))
+        counts = self.get_schedule(is_healthy & will_poll).job_counts
+        counts = counts + np.bincount(state.ledger.sensors.farm.take(missing), minlength=len(counts))
         running_count = np.count_nonzero(progress.is_running & (progress.overdue_at_s > timeout_at_s))
-        job_count = np.minimum(counts, np.maximum(limit - self.farm_job_counts, 0)).sum()
-        # Sensors that still have no job late in the round may not fit their gateways' queues.
-        job_count *= min(max(2 - elapsed_s / state.floor_start_s, 0), 1)
-        job_count += running_count - np.maximum(self.farm_job_counts - limit, 0).sum()
-        return self.accepted_count + DEFAULT_SUCCESS_RATE * float(job_count)
+        # An offer that can no longer run may still count against its farm's limit.
+        jobs, is_counted = state.ledger.jobs, is_healthy & will_poll & options.is_feasible[: len(will_poll)]
+        is_void = (jobs.update_slots != 0) & (jobs.phase == JobPhase.NONE.value)
+        is_void[np.append(missing, options.sensors[: len(is_counted)][is_counted])] = False
+        room_counts = limit - self.farm_job_counts
+        room_counts -= np.bincount(state.ledger.sensors.farm[is_void], minlength=len(counts))
+        capped_counts = np.minimum(counts, room_counts.clip(0))
+        excess_counts = np.minimum(-room_counts, self.farm_job_counts).clip(0)
+        job_count = (1 - self._late_fraction) * capped_counts.sum() + running_count - excess_counts.sum()
 
-
-def count_possible_jobs(state: RoundState, options: Options, weights: Floats | Mask) -> Floats:
-    """Return, by farm, the `weights` of the first sensors that can train or fit into the farm's slots."""
-    rows, farm_count = slice(len(weights)), state.ledger.farms.row_count
-    slot_counts = np.bincount(state.ledger.gateways.farm + 1, state.slot_counts, farm_count + 1)[1:]
-    counts, local_counts = (
-        np.bincount(options.farms[rows], weights * is_counted, farm_count)
-        for is_counted in (options.is_feasible[rows], options.local_airtime_s[rows] < np.inf)
-    )
-    return np.asarray(np.minimum(counts, local_counts + slot_counts), np.float64)
+        further_counts = counts - capped_counts
+        increases = (
+            2 ** np.arange(int(2 * (excess_counts + further_counts).max(initial=0)).bit_length())[:, None]
+        )
+        gains = DEFAULT_SUCCESS_RATE * np.minimum(increases, excess_counts).sum(axis=1)
+        gains += (increases - excess_counts).clip(0, further_counts) @ self.farm_success_rates
+        return self.accepted_count + DEFAULT_SUCCESS_RATE * float(job_count), tuple(gains.tolist())

@@ -89,7 +89,8 @@ class Terms:
         elif not forecast.is_reachable or (forecast.is_limited_by_farms and elapsed_s < window_s):
             latest_s = window_s  # Either can change once every sensor has woken.
         np.minimum(polls_s, state.opened_at_s + latest_s, out=polls_s)
-        polls_s[self.offers.lacks_offers[holders]] = now_s
+        is_scheduled = forecast.is_farm_scheduled[state.ledger.gateways.farm[holders]] & forecast.is_reachable
+        polls_s[self.offers.lacks_offers[holders] | is_scheduled] = now_s
         return terms
 
     @cached_property
