@@ -6,13 +6,13 @@ from concurrent.futures import ProcessPoolExecutor
 from itertools import pairwise
 
 import msgspec
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from joulefed.audit.log_checks import LogChecker
 from joulefed.audit.version_checks import check_record
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig
-from joulefed.coordinator.log.formats import BlobReader, RoundRecord
+from joulefed.coordinator.log.formats import BlobReader, LogEntry, RoundRecord
 from joulefed.coordinator.log.history import iterate_records, read_record
 from joulefed.coordinator.log.records import View, decode_stored
 from joulefed.coordinator.log.versions import VersionReader
@@ -86,15 +86,19 @@ async def audit_log(
     records = await _read_records(read_blob, view, round_limit)
     step = max(PARTITION_ROUNDS_PER_TASK // len(view.heads), 1)
     selections = [slice(start, start + step + 1) for start in range(0, max(len(records) - 1, 1), step)]
+    tasks = [(view, records, selections[-1])]
+    for selection in reversed(selections[:-1]):
+        tasks.append(
+            (await _rewind_view(read_blob, tasks[-1][0], records[selection.stop]), records, selection)
+        )
+    tasks.reverse()
     check_in_count = sum(record.summary.check_in_count for record in records[1:])
     if config is None or check_in_count < MIN_PARALLEL_CHECK_IN_COUNT:
-        reports = [await _audit_rounds(read_blob, view, records, selection) for selection in selections]
+        reports = [await _audit_rounds(read_blob, *task) for task in tasks]
     else:
         executor = ProcessPoolExecutor(count_cores(), multiprocessing.get_context("spawn"))
         try:
-            futures = [
-                executor.submit(_connect_and_audit, config, view, records, item) for item in selections
-            ]
+            futures = [executor.submit(_connect_and_audit, config, *task) for task in tasks]
             reports = await asyncio.gather(*map(asyncio.wrap_future, futures))
         finally:
             executor.shutdown(cancel_futures=True)
@@ -103,6 +107,20 @@ async def audit_log(
     round_count = sum(report.round_count for report in reports)
     update_count = sum(report.update_count for report in reports)
     return AuditReport(round_count, len(violations), violations, update_count)
+
+
+async def _rewind_view(read_blob: BlobReader, view: View, record: RoundRecord) -> View:
+    """Return `view` with each log ending in the round of `record`, or before it.
+
+    A log links backwards, so a task would otherwise read all later rounds to reach its own.
+    """
+    update_segments, heads = {ref.partition: ref for ref in record.update_segments}, []
+    for index, head in enumerate(view.heads):
+        newest = update_segments.get(index, head.position.newest)
+        while newest and newest.partition == index and newest.round_id > record.summary.round_id:
+            newest = decode_stored(await read_blob(newest), LogEntry).previous
+        heads.append(replace(head, position=replace(head.position, newest=newest)))
+    return replace(view, heads=heads)
 
 
 async def _audit_rounds(

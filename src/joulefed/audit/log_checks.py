@@ -57,15 +57,7 @@ class LogChecker:
             is_base_found = ref.kind is BlobKind.CHECKPOINT and ref.round_id < first_round_id
             return True
 
-        # The log links backwards, so the listing starts at the first later segment that a record names.
-        later_segments = (
-            ref
-            for record in self._records.values()
-            for ref in record.update_segments
-            if ref.partition == index and ref.round_id >= round_ids.stop
-        )
-        newest = next(later_segments, position.newest)
-        refs = await list_log(read_blob, newest, is_included, stop_at_checkpoint=False)
+        refs = await list_log(read_blob, position.newest, is_included, stop_at_checkpoint=False)
         partition = Partition(index, layout) if position.retained_round_id == 0 and not has_parent else None
         for ref in takewhile(lambda ref: ref.round_id < round_ids.stop, refs):
             if ref.kind is BlobKind.CHECKPOINT:
