@@ -50,3 +50,11 @@ def test_unwritable_file_keeps_the_list_in_memory_until_it_can_be_stored(config)
     cache.path.rmdir()
     cache.adopt_membership(CHANGED)
     assert cache.stored_generation == 5
+
+
+def test_damage_to_a_removed_name_is_detected(config):
+    (cache := MembershipCache(config)).adopt_membership(
+        replace(CHANGED, removed_names=frozenset(["r-1", "r-2"]))
+    )
+    cache.path.write_bytes(cache.path.read_bytes().replace(b"r-1", b"r-3"))
+    assert MembershipCache(config).membership.addresses == (SEED,)

@@ -30,6 +30,7 @@ def _log_warning(event: str, **fields: str) -> None:
 class _CacheFile(msgspec.Struct):
     membership: Membership
     digest: str  # Of the list and the authority, so that another cluster's file is not used either.
+    full_digest: str | None = None  # Of every field. Release 0.3.0 checks and writes only `digest`.
 
 
 class MembershipCache:
@@ -59,7 +60,8 @@ class MembershipCache:
         try:
             with self.path.open("rb") as file:
                 content = msgspec.json.decode(file.read(MAX_FILE_BYTES), type=_CacheFile)
-            if content.digest != self._compute_digest(content.membership):
+            expected = self._build_file(content.membership)
+            if content not in (expected, replace(expected, full_digest=None)):
                 raise ValueError("the file is damaged, or belongs to another cluster")
         except FileNotFoundError:
             return None
@@ -71,11 +73,15 @@ class MembershipCache:
     def _write_file(self) -> None:
         stored = self._read_file()  # Several processes may share a bundle.
         if stored is None or stored.generation < self.membership.generation:
-            content = _CacheFile(self.membership, self._compute_digest(self.membership))
+            content = self._build_file(self.membership)
             write_output_file(self.path, msgspec.json.format(msgspec.json.encode(content)))
             sync_path(self.path)
             sync_path(self.path.parent)
         self.stored_generation = self.membership.generation
+
+    def _build_file(self, membership: Membership) -> _CacheFile:
+        full_digest = blake3(msgspec.json.encode(membership, order="deterministic")).hexdigest()
+        return _CacheFile(membership, self._compute_digest(membership), full_digest)
 
     def _compute_digest(self, membership: Membership) -> str:
         with translate_errors(OSError, self._authority_path):

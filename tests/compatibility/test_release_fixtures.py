@@ -17,6 +17,7 @@ from joulefed.audit.auditor import audit_cluster
 from joulefed.client.gateway import GatewayClient
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig, ReplicaConfig, load_config
+from joulefed.deployment.access import revoke_serials
 from joulefed.deployment.backup import read_manifest, restore_replica, write_backup
 from joulefed.deployment.specification import ClusterSpecification
 from joulefed.gateway.config import GatewayConfig
@@ -175,7 +176,8 @@ async def start_replica(release, directory, fill_data_directory):
         await asyncio.to_thread(fill_data_directory, config)
         cluster.start()
         async with OperatorClient(cluster.client_config) as operator:
-            await operator.wait_until_ready()
+            if (await operator.wait_until_ready()).awaits_revocations:
+                await revoke_serials(cluster.authority, cluster.client_config, [])
             expected_rounds = json.loads((directory / "rounds.json").read_text())
             rounds = convert_to_json(await operator.list_rounds())[-len(expected_rounds) :]
             assert select_recorded_keys(rounds, expected_rounds) == expected_rounds

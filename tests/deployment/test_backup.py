@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.gateway import GatewayClient
 from joulefed.client.operator import OperatorClient
-from joulefed.deployment.access import find_gateway_serials
+from joulefed.deployment.access import find_gateway_serials, revoke_serials
 from joulefed.deployment.backup import read_manifest, restore_replica, write_backup
 from joulefed.errors import InputError
 from joulefed.protocol.codec import decode_reply, encode_message
@@ -30,7 +30,7 @@ async def run_round(cluster, backup_directory):
     cluster.start()
     async with OperatorClient(cluster.client_config) as operator:
         await operator.wait_until_ready()
-        await operator.revoke_certificates([], is_complete=True)
+        await revoke_serials(cluster.authority, cluster.client_config, [])
         async with await connect_gateway(cluster) as gateway:
             batch, _ = await publish_round(operator, gateway)
         await write_backup(operator, backup_directory)
@@ -106,12 +106,12 @@ async def test_restore_readmits_no_revoked_gateway_quarantined_farm_or_earlier_m
             await asyncio.to_thread(restore_replica, config, tmp_path / "backup")
             cluster.start()
             status = await operator.wait_until_ready()
-            assert status.quorum == (await operator.list_rounds(1))[0].quorum
 
             assert isinstance(await connect_stolen_gateway(), Retry)
             with pytest.raises(InputError, match="certificate revoke"):
                 await operator.resume()
             assert (await run_command("resume", "--after=0"))["quarantined_farm_ids"] == ["farm", "later"]
+            assert status.quorum == (await operator.list_rounds(1))[0].quorum
             assert (await connect_stolen_gateway()).code is ErrorCode.FORBIDDEN
 
             async with await connect_gateway(cluster) as gateway:
@@ -147,7 +147,7 @@ async def test_label_keys_outlive_restores_even_if_their_farms_do_not_connect_in
                 await asyncio.to_thread(restore_replica, config, directory)
                 cluster.start()
                 await operator.wait_until_ready()
-            await operator.revoke_certificates([], is_complete=True)
+                await revoke_serials(cluster.authority, cluster.client_config, [])
 
             assert [await declare_key(farm_id, 8) for farm_id in "abc"] == [7] * 3
             assert (await declare_key("d", 9, 7), await declare_key("new", 8)) == (9, 8)

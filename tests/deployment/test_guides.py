@@ -54,9 +54,10 @@ def check_bundle_is_refused(guide):
 async def restore_backup(guide, operator):
     *restore_blocks, resume_block = read_blocks("recover.md", "Restore")
     guide.run_blocks(*restore_blocks)
-    assert (await operator.wait_until_ready()).is_paused
-    (summary,) = await operator.list_rounds(1)
+    status = await operator.wait_until_ready()
+    assert status.is_paused
     guide.run_blocks(resume_block)
+    (summary,) = await operator.list_rounds(1, status.round_id + 1)
     return summary
 
 

@@ -129,6 +129,7 @@ async def test_pilot_grows_to_three_and_its_first_machine_is_removed_for_good(tm
         shutil.rmtree(pilot.data_directory)
         shutil.move(tmp_path / "pilot-disk", pilot.data_directory)
         MembershipCache(pilot).path.unlink()
+        (pilot.data_directory / "metadata.sqlite.identity").unlink()  # As in a snapshot, no file is a copy.
         machines.start_replica("replica-1")
         async with OperatorClient(pilot, timeout_s=60.0) as outdated_client:
             assert (await outdated_client.get_status()).model_version == 1
@@ -143,7 +144,8 @@ async def test_pilot_grows_to_three_and_its_first_machine_is_removed_for_good(tm
         options = (tmp_path / "backup", "--alone", "--config", machines.get_replica_path("replica-2"))
         await asyncio.to_thread(run_for_json, "cluster", "restore", *options)
         machines.start_replica("replica-2")
-        await operator.revoke_certificates([], is_complete=True)
+        await operator.wait_until_ready()
+        await machines.run_command("certificate", "revoke")
         assert operator.membership.owner_names == ["replica-2"]
         assert await gateway.send_request(saved[0]) == Expired()
 

@@ -8,6 +8,7 @@ import pytest
 
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.operator import OperatorClient
+from joulefed.deployment.access import revoke_serials
 from joulefed.deployment.backup import restore_replica, write_backup
 from joulefed.errors import InputError
 from joulefed.learning.aggregation import Update, build_batch
@@ -62,5 +63,6 @@ async def test_steps_stay_readable_through_rollback_prune_and_restore(tmp_path):
             await asyncio.to_thread(restore_replica, config, tmp_path / "backup")
             cluster.start()
             await operator.wait_until_ready()
+            await revoke_serials(cluster.authority, cluster.client_config, [])
             await check_versions(operator, expected, 5)
             np.testing.assert_array_equal((await operator.fetch_model())[1], expected[5])

@@ -56,3 +56,9 @@ def test_removal_is_undone_when_commits_need_the_replica_after_all():
     membership = begin_removal(build_membership("abc"), "c", report_ready("abc"))
     assert not membership.has_storage_majority("ac")
     assert choose_next_step(membership, report_ready("ac", 1)).has_storage_majority("ac")
+
+
+@pytest.mark.parametrize("state", [MemberState.ADDING, MemberState.REMOVING])
+def test_dead_replica_that_may_vote_counts_as_a_failure(state):
+    assert build_membership("abcd", d=state).count_tolerated_failures("abc") == 0
+    assert build_membership("abcd", d=state).count_tolerated_failures("abcd") == 1

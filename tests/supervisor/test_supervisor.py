@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.operator import OperatorClient
+from joulefed.deployment.access import revoke_serials
 from joulefed.deployment.backup import restore_replica, write_backup
 from joulefed.deployment.doctor import Severity, diagnose_config
 from joulefed.errors import UnavailableError
@@ -248,7 +249,7 @@ async def test_disk_from_an_earlier_restore_of_the_same_backup_rolls_nothing_bac
             await asyncio.to_thread(restore_replica, config, tmp_path / "backup")
         cluster.start()
         await operator.wait_until_ready(90.0)
-        await operator.revoke_certificates([], is_complete=True)
+        await revoke_serials(cluster.authority, cluster.client_config, [])
         async with await connect_gateway(cluster) as gateway:
             saved = await publish_round(operator, gateway)
         return saved, (await call_member(cluster, FIRST, "/v3/cluster/member/list", {}))["header"][
@@ -264,7 +265,7 @@ async def test_disk_from_an_earlier_restore_of_the_same_backup_rolls_nothing_bac
             cluster.kill_replica(FIRST)
             shutil.rmtree(data_directory := cluster.replica_configs[FIRST].data_directory)
             shutil.move(tmp_path / FIRST, data_directory)
-            earlier_round = max(data_directory.glob("blobs/0/1???"))
+            earlier_round = max(data_directory.glob("blobs/0/1??????"))
             async with await connect_gateway(cluster) as gateway:
                 await check_recovery(cluster, operator, gateway, *saved)
             assert list(data_directory.glob("blobs-before-*")) and not earlier_round.exists()

@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
 
+from joulefed.client.calls import RevocationsPendingError
 from joulefed.client.operator import OperatorClient
 from joulefed.config import AnyConfig, ClientConfig, load_config
 from joulefed.errors import UnavailableError
@@ -21,6 +22,14 @@ def call_cluster(
 ) -> ResultT:
     async def run_operation() -> ResultT:
         async with OperatorClient(config, timeout_s) as client:
+            try:
+                return await operation(client)
+            except RevocationsPendingError:
+                from joulefed.deployment import access  # Slow to import, and needed only after a restore.
+
+                if (authority := access.find_authority(config_path)) is None:
+                    raise
+                await access.revoke_serials(authority, config, [])
             return await operation(client)
 
     config = load_client_config(config_path)

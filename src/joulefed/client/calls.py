@@ -1,6 +1,8 @@
 """Single calls of a worker's endpoints."""
 
+from collections.abc import Mapping
 from contextlib import suppress
+from http import HTTPStatus
 from typing import cast
 
 import aiohttp
@@ -31,6 +33,20 @@ class OutdatedMembershipError(UnavailableError):
         self.membership = membership
 
 
+class OutdatedCommandError(JoulefedError):
+    """The worker did nothing, because another command has been applied since the client's last status."""
+
+
+class RevocationsPendingError(InputError):
+    """A restored cluster did nothing, because it cannot tell whether the client's certificate is revoked."""
+
+    def __init__(self) -> None:
+        super().__init__(
+            "the restored backup may predate a revocation: first run "
+            "`joulefed certificate revoke --cluster DIR`, which resends all of them"
+        )
+
+
 async def call_endpoint(
     session: aiohttp.ClientSession,
     worker_url: str,
@@ -39,8 +55,9 @@ async def call_endpoint(
     timeout_s: float,
     min_version: int = 0,
     generation: int | None = None,
+    extra_headers: Mapping[str, str] | None = None,
 ) -> ResultT:
-    url, headers = worker_url + endpoint.path, {MIN_VERSION_HEADER: str(min_version)}
+    url, headers = worker_url + endpoint.path, {MIN_VERSION_HEADER: str(min_version), **(extra_headers or {})}
     if generation is not None:
         headers[GENERATION_HEADER] = str(generation)
     body, query = (None, msgspec.to_builtins(parameters))
@@ -58,6 +75,10 @@ async def call_endpoint(
         with suppress(msgspec.DecodeError):
             raise OutdatedMembershipError(msgspec.json.decode(content, type=Membership))
     cause = describe_error_reply(status, content)
+    if status == HTTPStatus.PRECONDITION_FAILED:
+        raise OutdatedCommandError(cause)
+    if status == HTTPStatus.LOCKED:
+        raise RevocationsPendingError
     if status >= 500:
         raise UnavailableError(f"{url}: {cause}")
     raise InputError(cause) if status == 400 else JoulefedError(f"{url}: {cause}")

@@ -1,6 +1,7 @@
 """The Python client of the operator API."""
 
 import asyncio
+import secrets
 import time
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
@@ -9,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 from msgspec.structs import astuple, replace
 
-from joulefed.client.calls import OutdatedMembershipError, call_endpoint
+from joulefed.client.calls import OutdatedCommandError, OutdatedMembershipError, call_endpoint
 from joulefed.client.replicas import inspect_replicas, list_lagging_replicas
 from joulefed.config import ClientConfig
 from joulefed.errors import InputError, JoulefedError, UnavailableError
@@ -62,6 +63,9 @@ class OperatorClient(AsyncClosable):
         self._preferred_name = ""  # Of the replica that answered last.
         self._session = create_session(create_client_context(config.tls))
         self._min_version = 0
+        self._command_count: int | None = None  # In the last status.
+        self._failed_attempt_count = 0
+        self.authority_signature = ""  # For `endpoints.SIGNATURE_HEADER`.
 
     @property
     def membership(self) -> Membership:
@@ -75,6 +79,33 @@ class OperatorClient(AsyncClosable):
         self, endpoint: Endpoint[ParametersT, ResultT], parameters: ParametersT
     ) -> ResultT:
         check_parameters(parameters)
+        if endpoint.method == "POST" and endpoint.result_type is ClusterStatus:
+            return await self._send_command(endpoint, parameters)
+        return await self._try_replicas(endpoint, parameters, {})
+
+    async def _send_command(
+        self, endpoint: Endpoint[ParametersT, ResultT], parameters: ParametersT
+    ) -> ResultT:
+        """An attempt that has timed out may still run, so each states the command's id and the count."""
+        headers = {endpoints.COMMAND_ID_HEADER: secrets.token_hex(8)}
+        if (count := self._command_count) is None:
+            count = (await self.get_status(include_replicas=False)).command_count
+        while True:
+            headers[endpoints.COMMAND_COUNT_HEADER] = str(count)
+            failed_count, max_count = self._failed_attempt_count, count + operator.MAX_RECENT_COMMAND_COUNT
+            try:
+                return await self._try_replicas(endpoint, parameters, headers)
+            except OutdatedCommandError as error:
+                may_be_applied = self._failed_attempt_count > failed_count
+                count = (await self.get_status(include_replicas=False)).command_count
+                if may_be_applied and count > max_count:
+                    raise UnavailableError(f"an earlier attempt may have taken effect: {error}") from error
+
+    async def _try_replicas(
+        self, endpoint: Endpoint[ParametersT, ResultT], parameters: ParametersT, headers: dict[str, str]
+    ) -> ResultT:
+        if self.authority_signature:
+            headers = headers | {endpoints.SIGNATURE_HEADER: self.authority_signature}
         deadline_s = time.monotonic() + self._timeout_s
         timeout_s = FIRST_ATTEMPT_TIMEOUT_S
         partition = parameters.partition if isinstance(parameters, operator.BlobQuery) else 0
@@ -95,11 +126,13 @@ class OperatorClient(AsyncClosable):
                         timeout_s,
                         self._min_version,
                         self.membership.generation,
+                        headers,
                     )
                 except OutdatedMembershipError as error:
                     self._cache.adopt_membership(error.membership)
-                    return await self.call_endpoint(endpoint, parameters)
+                    return await self._try_replicas(endpoint, parameters, headers)
                 except UnavailableError as error:
+                    self._failed_attempt_count += 1
                     causes.append(str(error))
                     timeout_s = max(timeout_s, min(2 * (time.monotonic() - started_at_s), self._timeout_s))
                     continue
@@ -108,6 +141,7 @@ class OperatorClient(AsyncClosable):
                     self._cache.adopt_membership(result)
                 if isinstance(result, ClusterStatus):
                     self._min_version = max(self._min_version, result.model_version)
+                    self._command_count = result.command_count
                 return result
             if time.monotonic() >= deadline_s:
                 raise UnavailableError(f"no replica answered: {'; '.join(causes)}")

@@ -10,7 +10,12 @@ from joulefed.client.stream import Stream, StreamObserver
 from joulefed.config import TlsFiles
 from joulefed.errors import UnavailableError
 from joulefed.protocol.codec import decode_reply, encode_message
-from joulefed.protocol.endpoints import GATEWAY_PATH, MAX_STREAM_REQUEST_BYTES, STREAM_PROTOCOL_NAME
+from joulefed.protocol.endpoints import (
+    GATEWAY_PATH,
+    GENERATION_HEADER,
+    MAX_STREAM_REQUEST_BYTES,
+    STREAM_PROTOCOL_NAME,
+)
 from joulefed.protocol.messages import Batch, Reply, Request, WatchRound
 from joulefed.runtime.http import create_session, send_http_request
 from joulefed.tls import create_client_context
@@ -78,8 +83,10 @@ class GatewayTransport:
         message = encode_message(request)
         if fits_stream(request, len(message)):
             return await self.open_stream(worker_url).exchange(message, timeout_s)
-        url = worker_url + GATEWAY_PATH
-        status, content = await send_http_request(self._session, url, timeout_s or POST_TIMEOUT_S, message)
+        url, headers = worker_url + GATEWAY_PATH, {GENERATION_HEADER: str(self.observer.member_generation)}
+        status, content = await send_http_request(
+            self._session, url, timeout_s or POST_TIMEOUT_S, message, headers=headers
+        )
         if status == HTTPStatus.INTERNAL_SERVER_ERROR:
             raise UnavailableError(f"{url}: HTTP status {status}")
         return content

@@ -19,6 +19,7 @@ from joulefed.coordinator.api.access import AccessControl
 from joulefed.coordinator.api.server import Server
 from joulefed.coordinator.worker.bootstrap import load_first_snapshot
 from joulefed.coordinator.worker.heartbeats import HeartbeatSender
+from joulefed.coordinator.worker.high_water import HighWaterWriter
 from joulefed.coordinator.worker.members import MemberFollower
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.coordinator.worker.views import ViewTracker
@@ -41,6 +42,7 @@ async def run_workers(config: ReplicaConfig, partitions: Sequence[int], is_disk_
         access, metadata = AccessControl(), open_metadata_store(config)
         members = MemberFollower(config, metadata, access.set_revoked_serials)
         await retry_until_available(members.read_membership)
+        access.removed_names = members.get_membership().removed_names
         config = replace(config, partition_count=members.get_membership().partition_count)
         blobs = {
             partition: ReplicatedBlobStore(config, partition, session, members.get_membership)
@@ -56,7 +58,11 @@ async def run_workers(config: ReplicaConfig, partitions: Sequence[int], is_disk_
         snapshot = await load_first_snapshot(config, partitions[0], metadata, blobs[partitions[0]])
         members.tracker = tracker = ViewTracker(metadata, snapshot, config.time_scale)
         workers = [Worker(config, partition, tracker, blobs[partition], session) for partition in partitions]
+        mark_writers = [HighWaterWriter(config)] if 0 in partitions else []
+        for writer in mark_writers:  # Before a client can see the number of a restored round.
+            await writer.store_mark(tracker.view)
         await asyncio.gather(
+            *(writer.follow_view(tracker) for writer in mark_writers),
             tracker.follow_changes(),
             members.follow_changes(blobs.values(), _report_copied_generation),
             HeartbeatSender(config, tracker, workers).send_heartbeats(),

@@ -1,7 +1,7 @@
 """Revocations, renewals and quarantines, in the authority's record and on the cluster.
 
 The record on the workstation is the one that lasts. A restored backup may predate any of the three, so the
-restored cluster serves no gateway until `revoke_serials` has sent all of them again.
+restored cluster serves only its status until `revoke_serials` has sent all of them again.
 """
 
 from collections.abc import Sequence
@@ -11,13 +11,24 @@ from pathlib import Path
 
 from cryptography.hazmat.primitives.serialization import Encoding
 
+from joulefed.audit.auditor import RemoteLog
+from joulefed.client.calls import RevocationsPendingError
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig
+from joulefed.coordinator.log.high_water import HighWaterMark, raise_high_water_mark, read_high_water_mark
+from joulefed.coordinator.log.restoration import MIN_SKIPPED_COUNT
+from joulefed.deployment.bundles import SPECIFICATION_FILE_NAME, Deployment
 from joulefed.deployment.certificates import Authority, get_identity, get_serial
 from joulefed.errors import InputError
 from joulefed.protocol import endpoints
-from joulefed.protocol.identity import Role
-from joulefed.protocol.operator import MAX_RENEWALS_PER_PAGE, MAX_REPLACED_SERIALS, Renewal, Renewals
+from joulefed.protocol.identity import Role, build_restore_statement
+from joulefed.protocol.operator import (
+    MAX_RENEWALS_PER_PAGE,
+    MAX_REPLACED_SERIALS,
+    Renewal,
+    Renewals,
+    Revocation,
+)
 from joulefed.runtime.filenames import encode_file_name
 from joulefed.runtime.fsync import sync_path
 from joulefed.runtime.output_files import write_output_file
@@ -62,15 +73,57 @@ async def revoke_serials(authority: Authority, config: ClientConfig, serials: Se
         if not (group_serials := set(map(get_serial, group))).isdisjoint(serials):
             for serial in group_serials:
                 authority.record_revocation(serial)
-    revoked = list(filter(authority.is_revoked, roles))
+    with suppress(InputError):  # A damaged mark must not delay a revocation. A restore reports it.
+        _record_high_water_mark(authority, HighWaterMark(0, frozenset(_list_revoked_serials(authority))))
     async with OperatorClient(config) as client:
-        if (await client.get_status(include_replicas=False)).awaits_revocations:
-            await QuarantineRecord(authority).resend_farms(client)
-            await send_renewals(authority, client)
-        for start in range(0, max(len(revoked), 1), SERIALS_PER_REQUEST):
-            end = start + SERIALS_PER_REQUEST
-            await client.revoke_certificates(revoked[start:end], is_complete=end >= len(revoked))
+        status = await client.get_status(include_replicas=False)
+        if not status.awaits_revocations:
+            return await _send_revocations(authority, client)
+        if roles[own_serial] is not Role.OPERATOR:
+            raise RevocationsPendingError
+        client.authority_signature = authority.sign_statement(
+            build_restore_statement(own_serial, status.round_id)
+        )
+        return await _complete_restore(authority, client)
+
+
+async def _complete_restore(authority: Authority, client: OperatorClient) -> list[str]:
+    view = await RemoteLog(client).read_view()
+    removed_names = view.membership.removed_names if view.membership else frozenset()
+    for identity in map(get_identity, authority.list_certificates()):
+        if identity.role is Role.REPLICA and identity.name in removed_names:  # As by `restore --alone`.
+            authority.record_revocation(identity.serial)
+    if view.membership and (authority.directory.parent / SPECIFICATION_FILE_NAME).exists():
+        Deployment(authority.directory.parent).record_membership(view.membership)
+    await QuarantineRecord(authority).resend_farms(client, view.control.backup_command_count)
+    await send_renewals(authority, client)
+    # The bundle of the replica that chose the number may have missed an earlier restore.
+    round_id = max(
+        view.round.round_id, read_high_water_mark(authority.directory).round_id + MIN_SKIPPED_COUNT
+    )
+    _record_high_water_mark(authority, HighWaterMark(round_id, frozenset(_list_revoked_serials(authority))))
+    return await _send_revocations(authority, client, round_id)
+
+
+async def _send_revocations(authority: Authority, client: OperatorClient, min_round_id: int = 0) -> list[str]:
+    revoked = _list_revoked_serials(authority)
+    for start in range(0, max(len(revoked), 1), SERIALS_PER_REQUEST):
+        end = start + SERIALS_PER_REQUEST
+        page = Revocation(revoked[start:end], is_complete=end >= len(revoked), min_round_id=min_round_id)
+        await client.call_endpoint(endpoints.REVOKE, page)
     return revoked
+
+
+def _list_revoked_serials(authority: Authority) -> list[str]:
+    return list(filter(authority.is_revoked, map(get_serial, authority.list_certificates())))
+
+
+def _record_high_water_mark(authority: Authority, mark: HighWaterMark) -> None:
+    """Raise the authority's mark, and that of each bundle that may replace a lost machine's."""
+    mark |= read_high_water_mark(authority.directory)
+    bundles = (path.parent for path in authority.directory.parent.glob("replicas/*/replica.toml"))
+    for directory in (authority.directory, *bundles):
+        raise_high_water_mark(directory, mark)
 
 
 async def renew_keys_in_use(
@@ -103,14 +156,14 @@ async def send_renewals(authority: Authority, client: OperatorClient) -> None:
 
 
 class QuarantineRecord:
-    """One file per farm, which contains the farm's id."""
+    """One file per farm, which has the farm's id and then a line with the quarantine's `command_count`."""
 
     def __init__(self, authority: Authority) -> None:
         self._directory = authority.directory / "quarantined"
 
-    def add_farm(self, farm_id: str) -> None:
+    def add_farm(self, farm_id: str, command_count: int) -> None:
         self._directory.mkdir(exist_ok=True)
-        write_output_file(self._directory / encode_file_name(farm_id), farm_id.encode())
+        write_output_file(self._directory / encode_file_name(farm_id), f"{farm_id}\n{command_count}".encode())
         for path in (self._directory / encode_file_name(farm_id), self._directory, self._directory.parent):
             sync_path(path)
 
@@ -119,6 +172,12 @@ class QuarantineRecord:
             (self._directory / encode_file_name(farm_id)).unlink()
             sync_path(self._directory)
 
-    async def resend_farms(self, client: OperatorClient) -> None:
+    async def resend_farms(self, client: OperatorClient, backup_command_count: int) -> None:
+        """Resend the quarantines from after the backup. It holds each earlier one, or else its release."""
         for path in self._directory.glob("[!.]*"):
-            await client.quarantine_farm(path.read_bytes().decode(), force=True)
+            content = path.read_bytes().decode()
+            farm_id, _, command_count = content.rpartition("\n")
+            if not farm_id or not command_count.isdecimal():  # Release 0.3.0 counted no commands.
+                farm_id, command_count = content, "1"
+            if int(command_count) > backup_command_count:
+                await client.quarantine_farm(farm_id, force=True)

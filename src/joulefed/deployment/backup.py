@@ -1,7 +1,6 @@
 """Backups: the settings, the round records and the model versions, laid out like a data directory."""
 
 import asyncio
-import time
 from pathlib import Path
 
 from msgspec.structs import asdict, replace
@@ -16,14 +15,13 @@ from joulefed.coordinator.log.restoration import BACKUP_VIEW_FILE_NAME
 from joulefed.errors import InputError, translate_errors
 from joulefed.membership_cache import MembershipCache
 from joulefed.runtime.fsync import replace_file
-from joulefed.storage.blobs import BlobNotFoundError, LocalBlobStore, compute_digest
-from joulefed.storage.refs import BlobRef
+from joulefed.storage.blobs import BlobNotFoundError, LocalBlobStore, compute_digest, parse_file_name
+from joulefed.storage.refs import BlobKind, BlobRef
 from joulefed.supervisor.bootstrap import initialize_data_directory
 from joulefed.supervisor.directory_lock import lock_data_directory
 
 # The hexadecimal digest of the encoded `BackupView`, a newline, and that encoding.
 MANIFEST_FILE_NAME = "manifest"
-MAX_CLOCK_SKEW_S = 60.0
 
 
 async def write_backup(client: OperatorClient, directory: Path) -> View:
@@ -31,10 +29,10 @@ async def write_backup(client: OperatorClient, directory: Path) -> View:
     log = RemoteLog(client)
     manifest_path = directory / MANIFEST_FILE_NAME
     with lock_data_directory(directory, timeout_s=0):
-        previous = read_manifest(directory) if manifest_path.exists() else None
-        view = await log.read_view()
+        previous_refs = _list_previous_records(directory)
+        view = _keep_earlier_versions(await log.read_view(), directory)
         record_refs = await _copy_history(log.read_blob, view, directory)
-        if previous is not None and previous.round.record not in record_refs:
+        if not record_refs.issuperset(previous_refs):
             raise InputError(f"{directory} holds rounds that this cluster lacks: choose another directory")
         key_ids = await read_restored_key_ids(log.read_blob, view.control)
         farms = (await client.get_fleet()).farms
@@ -52,8 +50,6 @@ def restore_replica(config: ReplicaConfig, backup_directory: Path, is_alone: boo
     view = read_manifest(backup_directory)
     if differences := config.model.list_differences(view.control.model):
         raise InputError(f"the replica's {' and '.join(differences)} in the backup")
-    if (skew_s := view.round.written_unix_s - time.time()) > MAX_CLOCK_SKEW_S:
-        raise InputError(f"this machine's clock is {skew_s:.0f} s before the time of the backup: set it")
     partition_count = MembershipCache(config).membership.partition_count
     view = replace(view, control=replace(view.control, partition_count=partition_count))
     source = LocalBlobStore(backup_directory, 0)
@@ -75,6 +71,43 @@ def read_manifest(directory: Path) -> BackupView:
     if digest != compute_digest(data).encode():
         raise InputError(f"the backup is damaged: {path} does not match its digest")
     return decode_stored(data, BackupView)
+
+
+def _keep_earlier_versions(view: View, directory: Path) -> View:
+    """Return `view` without any pruning since the last backup in `directory`, which has those versions."""
+    try:
+        previous = read_manifest(directory)
+    except InputError:
+        return view
+    control = replace(
+        view.control,
+        pruned_round_id=min(view.control.pruned_round_id, previous.control.pruned_round_id),
+        oldest_version=min(view.control.oldest_version, previous.control.oldest_version),
+    )
+    if control != view.control and view.control.oldest_version > previous.round.version + 1:
+        raise InputError(
+            f"{directory} ends at version {previous.round.version}, and the cluster has pruned the versions "
+            f"before {view.control.oldest_version}: choose another directory"
+        )
+    return replace(view, control=control)
+
+
+def _list_previous_records(directory: Path) -> list[BlobRef]:
+    """Return records that a cluster must have to update the backup in `directory`."""
+    if not (directory / MANIFEST_FILE_NAME).exists():
+        return []
+    try:
+        return [read_manifest(directory).round.record]
+    except InputError:
+        store = LocalBlobStore(directory, 0)
+        refs = [
+            parse_file_name(0, round_id, name)
+            for round_id in store.list_round_ids()
+            for name in store.list_file_names(round_id)
+        ]
+        if not (record_refs := [ref for ref in refs if ref.kind is BlobKind.RECORD]):
+            raise  # The file may be another program's.
+        return record_refs
 
 
 async def _copy_history(read_blob: BlobReader, view: View, directory: Path) -> set[BlobRef]:

@@ -120,6 +120,10 @@ class Authority:
         write_output_file(copy_path, certificate.public_bytes(PEM))
         return certificate
 
+    def sign_statement(self, statement: bytes) -> str:
+        """Return the client root's signature of `statement` in hexadecimal."""
+        return self._client_root.key.sign(statement, ec.ECDSA(hashes.SHA256())).hex()
+
     def list_certificates(self) -> list[x509.Certificate]:
         return [load_certificates(path)[0] for path in sorted((self.directory / "issued").glob("*.pem"))]
 

@@ -14,6 +14,10 @@ MAX_STREAM_REPLY_BYTES = 2**25  # Twice the largest model.
 MIN_VERSION_HEADER = "Joulefed-Min-Version"
 # The generation of the client's member list. A worker with a higher one answers 409 with its list.
 GENERATION_HEADER = "Joulefed-Member-Generation"
+COMMAND_ID_HEADER = "Joulefed-Command-Id"
+COMMAND_COUNT_HEADER = "Joulefed-Command-Count"
+# The authority's hexadecimal signature of `build_restore_statement`, which a restored cluster requires.
+SIGNATURE_HEADER = "Joulefed-Authority-Signature"
 
 ParametersT = TypeVar("ParametersT", bound=operator.Parameters)
 ResultT = TypeVar("ResultT")

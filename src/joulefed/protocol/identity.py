@@ -20,3 +20,8 @@ class Identity(msgspec.Struct, frozen=True):
     farm_id: str
     serial: str  # Lowercase hexadecimal without leading zeros.
     expiry_unix_s: int = 0
+
+
+def build_restore_statement(serial: str, restored_round_id: int) -> bytes:
+    """Return what the authority signs to let the certificate `serial` complete one restore."""
+    return f"joulefed restore {restored_round_id} {serial}".encode()

@@ -123,7 +123,8 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
 
     def count_tolerated_failures(self, ready_names: Collection[str]) -> int:
         """Return how many more of `ready_names` can fail. It is negative if they are no majority."""
-        return min(len(names.intersection(ready_names)) - len(names) // 2 - 1 for names in self.storage_lists)
+        lists = (*self.storage_lists, frozenset(address.name for address in self.addresses))  # And etcd's.
+        return min(len(names.intersection(ready_names)) - len(names) // 2 - 1 for names in lists)
 
     def build_successor(self, **changes: object) -> Self:
         return replace(self, generation=self.generation + 1, **changes)

@@ -16,11 +16,19 @@ MAX_ROUNDS_PER_PAGE = 1000
 MAX_LISTED_BATTERY_COUNT = 50_000
 MAX_RENEWALS_PER_PAGE = 400
 MAX_REPLACED_SERIALS = 32
+MAX_RECENT_COMMAND_COUNT = 64  # The cluster recognizes the retry of so many.
 ENERGY_BIN_EDGES_J = (0.0, 1.0, 2.0, 3.0, 4.0, 6.0, 8.0, 10.0, 12.0, 15.0, 18.0, 25.0, 100.0, 1000.0)
 
 
 class Parameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """The query of a GET request, or the JSON body of a POST request."""
+
+
+class Command(msgspec.Struct, frozen=True):
+    """Every attempt of a command has one `command_id`. It applies only while no other command has."""
+
+    command_id: Name
+    expected_count: Counter  # `ClusterStatus.command_count`.
 
 
 class RoundsQuery(Parameters, frozen=True):
@@ -90,6 +98,7 @@ class Rollback(VersionChoice, frozen=True):
 class Revocation(Parameters, frozen=True):
     serials: Annotated[list[Annotated[str, Meta(pattern="^[0-9a-fA-F]{1,40}$")]], Meta(max_length=1000)]
     is_complete: bool = False  # With this request, the cluster has every revocation of the authority.
+    min_round_id: Counter = 0  # With `is_complete`, a restored round with a lower id is first renumbered.
 
 
 Serial = Annotated[str, Meta(pattern="^[1-9a-f][0-9a-f]{0,39}$")]
@@ -265,9 +274,11 @@ class ClusterStatus(Result, frozen=True, kw_only=True):
     model: ModelSettings
     replicas: tuple[ReplicaStatus, ...] = ()  # Filled by the client, which asks each replica.
     tolerated_failure_count: int | None = None  # Likewise: how many more of them can fail.
-    awaits_revocations: bool = False  # After a restore: no gateway is served until they are resent.
+    awaits_revocations: bool = False  # After a restore: only the status is served until they are resent.
     quarantined_farm_ids: tuple[str, ...] = ()
     warning: str | None = None  # Why the open round is likely to be abandoned.
+    command_count: int = 0  # What the next command states in `COMMAND_COUNT_HEADER`.
+    rollback_version: int | None = None  # Only in the reply to a rollback: the version that it published.
 
 
 class Health(Result, frozen=True):

@@ -14,10 +14,12 @@ ETCD_DIRECTORY_NAME = "etcd"
 
 def uses_etcd(config: ReplicaConfig) -> bool:
     """Return False for a pilot: a single replica that has never had a peer."""
-    if MembershipCache(config).membership.addresses != (config.address,):
+    membership, directory = MembershipCache(config).membership, config.data_directory
+    if membership.addresses != (config.address,):
         return True
-    directory = config.data_directory
-    return (directory / ETCD_DIRECTORY_NAME).exists() and not (directory / SQLITE_FILE_NAME).exists()
+    # A replica that the bundle lists as registered may have joined since, and then sends the newer list.
+    may_have_grown = len(membership.members) > 1 or (directory / ETCD_DIRECTORY_NAME).exists()
+    return may_have_grown and not (directory / SQLITE_FILE_NAME).exists()
 
 
 def open_metadata_store(config: ReplicaConfig) -> MetadataStore:

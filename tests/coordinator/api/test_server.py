@@ -3,18 +3,27 @@
 import asyncio
 from unittest.mock import AsyncMock
 
+from msgspec.structs import replace
+
 from joulefed.client.operator import OperatorClient
+from joulefed.coordinator.api.gateway.service import GatewayService
 from joulefed.coordinator.api.operator.queries import Queries
+from joulefed.coordinator.log.formats import RetainedRound
+from joulefed.coordinator.log.records import Head, LogPosition, encode_stored
 from joulefed.coordinator.state.growth import build_grown_values
 from joulefed.deployment.certificates import get_serial
 from joulefed.protocol.identity import Role
+from joulefed.protocol.messages import Expired
 from joulefed.protocol.operator import Fleet, Parameters
 from joulefed.runtime.http import create_session, send_http_request
 from joulefed.runtime.retries import retry_until_available
 from joulefed.storage.peer_api import ROUNDS_PATH
+from joulefed.storage.refs import BlobKind, BlobRef
 from joulefed.supervisor.certificate_files import load_certificates
 from joulefed.tls import create_client_context
 from tests.support.live_cluster import create_cluster
+from tests.support.memory_log import GATEWAY, start_round
+from tests.support.messages import build_constant_batch
 from tests.support.waiting import TIMEOUT_S
 
 ENDLESS_CATCH_UP = """
@@ -53,3 +62,19 @@ async def test_fleet_covers_the_new_partitions_before_the_worker_restarts(runnin
     worker.call_owner = AsyncMock(return_value=Fleet([], []))
     await Queries(worker).get_fleet(Parameters())
     assert [call.args[0] for call in worker.call_owner.call_args_list] == [0, 1]
+
+
+async def test_retry_is_expired_once_a_third_partition_has_deleted_its_registry(running):
+    worker, log, batch = running[0], start_round(), build_constant_batch(1, 0, "a")
+    log.send_request(batch)
+    receipts = await worker.blobs.write_to_majority(
+        BlobKind.RECEIPTS, 1, encode_stored(log.partition.build_receipts())
+    )
+    log.partition.retained_rounds[1] = RetainedRound(
+        0.0, receipts, registry=BlobRef(1, BlobKind.CHECKPOINT, 2, 64 * "0")
+    )
+    control = replace(worker.tracker.view.control, partition_count=2)
+    await worker.tracker.swap_values(
+        {}, {"control": control, "partition/1": Head(position=LogPosition(retained_round_id=3))}
+    )
+    assert await GatewayService(worker)._refuse_archived_batch(log.partition, GATEWAY, batch) == Expired()

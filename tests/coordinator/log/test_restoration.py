@@ -1,5 +1,7 @@
+import random
 from types import SimpleNamespace
 
+import pytest
 from msgspec.structs import asdict, replace
 
 from joulefed.coordinator.log import restoration
@@ -9,25 +11,38 @@ from joulefed.storage.refs import BlobRef
 from tests.support.memory_log import MemoryLog
 
 
-async def test_versions_rise_whichever_backups_are_restored_in_turn(monkeypatch):
-    log, versions = MemoryLog(), []
+@pytest.fixture
+def log():
+    """Of a cluster that was created at time 0."""
+    return MemoryLog()
 
+
+@pytest.fixture
+def restore_backup(log, monkeypatch):
     async def write_blob(kind, round_id, data):
         log.blobs[ref := BlobRef(0, kind, round_id, compute_digest(data))] = data
         return ref
 
-    async def restore_backup(backup, unix_s):
+    async def restore_backup(backup, unix_s, *highest_round_id):
         """Return a backup of the restored cluster."""
         monkeypatch.setattr(restoration, "time", SimpleNamespace(time=lambda: unix_s))
         blobs = SimpleNamespace(read_blob=log.read_blob, write_to_majority=write_blob)
-        entry = decode_stored(
-            (await restoration.store_restored_round(backup, blobs, 1.0))[ROUND_KEY], RoundEntry
-        )
-        versions.append(entry.version)
-        return replace(backup, round=entry)
+        values = await restoration.store_restored_round(backup, blobs, 1.0, *highest_round_id)
+        return replace(backup, round=decode_stored(values[ROUND_KEY], RoundEntry))
 
-    older = BackupView(**asdict(log.view))
-    await restore_backup(await restore_backup(older, 9000.0), 9030.0)
-    await restore_backup(older, 9060.0)
-    await restore_backup(replace(older, round=replace(older.round, written_unix_s=8000.0)), 9090.0)
-    assert versions == sorted(set(versions))
+    return restore_backup
+
+
+async def test_versions_rise_whichever_backups_are_restored_in_turn(log, restore_backup):
+    generator, backups = random.Random(0), [BackupView(**asdict(log.view))]
+    for _ in range(50):
+        unix_s, previous = generator.choice((-3600.0, 0.0, 9000.0, 1e9)), backups[-1].round
+        backups.append(await restore_backup(generator.choice(backups), unix_s, previous.round_id))
+        assert backups[-1].round.version > previous.version + 100_000
+
+
+async def test_versions_rise_without_a_mark_if_the_periods_differ(log, restore_backup):
+    season = BackupView(**asdict(log.view))
+    settings = replace(season.control.settings, period_s=2.0, deadline_s=1.0)
+    first = await restore_backup(replace(season, control=replace(season.control, settings=settings)), 9000.0)
+    assert (await restore_backup(season, 9060.0)).round.version > first.round.version + 30

@@ -5,6 +5,7 @@ import pytest
 from joulefed.coordinator.log.records import Head
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import UnavailableError
+from joulefed.storage.metadata import SwapResult
 
 
 async def swap_concurrently(store, *swaps):
@@ -36,3 +37,9 @@ async def test_every_swap_of_a_failed_transaction_raises(store):
     store.compare_and_swap.side_effect = UnavailableError("no leader")
     errors = await swap_concurrently(store, ({}, "a"), ({}, "b"))
     assert [isinstance(error, UnavailableError) for error in errors] == [True, True]
+
+
+async def test_swap_that_fails_with_an_unchanged_view_is_not_repeated(store):
+    store.compare_and_swap.side_effect = 3 * [SwapResult(False, {})]  # The store's revision has gone back.
+    (error,) = await swap_concurrently(store, ({"round": 1}, "a"))
+    assert isinstance(error, UnavailableError) and store.compare_and_swap.await_count == 1

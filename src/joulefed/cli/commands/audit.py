@@ -1,12 +1,11 @@
 """`joulefed audit`."""
 
-import asyncio
 from typing import Annotated
 
 import typer
 
 from joulefed.audit.auditor import audit_cluster
-from joulefed.cli.connection import load_client_config
+from joulefed.cli.connection import call_cluster, load_client_config
 from joulefed.cli.output import ConfigOption, JsonOption, print_json
 
 
@@ -18,7 +17,7 @@ def run_command(
     as_json: JsonOption = False,
 ) -> None:
     """Replay the retained log against the promises and recompute each version. Exits 1 on a violation."""
-    report = asyncio.run(audit_cluster(load_client_config(config), rounds))
+    report = call_cluster(config, lambda _: audit_cluster(load_client_config(config), rounds))
     if as_json:
         print_json(report)
     else:

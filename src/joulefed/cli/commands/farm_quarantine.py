@@ -21,7 +21,7 @@ def run_command(
     if not status.phase.has_ended:
         message += f" Those that round {status.round_id} has assigned still count."
     if authority := find_authority(config):
-        QuarantineRecord(authority).add_farm(farm)
+        QuarantineRecord(authority).add_farm(farm, status.command_count)
     else:
         message += " --config is outside the cluster directory, so only a later backup records this."
     print_outcome(status, as_json, f"{message} `joulefed model rollback` removes its earlier updates.")

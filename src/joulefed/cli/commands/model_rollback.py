@@ -15,4 +15,4 @@ def run_command(
 ) -> None:
     """Republish old weights as the next version, once the round in progress has ended."""
     status = call_cluster(config, lambda client: client.roll_back_model(version))
-    print_outcome(status, as_json, f"Version {status.model_version} has the weights of version {version}.")
+    print_outcome(status, as_json, f"Version {status.rollback_version} has the weights of version {version}.")

@@ -3,8 +3,13 @@
 import asyncio
 import time
 from collections.abc import Collection
+from pathlib import Path
 
 from aiohttp import web
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.asymmetric import ec
 
 from joulefed.protocol.endpoints import GATEWAY_PATH
 from joulefed.protocol.identity import Identity, Role
@@ -27,6 +32,17 @@ def require_unrevoked(identity: Identity, revoked_serials: frozenset[str]) -> Id
     return identity
 
 
+def is_signed_by_authority(authority_path: Path, statement: bytes, signature: str) -> bool:
+    """Return whether the hexadecimal `signature` is that of the root that signs the clients."""
+    key = x509.load_pem_x509_certificates(authority_path.read_bytes())[-1].public_key()
+    assert isinstance(key, ec.EllipticCurvePublicKey)
+    try:
+        key.verify(bytes.fromhex(signature), statement, ec.ECDSA(hashes.SHA256()))
+    except (InvalidSignature, ValueError):
+        return False
+    return True
+
+
 def get_allowed_roles(method: str, route_path: str) -> Collection[Role]:
     if route_path.startswith(PEER_PATH_PREFIX):
         return (Role.REPLICA,)
@@ -41,6 +57,7 @@ class AccessControl:
     """Parses each connection's certificate once, and closes the connection if that is revoked or expires."""
 
     def __init__(self) -> None:
+        self.removed_names: frozenset[str] = frozenset()  # `restore --alone` knows no serial numbers.
         self._identities: dict[asyncio.Transport, Identity] = {}
         self._revoked_serials: frozenset[str] = frozenset()
         self._sweep_size = MIN_SWEEP_SIZE
@@ -67,7 +84,10 @@ class AccessControl:
         return identity
 
     def _get_valid_identity(self, transport: asyncio.Transport | None) -> Identity:
-        return require_unrevoked(self.get_identity(transport), self._revoked_serials)
+        identity = require_unrevoked(self.get_identity(transport), self._revoked_serials)
+        if identity.role is Role.REPLICA and identity.name in self.removed_names:
+            raise AccessDeniedError(f"{identity.name} was removed from the cluster")
+        return identity
 
     def get_identity(self, transport: asyncio.Transport | None) -> Identity:
         if transport is None:

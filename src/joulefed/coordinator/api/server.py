@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Sequence
 from functools import partial
+from http import HTTPStatus
 from typing import Any
 from weakref import WeakSet
 
@@ -10,6 +11,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from joulefed.client.calls import OutdatedCommandError, RevocationsPendingError
 from joulefed.config import ReplicaConfig
 from joulefed.coordinator.api.access import AccessControl, AccessDeniedError
 from joulefed.coordinator.api.gateway.forwarding import UNAVAILABLE_REPLY
@@ -20,6 +22,7 @@ from joulefed.coordinator.api.gateway.service import GatewayService
 from joulefed.coordinator.api.gateway.stream import ForwardingStream, GatewayStream
 from joulefed.coordinator.api.operator.http import OPERATIONS, OperatorApi
 from joulefed.coordinator.api.operator.openapi import build_openapi_description
+from joulefed.coordinator.api.preconditions import build_error_response, read_generation
 from joulefed.coordinator.api.renewals import RenewalSender
 from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, get_head_key
 from joulefed.coordinator.worker.partition_worker import Worker
@@ -28,7 +31,6 @@ from joulefed.protocol.endpoints import GATEWAY_PATH, STREAM_PROTOCOL_NAME, Endp
 from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.membership import Membership
 from joulefed.protocol.messages import Rejected
-from joulefed.protocol.operator import ErrorBody
 from joulefed.protocol.outcomes import ErrorCode
 from joulefed.protocol.streams import HANDSHAKE_TIMEOUT_S, PEER_PROTOCOL_NAME
 from joulefed.runtime.tls_server import TlsAcceptor
@@ -85,7 +87,7 @@ class Server:
 
     async def serve_clients(self, worker: Worker) -> None:
         """Answer gateways and operators, and follow revocations and ownership, until cancelled."""
-        service = GatewayService(worker)
+        service, self._membership = GatewayService(worker), worker.membership
         self._apis = (GatewayApi(service, self._pacer), OperatorApi(worker))
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._access.close_expiring_connections())
@@ -100,6 +102,7 @@ class Server:
                 self._access.set_revoked_serials(
                     view.control.revoked_serials | worker.membership.revoked_serials
                 )
+                self._access.removed_names = worker.membership.removed_names
                 self._renewals.has_changes.set()
                 self._membership = worker.membership
                 for stream in list(self._gateway_streams):
@@ -115,6 +118,8 @@ class Server:
         return self._apis
 
     async def _handle_gateway_post(self, request: web.Request) -> web.StreamResponse:
+        if self._is_behind(read_generation(request)):
+            raise UnavailableError("the replica's member list is older than the gateway's")
         return await self._get_apis()[0].handle_post(request, self._access.get_identity(request.transport))
 
     def _create_stream(self, transport: asyncio.Transport, role: Role) -> GatewayStream:
@@ -150,17 +155,17 @@ class Server:
     def _handle_probe(self, stream: GatewayStream) -> None:
         if self._membership is not None and stream in self._gateway_streams:
             stream.send_newer_membership(self._membership)
-        if self._apis is not None and not self._is_behind(stream):
+        if self._apis is not None and not self._is_behind(stream.member_generation):
             self._apis[0].service.forwarder.handle_probe(stream)
 
-    def _is_behind(self, stream: GatewayStream) -> bool:
+    def _is_behind(self, generation: int) -> bool:
         """A pilot whose whole machine was taken back in time runs alone, and only its clients can tell."""
-        return self._membership is not None and self._membership.generation < stream.member_generation
+        return self._membership is not None and self._membership.generation < generation
 
     def _submit_message(
         self, sender: Identity, message: memoryview, send_reply: ReplyCallback, stream: GatewayStream
     ) -> None:
-        if self._apis is None or self._is_behind(stream):
+        if self._apis is None or self._is_behind(stream.member_generation):
             send_reply(UNAVAILABLE_REPLY)
         elif sender.role is Role.REPLICA:
             self._apis[0].service.submit_forwarded_message(message, send_reply)
@@ -180,17 +185,17 @@ class Server:
         except AccessDeniedError as error:
             if is_gateway_path:
                 return build_gateway_response(Rejected(ErrorCode.FORBIDDEN, str(error)), 403)
-            return _build_error_response(error, 403)
+            return build_error_response(error, 403)
+        except RevocationsPendingError as error:
+            return build_error_response(error, HTTPStatus.LOCKED)
+        except OutdatedCommandError as error:
+            return build_error_response(error, HTTPStatus.PRECONDITION_FAILED)
         except InputError as error:
-            return _build_error_response(error, 400)
+            return build_error_response(error, 400)
         except (UnavailableError, ConnectionError, TimeoutError) as error:
             if is_gateway_path:
                 return build_gateway_response(UNAVAILABLE_REPLY, 503)
-            return _build_error_response(error, 503)
-
-
-def _build_error_response(error: Exception, status: int) -> web.Response:
-    return web.json_response(body=msgspec.json.encode(ErrorBody(str(error))), status=status)
+            return build_error_response(error, 503)
 
 
 async def _handle_openapi(_: web.Request) -> web.Response:

@@ -21,6 +21,7 @@ from joulefed.storage.refs import BlobRef
 
 ROUND_KEY = "round"
 CONTROL_KEY = "control"
+COMMANDS_KEY = "commands"
 
 
 def get_head_key(partition: int) -> str:
@@ -122,12 +123,20 @@ class Control(Stored, frozen=True, kw_only=True):
     restored_at_s: float = -math.inf  # An earlier measurement may omit jobs that the restore has dropped.
     restore_record: BlobRef | None = None  # The record of round `restored_round_id`.
     awaits_revocations: bool = False  # After a restore, whose backup may predate a revocation.
+    backup_command_count: int = 0  # `CommandLog.count` in the backup of the last restore.
     quarantined_farm_ids: frozenset[str] = frozenset()
     exclusions: tuple[Exclusion, ...] = ()
     former_partition_counts: tuple[int, ...] = ()  # Before each `cluster grow`.
     former_farm_count: int = 0  # Before the last one.
     renewals: tuple[BlobRef, ...] = ()  # The gateways' renewed certificates.
     hold: tuple[int, float] | None = None  # The newest round's id, and the time, at the last `hold_round`.
+
+
+class CommandLog(Stored, frozen=True, kw_only=True):
+    """The value of `commands`. Each command writes it, even one that leaves `control` as it is."""
+
+    count: int = 0  # A restore raises it to the restored round's id, so it never falls.
+    recent_ids: tuple[str, ...] = ()
 
 
 class Counts(msgspec.Struct, frozen=True, array_like=True):
@@ -166,6 +175,7 @@ class Head(Stored, frozen=True, kw_only=True):
     forecast: PartitionForecast = msgspec.field(default_factory=PartitionForecast, name="outlook")
     sensor_count: int = 0
     gateway_count: int = 0
+    log_size_bytes: int = 0  # Of the retained rounds, at the last checkpoint.
 
 
 class View(Stored, frozen=True, kw_only=True):
@@ -176,6 +186,7 @@ class View(Stored, frozen=True, kw_only=True):
     control: Control
     heads: list[Head]
     membership: Membership | None = None
+    commands: CommandLog = CommandLog()
 
     @property
     def status_revision(self) -> int:
@@ -212,7 +223,7 @@ def parse_view(snapshot: Snapshot, previous: View | None = None) -> View:
     known: dict[str, Any] = {}
     if previous is not None:
         values: dict[str, Any] = {get_head_key(index): head for index, head in enumerate(previous.heads)}
-        values |= {ROUND_KEY: previous.round, CONTROL_KEY: previous.control}
+        values |= {ROUND_KEY: previous.round, CONTROL_KEY: previous.control, COMMANDS_KEY: previous.commands}
         known = {
             key: value for key, value in values.items() if revisions.get(key) == previous.revisions.get(key)
         }
@@ -228,4 +239,5 @@ def parse_view(snapshot: Snapshot, previous: View | None = None) -> View:
         control=control,
         heads=[parse_value(key, Head) if key in snapshot else Head() for key in head_keys],
         membership=parse_membership(snapshot),
+        commands=parse_value(COMMANDS_KEY, CommandLog) if COMMANDS_KEY in snapshot else CommandLog(),
     )

@@ -5,8 +5,16 @@ import time
 
 from msgspec.structs import replace
 
-from joulefed.coordinator.log.history import build_record, find_record, read_model
-from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, BackupView, View, encode_stored
+from joulefed.coordinator.log.history import build_record, find_record, read_model, read_restored_key_ids
+from joulefed.coordinator.log.records import (
+    COMMANDS_KEY,
+    CONTROL_KEY,
+    ROUND_KEY,
+    BackupView,
+    Stored,
+    View,
+    encode_stored,
+)
 from joulefed.protocol.operator import RoundKind, RoundSummary
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.storage.refs import BlobKind
@@ -16,26 +24,24 @@ from joulefed.storage.replication import ReplicatedBlobStore
 BACKUP_VIEW_FILE_NAME = "backup.msgpack"
 # Marks a replica that joined the others. It may have another backup or none, so it creates no first round.
 JOINED_FILE_NAME = "joined"
-MIN_SKIPPED_COUNT = 1000
+MIN_SKIPPED_COUNT = 1_000_000  # As many rounds take 28 years at the default period.
 SKIPPED_COUNT_PER_S = 2.0
-SKIPPED_COUNT_PER_PERIOD = 10.0
 
 
-def choose_restored_number(view: View, created_unix_s: float, unix_s: float, time_scale: float) -> int:
+def choose_restored_number(view: View, highest_round_id: int, created_unix_s: float, unix_s: float) -> int:
     """Return a number above every round id and version that the cluster of the backup `view` has used.
 
-    Other backups may have been restored since, and this one knows nothing of that. So the number follows from
-    the cluster's age, on which all backups agree, at a higher rate than a running cluster uses numbers.
+    Other backups may have been restored since, and this one knows nothing of that. `highest_round_id`, from
+    a high-water mark, does. The clock can only raise the result, which covers restores that left no mark.
     """
-    rate = max(SKIPPED_COUNT_PER_S, SKIPPED_COUNT_PER_PERIOD * time_scale / view.control.settings.period_s)
-    by_cluster_age = MIN_SKIPPED_COUNT + rate * max(unix_s - created_unix_s, 0.0)
-    # This is higher only if the period was once much shorter, or after restores by an earlier release.
-    by_backup_age = view.round.round_id + 1 + rate * max(unix_s - view.round.written_unix_s, 0.0)
-    return math.ceil(max(by_cluster_age, by_backup_age))
+    by_cluster_age = MIN_SKIPPED_COUNT + SKIPPED_COUNT_PER_S * (unix_s - created_unix_s)
+    by_backup_age = view.round.round_id + SKIPPED_COUNT_PER_S * (unix_s - view.round.written_unix_s)
+    by_mark = max(view.round.round_id, highest_round_id) + MIN_SKIPPED_COUNT
+    return math.ceil(max(by_cluster_age, by_backup_age, by_mark))
 
 
 async def store_restored_round(
-    view: BackupView, blobs: ReplicatedBlobStore, time_scale: float
+    view: BackupView, blobs: ReplicatedBlobStore, time_scale: float, highest_round_id: int = 0
 ) -> dict[str, bytes]:
     """Return the metadata of a paused cluster that republishes the newest version of the backup `view`.
 
@@ -44,7 +50,36 @@ async def store_restored_round(
     unix_s = time.time()
     initial = await find_record(blobs.read_blob, view.round.record, lambda summary: summary.round_id > 0)
     assert initial is not None
-    round_id = version = choose_restored_number(view, initial.summary.opened_unix_s, unix_s, time_scale)
+    round_id = choose_restored_number(view, highest_round_id, initial.summary.opened_unix_s, unix_s)
+    entry = replace(
+        view.round,
+        written_at_s=view.round.written_at_s + max(unix_s - view.round.written_unix_s, 0.0) * time_scale,
+        written_unix_s=unix_s,
+    )
+    control = replace(
+        view.control,
+        is_paused=True,
+        former_partition_counts=(),
+        restored_at_s=entry.written_at_s,
+        awaits_revocations=True,
+        backup_command_count=view.commands.count,
+        renewals=(),  # The workstation resends them with the revocations.
+    )
+    view = replace(view, round=entry, control=control)
+    values = await _store_numbered_round(view, view.label_key_ids, blobs, round_id)
+    return {key: encode_stored(value) for key, value in values.items()}
+
+
+async def renumber_restored_round(view: View, blobs: ReplicatedBlobStore, round_id: int) -> dict[str, Stored]:
+    """Return the values that republish the version of a cluster that awaits its revocations as `round_id`."""
+    key_ids = await read_restored_key_ids(blobs.read_blob, view.control)
+    return await _store_numbered_round(view, key_ids, blobs, round_id)
+
+
+async def _store_numbered_round(
+    view: View, label_key_ids: dict[str, int], blobs: ReplicatedBlobStore, round_id: int
+) -> dict[str, Stored]:
+    unix_s, version = time.time(), round_id
     model = replace(await read_model(blobs.read_blob, view.round.model), round_id=round_id, version=version)
     model_ref = await blobs.write_to_majority(BlobKind.MODEL, round_id, encode_stored(model))
     summary = RoundSummary(
@@ -56,7 +91,7 @@ async def store_restored_round(
         source_version=view.round.version,
     )
     record = await build_record(blobs.read_blob, view.round, summary, model_ref)
-    record = replace(record, label_key_ids=view.label_key_ids)
+    record = replace(record, label_key_ids=label_key_ids)
     entry = replace(
         view.round,
         round_id=round_id,
@@ -66,17 +101,9 @@ async def store_restored_round(
         version=version,
         model=model_ref,
         record=await blobs.write_to_majority(BlobKind.RECORD, round_id, encode_stored(record)),
-        written_at_s=view.round.written_at_s + max(unix_s - view.round.written_unix_s, 0.0) * time_scale,
-        written_unix_s=unix_s,
     )
-    control = replace(
-        view.control,
-        is_paused=True,
-        former_partition_counts=(),
-        restored_round_id=round_id,
-        restored_at_s=entry.written_at_s,
-        restore_record=entry.record,
-        awaits_revocations=True,
-        renewals=(),  # The workstation resends them with the revocations.
-    )
-    return {ROUND_KEY: encode_stored(entry), CONTROL_KEY: encode_stored(control)}
+    return {
+        ROUND_KEY: entry,
+        CONTROL_KEY: replace(view.control, restored_round_id=round_id, restore_record=entry.record),
+        COMMANDS_KEY: replace(view.commands, count=max(view.commands.count, round_id)),
+    }

@@ -19,7 +19,7 @@ from joulefed.coordinator.log.records import (
 from joulefed.coordinator.log.staging import BatchStager
 from joulefed.coordinator.state.growth import build_split
 from joulefed.coordinator.state.partition import Partition, advance_position
-from joulefed.coordinator.state.retention import choose_retained_round
+from joulefed.coordinator.state.retention import choose_retained_round, compute_partition_quota
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.runtime.limits import trim_heap
@@ -63,6 +63,7 @@ class LogWriter:
         self._head_revision = head_revision
         self._writes = BackgroundTasks()
         self._is_head_outdated = True
+        self._log_size_bytes = tracker.view.heads[partition.index].log_size_bytes
         self.partition = partition
         self.stager = BatchStager(partition, blobs)
         self.swapped_at_s = time.monotonic()
@@ -111,14 +112,16 @@ class LogWriter:
         receipts = None
         if partition.receipts:
             receipts = await self._write_blob(BlobKind.RECEIPTS, round_id, partition.build_receipts())
+        round_sizes = self._blobs.get_round_sizes()
         # A new partition needs its parent's log until it has split.
         if not any(head.position.is_split_due(view.control) for head in view.heads):
             retained_round_id = choose_retained_round(
                 partition,
-                self._blobs.get_round_sizes(),
+                round_sizes,
                 retention_s=config.retention_s,
-                quota_bytes=config.segment_quota_bytes / config.partition_count,
+                quota_bytes=compute_partition_quota(view.heads, partition.index, config.segment_quota_bytes),
             )
+        self._log_size_bytes = sum(size for key, size in round_sizes.items() if key >= retained_round_id)
         return partition.build_checkpoint(receipts, retained_round_id)
 
     async def _write_blob(self, kind: BlobKind, round_id: int, value: Stored) -> BlobRef:
@@ -138,6 +141,7 @@ class LogWriter:
             forecast=partition.planner.get_partition_forecast(self._tracker.clock.get_time()),
             sensor_count=partition.registry.sensor_count,
             gateway_count=partition.registry.gateway_count,
+            log_size_bytes=self._log_size_bytes,
         )
         expected = {self._key: self._head_revision}
         if view is not None:

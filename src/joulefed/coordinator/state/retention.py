@@ -1,15 +1,25 @@
 """The rounds whose log a partition keeps."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import msgspec
 from msgspec.structs import replace
 
 from joulefed.coordinator.log.formats import Checkpoint
+from joulefed.coordinator.log.records import Head
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import Registry
 from joulefed.errors import InputError
 from joulefed.storage.refs import BlobRef
+
+
+def compute_partition_quota(heads: Sequence[Head], index: int, quota_bytes: float) -> float:
+    """Return what the other partitions leave of `quota_bytes`, and at least an equal share.
+
+    After a growth, the parents hold all earlier rounds, and so far more than an equal share.
+    """
+    other_bytes = sum(head.log_size_bytes for head in heads) - heads[index].log_size_bytes
+    return max(quota_bytes / len(heads), quota_bytes - other_bytes)
 
 
 def choose_retained_round(

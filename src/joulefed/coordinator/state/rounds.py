@@ -175,6 +175,7 @@ def build_cluster_status(view: View, now_s: float) -> ClusterStatus:
         settings=view.control.settings,
         model=view.control.model,
         warning=find_round_warning(view, now_s),
+        command_count=view.commands.count,
         awaits_revocations=view.control.awaits_revocations,
         quarantined_farm_ids=tuple(sorted(view.control.quarantined_farm_ids)),
         **msgspec.structs.asdict(view.sum_counts()),

@@ -8,11 +8,13 @@ from msgspec.structs import replace
 
 from joulefed.config import ReplicaConfig
 from joulefed.coordinator.log.formats import Model, RoundRecord
+from joulefed.coordinator.log.high_water import read_intact_mark
 from joulefed.coordinator.log.records import (
     CONTROL_KEY,
     ROUND_KEY,
     BackupView,
     Control,
+    RoundEntry,
     decode_stored,
     encode_stored,
     parse_view,
@@ -20,7 +22,6 @@ from joulefed.coordinator.log.records import (
 from joulefed.coordinator.log.restoration import (
     BACKUP_VIEW_FILE_NAME,
     JOINED_FILE_NAME,
-    MIN_SKIPPED_COUNT,
     store_restored_round,
 )
 from joulefed.coordinator.state.rounds import build_initial_round
@@ -34,6 +35,8 @@ from joulefed.protocol.outcomes import RoundPhase
 from joulefed.storage.metadata import EPOCH_KEY, MEMBERS_KEY, MetadataStore, Snapshot, get_revision
 from joulefed.storage.refs import BlobKind
 from joulefed.storage.replication import ReplicatedBlobStore
+
+MIN_SKIPPED_GENERATION_COUNT = 1000
 
 
 async def load_first_snapshot(
@@ -61,9 +64,7 @@ async def load_first_snapshot(
 
 async def _store_initial_round(config: ReplicaConfig, blobs: ReplicatedBlobStore) -> dict[str, bytes]:
     if (backup_path := config.data_directory / BACKUP_VIEW_FILE_NAME).exists():
-        backup_view = decode_stored(backup_path.read_bytes(), BackupView)
-        values = await store_restored_round(backup_view, blobs, config.time_scale)
-        return values | _build_first_members(config, backup_view.membership)
+        return await _restore_backup(config, blobs, decode_stored(backup_path.read_bytes(), BackupView))
     weights = create_initial_weights(config.model)
     model = Model(round_id=0, version=0, layout=config.model.layout, values=weights.tobytes())
     model_ref = await blobs.write_to_majority(BlobKind.MODEL, 0, encode_stored(model))
@@ -80,14 +81,27 @@ async def _store_initial_round(config: ReplicaConfig, blobs: ReplicatedBlobStore
         is_paused=config.start_paused,
     )
     return {ROUND_KEY: encode_stored(entry), CONTROL_KEY: encode_stored(control)} | _build_first_members(
-        config, None
+        config
     )
 
 
-def _build_first_members(config: ReplicaConfig, backed_up: Membership | None) -> dict[str, bytes]:
+async def _restore_backup(
+    config: ReplicaConfig, blobs: ReplicatedBlobStore, view: BackupView
+) -> dict[str, bytes]:
+    mark = read_intact_mark(config.tls.certificate.parent)
+    serials = view.control.revoked_serials | mark.revoked_serials
+    view = replace(view, control=replace(view.control, revoked_serials=serials))
+    values = await store_restored_round(view, blobs, config.time_scale, mark.round_id)
+    round_id = decode_stored(values[ROUND_KEY], RoundEntry).round_id
+    return values | _build_first_members(config, view.membership, round_id)
+
+
+def _build_first_members(
+    config: ReplicaConfig, backed_up: Membership | None = None, round_id: int = 0
+) -> dict[str, bytes]:
     """If the list has ever changed, give it a generation above any that a client may have from before."""
     membership = MembershipCache(config).membership
-    if not (generation := membership.generation + (backed_up.generation if backed_up else 0)):
+    if not (generation := max(membership.generation, backed_up.generation if backed_up else 0)):
         return {}
-    membership = replace(membership, generation=generation + MIN_SKIPPED_COUNT, revision_offset=0)
-    return {MEMBERS_KEY: encode_stored(membership)}
+    generation = max(generation + MIN_SKIPPED_GENERATION_COUNT, round_id)
+    return {MEMBERS_KEY: encode_stored(replace(membership, generation=generation, revision_offset=0))}

@@ -6,7 +6,7 @@ import msgspec
 import structlog
 
 from joulefed.coordinator.log.publishing import Publisher
-from joulefed.coordinator.log.records import ROUND_KEY, View
+from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, View
 from joulefed.coordinator.state import rounds
 from joulefed.coordinator.worker.quality_monitor import QualityMonitor
 from joulefed.coordinator.worker.sums import SumsCollector
@@ -40,6 +40,11 @@ class Leader:
             view, now_s = tracker.view, tracker.clock.get_time()
             if rounds.is_cleanup_due(view):
                 await self._publisher.publish_cleanup(view)
+            elif (hold := view.control.hold) and hold[
+                1
+            ] > now_s + rounds.HOLD_S:  # From a worker's fast clock.
+                control = msgspec.structs.replace(view.control, hold=(hold[0], now_s))
+                await tracker.swap_values(view.select_fence(), {CONTROL_KEY: control})
             elif rounds.is_announcement_due(view, now_s):
                 opened = rounds.open_round(view, now_s, time.time(), tracker.clock.time_scale)
                 await tracker.swap_values(view.select_fence(), {ROUND_KEY: opened})

@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from typing import NamedTuple
 
 from joulefed.coordinator.log.records import View
+from joulefed.errors import UnavailableError
 from joulefed.runtime.tasks import BackgroundTasks
 
 
@@ -39,6 +40,8 @@ class SwapBatcher:
             values = {key: value for swap in group for key, value in swap.values.items()}
             try:
                 has_succeeded, view = await self._send_transaction(expected, values)
+                if not has_succeeded and view.select_revisions(*expected) == expected:
+                    raise UnavailableError("a swap has failed although the store reports no changed key")
             except Exception as error:
                 for swap in filter(_is_waiting, group):
                     swap.result.set_exception(error)

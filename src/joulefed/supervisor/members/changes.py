@@ -4,18 +4,26 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
 from functools import partial
+from http import HTTPStatus
 from typing import Any, NoReturn
 
 import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from joulefed.coordinator.log.records import ROUND_KEY
+from joulefed.client.calls import RevocationsPendingError
+from joulefed.coordinator.api.preconditions import (
+    build_error_response,
+    check_generation,
+    read_generation,
+    require_connection,
+)
+from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, Control, decode_stored
 from joulefed.errors import InputError, UnavailableError, translate_errors
 from joulefed.protocol.endpoints import ADD_REPLICA, REMOVE_REPLICA, Endpoint
 from joulefed.protocol.identity import Role
 from joulefed.protocol.membership import Membership, ReplicaAddress
-from joulefed.protocol.operator import ErrorBody, NewReplica, ReplicaRemoval
+from joulefed.protocol.operator import NewReplica, ReplicaRemoval
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.storage.metadata import Snapshot, parse_membership, swap_membership
 from joulefed.supervisor.etcd.admin import remove_etcd_member, take_leadership_from
@@ -71,11 +79,17 @@ class MemberChanges:
             parameters = msgspec.json.decode(await request.read(), type=endpoint.parameters_type)
             snapshot, membership = await self._read_membership()
             self._api.authorize_request(request, Role.OPERATOR)  # The read has updated the revocations.
+            # This also ends an attempt that has timed out, if any change has been made since.
+            if outdated_reply := check_generation(read_generation(request), membership):
+                return outdated_reply
+            if decode_stored(snapshot[CONTROL_KEY].value, Control).awaits_revocations:
+                return build_error_response(RevocationsPendingError(), HTTPStatus.LOCKED)
             if (following := await build_successor(membership, parameters)) is not membership:
+                require_connection(request)
                 await self._commit_membership(snapshot, following)
         except (msgspec.DecodeError, RecursionError, InputError, UnavailableError) as error:
             status = 503 if isinstance(error, UnavailableError) else 400
-            return web.json_response(body=msgspec.json.encode(ErrorBody(str(error))), status=status)
+            return build_error_response(error, status)
         return web.json_response(body=msgspec.json.encode(following))
 
     async def _build_addition(self, membership: Membership, replica: NewReplica) -> Membership:

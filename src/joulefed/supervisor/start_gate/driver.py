@@ -39,6 +39,7 @@ from joulefed.storage.metadata import (
     parse_membership,
 )
 from joulefed.storage.sqlite_store import SqliteStore
+from joulefed.supervisor.file_identity import is_file_copy, write_identity_file
 from joulefed.supervisor.start_gate.client import GateClient, GateStatus, PeerStatuses
 from joulefed.supervisor.start_gate.gate import (
     Disk,
@@ -264,6 +265,7 @@ class SqliteGateDriver(GateDriver):
                 "run `joulefed cluster bootstrap` for a new one, or `joulefed cluster restore`"
             )
         super().__init__(config, workers, SqliteStore(self._path))
+        self._identity_path = self._path.with_name(f"{SQLITE_FILE_NAME}.identity")
 
     async def run_phase(self, state: GateState) -> Event:
         match state.phase:
@@ -274,9 +276,17 @@ class SqliteGateDriver(GateDriver):
                         f"{self._path} is empty: run `joulefed cluster restore` on an empty directory"
                     )
                 return Disk(RaftPosition(0, 0, frozenset(), term=0, index=0))
+            case Phase.WAITING if is_file_copy(self._identity_path):
+                self.set_detail(
+                    "the data directory is a copy, and may be old. If the pilot has grown since, start "
+                    "the other replicas; if the copy is its last state, run `joulefed cluster vouch`; "
+                    "otherwise restore a backup"
+                )
+                return await asyncio.Future[Event]()
             case Phase.WAITING:
                 return Signal.START_GRANTED
             case Phase.STARTING | Phase.JOINING:
+                write_identity_file(self._identity_path)
                 await increment_epoch(self.store)
                 await self.read_metadata()
                 return Signal.CAUGHT_UP

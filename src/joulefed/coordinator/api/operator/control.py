@@ -7,20 +7,24 @@ from contextlib import suppress
 import msgspec
 from msgspec.structs import replace
 
+from joulefed.client.calls import OutdatedCommandError, RevocationsPendingError
 from joulefed.coordinator.api.access import AccessDeniedError, require_unrevoked
 from joulefed.coordinator.api.operator.queries import OWNER_TIMEOUT_S
 from joulefed.coordinator.api.renewals import RenewalPage
 from joulefed.coordinator.log.history import find_model, find_record
 from joulefed.coordinator.log.publishing import Publisher
 from joulefed.coordinator.log.records import (
+    COMMANDS_KEY,
     CONTROL_KEY,
     ROUND_KEY,
+    CommandLog,
     Control,
     Stored,
     View,
     encode_stored,
     get_head_key,
 )
+from joulefed.coordinator.log.restoration import renumber_restored_round
 from joulefed.coordinator.log.versions import find_full_copy
 from joulefed.coordinator.state.exclusions import end_quarantine, start_exclusions
 from joulefed.coordinator.state.growth import build_grown_values, choose_grown_count
@@ -41,7 +45,16 @@ PORT_PROBE_S = 20.0
 class Controls:
     """The commands of one sender. Every commit compares `control`, so a change is final once it returns."""
 
-    def __init__(self, worker: Worker, sender: Identity) -> None:
+    def __init__(
+        self,
+        worker: Worker,
+        sender: Identity,
+        command: operator.Command | None = None,
+        require_connection: Callable[[], None] = lambda: None,
+    ) -> None:
+        """Without a `command`, only `require_connection` can tell that the sender has given up."""
+        self._command = command
+        self._require_connection = require_connection
         self._sender = sender
         self._worker = worker
         self._tracker = worker.tracker
@@ -55,10 +68,7 @@ class Controls:
 
         def build_values(view: View) -> Mapping[str, Stored]:
             if view.control.awaits_revocations:
-                raise InputError(
-                    "the restored backup may predate a revocation: first run "
-                    "`joulefed certificate revoke --cluster DIR`, which resends all of them"
-                )
+                raise RevocationsPendingError
             now_s = self._tracker.clock.get_time()
             delay_s = resumption.open_after_s
             if not delay_s and not view.control.is_paused and view.round.next_open_at_s <= now_s:
@@ -95,10 +105,7 @@ class Controls:
 
     async def roll_back_model(self, choice: operator.Rollback) -> ClusterStatus:
         """Republish the weights of `version` as the next version; 503 while a round is in progress."""
-        if self._worker.index != 0:  # Backups and pruning expect every model and record in partition 0.
-            raise InputError(
-                f"a rollback needs the worker of partition 0, not of partition {self._worker.index}"
-            )
+        self._require_first_partition("a rollback")
         view = self._get_authorized_view()
         await find_model(self._worker.blobs.read_blob, view, choice.version)
         publisher = Publisher(self._tracker, self._worker.blobs)
@@ -106,7 +113,8 @@ class Controls:
             await self._require_completed_rollback(view, choice)
         elif not view.round.has_ended or not await publisher.republish_version(view, choice.version):
             raise UnavailableError(f"round {self._tracker.view.round.round_id} is in progress")
-        return build_cluster_status(self._tracker.view, self._tracker.clock.get_time())
+        status = build_cluster_status(self._tracker.view, self._tracker.clock.get_time())
+        return replace(status, rollback_version=choice.newest_version + 1)
 
     async def prune_models(self, choice: operator.VersionChoice) -> ClusterStatus:
         """Delete the weights of every version before `version`. Round records are kept."""
@@ -123,13 +131,28 @@ class Controls:
     async def revoke_certificates(self, revocation: operator.Revocation) -> ClusterStatus:
         """Refuse the certificates with these hexadecimal serial numbers, and end their connections."""
         serials = {f"{int(serial, 16):x}" for serial in revocation.serials}
-        return await self._add_exclusion(
-            lambda control: replace(
+        view, renumbered = self._tracker.view, {}
+        if (
+            view.control.awaits_revocations
+            and revocation.is_complete
+            and view.round.round_id < revocation.min_round_id
+        ):
+            self._require_first_partition("min_round_id")
+            renumbered = await renumber_restored_round(view, self._worker.blobs, revocation.min_round_id)
+
+        def build_values(current: View) -> Mapping[str, Stored]:
+            if renumbered and current.select_fence() != view.select_fence():
+                raise UnavailableError("the restored cluster has changed meanwhile")
+            control = renumbered.get(CONTROL_KEY, current.control)
+            assert isinstance(control, Control)
+            control = replace(
                 control,
                 revoked_serials=control.revoked_serials | serials,
                 awaits_revocations=control.awaits_revocations and not revocation.is_complete,
             )
-        )
+            return renumbered | {CONTROL_KEY: control}
+
+        return await self._add_exclusion(build_values)
 
     async def add_renewals(self, page: operator.Renewals) -> ClusterStatus:
         """Send each certificate to every gateway that connects with one of those it replaces."""
@@ -178,9 +201,11 @@ class Controls:
         """Assign no further job to the farm's sensors. Jobs that the open round has assigned still count."""
         await self._require_known_farm(choice)
         return await self._add_exclusion(
-            lambda control: replace(
-                control, quarantined_farm_ids=control.quarantined_farm_ids | {choice.farm_id}
-            )
+            lambda view: {
+                CONTROL_KEY: replace(
+                    view.control, quarantined_farm_ids=view.control.quarantined_farm_ids | {choice.farm_id}
+                )
+            }
         )
 
     async def release_farm(self, choice: operator.FarmChoice) -> ClusterStatus:
@@ -188,16 +213,22 @@ class Controls:
         await self._require_known_farm(choice)
         return await self._update_values(lambda view: {CONTROL_KEY: end_quarantine(view, choice.farm_id)})
 
-    async def _add_exclusion(self, change: Callable[[Control], Control]) -> ClusterStatus:
-        status = await self._update_control(change)
+    def _require_first_partition(self, subject: str) -> None:
+        if self._worker.index != 0:  # Backups and pruning expect every model and record in partition 0.
+            raise InputError(
+                f"{subject} needs the worker of partition 0, not of partition {self._worker.index}"
+            )
+
+    async def _add_exclusion(self, build_values: Callable[[View], Mapping[str, Stored]]) -> ClusterStatus:
+        status = await self._update_values(build_values)
         with suppress(AccessDeniedError):  # The sender may have revoked its own certificate.
-            await self._update_values(lambda view: {CONTROL_KEY: start_exclusions(view)})
+            await self._swap_values(lambda view: {CONTROL_KEY: start_exclusions(view)})
         return status
 
     async def _require_known_farm(self, choice: operator.FarmChoice) -> None:
         """Refuse a misspelled id, which would leave the intended farm unchanged."""
-        farm_id = choice.farm_id
-        if choice.force or farm_id in self._tracker.view.control.quarantined_farm_ids:
+        farm_id, view = choice.farm_id, self._tracker.view
+        if choice.force or farm_id in view.control.quarantined_farm_ids or self._is_applied(view):
             return
         partition = compute_partition(farm_id, len(self._tracker.view.heads))
         fleet = await self._worker.call_owner(
@@ -224,12 +255,40 @@ class Controls:
         return await self._update_values(lambda view: {CONTROL_KEY: change(view.control)})
 
     async def _update_values(self, build_values: Callable[[View], Mapping[str, Stored]]) -> ClusterStatus:
+        """Apply the command at most once, and never after a command that was sent later."""
+
+        def build_logged_values(view: View) -> Mapping[str, Stored]:
+            if self._is_applied(view):
+                return {}
+            self._require_current_attempt(view)
+            values, log = build_values(view), view.commands
+            ids = (*log.recent_ids, self._command.command_id) if self._command else log.recent_ids
+            control = values.get(CONTROL_KEY)
+            count = max(log.count, control.restored_round_id if isinstance(control, Control) else 0) + 1
+            return {
+                **values,
+                COMMANDS_KEY: CommandLog(count=count, recent_ids=ids[-operator.MAX_RECENT_COMMAND_COUNT :]),
+            }
+
+        return await self._swap_values(build_logged_values)
+
+    async def _swap_values(self, build_values: Callable[[View], Mapping[str, Stored]]) -> ClusterStatus:
         while True:
             view = self._get_authorized_view()
             # Rewriting an unchanged `control` would only make the commits in flight fail.
             values = {key: value for key, value in build_values(view).items() if value != view.control}
-            if swapped := await self._tracker.swap_values(view.select_fence(), values):
+            expected = view.select_revisions(*view.select_fence(), COMMANDS_KEY)
+            if swapped := await self._tracker.swap_values(expected, values):
                 return build_cluster_status(swapped, self._tracker.clock.get_time())
+
+    def _is_applied(self, view: View) -> bool:
+        return self._command is not None and self._command.command_id in view.commands.recent_ids
+
+    def _require_current_attempt(self, view: View) -> None:
+        if self._command is None:
+            self._require_connection()
+        elif (count := self._command.expected_count) != view.commands.count:
+            raise OutdatedCommandError(f"command_count={count} is outdated: it is {view.commands.count}")
 
     def _get_authorized_view(self) -> View:
         view = self._tracker.view

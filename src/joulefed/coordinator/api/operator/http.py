@@ -7,16 +7,19 @@ import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
-from joulefed.coordinator.api.access import require_unrevoked
+from joulefed.client.calls import RevocationsPendingError
+from joulefed.coordinator.api.access import is_signed_by_authority, require_unrevoked
 from joulefed.coordinator.api.gateway.fetches import require_version
 from joulefed.coordinator.api.operator.control import Controls
 from joulefed.coordinator.api.operator.queries import Queries
+from joulefed.coordinator.api.preconditions import check_generation, read_generation, require_connection
 from joulefed.coordinator.worker.partition_worker import Worker
-from joulefed.errors import InputError, UnavailableError
+from joulefed.errors import InputError
 from joulefed.protocol import endpoints
-from joulefed.protocol.endpoints import GENERATION_HEADER, MIN_VERSION_HEADER, Endpoint
+from joulefed.protocol.endpoints import MIN_VERSION_HEADER, Endpoint
 from joulefed.protocol.fields import Counter
-from joulefed.protocol.identity import Identity
+from joulefed.protocol.identity import Identity, build_restore_statement
+from joulefed.protocol.operator import Command
 
 Operation = Callable[[Any, Any], Awaitable[Any]]
 
@@ -58,6 +61,14 @@ PEER_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
 OPERATIONS = PUBLIC_OPERATIONS | PEER_OPERATIONS
 # These describe one worker, and need no majority. All others start with a linearizable read.
 _LOCAL_ENDPOINTS = {endpoints.HEALTH, endpoints.METRICS, *PEER_OPERATIONS}
+# What a restored cluster serves to a certificate that it cannot judge yet.
+_RESTORE_ENDPOINTS = {endpoints.HEALTH, endpoints.STATUS, *PEER_OPERATIONS}
+
+
+def _read_command(request: web.Request) -> Command | None:
+    names = {"command_id": endpoints.COMMAND_ID_HEADER, "expected_count": endpoints.COMMAND_COUNT_HEADER}
+    fields = {field: request.headers[name] for field, name in names.items() if name in request.headers}
+    return msgspec.convert(fields, Command, strict=False) if fields else None
 
 
 class OperatorApi:
@@ -71,7 +82,7 @@ class OperatorApi:
     ) -> web.Response:
         try:
             min_version = msgspec.convert(request.headers.get(MIN_VERSION_HEADER, 0), Counter, strict=False)
-            generation = msgspec.convert(request.headers.get(GENERATION_HEADER, -1), int, strict=False)
+            generation, command = read_generation(request), _read_command(request)
             if endpoint.method == "GET":
                 parameters = msgspec.convert(dict(request.query), endpoint.parameters_type, strict=False)
             else:
@@ -87,18 +98,25 @@ class OperatorApi:
             self._tracker.request_heartbeats()
             require_version(self._tracker.view, min_version)
         require_unrevoked(sender, self._tracker.view.control.revoked_serials)
-        membership = self._worker.membership
-        if generation > membership.generation:
-            raise UnavailableError(
-                f"the replica's member list is older than the client's generation={generation}"
-            )
-        if 0 <= generation < membership.generation:
-            return web.json_response(body=msgspec.json.encode(membership), status=409)
+        if outdated_reply := check_generation(generation, self._worker.membership):
+            return outdated_reply
+        if self._tracker.view.control.awaits_revocations and endpoint not in _RESTORE_ENDPOINTS:
+            self._require_authority(request, sender)
         is_query = endpoint.method == "GET" or endpoint in PEER_OPERATIONS
-        service = self._queries if is_query else Controls(self._worker, sender)
+        service = (
+            self._queries
+            if is_query
+            else Controls(self._worker, sender, command, lambda: require_connection(request))
+        )
         result = await OPERATIONS[endpoint](service, parameters)
         if endpoint is endpoints.METRICS:
             return web.Response(body=result, headers={"Content-Type": CONTENT_TYPE_LATEST})
         if isinstance(result, bytes):
             return web.Response(body=result, content_type="application/octet-stream")
         return web.json_response(body=msgspec.json.encode(result))
+
+    def _require_authority(self, request: web.Request, sender: Identity) -> None:
+        statement = build_restore_statement(sender.serial, self._tracker.view.control.restored_round_id)
+        signature = request.headers.get(endpoints.SIGNATURE_HEADER, "")
+        if not is_signed_by_authority(self._worker.config.tls.authority, statement, signature):
+            raise RevocationsPendingError

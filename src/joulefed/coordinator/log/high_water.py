@@ -1,0 +1,63 @@
+"""What a restore must know beyond its backup: the highest round id so far, and the revoked certificates.
+
+Each replica's bundle has this file, so it outlives the data directory. The cluster directory has it too.
+"""
+
+from pathlib import Path
+
+import msgspec
+
+from joulefed.errors import InputError
+from joulefed.protocol.fields import Counter
+from joulefed.runtime.fsync import sync_path
+from joulefed.runtime.output_files import write_output_file
+from joulefed.storage.blobs import compute_digest
+
+HIGH_WATER_FILE_NAME = "high-water.json"
+
+
+class HighWaterMark(msgspec.Struct, frozen=True):
+    round_id: Counter = 0  # No version exceeds the id of its round.
+    revoked_serials: frozenset[str] = frozenset()
+
+    def __or__(self, other: "HighWaterMark") -> "HighWaterMark":
+        return HighWaterMark(max(self.round_id, other.round_id), self.revoked_serials | other.revoked_serials)
+
+
+class _MarkFile(msgspec.Struct):
+    mark: HighWaterMark
+    digest: str
+
+
+def read_high_water_mark(directory: Path) -> HighWaterMark:
+    """Return the mark in `directory`. Raise InputError if its file exists but is unusable."""
+    path = directory / HIGH_WATER_FILE_NAME
+    try:
+        content = msgspec.json.decode(path.read_bytes(), type=_MarkFile)
+        if content != _build_file(content.mark):
+            raise ValueError("it does not match its digest")
+    except FileNotFoundError:
+        return HighWaterMark()
+    except (OSError, ValueError, msgspec.DecodeError, RecursionError) as error:
+        raise InputError(f"cannot read {path} ({error}): copy it from a replica's bundle") from error
+    return content.mark
+
+
+def read_intact_mark(directory: Path) -> HighWaterMark:
+    """Like `read_high_water_mark`, for a replica's bundle, which the cluster directory's mark backs up."""
+    try:
+        return read_high_water_mark(directory)
+    except InputError:
+        return HighWaterMark()
+
+
+def raise_high_water_mark(directory: Path, mark: HighWaterMark) -> None:
+    stored, path = read_intact_mark(directory), directory / HIGH_WATER_FILE_NAME
+    if stored | mark != stored:
+        write_output_file(path, msgspec.json.format(msgspec.json.encode(_build_file(stored | mark))))
+        sync_path(path)
+        sync_path(directory)
+
+
+def _build_file(mark: HighWaterMark) -> _MarkFile:
+    return _MarkFile(mark, compute_digest(msgspec.json.encode(mark, order="deterministic")))

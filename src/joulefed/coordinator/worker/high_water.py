@@ -1,0 +1,36 @@
+"""Keeps the high-water mark in a replica's bundle current."""
+
+import asyncio
+from typing import NoReturn
+
+import structlog
+
+from joulefed.config import ReplicaConfig
+from joulefed.coordinator.log.high_water import HighWaterMark, raise_high_water_mark
+from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, View
+from joulefed.coordinator.worker.views import ViewTracker
+from joulefed.errors import InputError
+
+ROUNDS_PER_WRITE = 1000
+
+
+class HighWaterWriter:
+    def __init__(self, config: ReplicaConfig) -> None:
+        self._directory = config.tls.certificate.parent
+        self._stored = HighWaterMark()
+
+    async def follow_view(self, tracker: ViewTracker) -> NoReturn:
+        while True:
+            await self.store_mark(view := tracker.view)
+            await tracker.wait_for_change(view, ROUND_KEY, CONTROL_KEY)
+
+    async def store_mark(self, view: View) -> None:
+        round_id = view.round.round_id - view.round.round_id % ROUNDS_PER_WRITE
+        mark = HighWaterMark(max(round_id, view.control.restored_round_id), view.control.revoked_serials)
+        if mark == self._stored:
+            return
+        try:
+            await asyncio.to_thread(raise_high_water_mark, self._directory, mark)
+            self._stored = mark
+        except (OSError, InputError) as error:
+            structlog.get_logger().warning("high_water_mark_not_stored", error=str(error))

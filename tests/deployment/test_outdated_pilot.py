@@ -1,0 +1,115 @@
+"""A pilot's machine that returns to an earlier state, and a pilot's growth."""
+
+import asyncio
+import contextlib
+import shutil
+
+import numpy as np
+import pytest
+from msgspec.structs import astuple
+
+from joulefed.cli.connection import load_client_config
+from joulefed.client.calls import call_endpoint
+from joulefed.client.operator import OperatorClient
+from joulefed.client.transport import GatewayTransport
+from joulefed.errors import UnavailableError
+from joulefed.learning.aggregation import Update, build_batch
+from joulefed.protocol.endpoints import ADD_REPLICA
+from joulefed.protocol.messages import Retry
+from joulefed.protocol.operator import NewReplica
+from joulefed.runtime.http import create_session
+from joulefed.supervisor.start_gate.client import GateClient
+from joulefed.tls import create_client_context
+from tests.support.live_cluster import create_cluster
+from tests.support.machines import Machines
+from tests.support.waiting import TIMEOUT_S
+
+
+async def test_large_batch_is_not_answered_by_a_replica_with_an_older_member_list(tmp_path):
+    batch = build_batch(9, 0, {"s": Update(np.arange(64), np.ones((64, 256), np.float32), 1.0)})
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        cluster.start()
+        async with OperatorClient(cluster.client_config) as operator:
+            await operator.wait_until_ready()
+        transport = GatewayTransport(cluster.issue_gateway_config("farm", "g").tls)
+        url = cluster.client_config.replicas[0].get_worker_url(0)
+        try:
+            for generation in (0, 1):
+                transport.observer.member_generation = generation
+                assert isinstance(await transport.exchange(url, batch, TIMEOUT_S), Retry) == (generation > 0)
+        finally:
+            await transport.close()
+
+
+async def test_supervisor_applies_a_change_only_to_the_list_that_its_client_knew(tmp_path):
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        cluster.start()
+        config = cluster.client_config
+        async with (
+            OperatorClient(config) as operator,
+            create_session(create_client_context(config.tls)) as session,
+        ):
+            await operator.wait_until_ready()
+            await operator.grow_partitions(2)
+            await operator.wait_until_ready()
+            url, replica = (
+                config.replicas[0].supervisor_url,
+                NewReplica(*astuple(cluster.replica_configs[cluster.create_replica()].address)),
+            )
+            for generation, cause in ((0, "has changed"), (2, "is older")):
+                with pytest.raises(UnavailableError, match=cause):
+                    await call_endpoint(session, url, ADD_REPLICA, replica, TIMEOUT_S, generation=generation)
+
+
+@pytest.mark.parametrize(
+    "keeps_inodes",
+    [
+        pytest.param(False, id="file copy"),
+        pytest.param(
+            True,
+            id="block snapshot",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="pilot-snapshot-acknowledges-lost-batch"
+            ),
+        ),
+    ],
+)
+async def test_pilot_does_not_serve_from_an_earlier_state(tmp_path, keeps_inodes):
+    with create_cluster(tmp_path / "cluster", replica_count=1) as cluster:
+        config = cluster.replica_configs["replica-1"]
+        async with OperatorClient(cluster.client_config, TIMEOUT_S) as operator:
+            cluster.start()
+            await operator.wait_until_ready()
+            cluster.kill_replica(config.name)
+            shutil.copytree(config.data_directory, tmp_path / "snapshot")
+            cluster.start()
+            await operator.roll_back_model(0)
+        cluster.kill_replica(config.name)
+        if not keeps_inodes:
+            shutil.move(config.data_directory, tmp_path / "newest")
+        shutil.copytree(tmp_path / "snapshot", config.data_directory, dirs_exist_ok=True)
+        cluster.start()
+        async with OperatorClient(cluster.client_config) as operator, asyncio.timeout(TIMEOUT_S):
+            while not ((replica := (await operator.get_replicas())[0]).is_ready or "copy" in replica.detail):
+                await asyncio.sleep(0.1)
+            assert replica.state == "waiting"
+            async with GateClient(config.tls) as client:
+                await client.vouch_for_disk(config.address)
+            await operator.wait_until_ready()
+
+
+async def test_first_replica_of_a_grown_pilot_is_replaced_from_its_bundle(tmp_path):
+    with contextlib.ExitStack() as stack:
+        await (machines := Machines(tmp_path, stack)).start_pilot("--sensors=4", "--parameter-count=1024")
+        for _ in range(2):
+            await machines.run_command("replica", "add", machines._reserve_address())
+        for name in ("replica-2", "replica-3"):
+            machines.start_replica(name)
+        config = load_client_config(machines.copy_bundle("clients/operator/client.toml"))
+        async with OperatorClient(config) as operator, asyncio.timeout(5 * TIMEOUT_S):
+            while len((await operator.get_membership()).owner_names) < 3:
+                await asyncio.sleep(0.5)
+            machines.kill_replica("replica-1")
+            shutil.rmtree(tmp_path / "replica-1")
+            machines.start_replica("replica-1")
+            assert (await operator.wait_until_ready(2 * TIMEOUT_S)).tolerated_failure_count == 1

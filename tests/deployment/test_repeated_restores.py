@@ -1,0 +1,170 @@
+"""What a restore must keep although its backup lacks it: numbers, revocations and removals."""
+
+import asyncio
+import contextlib
+import shutil
+
+import pytest
+
+from joulefed.cli.connection import load_client_config
+from joulefed.client.operator import OperatorClient
+from joulefed.deployment.backup import read_manifest
+from joulefed.deployment.bundles import Deployment
+from joulefed.errors import InputError, JoulefedError
+from joulefed.runtime.http import create_session, send_http_request
+from joulefed.storage.peer_api import ROUNDS_PATH
+from joulefed.tls import create_client_context
+from tests.support.in_process_cli import run_for_json
+from tests.support.machines import Machines
+
+NAME = "replica-1"
+FAST_CLOCK = "import time; time.time = lambda read_clock=time.time: read_clock() + 1e7"
+
+
+class Pilot(Machines):
+    @property
+    def operator_path(self):
+        return self.cluster_directory / "clients/operator/client.toml"
+
+    async def run_operator(self, *arguments, config_path=None):
+        return await asyncio.to_thread(
+            run_for_json, *arguments, "--config", config_path or self.operator_path
+        )
+
+    async def wait_until_ready(self):
+        async with OperatorClient(load_client_config(self.operator_path)) as operator:
+            return await operator.wait_until_ready()
+
+    async def restore_backup(self, backup_directory, *options, bundle_directory=None):
+        """With `bundle_directory`, the machine's own bundle is lost too."""
+        self.kill_replica(NAME)
+        shutil.rmtree(self.get_data_directory(NAME))
+        path = self.get_replica_path(NAME)
+        if bundle_directory:
+            shutil.rmtree(path.parent)
+            shutil.copytree(bundle_directory, path.parent)
+        await self.run_operator("cluster", "restore", backup_directory, *options, config_path=path)
+        self.start_replica(NAME)
+        return await self.wait_until_ready()
+
+
+@pytest.fixture
+async def pilot(tmp_path):
+    """Its first bundle is kept in `first-bundle`, and its first state in `backup`."""
+    with contextlib.ExitStack() as stack:
+        await (pilot := Pilot(tmp_path, stack)).start_pilot("--sensors=4", "--parameter-count=1024")
+        shutil.copytree(pilot.cluster_directory / "replicas" / NAME, tmp_path / "first-bundle")
+        await pilot.wait_until_ready()
+        await pilot.run_operator("cluster", "backup", tmp_path / "backup")
+        yield pilot
+
+
+async def test_versions_rise_after_a_restore_under_a_fast_clock(pilot, tmp_path, monkeypatch):
+    async def export_version():
+        return (await pilot.run_operator("model", "export", tmp_path / "model.npz"))["model_version"]
+
+    (tmp_path / "sitecustomize.py").write_text(FAST_CLOCK)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    await pilot.restore_backup(tmp_path / "backup")
+    monkeypatch.undo()
+    versions = [await export_version(), (await pilot.restore_backup(tmp_path / "backup")).model_version]
+    assert await export_version() == versions[1] > versions[0] > 1e7
+
+    # Only the cluster directory knows of those two restores.
+    await pilot.restore_backup(tmp_path / "backup", bundle_directory=tmp_path / "first-bundle")
+    assert await export_version() > versions[1]
+    assert (await pilot.run_operator("audit"))["violations"] == []
+
+
+async def test_member_generation_rises_when_an_older_backup_follows_a_newer_one(pilot, tmp_path):
+    await pilot.run_command("cluster", "grow", "--sensors=300000")
+    await pilot.run_operator("cluster", "backup", tmp_path / "grown")
+    generations = []
+    for name in ("grown", "backup"):
+        await pilot.restore_backup(
+            tmp_path / name, bundle_directory=pilot.cluster_directory / "replicas" / NAME
+        )
+        assert not (await pilot.run_operator("resume"))["is_paused"]
+        async with OperatorClient(load_client_config(pilot.operator_path)) as operator:
+            generations.append((await operator.get_membership()).generation)
+    assert generations[1] > generations[0] + 100
+
+
+async def test_revoked_operator_stays_refused_and_cannot_complete_a_restore(pilot, tmp_path):
+    await pilot.run_command("certificate", "issue", "former", "--role=operator")
+    path = pilot.copy_bundle("clients/former/client.toml")
+    config = load_client_config(path)
+    serial = Deployment(pilot.cluster_directory).authority.read_issued_serial(config.tls.certificate)
+    await pilot.run_command("certificate", "revoke", serial)
+
+    await pilot.restore_backup(tmp_path / "backup")
+    with pytest.raises(JoulefedError, match="is revoked"):
+        await pilot.run_operator("status", config_path=path)
+
+    await pilot.restore_backup(tmp_path / "backup", bundle_directory=tmp_path / "first-bundle")
+    async with OperatorClient(config) as former:
+        former.authority_signature = "00"
+        for send_request in (former.fetch_model, former.pause, lambda: former.revoke_certificates([], True)):
+            with pytest.raises(InputError, match="may predate a revocation"):
+                await send_request()
+    await pilot.run_operator("resume")
+    with pytest.raises(JoulefedError, match="is revoked"):
+        await pilot.run_operator("status", config_path=path)
+
+
+async def test_restore_alone_revokes_the_other_replicas(pilot, tmp_path):
+    await pilot.run_command("replica", "add", pilot._reserve_address())
+    removed = load_client_config(pilot.get_replica_path("replica-2"))
+    await pilot.restore_backup(tmp_path / "backup", "--alone")
+    async with create_session(create_client_context(removed.tls)) as session:
+        url = removed.replicas[0].get_worker_url(0) + ROUNDS_PATH
+        assert (await send_http_request(session, url, 60.0))[0] == 403
+    serial = Deployment(pilot.cluster_directory).authority.read_issued_serial(removed.tls.certificate)
+    assert (await pilot.run_command("certificate", "revoke"))["revoked_serials"] == [serial]
+
+
+async def test_only_quarantines_from_after_the_backup_are_resent(pilot, tmp_path):
+    await pilot.run_operator("farm", "quarantine", "released", "--force")
+    laptop_path = pilot.copy_bundle("clients/operator/client.toml")
+    await pilot.run_operator("farm", "release", "released", config_path=laptop_path)
+    await pilot.run_operator("cluster", "backup", tmp_path / "backup")
+    await pilot.run_operator("farm", "quarantine", "later", "--force")
+    await pilot.restore_backup(tmp_path / "backup")
+    assert (await pilot.run_operator("resume"))["quarantined_farm_ids"] == ["later"]
+
+
+async def test_backup_repairs_a_damaged_manifest_only_of_its_own_cluster(pilot, tmp_path):
+    (manifest_path := tmp_path / "backup/manifest").write_bytes(b"damaged")
+    (foreign_path := tmp_path / "backup/blobs/0/0" / f"record.{'0' * 64}").touch()
+    with pytest.raises(InputError, match="rounds that this cluster lacks"):
+        await pilot.run_operator("cluster", "backup", manifest_path.parent)
+    foreign_path.unlink()
+    await pilot.run_operator("cluster", "backup", manifest_path.parent)
+    assert read_manifest(manifest_path.parent).round.version == 0
+
+
+async def test_backup_keeps_its_versions_after_a_prune(pilot, tmp_path):
+    async def prune_after_rollbacks():
+        for _ in range(2):
+            version = (await pilot.run_operator("status"))["model_version"]
+            await pilot.run_operator("model", "rollback", version)
+        await pilot.run_operator("model", "prune", "--before", version)
+
+    await prune_after_rollbacks()
+    await pilot.run_operator("cluster", "backup", tmp_path / "backup")
+    await pilot.restore_backup(tmp_path / "backup")
+    assert (await pilot.run_operator("model", "export", tmp_path / "0.npz", "--version=0"))[
+        "model_version"
+    ] == 0
+    await prune_after_rollbacks()
+    with pytest.raises(InputError, match="choose another directory"):
+        await pilot.run_operator("cluster", "backup", tmp_path / "backup")
+
+
+async def test_backup_from_under_a_fast_clock_is_restored(pilot, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(FAST_CLOCK)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    version = (await pilot.restore_backup(tmp_path / "backup")).model_version
+    monkeypatch.undo()
+    await pilot.run_operator("cluster", "backup", tmp_path / "backup")
+    assert (await pilot.restore_backup(tmp_path / "backup")).model_version > version
