@@ -1,3 +1,5 @@
+from collections import Counter
+
 import pytest
 from msgspec.structs import replace
 
@@ -130,3 +132,18 @@ async def test_parallel_processes_give_the_same_report(tmp_path, monkeypatch):
         monkeypatch.setattr(auditor, "PARTITION_ROUNDS_PER_TASK", 1)
         monkeypatch.setattr(auditor, "MIN_PARALLEL_CHECK_IN_COUNT", 0)
         assert await auditor.audit_cluster(cluster.client_config) == auditor.AuditReport(2, 0, [], 4)
+
+
+async def test_log_without_updates_is_not_read_again_for_every_round(monkeypatch):
+    monkeypatch.setattr(auditor, "PARTITION_ROUNDS_PER_TASK", 1)
+    log, read_counts = start_round(), Counter()
+    for _ in range(20):
+        await log.end_round()
+        log.open_round()
+
+    async def read_blob(ref):
+        read_counts[ref] += ref.kind == "segment"
+        return await log.read_blob(ref)
+
+    assert await audit_log(read_blob, log.view) == auditor.AuditReport(20, 0, [], 0)
+    assert 0 < max(read_counts.values()) <= 3
