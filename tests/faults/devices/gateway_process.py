@@ -13,10 +13,13 @@ from msgspec.structs import replace
 
 from joulefed.config import save_config
 from joulefed.gateway.config import GatewayConfig
+from joulefed.gateway.store.database import BUSY_TIMEOUT_S
+from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.gateway.store.readings import ReadingsStore
+from joulefed.learning.history_sample import choose_sample
 from joulefed.learning.wetness import CHANNEL_NAMES
 from joulefed.protocol.codec import compute_partition
-from joulefed.protocol.messages import Decisions
+from joulefed.protocol.messages import Batch, Decisions
 from joulefed.protocol.outcomes import DecisionReason
 from tests.faults.devices import recording_gateway
 from tests.faults.devices.recording_gateway import (
@@ -27,7 +30,7 @@ from tests.faults.devices.recording_gateway import (
     RequestSent,
     parse_event,
 )
-from tests.faults.devices.series import LAST_INITIAL_TIME_S
+from tests.faults.devices.series import LAST_INITIAL_TIME_S, OBSERVATION_TIMES_S
 from tests.faults.history import Exchange, History, Uplink
 from tests.faults.injection.control import REPOSITORY_DIRECTORY, map_control
 from tests.faults.injection.disk import Disk
@@ -45,6 +48,7 @@ class GatewayProcess:
         # Held by a fault that changes which `label_epsilon` the enrolled observations could get.
         self.enrollment_lock = asyncio.Lock()
         self.readings_lost_at_s = 0.0  # When a fault last took stored readings.
+        self.label_uses_lost_at_s = 0.0  # When a fault last took or prevented records of labels' first use.
         self.process: asyncio.subprocess.Process | None = None
         self._directory = directory
         self._history = history
@@ -54,6 +58,31 @@ class GatewayProcess:
     def set_label_epsilon(self, label_epsilon: float) -> None:
         """Write the configuration of the next start."""
         save_config(self._directory / "gateway.toml", replace(self.config, label_epsilon=label_epsilon))
+
+    def record_other_label_uses(self) -> None:
+        """Mark the observations as used that none of the stopped daemon's batches was trained on.
+
+        A changed epsilon would rightly apply to those. The daemon itself must have marked the others.
+        """
+        exchanges, sensors = self._history.exchanges, self._history.device_sensors
+        lost_round_id = max(
+            (
+                item.reply.status.round_id
+                for item in exchanges
+                if item.sent_at_s <= self.label_uses_lost_at_s and hasattr(item.reply, "status")
+            ),
+            default=0,
+        )
+        unused_s = {plot_id: set(OBSERVATION_TIMES_S.tolist()) for plot_id in self._history.true_labels}
+        for batch in (item.request for item in exchanges if item.gateway_id == self.config.gateway_id):
+            for member in (
+                batch.members if isinstance(batch, Batch) and batch.round_id > lost_round_id else ()
+            ):
+                rows = choose_sample(len(OBSERVATION_TIMES_S), member.sensor_id, batch.round_id)
+                unused_s[sensors[member.sensor_id].plot_id] -= set(OBSERVATION_TIMES_S[rows].tolist())
+        with FarmStore(self.config.data_directory) as store:
+            for plot_id, times_s in unused_s.items():
+                store.assign_epsilon(self.config.label_epsilon, plot_id, times_s, BUSY_TIMEOUT_S)
 
     def read_uplinks(self) -> list[Uplink]:
         """Return the published rows in a copy of the readings store, so that reading repairs nothing."""

@@ -39,6 +39,7 @@ async def restore_old_gateway_disk(fault: Fault) -> None:
         await asyncio.sleep(2 + fault.duration_s)
         async with gateway.keep_stopped():
             gateway.disk.restore_copy()
+            gateway.label_uses_lost_at_s = time.monotonic()
             gateway.readings_lost_at_s = max(gateway.readings_lost_at_s, time.monotonic())
 
 
@@ -50,7 +51,7 @@ async def replace_gateway_disk(fault: Fault) -> None:
             gateway.disk.erase()
             gateway.set_label_epsilon(gateway.config.label_epsilon)
             await asyncio.to_thread(fault.harness.device_farm.import_farm, gateway.config)
-            gateway.readings_lost_at_s = time.monotonic()
+            gateway.readings_lost_at_s = gateway.label_uses_lost_at_s = time.monotonic()
         await gateway.wait_for_request()
 
 
@@ -58,6 +59,7 @@ async def change_label_epsilon(fault: Fault) -> None:
     """Run with another value until a replacement. The observations in use must keep their labels."""
     gateway = _choose_gateway(fault)
     async with gateway.enrollment_lock, gateway.keep_stopped():
+        gateway.record_other_label_uses()
         gateway.set_label_epsilon(fault.generator.choice((0.5, 4.0, math.inf)))
 
 
@@ -91,6 +93,7 @@ async def fill_gateway_disk(fault: Fault) -> None:
     async with gateway.lock:
         with fail_writes(lambda: [gateway.process.pid]):
             await fault.sleep_for_duration()
+        gateway.label_uses_lost_at_s = time.monotonic()
 
 
 def _choose_gateway(fault: Fault) -> GatewayProcess:
