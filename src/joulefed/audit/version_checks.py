@@ -66,7 +66,9 @@ async def _matches_recomputation(
         return True  # The operator has deleted the weights that the recomputation needs.
     parts = {ref: accumulator.summarize_sums() for ref, accumulator in updates.parts.values()}
     layout, farm_count = view.control.model.layout, record.summary.farm_count
-    sums = await merge_partitions(parts, layout, farm_count, partial(read_correction, read_blob, layout))
+    sums = await merge_partitions(
+        parts, layout, farm_count, partial(read_correction, read_blob, layout), record.has_fleet_limit
+    )
     base_weights = (await versions.read_model(base.model)).get_weights()
     model = await versions.read_model(record.model)
     if model.step and (model.step.base, model.step.precision_bits) != (

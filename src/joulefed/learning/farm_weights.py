@@ -133,22 +133,29 @@ def add_correction(correction: Accumulator, batches: Iterable[tuple[int, Batch]]
 
 
 def compute_farm_scales(
-    parts: Sequence[PartitionSums], connected_farm_count: int, compute_fraction: Callable[[int], float]
+    parts: Sequence[PartitionSums],
+    connected_farm_count: int,
+    compute_fraction: Callable[[int], float],
+    has_fleet_limit: bool = True,
 ) -> list[FarmScales]:
     """For each of `parts`, return the factor of each farm in each block in which it exceeds its limit.
 
-    The limit is a fraction of the block's scaled weight: `compute_fraction` of the number of farms that train
-    the block, or the farm's fraction of the round's updates if that is more. A block that every farm of the
-    round trains counts as trained by all connected farms.
+    The limit is a fraction of the block's scaled weight: the greatest of `compute_fraction` of the connected
+    farms, the farm's fraction of the round's updates, and an equal part among the farms that train the block.
+    `has_fleet_limit=False` recomputes a version of release 0.3.0 or earlier, which passed only the block's
+    farms to `compute_fraction`, unless every farm of the round trained it.
     """
     shares = np.array([part.shares for part in parts])
     farm_counts = shares["farm_count"].sum(axis=0)
-    farm_counts[farm_counts == shares["round_farm_count"].sum(axis=0)] = connected_farm_count
+    fractions = np.full(len(farm_counts), compute_fraction(connected_farm_count))
+    # In any other block, the fractions of the updates already sum to 1.
+    rows = np.flatnonzero(farm_counts != shares["round_farm_count"].sum(axis=0))
+    if has_fleet_limit:
+        fractions[rows] = np.maximum(fractions[rows], 1 / farm_counts[rows].clip(1))
+    else:
+        fractions[rows] = list(map(compute_fraction, farm_counts[rows].tolist()))
     farms = np.concatenate(shares["heaviest"], axis=1).T  # (2 * len(parts), block_count)
-    limits = np.maximum(
-        farms["update_count"] / shares["round_update_count"].sum(axis=0).clip(1),
-        np.vectorize(compute_fraction)(farm_counts),
-    )
+    limits = np.maximum(farms["update_count"] / shares["round_update_count"].sum(axis=0).clip(1), fractions)
     weights, is_limited = farms["weight"], np.zeros(farms.shape, bool)
     # Limiting one farm lowers the total, which can put another above its limit. A block's limits sum to at
     # least 1, so one of its farms always stays unlimited.

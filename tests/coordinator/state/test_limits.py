@@ -89,7 +89,7 @@ async def test_farm_that_inflates_its_weights_moves_each_block_by_only_its_share
 
     weights = (await read_model(log.read_blob, log.entry.model)).get_weights()
     assert weights[0, 0] == pytest.approx(0.25 * min(1 / 3, 1000 / (1004 + 3 * other_weight)))
-    assert weights[1, 0] == pytest.approx(0.25 * 2 / 5)
+    assert weights[1, 0] == pytest.approx(0.25 / 3)
     assert (await audit_log(log.read_blob, log.view)).violations == []
 
 

@@ -125,8 +125,9 @@ def compute_average(
 
 def _compute_scales(weights: np.ndarray, update_shares: np.ndarray, farm_count: int) -> np.ndarray:
     """Return factors so that in one block a farm weighs at most a third, two shares, or its update share."""
-    share_count = max(farm_count, len(weights)) if weights.all() else np.count_nonzero(weights)
-    limits = np.maximum(update_shares, max(1 / 3, 2 / share_count)) * (1 + 1e-12)
+    equal_share = 0 if weights.all() else 1 / np.count_nonzero(weights)
+    fraction = max(1 / 3, 2 / max(farm_count, len(weights)), equal_share)
+    limits = np.maximum(update_shares, fraction) * (1 + 1e-12)
     low, high = 0.0, weights.sum()
     for _ in range(60 if (weights > limits * high).any() else 0):
         total = (low + high) / 2

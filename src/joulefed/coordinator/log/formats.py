@@ -292,4 +292,5 @@ class RoundRecord(Stored, frozen=True, kw_only=True):
     index: int = 0  # Position in the chain.
     previous: BlobRef | None = None
     skip: BlobRef | None = None
+    has_fleet_limit: bool = False  # The rule of the version's weights; see `compute_farm_scales`.
     label_key_ids: dict[str, int] = msgspec.field(default_factory=dict)  # Of a restore: those of its backup.

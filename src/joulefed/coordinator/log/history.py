@@ -43,6 +43,7 @@ async def build_record(
         update_segments=tuple(update_segments),
         index=previous.index + 1,
         previous=entry.record,
+        has_fleet_limit=True,
         skip=previous.skip if previous.index % SKIP_INTERVAL else entry.record,
     )
 

@@ -117,6 +117,7 @@ async def merge_partitions(
     layout: ModelLayout,
     farm_count: int,
     fetch_correction: Callable[[BlobRef, FarmScales], Awaitable[Accumulator]],
+    has_fleet_limit: bool = True,
 ) -> Accumulator:
     """Return the sums of a round, in which no farm exceeds its share of a block's weight.
 
@@ -125,7 +126,11 @@ async def merge_partitions(
     total = Accumulator(layout)
     for part in parts.values():
         total.merge(part.accumulator)
-    scales = compute_farm_scales(list(parts.values()), farm_count, compute_farm_fraction) if parts else []
+    scales = (
+        compute_farm_scales(list(parts.values()), farm_count, compute_farm_fraction, has_fleet_limit)
+        if parts
+        else []
+    )
     limited = [(ref, farm_scales) for ref, farm_scales in zip(parts, scales, strict=True) if farm_scales]
     for correction in await asyncio.gather(*starmap(fetch_correction, limited)):
         total.merge(correction)
