@@ -11,6 +11,7 @@ from joulefed.cli.commands.gateway_run import _run_gateway
 from joulefed.deployment import gateway_checks
 from joulefed.deployment.certificates import Authority
 from joulefed.errors import JoulefedError
+from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.protocol.identity import Role
 from joulefed.protocol.sensor_messages import CheckInReply
 from joulefed.sensor.requests import send_request
@@ -71,3 +72,21 @@ async def test_refused_sensor_is_named_until_it_has_the_right_key(farm, monkeypa
     await wait_until(lambda: gateway_checks.check_sensors(gateway._config))
     await send_request(farm.open_channel("s"), CHECK_IN, CheckInReply)
     await wait_until(lambda: not gateway_checks.check_sensors(gateway._config))
+
+
+async def test_refusal_ends_with_the_import_or_retirement_of_its_sensor(farm, monkeypatch):
+    async def apply_change(change):
+        snapshot = gateway.farm
+        change()
+        await wait_until(lambda: gateway.farm.sensors != snapshot.sensors)
+        return getattr(gateway._protected_site.find_fault(), "cause", None)
+
+    monkeypatch.setattr("joulefed.gateway.daemon.RELOAD_INTERVAL_S", 0.01)
+    gateway = await farm.start_gateway()
+    for sensor_id in "axy":
+        with pytest.raises(JoulefedError):
+            await send_request(farm.open_channel(sensor_id, secret=bytes(16)), CHECK_IN, CheckInReply)
+    with FarmStore(farm.directory / "gateway") as store:
+        assert await apply_change(lambda: store.remove_sensors(["a"])) == "unknown_sensor"
+    assert await apply_change(lambda: farm.enroll_sensors("y")) == "unknown_sensor"
+    assert await apply_change(lambda: farm.enroll_sensors("x")) is None

@@ -2,6 +2,7 @@
 
 import socket
 
+import msgspec
 import numpy as np
 import pytest
 import structlog.testing
@@ -134,3 +135,8 @@ async def test_broken_sensor_is_ineligible_until_it_is_repaired(farm, values):
     repaired = replace(CHECK_IN, sequence=2, recent_readings=encode_readings(create_readings(40)))
     await send_request(channel, repaired, CheckInReply)
     await wait_until(lambda: list_eligibility() == [False, True])
+
+
+def test_surrogate_in_a_trainers_error_leaves_the_forecast_encodable():
+    readings = {"a1": select_fault(create_readings(), "surrogate")}
+    assert b"ller.csv" in msgspec.json.encode(forecast_plots(load_isolated_trainer(FAULTY_MODEL), readings))

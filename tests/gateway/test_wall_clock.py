@@ -81,3 +81,23 @@ async def test_gateway_starts_with_damaged_state_files(farm):
     for name in ("clock.json", "faults.json", "mqtt.json"):
         (farm.directory / "gateway" / name).write_text('{"x":' + "[" * 200_000)
     assert (await farm.start_gateway()).readings.wall_clock.get_offset() is None
+
+
+async def test_query_without_a_majority_is_repeated(farm, monkeypatch):
+    def build_stamped_reply(request, build_reply=farm.coordinator._build_reply):
+        reply = build_reply(request)
+        return replace(reply, unix_time_s=time.time() + DAY_S) if isinstance(reply, Declared) else reply
+
+    async def fetch_boot_times(*_):
+        return [time.time() + DAY_S - time.clock_gettime(time.CLOCK_BOOTTIME)] * next(reply_counts, 3)
+
+    reply_counts = iter([1] * 8)
+    replicas = tuple(ReplicaAddress(f"replica-{index}", "127.0.0.1", 10 * index + 1) for index in range(3))
+    cache = SimpleNamespace(membership=SimpleNamespace(addresses=replicas))
+    farm.coordinator._build_reply = build_stamped_reply
+    monkeypatch.setattr("joulefed.gateway.wall_clock.MembershipCache", lambda _: cache)
+    monkeypatch.setattr("joulefed.gateway.wall_clock._fetch_boot_times", fetch_boot_times)
+    monkeypatch.setattr("joulefed.gateway.health.CHECK_INTERVAL_S", 0.01)
+    wall_clock = (await farm.start_gateway()).readings.wall_clock
+    await wait_until(wall_clock.get_offset)
+    assert wall_clock.get_offset() == pytest.approx(-DAY_S, abs=600)

@@ -30,6 +30,7 @@ FAULTS = {
     "native_hang": _hang_in_native_code,
     "native_exit": lambda: os._exit(3),
     "crash": _crash,
+    "surrogate": lambda: sys.exit(os.fsdecode(b"m\xfcller.csv")),
 }
 
 

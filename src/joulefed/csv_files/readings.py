@@ -9,7 +9,7 @@ import numpy as np
 from joulefed.csv_files.channels import format_option, parse_channel
 from joulefed.csv_files.dates import AmbiguousDateError, DateOrder
 from joulefed.csv_files.header import MissingColumnsError
-from joulefed.csv_files.ids import resolve_spellings
+from joulefed.csv_files.ids import normalize_id, resolve_spellings
 from joulefed.csv_files.observations import select_farm_rows
 from joulefed.csv_files.spreadsheet import Spreadsheet, read_spreadsheet
 from joulefed.csv_files.times import (
@@ -56,6 +56,7 @@ def load_readings(
     sheet = _read_sheet(path, trainer.channel_names, sources, known_ids, notes)
     sheet.keep_rows(select_farm_rows(sheet, farm_id))
     sensor_ids = _select_sensors(sheet, default_sensor_id, known_ids, skip_unknown)
+    _check_farms(sheet, sensor_ids)
     times_s = _parse_reading_times(sheet, sources, sensor_ids, latest_s, allow_skipped_times)
     row_lists = defaultdict(list)
     for row in times_s.argsort(kind="stable").tolist():
@@ -145,6 +146,19 @@ def _select_sensors(
     )
     sheet.keep_rows(rows)
     return [sensor_ids[row] for row in rows]
+
+
+def _check_farms(sheet: Spreadsheet, sensor_ids: Sequence[str]) -> None:
+    """Raise InputError if two farms use one of `sensor_ids`, since their rows would form one series."""
+    if "farm_id" not in sheet:
+        return
+    farm_ids: dict[str, str] = {}
+    for sensor_id, farm_id in dict.fromkeys(zip(sensor_ids, sheet.get_texts("farm_id"), strict=True)):
+        if farm_id and normalize_id(farm_ids.setdefault(sensor_id, farm_id)) != normalize_id(farm_id):
+            raise InputError(
+                f"{sheet.path}: sensor_id={sensor_id!r} has rows of farm_id={farm_ids[sensor_id]!r} and of "
+                f"{farm_id!r}: use a file with the rows of one farm"
+            )
 
 
 def _parse_reading_times(

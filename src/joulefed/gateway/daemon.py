@@ -107,6 +107,11 @@ class Gateway:
         """The newest blocks that the gateway holds, from its disk until the first fetch."""
         return self._service.models.model
 
+    @property
+    def confirmed_version(self) -> int | None:
+        """The highest version known, or None until the cluster has answered in this run."""
+        return self._service.rounds.min_version if self.is_declared.is_set() else None
+
     def set_profile(self, profile: GatewayProfile) -> None:
         """Declare `profile`. Assigned jobs go on, and the pool keeps its configured `core_count`."""
         self._service.declarer.set_profile(profile)

@@ -5,6 +5,7 @@ Otherwise the figures are refreshed a few times a day, during a round, when the 
 """
 
 import asyncio
+import math
 import os
 import random
 import shutil
@@ -31,6 +32,7 @@ from joulefed.runtime.timeouts import wait_for_event
 CHECK_INTERVAL_S = 2.0
 MIN_REPORT_INTERVAL_S = 900.0  # For a condition that comes and goes.
 REFRESH_INTERVAL_S = 6 * 3600.0
+MAX_TIME_RETRY_DELAY_S = 60.0
 LOW_DISK_BYTES = 2**28
 
 logger = structlog.get_logger()
@@ -49,6 +51,7 @@ class HealthMonitor:
         self._declarer = declarer
         self._has_reply = asyncio.Event()
         self._origin_unix_s = 0.0  # The newest reply's time when the monotonic clock read 0.
+        self._time_retry_at_s, self._time_retry_delay_s = math.inf, 0.0
         self._logged_offset_s = 0.0
         self._declared: GatewayHealth | None = None
         self._refresh_at_s = self._next_report_at_s = 0.0
@@ -57,14 +60,21 @@ class HealthMonitor:
     async def watch_machine(self) -> None:
         while True:
             await wait_for_event(self._has_reply, CHECK_INTERVAL_S)
-            if self._has_reply.is_set():
+            if self._has_reply.is_set() or time.monotonic() >= self._time_retry_at_s:
                 self._has_reply.clear()
-                with suppress(InputError):  # The TLS files are being replaced.
-                    await self._wall_clock.adopt_time(self._origin_unix_s + time.monotonic(), self._config)
+                await self._adopt_time()
             # After a step, the reply also shows which clock is wrong: a paused machine's boot clock is.
             if self._log_clock_step() or self._is_declaration_due():
                 self._declarer.repeat_declaration()
             await self._store_faults()
+
+    async def _adopt_time(self) -> None:
+        with suppress(InputError):  # The TLS files are being replaced.
+            if await self._wall_clock.adopt_time(self._origin_unix_s + time.monotonic(), self._config):
+                self._time_retry_at_s, self._time_retry_delay_s = math.inf, 0.0
+                return
+        self._time_retry_delay_s = min(self._time_retry_delay_s + CHECK_INTERVAL_S, MAX_TIME_RETRY_DELAY_S)
+        self._time_retry_at_s = time.monotonic() + self._time_retry_delay_s
 
     async def _store_faults(self) -> None:
         """Store what `doctor` cannot find by connecting itself. Only a new cause costs a write."""

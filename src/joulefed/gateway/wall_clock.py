@@ -73,10 +73,23 @@ class WallClock:
         """Return the seconds by which the system clock is ahead of the cluster's, or None if unknown."""
         return None if self._boot_unix_s is None else time.time() - self._boot_unix_s - _read_boot_clock()
 
-    async def adopt_time(self, unix_time_s: float, config: ClientConfig) -> None:
-        """Take the time from `unix_time_s`, which one replica of the cluster `config` has just sent."""
+    def correct_past_time(self, unix_time_s: int) -> int:
+        """Return the cluster's time of a past event, if `unix_time_s` is from a fast system clock."""
+        offset_s = self.get_offset() or 0.0
+        lead_s = unix_time_s - (time.time() - offset_s)
+        if offset_s > MAX_CLOCK_OFFSET_S and MAX_CLOCK_OFFSET_S < lead_s <= offset_s + MAX_CLOCK_OFFSET_S:
+            return unix_time_s - 60 * round(
+                offset_s / 60
+            )  # Rounded, so that a redelivery gets the same time.
+        return unix_time_s
+
+    async def adopt_time(self, unix_time_s: float, config: ClientConfig) -> bool:
+        """Take the time from `unix_time_s`, which one replica of the cluster `config` has just sent.
+
+        Return False if that needed a majority of the replicas, and none agreed.
+        """
         if not 0 <= unix_time_s <= MAX_TIME_S:
-            return
+            return True
         samples = [unix_time_s - _read_boot_clock()]
         if abs(unix_time_s - self.get_unix_time()) > MAX_CLOCK_OFFSET_S:
             replicas = MembershipCache(config).membership.addresses
@@ -86,6 +99,7 @@ class WallClock:
             self._boot_unix_s = samples[0]
             if abs(samples[0] - self._stored_unix_s) > MAX_CLOCK_OFFSET_S / 4:
                 await asyncio.to_thread(self._write_file, samples[0])
+        return bool(samples)
 
     def _write_file(self, boot_unix_s: float) -> None:
         with suppress(OSError):  # Other processes then use the system clock.

@@ -5,8 +5,8 @@ import pickle
 import signal
 import subprocess
 import sys
-import tempfile
 import time
+from io import FileIO
 from multiprocessing.connection import Pipe
 from typing import Any, NamedTuple
 
@@ -34,12 +34,16 @@ class TrainerProcess:
     """One thread at a time may use it. Any thread may call `kill`."""
 
     def __init__(self) -> None:
-        self._traceback_file = tempfile.TemporaryFile()  # noqa: SIM115 - `close` closes it.
+        # A pipe needs no writable disk. Neither end blocks, so a long traceback is truncated.
+        reader, writer = os.pipe()
+        os.set_blocking(reader, False)
+        os.set_blocking(writer, False)
+        self._traceback_file, child_file = FileIO(reader), FileIO(writer, "w")
         self._connection, child_connection = Pipe()
-        descriptors = (child_connection.fileno(), self._traceback_file.fileno())
+        descriptors = (child_connection.fileno(), writer)
         # A job is planned for one core, and a BLAS thread pool in each process would cost memory.
         environment = {"OMP_NUM_THREADS": "1", **os.environ, "PYTHONPATH": os.pathsep.join(sys.path)}
-        with child_connection:
+        with child_connection, child_file:
             self._process = subprocess.Popen(
                 [sys.executable, "-P", "-u", "-m", "joulefed.isolation", *map(str, descriptors)],
                 stdin=subprocess.DEVNULL,
@@ -69,7 +73,7 @@ class TrainerProcess:
             cause = f"crashed with signal {-exit_code} ({signal.strsignal(-exit_code)})"
         else:
             cause = f"ended its process with exit code {exit_code}"
-        traceback = os.pread(self._traceback_file.fileno(), MAX_TRACEBACK_BYTES, 0)
+        traceback = self._traceback_file.read(MAX_TRACEBACK_BYTES) or b""
         return Failure(cause, traceback.decode(errors="replace"))
 
     def kill(self) -> int:

@@ -21,6 +21,7 @@ LOAD_TIMEOUT_S = 120.0
 DEFAULT_TIMEOUT_S = 10.0  # Of a call outside `run_in_trainer_thread`.
 MIN_TIMEOUT_S = 0.1
 MAX_TIMEOUT_S = 86400.0
+MAX_OVERDUE_JOB_COUNT = 8  # Of the jobs that go on after they have given up their core.
 
 ResultT = TypeVar("ResultT")
 ArgumentsT = TypeVarTuple("ArgumentsT")
@@ -38,7 +39,7 @@ class _CallScope:
 _current_scope: ContextVar[_CallScope] = ContextVar("trainer_call_scope")
 _lock = threading.Lock()  # Guards each scope, and the lists of idle processes.
 # Not the default executor, whose threads write the outbox. Its size bounds the number of processes.
-_executor = ThreadPoolExecutor((os.cpu_count() or 1) + 4, "trainer")
+_executor = ThreadPoolExecutor((os.cpu_count() or 1) + 4 + MAX_OVERDUE_JOB_COUNT, "trainer")
 
 
 class IsolatedTrainer:
@@ -91,8 +92,10 @@ class IsolatedTrainer:
     def _run_call(self, process: TrainerProcess, call: Call) -> object:
         result = process.run_call(call)
         if isinstance(result, Failure):
-            error = TrainerError(f"{call.method_name} of trainer {self._settings.trainer} {result.cause}")
-            error.add_note(result.traceback)
+            # A file name that is not UTF-8 has lone surrogates, which neither CBOR nor JSON can encode.
+            cause, traceback = (text.encode(errors="backslashreplace").decode() for text in result)
+            error = TrainerError(f"{call.method_name} of trainer {self._settings.trainer} {cause}")
+            error.add_note(traceback)
             raise error
         return result
 

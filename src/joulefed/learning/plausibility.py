@@ -101,6 +101,18 @@ def screen_readings(trainer: ChannelDeclarations, readings: Readings) -> Screene
     return ScreenedReadings(masked, fault, bool(is_usable))
 
 
+def find_newest_complete_time(readings: Readings) -> int:
+    """Return the time of the newest row with every channel that has any value. `readings` is not empty.
+
+    If no row has them all, return the newest time that each of those channels reaches.
+    """
+    is_present = ~np.isnan(readings.values)
+    is_present = is_present[:, is_present.any(axis=0)]
+    if len(times_s := readings.times_s[is_present.all(axis=1)]):
+        return int(times_s[-1])
+    return min(int(readings.times_s[column][-1]) for column in is_present.T)
+
+
 def _find_stuck_values(times_s: Times, values: Values, limits: ChannelRange) -> Mask:
     is_change = values[1:] != values[:-1]
     if len(values) - np.count_nonzero(is_change) < STUCK_ROW_COUNT:

@@ -25,6 +25,7 @@ from joulefed.protocol.sensor_messages import (
     ReadingsUpload,
     SliceReply,
     SliceRequest,
+    StatusRequest,
     Transfer,
     UpdateUpload,
     compute_trainer_id,
@@ -41,6 +42,7 @@ from joulefed.sensor.uploads import UploadCursors
 # Real seconds until a check-in moves on from a silent gateway. It allows one retransmission (RFC 7252), and
 # doubles with each retry.
 FAILOVER_TIMEOUT_S = 4.0
+MAX_STATUS_REQUEST_COUNT = 3  # Per job, at one a round: listening for a gateway that is off is costly.
 
 logger = structlog.get_logger()
 
@@ -83,9 +85,15 @@ class Sensor:
         self._min_version = 0
         self._schedule = RoundSchedule()
         self._declared_profile: SensorProfile | None = None
+        self._delivered_readings = b""  # The recent readings of this wake's last answered check-in.
+        self._last_job = JobStatus(0, JobState.UNKNOWN)
+        self._job_gateway_id = ""  # Only that gateway learns the outcome of `_last_job`.
+        self._status_request_count = 0
 
     async def _run_round(self) -> None:
-        reply = await self._check_in(self._hardware.read_recent_readings())
+        await self._fetch_job_status()
+        self._delivered_readings = b""
+        reply = await self._check_in()
         if reply.decision.reason is DecisionReason.UNREGISTERED:
             reply = await self._check_in()
         while reply.decision.mode is Mode.SIT_OUT and reply.decision.wait_s is not None:
@@ -96,7 +104,20 @@ class Sensor:
         opening_after_s = self._schedule.opening_s - self._clock.get_time()
         await self._hardware.sleep_until_round(self._schedule.next_round_id, opening_after_s)
 
-    async def _check_in(self, recent_readings: bytes = b"") -> CheckInReply:
+    async def _fetch_job_status(self) -> None:
+        """Ask for the outcome of a job at another gateway than the one that takes the check-ins."""
+        is_pending = (
+            self._last_job.state is JobState.RECEIVED and self._job_gateway_id != self._relay_gateway_id
+        )
+        if is_pending and self._status_request_count < MAX_STATUS_REQUEST_COUNT:
+            self._status_request_count += 1
+            channel, request = self._get_channel(self._job_gateway_id), StatusRequest(self._last_job.round_id)
+            await self._hardware.send_message()
+            with suppress(UnavailableError, InputError, TimeoutError):
+                async with limit_wait(FAILOVER_TIMEOUT_S):
+                    self._last_job = await send_request(channel, request, JobStatus)
+
+    async def _check_in(self) -> CheckInReply:
         """Try the gateway that last answered, then the others by goodput, and back off until one answers.
 
         A retry ends at its first silent gateway, and the next begins after it: listening is costly.
@@ -110,7 +131,7 @@ class Sensor:
             for gateway_id in gateway_ids[first_index:] + gateway_ids[:first_index]:
                 try:
                     async with limit_wait(timeout_s):
-                        reply = await self._send_check_in(gateway_id, goodput_bps, recent_readings)
+                        reply = await self._send_check_in(gateway_id, goodput_bps)
                     self._relay_gateway_id = gateway_id
                     return reply
                 except (UnavailableError, TimeoutError) as error:
@@ -132,9 +153,8 @@ class Sensor:
         else:
             await self._hardware.sleep_until_round(round_id, opening_after_s)
 
-    async def _send_check_in(
-        self, gateway_id: str, goodput_bps: dict[str, float], recent_readings: bytes
-    ) -> CheckInReply:
+    async def _send_check_in(self, gateway_id: str, goodput_bps: dict[str, float]) -> CheckInReply:
+        recent_readings = self._hardware.read_recent_readings()  # Retries and polls can outlast many rounds.
         measurement = self._hardware.measure_energy()
         profile = self._hardware.get_profile()
         layout = self._config.model.layout
@@ -149,13 +169,17 @@ class Sensor:
             last_job_round_id=measurement.last_job_round_id,
             goodput_bps=goodput_bps,
             profile=None if profile == self._declared_profile else profile,
-            recent_readings=recent_readings,
+            recent_readings=b"" if recent_readings == self._delivered_readings else recent_readings,
             oldest_reading_unix_s=self._hardware.get_oldest_reading_time(),
         )
         self._declared_profile = None  # Unknown until the gateway answers.
         reply = await self._exchange_check_in(gateway_id, request)
         if reply.decision.reason not in (DecisionReason.UNREGISTERED, DecisionReason.LAYOUT_MISMATCH):
             self._declared_profile = profile
+        self._delivered_readings = recent_readings
+        if gateway_id == self._job_gateway_id or reply.last_job.round_id > self._last_job.round_id:
+            self._last_job, self._job_gateway_id = reply.last_job, gateway_id
+        reply = replace(reply, last_job=self._last_job)
         self._schedule.record_reply(reply, self._clock.get_time())
         self._hardware.record_reply(reply)
         return reply
@@ -201,6 +225,8 @@ class Sensor:
                 ).state
             else:
                 state = (await self._train_locally(channel, round_id, deadline_s)).state
+            self._last_job, self._job_gateway_id = JobStatus(round_id, state), channel.gateway.gateway_id
+            self._status_request_count = 0
         except (JobRefusedError, JobLostError, UnavailableError, InputError) as error:
             logger.info("job_failed", sensor_id=self._config.sensor_id, round_id=round_id, error=str(error))
             if isinstance(error, JobRefusedError):

@@ -4,8 +4,10 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from joulefed.csv_files.readings import load_sensor_readings
 from joulefed.errors import InputError
 from joulefed.modelfile import save_model
+from tests.support.gateway_farm import TRAINER
 
 ARGUMENTS = ("model", "predict", "readings.csv")
 
@@ -80,3 +82,22 @@ def test_unusable_input_is_explained(run_command, options, message):
     Path("labels.csv").write_text("plot_id,time,value\nnorth,2025-05-01,1\n")
     with pytest.raises(InputError, match=message):
         run_command(*ARGUMENTS, *options)
+
+
+def write_rows_of_two_farms():
+    rows = [f"other,s,2025-06-30 {hour}:00,20,95" for hour in range(24)]
+    header = "farm_id,sensor_id,time,temperature_c,humidity_percent"
+    Path("readings.csv").write_text("\n".join([header, "farm,s,2025-06-29 23:30,20,95", *rows]))
+
+
+def test_rows_of_other_farms_are_skipped_or_refused(run_command):
+    write_rows_of_two_farms()
+    assert get_risks(run_command(*ARGUMENTS, "--model", "model.npz")) == {"north": None}
+    with pytest.raises(InputError, match="rows of farm_id='farm' and of 'other'"):
+        run_command(*ARGUMENTS, "--model", "model.npz", gateway=None)
+
+
+def test_sensor_refuses_a_file_in_which_two_farms_have_its_id():
+    write_rows_of_two_farms()
+    with pytest.raises(InputError, match="rows of farm_id='farm' and of 'other'"):
+        load_sensor_readings(Path("readings.csv"), TRAINER, "s")

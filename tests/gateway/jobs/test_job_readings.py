@@ -1,4 +1,5 @@
 import tracemalloc
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -11,6 +12,7 @@ from joulefed.protocol.sensor_messages import ReadingsUpload
 
 DAY_S = 86400
 MAX_BYTES = 100_000
+TRAINER = SimpleNamespace(channel_names=("a", "b"), history_s=6 * DAY_S)
 
 
 @pytest.mark.parametrize("is_mqtt", [False, True])
@@ -25,7 +27,7 @@ def test_job_reads_and_gets_only_the_newest_rows_that_fit_the_limit(tmp_path, is
         store.import_readings({"s": history})
         tracemalloc.start()
         try:
-            readings = JobReadings(store, MAX_BYTES, 6 * DAY_S).collect_readings(sensor, upload, observed_s)
+            readings = JobReadings(store, MAX_BYTES, TRAINER).collect_readings(sensor, upload, observed_s)
             peak_bytes = tracemalloc.get_traced_memory()[1]
         finally:
             tracemalloc.stop()

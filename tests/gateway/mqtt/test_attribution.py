@@ -97,3 +97,14 @@ def test_untyped_mapping_does_not_depend_on_the_first_device_type(subscriber):
             subscriber, *build_chirpstack_uplink(dev_eui, START_S, {"temperature": 4}, device_type)
         )
     assert (list_offsets(subscriber), list_offsets(subscriber, OTHER_EUI)) == ([0], [])
+
+
+@pytest.mark.parametrize("server_offset_s", [0, 8 * 3600])
+def test_uplink_of_a_server_with_the_gateways_fast_clock_gets_the_clusters_time(
+    subscriber, monkeypatch, server_offset_s
+):
+    with monkeypatch.context() as patch:
+        patch.setattr("time.time", lambda: START_S + 8 * 3600)
+        patch.setattr(subscriber._store.wall_clock, "get_offset", lambda: 8 * 3600 + 0.7)
+        deliver_message(subscriber, *build_uplink(server_offset_s))
+    assert list_offsets(subscriber) == [0]

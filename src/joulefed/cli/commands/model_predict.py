@@ -32,7 +32,7 @@ def run_command(
 ) -> None:
     """Predict each plot's risk at its newest readings in a file."""
     source = load_model_source(config, model, trainer)
-    predictor = Predictor(source.settings, source.model, source.sensors, file, mappings or ())
+    predictor = Predictor(source.settings, source.model, source.sensors, file, mappings or (), source.farm_id)
     if source.gateway:
         predictor.adapt_to_farm(source.gateway, may_keep_older=model is None)
     forecast = predictor.compute_forecast()

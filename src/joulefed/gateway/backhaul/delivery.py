@@ -13,7 +13,7 @@ from joulefed.gateway.hooks import Backhaul
 from joulefed.gateway.round.waiting_updates import MAX_BATCHES_IN_FLIGHT
 from joulefed.gateway.store.outbox import Outbox, OutboxChanges, SealedBatch, SealRequest, StoredUpdate
 from joulefed.learning.aggregation import Update
-from joulefed.protocol.messages import Accepted, Expired, Refused
+from joulefed.protocol.messages import Accepted, Expired, Refusal, Refused
 from joulefed.protocol.outcomes import ErrorCode, RoundPhase
 from joulefed.protocol.sensor_messages import JobState, JobStatus
 from joulefed.protocol.settings import ModelLayout
@@ -36,6 +36,7 @@ class UpdateDelivery:
         self._unanswered: dict[bytes, SealedBatch] = {}  # By digest.
         self._withheld_digests: list[bytes] = []
         self._recovered_round_id = 0  # The newest round of an earlier run's updates.
+        self._recovered_jobs: set[tuple[int, str]] = set()  # Their (round_id, sensor_id).
         self._request_slots = asyncio.Semaphore(MAX_BATCHES_IN_FLIGHT)
         self._changes = OutboxChanges()
 
@@ -51,6 +52,7 @@ class UpdateDelivery:
         }
         for update in outbox.load_updates():
             self._recovered_round_id = max(self._recovered_round_id, update.round_id)
+            self._recovered_jobs.add((update.round_id, update.sensor_id))
             self.set_job_status(update.sensor_id, JobStatus(update.round_id, JobState.RECEIVED))
             if (update.round_id, update.sensor_id) not in sealed_jobs:
                 self._core.record_update(update.round_id, update.base_version, update.sensor_id)
@@ -138,11 +140,14 @@ class UpdateDelivery:
             case Expired():
                 return dict.fromkeys(sensor_ids, JobState.EXPIRED)
             case Refused(refusals) if any(refusal.sensor_id in sensor_ids for refusal in refusals):
-                # A receipt for this very batch acknowledges an earlier attempt whose reply was lost.
-                return {
-                    refusal.sensor_id: JobState.SAVED
-                    if refusal.receipt is not None and refusal.receipt.batch_digest == sealed.digest
-                    else JobState[refusal.reason.name]
-                    for refusal in refusals
-                }
+                return {refusal.sensor_id: self._get_refused_state(sealed, refusal) for refusal in refusals}
         raise JoulefedError(f"the coordinator answered batch {sealed.digest.hex()} with {reply!r}")
+
+    def _get_refused_state(self, sealed: SealedBatch, refusal: Refusal) -> JobState:
+        if refusal.receipt is not None:
+            if refusal.receipt.batch_digest == sealed.digest:
+                return JobState.SAVED  # It acknowledges an earlier attempt whose reply was lost.
+            if (sealed.batch.round_id, refusal.sensor_id) in self._recovered_jobs:
+                # The run that left an old disk may have sent this very update in another batch.
+                return JobState.UNKNOWN
+        return JobState[refusal.reason.name]

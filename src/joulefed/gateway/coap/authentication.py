@@ -32,6 +32,7 @@ from joulefed.protocol.sensor_security import (
     parse_option,
 )
 
+MAX_UNKNOWN_KEY_COUNT = 256
 FAULT_DURATION_S = 3600.0  # How long a refused request counts as a fault, and is not logged again.
 MAX_PENDING_NONCES = 4
 # Per sensor and start. Each takes a random 39-bit sequence number under a key that earlier starts have used,
@@ -106,6 +107,7 @@ class ProtectedSite:
         self._sessions: dict[bytes, _Session] = {}
         self._outer_buffers = TransferBuffers(MAX_OUTER_BUFFERED_BYTES)
         self._refused_at_s: dict[str, float] = {}  # By sensor. The empty id stands for all unknown ones.
+        self._unknown_at_s: dict[bytes, float] = {}  # Their last requests by key id, oldest first.
 
     def find_fault(self) -> ConnectionFault | None:
         """Return why a sensor was recently refused, unless it has been authenticated since."""
@@ -119,6 +121,13 @@ class ProtectedSite:
         self._sessions = {
             compute_key_id(sensor.sensor_id): previous.get(sensor) or _Session(sensor) for sensor in sensors
         }
+        self._unknown_at_s = {
+            key: at_s for key, at_s in self._unknown_at_s.items() if key not in self._sessions
+        }
+        enrolled_ids = {session.sensor.sensor_id for session in self._sessions.values()}
+        self._refused_at_s = {key: at_s for key, at_s in self._refused_at_s.items() if key in enrolled_ids}
+        if self._unknown_at_s:
+            self._refused_at_s[""] = max(self._unknown_at_s.values())
 
     async def render_to_pipe(self, pipe: Pipe) -> None:
         pipe.add_response(self._render_outer_block(pipe.request), is_last=True)
@@ -149,7 +158,7 @@ class ProtectedSite:
             option = parse_option(outer)
             session = self._sessions.get(option.key_id)
             if session is None:
-                self._record_refusal("")
+                self._record_unknown_sensor(option.key_id)
                 raise error.Unauthorized("Security context not found")
             context = session.select_context(option.kid_context)
         except oscore.DecodeError as failure:
@@ -174,6 +183,13 @@ class ProtectedSite:
         request.remote = outer.remote
         response, _ = context.protect(self._resources.render_request(session.sensor, request), request_id)
         return response
+
+    def _record_unknown_sensor(self, key_id: bytes) -> None:
+        self._unknown_at_s.pop(key_id, None)
+        self._unknown_at_s[key_id] = time.monotonic()
+        if len(self._unknown_at_s) > MAX_UNKNOWN_KEY_COUNT:
+            del self._unknown_at_s[next(iter(self._unknown_at_s))]
+        self._record_refusal("")
 
     def _record_refusal(self, sensor_id: str) -> None:
         now_s = time.monotonic()

@@ -1,7 +1,7 @@
 """The choice of the forecast's version: the newest, unless it is clearly worse on the farm's observations."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -40,12 +40,17 @@ def choose_version(
         return fit_model(trainer, newest, evidence), ForecastVersions(newest, newest)
     models = {model.version: _align_blocks(model, newest) for model in (*previous, newest)}
     fitted = {version: fit_model(trainer, model, evidence) for version, model in models.items()}
-    served, reference, candidate = (fitted[model.version] for model in (*previous, newest))
-    reference = min(served, reference, key=_rank_model)
-    is_improvement = _rank_model(candidate) <= _rank_model(served)
-    is_acceptable = is_improvement or not _is_clearly_worse(candidate.losses, reference.losses)
-    if is_acceptable and newest.version > served.model.version:
-        served, reference = candidate, min(candidate, reference, key=_rank_model)
+    candidate = fitted[newest.version]
+    for version, model in models.items():  # A transient failure must not let a version pass unchecked.
+        if fitted[version].loss_errors.keys() - candidate.loss_errors.keys():
+            fitted[version] = fit_model(trainer, model, evidence)
+    served, reference = (fitted[model.version] for model in previous)
+    reference = _choose_better(served, reference)
+    if newest.version > served.model.version:
+        if error := _find_check_error(candidate, served, evidence):
+            served = served._replace(version_error=f"it could not be checked: {error}")
+        elif _choose_better(candidate, served) is candidate or not _is_clearly_worse(candidate, reference):
+            served, reference = candidate, _choose_better(candidate, reference)
     return served, ForecastVersions(served.model, reference.model)
 
 
@@ -69,17 +74,49 @@ def _combine_losses(losses: Losses) -> float:
     return losses.forecast_sum + SHARED_LOSS_WEIGHT * losses.shared_sum
 
 
-def _rank_model(fitted: FittedModel) -> tuple[float, float]:
-    """Return a key that is lowest for the best model. One that predicts fewer observations is worse."""
-    losses = fitted.losses
-    return (math.inf, math.inf) if losses is None else (-losses.observation_count, _combine_losses(losses))
+def _sum_losses(fitted: FittedModel, plot_ids: Collection[str]) -> Losses:
+    rows = [losses for plot_id, losses in fitted.losses.items() if plot_id in plot_ids]
+    return Losses(*np.reshape(rows, (-1, len(Losses._fields))).sum(axis=0).tolist())
 
 
-def _is_clearly_worse(candidate: Losses | None, reference: Losses | None) -> bool:
-    if reference is None or reference.observation_count < MIN_OBSERVATION_COUNT:
+def _sum_common_losses(first: FittedModel, second: FittedModel) -> tuple[Losses, Losses]:
+    """Return the losses of both models on the plots on which neither has failed."""
+    return _sum_losses(first, second.losses), _sum_losses(second, first.losses)
+
+
+def _choose_better(first: FittedModel, second: FittedModel) -> FittedModel:
+    """Return `first` unless it is worse. A model that predicts fewer observations is worse."""
+    first_rank, second_rank = (
+        (-losses.observation_count, _combine_losses(losses)) for losses in _sum_common_losses(first, second)
+    )
+    return first if first_rank <= second_rank and (first.losses or not second.losses) else second
+
+
+def _find_check_error(
+    candidate: FittedModel, served: FittedModel, evidence: Sequence[SensorEvidence]
+) -> str | None:
+    """Return an error of `candidate` if `served` lacks it, or if the errors leave too few observations."""
+    unchecked = {
+        (sensor.plot_id, time_s)
+        for sensor, _, observations in evidence
+        if sensor.plot_id in candidate.loss_errors
+        for time_s in observations.times_s.tolist()
+    }
+    checked_count = _sum_losses(candidate, candidate.losses).observation_count
+    if checked_count + len(unchecked) < MIN_OBSERVATION_COUNT:
+        return None
+    for plot_id, error in candidate.loss_errors.items():
+        if plot_id in served.losses or checked_count < MIN_OBSERVATION_COUNT:
+            return f"on plot {plot_id}, {error}"
+    return None
+
+
+def _is_clearly_worse(candidate_model: FittedModel, reference_model: FittedModel) -> bool:
+    candidate, reference = _sum_common_losses(candidate_model, reference_model)
+    if reference.observation_count < MIN_OBSERVATION_COUNT:
         return False
-    if candidate is None or candidate.observation_count < reference.observation_count:
-        return True  # Its predictions fail where those of `reference` do not.
+    if candidate.observation_count < reference.observation_count:
+        return True  # It has no prediction where `reference` has one.
     noise_factor = math.sqrt(max(SUFFICIENT_OBSERVATION_COUNT / reference.observation_count, 1))
     reference_loss = _combine_losses(reference)
     max_increase = noise_factor * MAX_LOSS_INCREASE * abs(reference_loss)

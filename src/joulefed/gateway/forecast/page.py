@@ -37,13 +37,27 @@ dd { margin: 0 0 .5rem }
 }
 """
 # A reload would replace the last forecast with the browser's error page while the gateway is down.
+# Timers and animations stop while a phone sleeps, and `Date.now` does not.
 _SCRIPT = """
+let loadedAtMs = Date.now(), requestedAtMs = loadedAtMs;
+function recordVersion() {
+  const version = document.querySelector("h1").dataset.version;
+  if (version && location.host) history.replaceState(null, "", `?min_version=${version}`);
+}
+addEventListener("DOMContentLoaded", recordVersion);
 setInterval(async () => {
+  const nowMs = Date.now();
+  if (nowMs - loadedAtMs > 90000) document.getAnimations().forEach((animation) => animation.finish());
+  if (Math.abs(nowMs - requestedAtMs) < 60000) return;
+  requestedAtMs = nowMs;
   try {
     const response = await fetch(location.href, {signal: AbortSignal.timeout(55000)});
-    if (response.ok) document.body = new DOMParser().parseFromString(await response.text(), "text/html").body;
+    if (!response.ok) return;
+    document.body = new DOMParser().parseFromString(await response.text(), "text/html").body;
+    loadedAtMs = nowMs;
+    recordVersion();
   } catch {}
-}, 60000);
+}, 1000);
 """
 _SCRIPT_DIGEST = base64.b64encode(hashlib.sha256(_SCRIPT.encode()).digest()).decode()
 CONTENT_SECURITY_POLICY = (
@@ -66,18 +80,18 @@ _DEFINITIONS = {
 def render_forecast_page(farm_id: str, forecast: Forecast, is_probability: bool) -> str:
     """Return the page. With `is_probability` a prediction is shown as a percentage, else as a number."""
     title = f"Forecast for {escape(farm_id)}"
-    version = forecast.model_version
+    version, held_version = forecast.model_version, escape(forecast.describe_held_version(), quote=False)
+    refresh_url = f"; url=?min_version={version}" if version else ""
     summary = {
-        None: "The gateway has not fetched a model yet.",
-        0: "No round has trained the model yet.",
+        None: held_version or "The gateway has not fetched a model yet.",
+        0: held_version or "No round has trained the model yet.",
     }.get(version, "")
     rows = "\n".join(_render_row(plot, is_probability) + _render_faults(plot) for plot in forecast.plots)
     value_name = "Risk" if is_probability else "Prediction"
     definitions = {value_name: _RISK_DEFINITION if is_probability else _PREDICTION_DEFINITION, **_DEFINITIONS}
     if version:
         definitions[f"Model version {version}"] = (
-            "The version rises each time that the farms have trained the model together. "
-            + forecast.describe_held_version()
+            "The version rises each time that the farms have trained the model together. " + held_version
         )
     terms = "\n".join(f"<dt>{term}<dd>{text}" for term, text in definitions.items())
     computed_at = time.strftime("%Y-%m-%d %H:%M %Z", time.localtime(forecast.unix_time_s))
@@ -85,12 +99,12 @@ def render_forecast_page(farm_id: str, forecast: Forecast, is_probability: bool)
 <html lang="en">
 <meta charset="utf-8">
 <meta name="viewport" content="width=device-width, initial-scale=1">
-<noscript><meta http-equiv="refresh" content="60"></noscript>
+<noscript><meta http-equiv="refresh" content="60{refresh_url}"></noscript>
 <title>{title}</title>
 <style>{_STYLE}</style>
 <script>{_SCRIPT}</script>
 <p id="outdated" role="alert">This page is out of date: the gateway does not answer.</p>
-<h1>{title}</h1>
+<h1 data-version="{version or ""}">{title}</h1>
 <p>As of {computed_at}. {summary}</p>
 {_render_clock_warning(forecast)}
 <table>

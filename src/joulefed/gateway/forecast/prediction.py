@@ -13,14 +13,15 @@ from joulefed.csv_files.observations import load_observations
 from joulefed.csv_files.readings import load_readings
 from joulefed.errors import InputError, JoulefedError
 from joulefed.gateway.config import GatewayConfig
-from joulefed.gateway.forecast.evidence import collect_evidence
+from joulefed.gateway.forecast.evidence import FittedModel, collect_evidence
 from joulefed.gateway.forecast.guard import choose_version, load_versions
 from joulefed.gateway.forecast.risk import Forecast, compute_forecast
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
+from joulefed.gateway.store.placements import find_current_placement
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.isolation.trainer import load_isolated_trainer
 from joulefed.learning.blocks import BLOCK_DTYPE, ModelSlice
-from joulefed.learning.corrections import Corrections, apply_correction
+from joulefed.learning.corrections import apply_correction
 from joulefed.learning.plausibility import screen_readings
 from joulefed.learning.series import Observations
 from joulefed.modelfile import create_initial_weights
@@ -46,17 +47,23 @@ class Predictor:
         enrolled: Iterable[SensorRecord],
         readings_path: Path,
         mappings: Sequence[str] = (),
+        farm_id: str | None = None,
     ) -> None:
         self._settings = settings
-        self._model = model
+        self._fitted = FittedModel(model, {}, {}, {}, {})
         self._newest_version = model.version
-        self._corrections: Corrections = {}
         self._now_s = int(time.time())
         self._trainer = load_isolated_trainer(settings)
         self.notes: list[str] = []  # What was skipped or assumed in the files.
         records = {record.sensor_id: record for record in enrolled}
         self._readings = load_readings(
-            readings_path, self._trainer, readings_path.stem, mappings, known_ids=records, notes=self.notes
+            readings_path,
+            self._trainer,
+            readings_path.stem,
+            mappings,
+            known_ids=records,
+            farm_id=farm_id,
+            notes=self.notes,
         )
         self.unenrolled_ids = sorted(self._readings.keys() - records.keys())
         for sensor_id in self.unenrolled_ids:
@@ -76,16 +83,23 @@ class Predictor:
         ):
             sensors = farm_store.list_sensors()
             evidence = collect_evidence(trainer, sensors, farm_store, readings_store, self._readings)
+            retirements = farm_store.read_retirements()
+        for sensor in sensors:
+            if sensor.sensor_id in self._readings:
+                placement = find_current_placement(sensor, retirements)
+                if len((rows := placement.select_rows(self._readings.pop(sensor.sensor_id))).times_s):
+                    self._readings[sensor.sensor_id] = rows
         self._now_s = int(readings_store.wall_clock.get_unix_time())
         previous = load_versions(directory, self._settings) if may_keep_older else None
-        (self._model, self._corrections, _), _ = choose_version(trainer, evidence, previous, self._model)
+        self._fitted, _ = choose_version(trainer, evidence, previous, self._fitted.model)
 
     def compute_forecast(self) -> Forecast:
+        model, corrections, _, _, correction_errors, version_error = self._fitted
         forecast = compute_forecast(
-            self._trainer, self._model, self._sensors, self._readings, self._now_s, self._corrections
+            self._trainer, model, self._sensors, self._readings, self._now_s, corrections, correction_errors
         )
         return msgspec.structs.replace(
-            forecast, newest_version=max(self._newest_version, self._model.version)
+            forecast, newest_version=max(self._newest_version, model.version), version_error=version_error
         )
 
     def compute_score(
@@ -102,11 +116,13 @@ class Predictor:
         untrained = create_initial_weights(msgspec.structs.replace(self._settings, initial_weights=None))
         totals = np.zeros((2, 2))
         for sensor in self._sensors:
-            if labels := by_plot.get(sensor.plot_id):
+            if sensor.sensor_id in self._readings and (labels := by_plot.get(sensor.plot_id)):
                 observations = Observations(
                     np.array(list(labels)), np.array(list(labels.values()), np.float32)
                 )
-                model_slice = (model or self._model).find_slice(np.frombuffer(sensor.blocks, BLOCK_DTYPE))
+                model_slice = (model or self._fitted.model).find_slice(
+                    np.frombuffer(sensor.blocks, BLOCK_DTYPE)
+                )
                 if model_slice is None:
                     raise JoulefedError(
                         f"the gateway has not yet fetched the slice of sensor {sensor.sensor_id!r}"
@@ -115,7 +131,7 @@ class Predictor:
                 totals += [
                     self._trainer.evaluate_slice(candidate, readings, observations)
                     for candidate in (
-                        apply_correction(model_slice, self._corrections, sensor.plot_id),
+                        apply_correction(model_slice, self._fitted.corrections, sensor.plot_id),
                         ModelSlice(model_slice.blocks, untrained[model_slice.blocks]),
                     )
                 ]

@@ -1,7 +1,6 @@
 """The risk of each plot, from the gateway's cached model and its sensors' recent readings."""
 
 import math
-import time
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from statistics import fmean
@@ -11,17 +10,16 @@ import msgspec
 import numpy as np
 
 from joulefed.client.versions import CachedModel
+from joulefed.gateway.jobs.plot_failures import PlotFailures
 from joulefed.gateway.store.farm_store import SensorRecord
 from joulefed.learning.blocks import BLOCK_DTYPE
 from joulefed.learning.corrections import Corrections, apply_correction
-from joulefed.learning.plausibility import screen_readings
-from joulefed.learning.series import Readings
-from joulefed.learning.trainer import Trainer, TrainerError
+from joulefed.learning.plausibility import compute_screening_span, find_newest_complete_time, screen_readings
+from joulefed.learning.series import MAX_TIME_S, Readings
+from joulefed.learning.trainer import Trainer
 from joulefed.protocol.ordering import compute_natural_key
 
 STALE_AGE_S = 3 * 3600
-# Real seconds per forecast, so that a trainer that always hangs cannot stop it.
-MAX_FAILURE_DURATION_S = 60.0
 
 
 class SensorFault(msgspec.Struct, frozen=True):
@@ -34,7 +32,8 @@ class PlotForecast(msgspec.Struct, frozen=True):
     """`risk` and `age_s` are None if no sensor of the plot has a prediction."""
 
     plot_id: str
-    risk: float | None = None  # The mean prediction of `sensor_count` sensors, each at its newest reading.
+    # The mean prediction of `sensor_count` sensors, each at its newest complete reading.
+    risk: float | None = None
     age_s: int | None = None  # Of the oldest of those readings.
     sensor_count: int = 0
     faulty_sensors: tuple[SensorFault, ...] = ()
@@ -57,13 +56,18 @@ class Forecast(msgspec.Struct, frozen=True):
     unix_time_s: int
     model_version: int | None  # None until the gateway has fetched a model.
     plots: list[PlotForecast]  # Current risks, then stale ones, each with the highest first.
-    newest_version: int | None = None  # Above `model_version` while it is clearly worse on this farm.
+    newest_version: int | None = None  # If above `model_version`, it is clearly worse or has `version_error`.
     clock_offset_s: float | None = None  # `WallClock.get_offset`, which `unix_time_s` already corrects.
+    version_error: str | None = None  # Why the newest version is not used, unless its loss is the reason.
 
     def describe_held_version(self) -> str:
         """Return a sentence if the forecast avoids the newest version, or else an empty string."""
-        if (self.newest_version or 0) <= (self.model_version or 0):
+        if self.model_version is None:
+            return f"There is no forecast: {self.version_error}." if self.version_error else ""
+        if (self.newest_version or 0) <= self.model_version:
             return ""
+        if self.version_error:
+            return f"The forecast does not use the newer version {self.newest_version}: {self.version_error}."
         return (
             f"The newer version {self.newest_version} is clearly worse on this farm's own observations, "
             f"so the forecast stays on version {self.model_version} until a good one arrives."
@@ -82,22 +86,21 @@ def compute_forecast(
     readings: Mapping[str, Readings],
     now_s: int,
     corrections: Corrections | None = None,
+    correction_errors: Mapping[str, str] | None = None,
 ) -> Forecast:
     """Return the forecast of every plot of `sensors`. `readings` are keyed by sensor id and not empty."""
     by_plot: dict[str, list[SensorRecord]] = defaultdict(list)
     for sensor in sensors:
         by_plot[sensor.plot_id].append(sensor)
-    plots, failure_duration_s = [], 0.0
-    for plot_id, plot_sensors in by_plot.items():
-        start_s = time.monotonic()
-        try:
-            if failure_duration_s > MAX_FAILURE_DURATION_S:
-                raise TrainerError(f"skipped after {failure_duration_s:.0f} s of failures on other plots")
-            plots.append(_forecast_plot(trainer, model, corrections or {}, plot_sensors, readings, now_s))
-        except Exception as error:  # A fault in the user's trainer costs one plot's forecast.
-            failure_duration_s += time.monotonic() - start_s
-            cause = str(error) if isinstance(error, TrainerError) else f"the trainer failed: {error!r}"
-            plots.append(PlotForecast(plot_id, error=cause))
+    failures = PlotFailures()
+    failures.errors.update(correction_errors or {})
+    plots = [
+        failures.run_call(
+            plot_id, _forecast_plot, trainer, model, corrections or {}, records, readings, now_s
+        )
+        or PlotForecast(plot_id, error=failures.errors[plot_id])
+        for plot_id, records in by_plot.items()
+    ]
     return Forecast(now_s, model.version if model else None, sorted(plots, key=_rank_plot))
 
 
@@ -117,16 +120,27 @@ def _forecast_plot(
     for sensor in sensors:
         if sensor.sensor_id not in readings:
             continue
-        rows, fault, is_usable = screen_readings(trainer, readings[sensor.sensor_id])
+        newest_s = int(readings[sensor.sensor_id].times_s[-1])
+        after_s = (
+            newest_s - compute_screening_span(trainer) - 1
+        )  # A file has more rows than the server reads.
+        rows, fault, is_usable = screen_readings(
+            trainer, readings[sensor.sensor_id].select_range(after_s, MAX_TIME_S)
+        )
+        complete_s = find_newest_complete_time(rows)
+        if fault is None and newest_s - complete_s > STALE_AGE_S:
+            later_values = rows.select_range(complete_s, MAX_TIME_S).values
+            fault = f"{trainer.channel_names[np.isnan(later_values).sum(axis=0).argmax()]} has no value"
         if fault is not None:
             faults.append(SensorFault(sensor.sensor_id, fault, is_excluded=not is_usable))
         model_slice = model.find_slice(np.frombuffer(sensor.blocks, BLOCK_DTYPE)) if model else None
         if model_slice is None or not is_usable:
             continue
         corrected = apply_correction(model_slice, corrections, sensor.plot_id)
+        rows = rows.select_range(-1, complete_s)
         value = float(trainer.predict_values(corrected, rows, rows.times_s[-1:])[0])
         if math.isfinite(value):
-            predictions.append(_Prediction(value, max(now_s - int(rows.times_s[-1]), 0)))
+            predictions.append(_Prediction(value, max(now_s - complete_s, 0)))
     plot = _combine_predictions(sensors[0].plot_id, predictions)
     return msgspec.structs.replace(plot, faulty_sensors=tuple(faults))
 

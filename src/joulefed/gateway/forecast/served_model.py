@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from contextlib import suppress
 
 import structlog
 
@@ -15,8 +16,11 @@ from joulefed.gateway.jobs.job_labels import Farm
 from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.isolation.trainer import DEFAULT_TIMEOUT_S, run_in_trainer_thread
+from joulefed.runtime.file_identity import is_file_copy, write_identity_file
 
 REFIT_INTERVAL_S = 300.0  # Real seconds: new readings can cover more observations.
+STORAGE_RETRY_INTERVAL_S = 10.0
+IDENTITY_FILE_NAME = "forecast.identity"
 
 logger = structlog.get_logger()
 
@@ -28,27 +32,45 @@ class ServedModel:
         self._config = config
         self._gateway = gateway
         self._versions = load_versions(config.data_directory, config.model)
-        self._fitted = FittedModel(self._versions.served, {}, None) if self._versions else None
+        self._fitted: FittedModel | None = None
+        self.error: str | None = None  # Why `refresh_model` has returned None, unless there is no model yet.
+        self._identity_path = config.data_directory / IDENTITY_FILE_NAME
+        # The original of a copied directory may have served any version up to the cluster's. None if unknown.
+        self._min_version: int | None = None
+        with suppress(OSError):
+            self._min_version = None if is_file_copy(self._identity_path) else 0
         self._lock = asyncio.Lock()
         # The inputs of `_fitted`.
         self._newest: CachedModel | None = None
         self._farm: Farm | None = None
-        self._fitted_at_s = -math.inf
+        self._refit_at_s = -math.inf
 
     async def refresh_model(self) -> FittedModel | None:
-        """Return the model to serve; None until the gateway has fetched one."""
+        """Return the model to serve, if there is one."""
         await self._gateway.is_listening.wait()
         async with self._lock:
             newest, farm, now_s = self._gateway.model, self._gateway.farm, time.monotonic()
-            has_changed = newest is not self._newest or farm is not self._farm
-            if newest is not None and (has_changed or now_s > self._fitted_at_s + REFIT_INTERVAL_S):
+            if self._min_version is None and (version := self._gateway.confirmed_version) is not None:
+                self._min_version, self._refit_at_s = version, now_s
+            is_due = newest is not self._newest or farm is not self._farm or now_s >= self._refit_at_s
+            if is_due and (model := newest or (self._versions.served if self._versions else None)):
+                self._newest, self._farm, self._refit_at_s = newest, farm, -math.inf
                 try:
                     self._fitted = await run_in_trainer_thread(
-                        DEFAULT_TIMEOUT_S, self._fit_model, newest, farm
+                        DEFAULT_TIMEOUT_S, self._fit_model, model, farm
                     )
+                    self._refit_at_s = time.monotonic() + REFIT_INTERVAL_S
                 except StorageError as error:
                     logger.error("forecast_model_not_refreshed", error=str(error))
-                self._newest, self._farm, self._fitted_at_s = newest, farm, now_s
+                    self.error = f"the observations cannot be read: {error}"
+                    self._fitted = self._fitted._replace(version_error=self.error) if self._fitted else None
+                    self._refit_at_s = time.monotonic() + STORAGE_RETRY_INTERVAL_S
+            if self._fitted and not self._may_serve(self._fitted.model):
+                self.error = (
+                    "the gateway's data is a copy, and a newer version may have been shown, "
+                    "so it waits for a current one from the cluster that passes its check"
+                )
+                return None
             return self._fitted
 
     async def follow_versions(self) -> None:
@@ -68,6 +90,13 @@ class ServedModel:
         except OSError as error:
             logger.error("forecast_model_not_stored", version=versions.served.version, error=str(error))
             if previous is not None:
-                return fit_model(trainer, previous.served, evidence)
+                cause = f"the gateway cannot write it to its disk ({error.strerror or error})"
+                return fit_model(trainer, previous.served, evidence)._replace(version_error=cause)
         self._versions = versions
+        if self._may_serve(versions.served):
+            with suppress(OSError):  # The next fit tries again.
+                write_identity_file(self._identity_path)
         return fitted
+
+    def _may_serve(self, model: CachedModel) -> bool:
+        return self._min_version is not None and model.version >= self._min_version

@@ -14,6 +14,7 @@ from joulefed.gateway.forecast.page import CONTENT_SECURITY_POLICY, render_forec
 from joulefed.gateway.forecast.risk import Forecast, compute_forecast
 from joulefed.gateway.forecast.served_model import ServedModel
 from joulefed.gateway.http_site import serve_routes
+from joulefed.gateway.store.placements import find_current_placement
 from joulefed.isolation.trainer import DEFAULT_TIMEOUT_S, run_in_trainer_thread
 from joulefed.learning.plausibility import compute_screening_span
 from joulefed.learning.series import Readings
@@ -49,35 +50,57 @@ class ForecastServer:
             finally:
                 follower.cancel()
 
-    async def _handle_json(self, _: web.Request) -> web.Response:
-        body = msgspec.json.encode(await self._compute_forecast())
+    async def _handle_json(self, request: web.Request) -> web.Response:
+        body = msgspec.json.encode(await self._compute_forecast(_parse_min_version(request)))
         return web.Response(body=body, content_type="application/json", headers=_HEADERS)
 
-    async def _handle_page(self, _: web.Request) -> web.Response:
+    async def _handle_page(self, request: web.Request) -> web.Response:
         is_probability = tuple(self._gateway.trainer.observation_range) == (0, 1)
-        page = render_forecast_page(self._config.farm_id, await self._compute_forecast(), is_probability)
+        forecast = await self._compute_forecast(_parse_min_version(request))
+        page = render_forecast_page(self._config.farm_id, forecast, is_probability)
         return web.Response(text=page, content_type="text/html", headers=_HEADERS)
 
-    async def _compute_forecast(self) -> Forecast:
+    async def _compute_forecast(self, min_version: int = 0) -> Forecast:
         gateway, wall_clock = self._gateway, self._gateway.readings.wall_clock
         newest = gateway.model  # Read first: a later version may not have been checked yet.
-        model, corrections, _ = await self._model.refresh_model() or (None, None, None)
+        fitted = await self._model.refresh_model()
+        version_error = fitted.version_error if fitted else self._model.error
+        if fitted and fitted.model.version < min_version:
+            version_error = f"version {fitted.model.version} is below the request's min_version={min_version}"
+            fitted = None
+        model, corrections, correction_errors = (
+            (fitted.model, fitted.corrections, fitted.correction_errors) if fitted else (None, None, None)
+        )
         async with self._lock:
             readings = await asyncio.to_thread(self._read_newest_readings)
             now_s = int(wall_clock.get_unix_time())
             arguments = (gateway.trainer, model, gateway.farm.sensors, readings, now_s, corrections)
-            forecast = await run_in_trainer_thread(DEFAULT_TIMEOUT_S, compute_forecast, *arguments)
+            forecast = await run_in_trainer_thread(
+                DEFAULT_TIMEOUT_S, compute_forecast, *arguments, correction_errors
+            )
         if errors := {plot.plot_id: plot.error for plot in forecast.plots if plot.error}:
             logger.warning("forecast_failed", errors=errors)
         versions = [item.version for item in (model, newest) if item]
         return msgspec.structs.replace(
-            forecast, newest_version=max(versions, default=None), clock_offset_s=wall_clock.get_offset()
+            forecast,
+            newest_version=max(versions, default=None),
+            clock_offset_s=wall_clock.get_offset(),
+            version_error=version_error,
         )
 
     def _read_newest_readings(self) -> dict[str, Readings]:
         store, span_s = self._gateway.readings, compute_screening_span(self._gateway.trainer)
-        return {
-            sensor.sensor_id: readings
-            for sensor in self._gateway.farm.sensors
-            if len((readings := store.read_newest(sensor.sensor_id, span_s)).times_s)
-        }
+        farm, readings = self._gateway.farm, {}
+        for sensor in farm.sensors:
+            placement = find_current_placement(sensor, farm.retirements)
+            if len((rows := placement.select_rows(store.read_newest(sensor.sensor_id, span_s))).times_s):
+                readings[sensor.sensor_id] = rows
+        return readings
+
+
+def _parse_min_version(request: web.Request) -> int:
+    """Return the newest version that the client has seen."""
+    try:
+        return int(request.query.get("min_version", 0))
+    except ValueError:
+        raise web.HTTPBadRequest(text="min_version is not an integer\n") from None

@@ -11,7 +11,7 @@ import structlog
 from joulefed.csv_files.ids import normalize_id
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.database import StorageError
-from joulefed.gateway.store.farm_store import FarmStore, LabelKeyState, SensorRecord
+from joulefed.gateway.store.farm_store import FarmStore, LabelKeyState, Retirement, SensorRecord
 from joulefed.learning.labels import (
     POLICY_FIXES,
     LabelKey,
@@ -38,6 +38,7 @@ class Farm:
     key_state: LabelKeyState | None = None  # None unless the policy is RANDOMIZED and there are observations.
     # By plot and time: the draw time of each observation that has no stored epsilon.
     unused_times_s: dict[str, dict[int, int]] = field(default_factory=dict)
+    retirements: dict[str, list[Retirement]] = field(default_factory=dict)  # By sensor id.
 
 
 class JobLabels:
@@ -67,9 +68,9 @@ class JobLabels:
 
     def load_farm(self, store: FarmStore) -> Farm:
         """Read `store`. An observation that nothing has used yet has the configured epsilon."""
-        sensors = store.list_sensors()
+        sensors, retirements = store.list_sensors(), store.read_retirements()
         if not self._configured_policy.has_labels or (key_state := store.read_label_key()) is None:
-            return Farm(sensors)
+            return Farm(sensors, retirements=retirements)
         store.respell_plot_ids()  # Release 0.3.0 stored those of earlier imports as they were written.
         key, epsilon, observations, unused = key_state.key, self._config.label_epsilon, {}, {}
         for plot_id in {sensor.plot_id for sensor in sensors}:
@@ -84,7 +85,7 @@ class JobLabels:
                 history = history._replace(values=labels.values)
             observations[plot_id] = history
         is_randomized = self._configured_policy is LabelPolicy.RANDOMIZED
-        return Farm(sensors, observations, key_state if is_randomized else None, unused)
+        return Farm(sensors, observations, key_state if is_randomized else None, unused, retirements)
 
     def record_use(self, plot_id: str, times_s: Times) -> None:
         """Fix the epsilon of these labels. Call this before anything that depends on them leaves."""

@@ -1,6 +1,7 @@
 """The queue of offloaded jobs, and the tasks that train them."""
 
 import asyncio
+import time
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -13,7 +14,7 @@ from joulefed.gateway.backhaul.reports import ReportSender
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.hooks import GatewayHooks
 from joulefed.gateway.store.model_cache import ModelCache
-from joulefed.isolation.trainer import run_in_trainer_thread
+from joulefed.isolation.trainer import MAX_OVERDUE_JOB_COUNT, run_in_trainer_thread
 from joulefed.learning.aggregation import Update, clip_update
 from joulefed.learning.blocks import Blocks, ModelSlice
 from joulefed.learning.trainer import Trainer, run_job
@@ -21,6 +22,9 @@ from joulefed.protocol.messages import RoundStatus
 from joulefed.protocol.sensor_messages import JobState, JobStatus
 
 MAX_DETAIL_LENGTH = 100
+# A job is overdue after this multiple of `job_cpu_s`, or of the last successful job's duration if longer.
+OVERDUE_FACTOR = 1.5
+MIN_OVERDUE_S = 1.0  # Real seconds.
 
 logger = structlog.get_logger()
 
@@ -47,6 +51,10 @@ class JobPool:
     _queue: asyncio.Queue[OffloadedJob] = field(default_factory=asyncio.Queue)
     _round_id: int = 0
     _unfinished_count: int = 0
+    _last_duration_s: float = 0.0  # Real seconds.
+    _overdue_slots: asyncio.Semaphore = field(
+        default_factory=lambda: asyncio.Semaphore(MAX_OVERDUE_JOB_COUNT)
+    )
 
     def count_unfinished_jobs(self, round_id: int) -> int:
         return self._unfinished_count if round_id == self._round_id else 0
@@ -61,32 +69,57 @@ class JobPool:
         """Run `core_count` jobs at a time, forever."""
         async with asyncio.TaskGroup() as tasks:
             for _ in range(core_count):
-                tasks.create_task(self._run_worker())
+                tasks.create_task(self._run_worker(tasks))
 
-    async def _run_worker(self) -> None:
+    async def _run_worker(self, tasks: asyncio.TaskGroup) -> None:
         while True:
-            job = await self._queue.get()
-            round_id = job.status.round_id
-            result = await self._run_job(job)
-            if isinstance(result, JobStatus):
-                self.delivery.set_job_status(job.sensor_id, result)
-                self.reports.report_lost_job(round_id, job.sensor_id)
-            else:
-                self.delivery.add_update(round_id, job.status.version, job.sensor_id, result)
-            if round_id == self._round_id:
-                self._unfinished_count -= 1
+            job, is_core_free = await self._queue.get(), asyncio.Event()
+            tasks.create_task(self._complete_job(job, is_core_free))
+            await is_core_free.wait()
 
-    async def _run_job(self, job: OffloadedJob) -> Update | JobStatus:
+    async def _complete_job(self, job: OffloadedJob, is_core_free: asyncio.Event) -> None:
+        round_id = job.status.round_id
+        result = await self._run_job(job, is_core_free)
+        if isinstance(result, JobStatus):
+            self.delivery.set_job_status(job.sensor_id, result)
+            self.reports.report_lost_job(round_id, job.sensor_id)
+        else:
+            self.delivery.add_update(round_id, job.status.version, job.sensor_id, result)
+        if round_id == self._round_id:
+            self._unfinished_count -= 1
+        is_core_free.set()
+
+    async def _run_job(self, job: OffloadedJob, is_core_free: asyncio.Event) -> Update | JobStatus:
         round_id = job.status.round_id
         model_slice = await self.models.wait_for_slice(round_id, job.blocks)
         if model_slice is None:
             return JobStatus(round_id, JobState.LATE, "the round closed before the job started")
-        timeout_s = self.rounds.get_time_to_deadline() / self.clock.time_scale
         result, _ = await asyncio.gather(
-            run_in_trainer_thread(timeout_s, self._train_slice, job, model_slice),
+            self._run_training(job, model_slice, is_core_free),
             self.hooks.occupy_core(round_id, job.sensor_id),
         )
         return result
+
+    async def _run_training(
+        self, job: OffloadedJob, model_slice: ModelSlice, is_core_free: asyncio.Event
+    ) -> Update | JobStatus:
+        timeout_s, start_s = self.rounds.get_time_to_deadline() / self.clock.time_scale, time.monotonic()
+        timer = asyncio.create_task(self._release_core_when_overdue(is_core_free))
+        try:
+            result = await run_in_trainer_thread(timeout_s, self._train_slice, job, model_slice)
+        finally:
+            timer.cancel()
+        if not isinstance(result, JobStatus):
+            self._last_duration_s = time.monotonic() - start_s
+        return result
+
+    async def _release_core_when_overdue(self, is_core_free: asyncio.Event) -> None:
+        """Let the next job start beside one that may be stuck, which keeps its time until the deadline."""
+        declared_s = self.rounds.core.profile.job_cpu_s / self.clock.time_scale
+        await asyncio.sleep(max(OVERDUE_FACTOR * max(declared_s, self._last_duration_s), MIN_OVERDUE_S))
+        async with self._overdue_slots:
+            is_core_free.set()
+            await asyncio.Future()
 
     def _train_slice(self, job: OffloadedJob, model_slice: ModelSlice) -> Update | JobStatus:
         try:

@@ -1,13 +1,16 @@
 """The readings of a sensor: storing those in its requests, screening them, and selecting those of a job."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import numpy as np
 import structlog
 
-from joulefed.gateway.store.farm_store import SensorRecord
+from joulefed.gateway.jobs.screening import mask_faulty_values, read_screened_windows
+from joulefed.gateway.store.farm_store import Retirement, SensorRecord
+from joulefed.gateway.store.placements import Placement, find_current_placement
 from joulefed.gateway.store.readings import ReadingsStore
-from joulefed.learning.plausibility import compute_screening_span, screen_readings
+from joulefed.learning.plausibility import ChannelDeclarations, compute_screening_span, screen_readings
 from joulefed.learning.series import (
     MAX_TIME_S,
     Observations,
@@ -33,51 +36,69 @@ logger = structlog.get_logger()
 class JobReadings:
     store: ReadingsStore
     max_bytes: int  # Of one job's readings.
-    history_s: int
+    trainer: ChannelDeclarations
+    get_retirements: Callable[[], dict[str, list[Retirement]]] = dict
     oldest_times_s: dict[str, int] = field(default_factory=dict)  # From each sensor's check-in; 0 if unknown.
     # The rows that a sensor has sent without a value that the store has from elsewhere.
     incomplete_rows: dict[str, Readings] = field(default_factory=dict)
+    # The times of the stored rows that a sensor has left out of a range that it sent.
+    omitted_times_s: dict[str, Times] = field(default_factory=dict)
 
-    def store_check_in(self, sensor_id: str, request: CheckInRequest) -> bool:
+    def store_check_in(self, sensor: SensorRecord, request: CheckInRequest) -> bool:
         """Store the recent readings, and return True if the store then holds `request.stored`."""
+        sensor_id = sensor.sensor_id
         if request.recent_readings:
-            self._store_encoded(sensor_id, request.recent_readings)
+            self._store_encoded(sensor, request.recent_readings)
         self.oldest_times_s[sensor_id] = request.oldest_reading_unix_s
         return request.stored is not None and self._find_rows(sensor_id, request.stored) is not None
 
     def select_covered(self, sensor: SensorRecord, history: Observations, is_offload: bool) -> Observations:
         """Return the part of `history` within the sensor's readings, and for an offload the stored ones."""
         oldest_s, newest_s = self.oldest_times_s.get(sensor.sensor_id, 0), MAX_TIME_S
-        if sensor.is_mqtt:
-            span_s = self.store.read_span(sensor.sensor_id)
-            oldest_s, newest_s = int(span_s.min(initial=MAX_TIME_S)), int(span_s.max(initial=0))
-        elif not oldest_s:
+        if not (sensor.is_mqtt or oldest_s):
             return history
-        elif is_offload:
-            oldest_s = int(self.store.read_span(sensor.sensor_id).min(initial=oldest_s))
-        return history.select_range(oldest_s + self.history_s - 1, newest_s)
+        if sensor.is_mqtt or is_offload:
+            span_s = self.store.read_span(sensor.sensor_id)
+            stored_oldest_s = max(int(span_s.min(initial=MAX_TIME_S)), self._get_retirement_time(sensor) + 1)
+            oldest_s = stored_oldest_s if sensor.is_mqtt else min(oldest_s, stored_oldest_s)
+            newest_s = int(span_s.max(initial=0)) if sensor.is_mqtt else newest_s
+        return history.select_range(oldest_s + self.trainer.history_s - 1, newest_s)
 
     def collect_readings(self, sensor: SensorRecord, request: ReadingsUpload, times_s: Times) -> bytes:
         """Store the upload, and return the newest `max_bytes` of readings for the observations at `times_s`.
 
         Raises JobRefusedError if the store has lost readings that an incremental upload omits.
         """
-        sensor_id = sensor.sensor_id
+        sensor_id, trainer, retired_s = sensor.sensor_id, self.trainer, self._get_retirement_time(sensor)
         if sensor.is_mqtt:  # The newest readings show any fault.
-            readings = self.store.read_newest(sensor_id, self.history_s, self.max_bytes)
+            readings = self.store.read_newest(sensor_id, trainer.history_s, self.max_bytes)
+            readings = readings.select_range(retired_s, MAX_TIME_S)
         else:
-            readings = self._store_encoded(sensor_id, request.readings)
+            readings = self._store_encoded(sensor, request.readings)
         if request.stored is not None:
             if (stored := self._find_rows(sensor_id, request.stored)) is None:
                 raise JobRefusedError(request.round_id, JobState.MISSING_READINGS, "the checksum differs")
             readings = merge_readings(stored, readings)
-        older_times_s = times_s[times_s - self.history_s < readings.times_s.min(initial=MAX_TIME_S)]
-        if len(older_times_s):
-            older = self.store.read_windows(sensor_id, older_times_s, self.history_s, self.max_bytes)
+        if not len(readings.times_s) and 0 < self.oldest_times_s.get(sensor_id, 0) < MAX_TIME_S:
+            # The checksum of a poll has differed, and the job's `upload_limit_bytes` holds no row.
+            raise JobRefusedError(request.round_id, JobState.MISSING_READINGS, "no rows and no checksum")
+        # From here on, the sensor's own rows count, and the store may have others.
+        oldest_s = int(readings.times_s.min(initial=MAX_TIME_S))
+        if screen_readings(trainer, readings).is_usable:  # Otherwise the job fails, and names the fault.
+            readings = mask_faulty_values(trainer, self.store, sensor_id, readings)
+        older_times_s = times_s[times_s - trainer.history_s < oldest_s]
+        if len(older_times_s) and len(readings.times_s):
+            placement = Placement(sensor, retired_s, oldest_s - 1)
+            older = read_screened_windows(trainer, self.store, placement, older_times_s, self.max_bytes)
             readings = merge_readings(older, readings)
         return encode_readings(readings, self.max_bytes)
 
-    def _store_encoded(self, sensor_id: str, encoded: bytes) -> Readings:
+    def _get_retirement_time(self, sensor: SensorRecord) -> int:
+        """Return the time up to which the stored rows of the sensor's id are those of earlier devices."""
+        return max((item.time_s for item in self.get_retirements().get(sensor.sensor_id, ())), default=-1)
+
+    def _store_encoded(self, sensor: SensorRecord, encoded: bytes) -> Readings:
+        sensor_id = sensor.sensor_id
         readings = decode_readings(encoded, len(self.store.channel_names))
         # The gateway sets the sensor's clock, so a later row has a wrong time, unless the gateway's own
         # clock may be wrong. The store then withholds the row until its time.
@@ -85,9 +106,22 @@ class JobReadings:
         rows = readings.select_range(-1, self.store.get_latest_time() if is_clock_confirmed else MAX_TIME_S)
         if dropped_count := len(readings.times_s) - len(rows.times_s):
             logger.warning("readings_ahead_of_clock", sensor_id=sensor_id, dropped_count=dropped_count)
+        # Earlier rows would enter the history of the plot on which the id was before.
+        rows = find_current_placement(sensor, self.get_retirements()).select_rows(rows)
         self.store.queue_readings(sensor_id, rows)
         self._record_incomplete_rows(sensor_id, rows)
+        self._record_omitted_times(sensor_id, rows.times_s)
         return readings
+
+    def _record_omitted_times(self, sensor_id: str, sent_times_s: Times) -> None:
+        """Those rows stay stored, since they may be imported ones, but no checksum covers them."""
+        if len(sent_times_s):
+            after_s, until_s = int(sent_times_s[0]) - 1, int(sent_times_s[-1])
+            stored = self.store.read_range(sensor_id, after_s, until_s, self.max_bytes)
+            times_s = np.union1d(self.omitted_times_s.pop(sensor_id, sent_times_s), stored.times_s)
+            times_s = times_s[times_s >= min(self.oldest_times_s.get(sensor_id, 0), after_s)]
+            if len(omitted_s := np.setdiff1d(times_s, sent_times_s)):
+                self.omitted_times_s[sensor_id] = omitted_s
 
     def _record_incomplete_rows(self, sensor_id: str, rows: Readings) -> None:
         """Without them, the sensor's checksum would never again match, and every upload would be whole."""
@@ -103,6 +137,9 @@ class JobReadings:
     def _find_rows(self, sensor_id: str, expected: StoredReadings) -> Readings | None:
         span_s = (expected.oldest_unix_s - 1, expected.newest_unix_s)
         rows = self.store.read_range(sensor_id, *span_s, self.max_bytes)
+        if sensor_id in self.omitted_times_s:
+            is_sent = ~np.isin(rows.times_s, self.omitted_times_s[sensor_id])
+            rows = Readings(rows.times_s[is_sent], rows.values[is_sent])
         if incomplete := self.incomplete_rows.get(sensor_id):
             rows = merge_readings(rows, incomplete.select_range(*span_s))
         return rows if describe_readings(rows) == expected else None

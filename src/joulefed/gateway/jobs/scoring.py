@@ -16,13 +16,14 @@ from joulefed.client.versions import CachedModel
 from joulefed.gateway.backhaul.declarations import Declarer
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.jobs.job_labels import JobLabels
-from joulefed.gateway.store.farm_store import SensorRecord
+from joulefed.gateway.jobs.plot_failures import PlotFailures
+from joulefed.gateway.jobs.screening import read_screened_windows
 from joulefed.gateway.store.model_cache import ModelCache
+from joulefed.gateway.store.placements import Placement, list_placements
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.gateway.store.scores import Label, ScoreStore
 from joulefed.isolation.trainer import DEFAULT_TIMEOUT_S, run_in_trainer_thread
 from joulefed.learning.blocks import BLOCK_DTYPE, ModelSlice, Values
-from joulefed.learning.plausibility import screen_readings
 from joulefed.learning.series import Observations
 from joulefed.learning.trainer import Trainer
 from joulefed.protocol.fields import MAX_QUANTITY
@@ -78,9 +79,9 @@ class Scorer:
             }
             try:
                 if earlier_model is not None:
-                    self._queue_labels(
-                        await asyncio.to_thread(store.record_new_labels, histories), earlier_model
-                    )
+                    trained_until_s = self.readings.wall_clock.get_unix_time() if earlier_model.version else 0
+                    labels = await asyncio.to_thread(store.record_new_labels, histories, int(trained_until_s))
+                    self._queue_labels(labels, earlier_model)
                 scores = await run_in_trainer_thread(DEFAULT_TIMEOUT_S, self._score_pending, store)
             except Exception as error:  # A full disk or a fault in the user's trainer must not stop the jobs.
                 logger.warning("observations_not_scored", error=str(error))
@@ -95,37 +96,41 @@ class Scorer:
             self._pending = heapq.nlargest(MAX_SCORED_COUNT, pending, key=lambda item: item.label)
 
     def _score_pending(self, store: ScoreStore) -> Scores | None:
-        sensors: dict[str, list[SensorRecord]] = defaultdict(list)
-        for sensor in self.labels.farm.sensors:
-            sensors[sensor.plot_id].append(sensor)
+        farm, placements = self.labels.farm, defaultdict(list)
+        for placement in list_placements(farm.sensors, farm.retirements):
+            placements[placement.sensor.plot_id].append(placement)
         pending, self._pending, losses = self._pending, [], []
         if pending:
             untrained = self.trainer.initialize_weights()
-            scored_times_s = defaultdict(list)
+            scored_times_s, failures = defaultdict(list), PlotFailures()
             for item in pending:
                 item.attempt_count += 1
-                if pair := self._compute_losses(item, sensors[item.label.plot_id], untrained):
-                    scored_times_s[item.label.plot_id].append(item.label.time_s)
+                plot_id = item.label.plot_id
+                if pair := failures.run_call(
+                    plot_id, self._compute_losses, item, placements[plot_id], untrained
+                ):
+                    scored_times_s[plot_id].append(item.label.time_s)
                     losses.append((item.label, *pair))
                 elif item.attempt_count < MAX_ATTEMPT_COUNT:
                     self._pending.append(item)
+            if failures.errors:
+                logger.warning("observations_not_scored", errors=failures.errors)
             for plot_id, times_s in scored_times_s.items():
                 self.labels.record_use(plot_id, np.array(times_s))
             store.add_losses(losses, self.readings.wall_clock.get_unix_time())
         return store.sum_losses()
 
     def _compute_losses(
-        self, item: _PendingLabel, sensors: Sequence[SensorRecord], untrained: Values
+        self, item: _PendingLabel, placements: Sequence[Placement], untrained: Values
     ) -> tuple[float, float] | None:
         """Return the loss of `item.model` and of `untrained` for the first sensor that covers the label."""
         trainer = self.trainer
         observation = Observations(np.array([item.label.time_s]), np.array([item.label.value], np.float32))
-        for sensor in sensors:
-            stored = self.readings.read_windows(sensor.sensor_id, observation.times_s, trainer.history_s)
-            model_slice = item.model.find_slice(np.frombuffer(sensor.blocks, BLOCK_DTYPE))
-            if model_slice is None or not len(stored.times_s):
+        for placement in placements:
+            readings = read_screened_windows(trainer, self.readings, placement, observation.times_s)
+            model_slice = item.model.find_slice(np.frombuffer(placement.sensor.blocks, BLOCK_DTYPE))
+            if model_slice is None or not len(readings.times_s):
                 continue
-            readings = screen_readings(trainer, stored).readings
             (loss, example_count), (untrained_loss, _) = (
                 trainer.evaluate_slice(ModelSlice(model_slice.blocks, values), readings, observation)
                 for values in (model_slice.values, untrained[model_slice.blocks])

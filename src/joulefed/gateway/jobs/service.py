@@ -78,7 +78,7 @@ class SensorService:
         self.upload_timeouts = UploadTimeouts(self.clock.time_scale, self._report_missing_upload)
         self._health = SensorHealth(self.trainer, self.readings)
         self._job_readings = JobReadings(
-            self.readings, self.config.max_readings_bytes, self.trainer.history_s
+            self.readings, self.config.max_readings_bytes, self.trainer, lambda: self.labels.farm.retirements
         )
 
     def get_size_limit(self, sensor: SensorRecord, request_type: type[SensorRequest]) -> int:
@@ -107,7 +107,7 @@ class SensorService:
             energy_j = sensor.energy.compute_charge(request.energy_level, request.energy_unit)
         except ValueError as error:
             raise InputError(str(error)) from error
-        is_stored = self._job_readings.store_check_in(sensor.sensor_id, request)
+        is_stored = self._job_readings.store_check_in(sensor, request)
         if request.stored and not is_stored:
             request = replace(request, missing_bytes=UNKNOWN_MISSING_BYTES)
         decision = self.reports.answer_check_in(self._build_check_in(sensor, request, energy_j))

@@ -320,6 +320,8 @@ class UplinkSubscriber:
 
     def _queue_uplink(self, sensor_id: str, uplink: Uplink) -> None:
         """Queue the usable values, and then raise InputError if there are none, or others."""
+        # The network server may run on this machine, with its clock.
+        uplink = uplink._replace(time_s=self._store.wall_clock.correct_past_time(uplink.time_s))
         uplink = uplink._replace(time_s=self._get_first_reception_time(sensor_id, uplink))
         if (samples := self._mapper.extract_samples(uplink)) is None:
             self._sensor_errors.pop(sensor_id, None)

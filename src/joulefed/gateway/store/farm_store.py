@@ -17,6 +17,7 @@ from joulefed.csv_files.observations import Observation
 from joulefed.errors import InputError, translate_errors
 from joulefed.gateway.store.repair import build_copy_indexes, open_repaired_database
 from joulefed.gateway.store.scores import ScoreStore
+from joulefed.gateway.wall_clock import WallClock
 from joulefed.isolation.loading import has_built_in_slices
 from joulefed.learning.blocks import BLOCK_DTYPE, Floats
 from joulefed.learning.labels import LABEL_KEY_BYTES, LabelKey
@@ -72,6 +73,14 @@ WHERE NOT EXISTS (SELECT 1 FROM observations WHERE plot_id = scores.plot_id AND 
     + build_copy_indexes("observations", "id, plot_id, time_s, value, epsilon, local_time_s, first_id")
     + build_copy_indexes("label_key", "id, record, farm_key_id")
     + build_copy_indexes("scores", "plot_id, time_s, label, loss, untrained_loss, scored_unix_s"),
+    """
+CREATE TABLE retirements (
+    id INTEGER PRIMARY KEY, sensor_id TEXT NOT NULL, plot_id TEXT NOT NULL, time_s INTEGER NOT NULL
+);
+CREATE TABLE scoring_start (id INTEGER PRIMARY KEY, time_s INTEGER);
+"""
+    + build_copy_indexes("retirements", "id, sensor_id, plot_id, time_s")
+    + build_copy_indexes("scoring_start", "id, time_s"),
 ]
 _BY_OBSERVATION = "FROM observations GROUP BY plot_id, local_time_s IS NULL, COALESCE(local_time_s, time_s)"
 
@@ -90,6 +99,13 @@ class SensorRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
 
 
 _decode_record = msgspec.msgpack.Decoder(SensorRecord).decode
+
+
+class Retirement(NamedTuple):
+    """The end of a device's enrollment on a plot."""
+
+    plot_id: str
+    time_s: int
 
 
 class LabelKeyState(NamedTuple):
@@ -119,6 +135,7 @@ class FarmStore:
     def __init__(self, data_directory: Path) -> None:
         fix = "move it away, and import the sensors and observations again, with the label key"
         self._database = open_repaired_database(data_directory / "farm.sqlite", _MIGRATIONS, fix)
+        self._data_directory = data_directory
         self.scores = ScoreStore(self._database)
 
     def __enter__(self) -> Self:
@@ -129,13 +146,23 @@ class FarmStore:
 
     def add_sensors(self, sensors: Iterable[SensorRecord]) -> None:
         """Enroll `sensors`, replacing the records that have the same `sensor_id`."""
-        rows = []
+        rows, sensors = [], list(sensors)
         for sensor in sensors:
             record = msgspec.msgpack.encode(sensor)
             with translate_errors(msgspec.ValidationError, f"sensor_id={sensor.sensor_id!r}"):
                 _decode_record(record)
             rows.append((sensor.sensor_id, compute_key_id(sensor.sensor_id), record))
         with self._database.begin_transaction() as connection:
+            connection.execute("BEGIN IMMEDIATE")
+            enrolled = _read_records(connection)
+            replaced = [  # Within a key generation, only another device has another secret.
+                former
+                for sensor in sensors
+                if (former := enrolled.get(sensor.sensor_id))
+                and former.key_generation == sensor.key_generation
+                and former.master_secret != sensor.master_secret
+            ]
+            self._record_retirements(connection, replaced)
             connection.executemany(
                 "INSERT INTO sensors VALUES (?, ?, ?, FALSE) "
                 "ON CONFLICT (sensor_id) "
@@ -147,12 +174,27 @@ class FarmStore:
     def remove_sensors(self, sensor_ids: Iterable[str]) -> int:
         """Remove `sensor_ids` and their keys, and return how many of them were enrolled."""
         with self._database.begin_transaction() as connection:
-            return connection.executemany("DELETE FROM sensors WHERE sensor_id = ?", zip(sensor_ids)).rowcount
+            connection.execute("BEGIN IMMEDIATE")
+            enrolled = _read_records(connection)
+            removed_ids = sorted(enrolled.keys() & set(sensor_ids))
+            self._record_retirements(connection, [enrolled[sensor_id] for sensor_id in removed_ids])
+            connection.executemany("DELETE FROM sensors WHERE sensor_id = ?", zip(removed_ids))
+        return len(removed_ids)
 
     def list_sensors(self) -> list[SensorRecord]:
         with self._database.begin_transaction() as connection:
-            rows = connection.execute("SELECT record FROM sensors ORDER BY sensor_id")
-            return [_decode_record(record) for (record,) in rows]
+            return list(_read_records(connection).values())
+
+    def read_retirements(self) -> dict[str, list[Retirement]]:
+        """Return the retirements of each sensor id that has any, oldest first."""
+        retirements: dict[str, list[Retirement]] = {}
+        with self._database.begin_transaction() as connection:
+            rows = connection.execute(
+                "SELECT sensor_id, plot_id, time_s FROM retirements ORDER BY time_s, id"
+            )
+            for sensor_id, plot_id, time_s in rows:
+                retirements.setdefault(sensor_id, []).append(Retirement(plot_id, time_s))
+        return retirements
 
     def list_plot_ids(self) -> set[str]:
         return {sensor.plot_id for sensor in self.list_sensors()}
@@ -254,6 +296,11 @@ class FarmStore:
     def set_label_key(self, key: LabelKey) -> None:
         record = msgspec.msgpack.encode(key)
         with self._database.begin_transaction() as connection:
+            connection.execute(  # The key comes from another gateway of the farm, or succeeds its key.
+                "INSERT OR IGNORE INTO scoring_start SELECT 1, NULL "
+                "WHERE NOT EXISTS (SELECT 1 FROM label_key WHERE record = ?)",
+                (record,),
+            )
             connection.execute("INSERT OR REPLACE INTO label_key VALUES (1, ?, NULL)", (record,))
             connection.execute(
                 "UPDATE scores SET scored_unix_s = NULL"
@@ -282,6 +329,16 @@ class FarmStore:
     def read_data_version(self) -> int:
         """Return a number that changes whenever another FarmStore commits to the same file."""
         return self._database.read_data_version()
+
+    def _record_retirements(self, connection: sqlite3.Connection, sensors: list[SensorRecord]) -> None:
+        now_s = int(WallClock(self._data_directory).get_unix_time())
+        rows = [(sensor.sensor_id, sensor.plot_id, now_s) for sensor in sensors]
+        connection.executemany("INSERT INTO retirements VALUES (NULL, ?, ?, ?)", rows)
+
+
+def _read_records(connection: sqlite3.Connection) -> dict[str, SensorRecord]:
+    rows = connection.execute("SELECT sensor_id, record FROM sensors ORDER BY sensor_id")
+    return {sensor_id: _decode_record(record) for sensor_id, record in rows}
 
 
 def _list_observed_ids(connection: sqlite3.Connection) -> list[str]:

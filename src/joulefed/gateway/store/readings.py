@@ -191,18 +191,23 @@ class ReadingsStore:
         return rows.select_range(after_s, until_s)
 
     def read_windows(
-        self, sensor_id: str, times_s: Times, history_s: int, max_bytes: float = math.inf
+        self,
+        sensor_id: str,
+        times_s: Times,
+        history_s: int,
+        max_bytes: float = math.inf,
+        transform_rows: Callable[[Readings], Readings] = lambda rows: rows,
     ) -> Readings:
         """Return the rows of the `history_s` up to each of `times_s`, both ends included.
 
-        Past `max_bytes`, older days are left out.
+        Past `max_bytes`, older days are left out. `transform_rows` is applied to each consecutive range.
         """
         times_s, windows = np.unique(times_s), [self._decode_chunk(b"")]
         for group in reversed(np.split(times_s, np.flatnonzero(np.diff(times_s) > history_s) + 1)):
             if len(group) and max_bytes > 0:
                 rows = self.read_range(sensor_id, int(group[0]) - history_s - 1, int(group[-1]), max_bytes)
                 max_bytes -= rows.values.itemsize * (rows.times_s.size + rows.values.size)
-                windows.append(rows)
+                windows.append(transform_rows(rows))
         return merge_readings(*reversed(windows))
 
     def read_newest(self, sensor_id: str, history_s: int, max_bytes: float = math.inf) -> Readings:

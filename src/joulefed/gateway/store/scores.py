@@ -26,10 +26,16 @@ class ScoreStore:
     def __init__(self, database: Database) -> None:
         self._database = database
 
-    def record_new_labels(self, by_plot: Mapping[str, Observations]) -> list[Label]:
-        """Store and return the labels that are new, or whose value has changed."""
+    def record_new_labels(self, by_plot: Mapping[str, Observations], trained_until_s: int = 0) -> list[Label]:
+        """Store the labels that are new, or whose value has changed, and return those that no job has had.
+
+        If the farm has had another gateway, its jobs may have had any label up to `trained_until_s`. Only
+        the value of the first call counts.
+        """
         labels = []
         with self._database.begin_transaction() as connection:
+            connection.execute("UPDATE scoring_start SET time_s = ? WHERE time_s IS NULL", (trained_until_s,))
+            (start_s,) = connection.execute("SELECT time_s FROM scoring_start").fetchone() or (0,)
             for plot_id, (times_s, values) in by_plot.items():
                 known = dict(
                     connection.execute("SELECT time_s, label FROM scores WHERE plot_id = ?", (plot_id,))
@@ -44,7 +50,7 @@ class ScoreStore:
                 )
                 # A stored label of NULL marks an observation on which release 0.1.0 has trained.
                 labels += [label for label in changed if known.get(label.time_s, 0.0) is not None]
-        return labels
+        return [label for label in labels if label.time_s >= start_s]
 
     def add_losses(self, losses: Iterable[tuple[Label, float, float]], unix_s: float) -> None:
         """Store the loss of the shared model and of the untrained one on each label."""

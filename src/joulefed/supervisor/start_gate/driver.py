@@ -25,6 +25,7 @@ from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, Control, Ro
 from joulefed.errors import InputError, UnavailableError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.membership import Membership
+from joulefed.runtime.file_identity import is_file_copy, write_identity_file
 from joulefed.runtime.retries import Backoff
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.storage.etcd_store import EtcdStore
@@ -39,7 +40,6 @@ from joulefed.storage.metadata import (
     parse_membership,
 )
 from joulefed.storage.sqlite_store import SqliteStore
-from joulefed.supervisor.file_identity import is_file_copy, write_identity_file
 from joulefed.supervisor.start_gate.client import GateClient, GateStatus, PeerStatuses
 from joulefed.supervisor.start_gate.gate import (
     Disk,
