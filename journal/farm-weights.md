@@ -25,3 +25,7 @@ of each batch, and sends those two: 164 kB per partition. The leader reads a par
 Some block is scaled in most honest rounds, so that read is now the usual path. At 40,000 sensors (`wake_storm.py`, real processes, 8 cores of a 32-core machine, one run), the time from quorum to publication was still 0.11 s.
 But in a fault schedule that stages every batch, a leader with 4% of a CPU took 90 s: it awaited every staged batch of every farm in turn. It now reads only the scaled farms' batches, and reads partitions, and the batches
 of a segment, concurrently. Keeping the batches in the owners' memory would avoid the read, at about 15 MB per partition and a second request.
+
+## Later
+
+A farm chooses its blocks, so it also chose `n`. The limit now [follows from the connected farms](bug-lying-farm-dominates-two-farm-block.md).
