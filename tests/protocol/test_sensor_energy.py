@@ -21,7 +21,7 @@ def test_gauge_reading_is_converted_to_joules(storage, level, unit, expected_j):
 
 
 def test_declaration_has_the_end_of_the_service_life_and_the_step_of_a_percent_gauge():
-    assert CELL.describe_battery(EnergyUnit.BATTERY_PERCENT) == Battery(1000, 10, 110 * DAY_S)
+    assert CELL.describe_battery(EnergyUnit.BATTERY_PERCENT) == Battery(1000, 10, 110 * DAY_S, 100 * DAY_S)
     assert CELL.describe_battery(EnergyUnit.JOULES).gauge_step_j == 0
     assert CAPACITOR.describe_battery(EnergyUnit.CAPACITOR_MILLIVOLTS) == Battery()
 

@@ -100,9 +100,9 @@ class LogChecker:
                 return
             _, plan = arrays
             # The release that added this column was the first to price a repeated job again.
-            reprices_jobs = bool(segment.plan and "upload_limit_bytes" in segment.plan.hand_over_columns)
+            checks_retries = bool(segment.plan and "upload_limit_bytes" in segment.plan.hand_over_columns)
             try:
-                check_plan(ledger, plan, segment.now_s, reprices_jobs=reprices_jobs)
+                check_plan(ledger, plan, segment.now_s, checks_retries=checks_retries)
             except BudgetViolationError as error:
                 yield f"budget: {error}"
         farms = ledger.sensors.farm[np.append(plan.assignments["sensor"], plan.offers["sensor"])]

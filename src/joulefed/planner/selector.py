@@ -17,7 +17,7 @@ from joulefed.planner.estimates.contacts import record_relays
 from joulefed.planner.estimates.history import CYCLE_ROUND_COUNT, History
 from joulefed.planner.estimates.round_state import RoundState
 from joulefed.planner.ledger.ledger import Ledger
-from joulefed.planner.ledger.repeats import repeat_jobs
+from joulefed.planner.ledger.repeats import find_conflicting_offers, repeat_jobs
 from joulefed.planner.ledger.tables import JobPhase
 from joulefed.planner.next_quorum import add_returning_sensors, forecast_next_round
 from joulefed.planner.policies import quotas
@@ -187,7 +187,9 @@ def _answer_check_ins(snapshot: Snapshot, admission: Admission, decisions: Recor
     """Fill the policy's quotas, and set the reasons and poll times of `decisions`."""
     state, ledger, now_s = snapshot.state, snapshot.state.ledger, admission.now_s
     jobless = (ledger.jobs.phase[decisions["sensor"]] <= JobPhase.OFFERED.value).nonzero()[0]
-    options = Options(state, ledger.get_balances(decisions["sensor"][jobless], now_s), now_s)
+    balances = ledger.get_balances(decisions["sensor"][jobless], now_s)
+    is_bound = ledger.find_bound_sensors(balances.sensors)
+    options = Options(state, balances._replace(is_bound=is_bound), now_s)
     reasons, poll_at_s = options.find_reasons(), np.full(len(jobless), np.inf)
     # A sensor whose poll time the gateway has chosen gets its decision only then.
     asked_at_s = ledger.reports.poll_at_s[options.sensors].clip(state.opened_at_s)
@@ -200,6 +202,15 @@ def _answer_check_ins(snapshot: Snapshot, admission: Admission, decisions: Recor
         reasons[rows], poll_at_s[rows] = quotas.fill_last_resort_quota(
             snapshot, admission, options.select_rows(rows), asked_at_s[rows]
         )
+    # A sensor that cannot have its offered job waits for the release of that offer, with backoff.
+    rows = (
+        is_bound & balances.has_labels & ~options.is_feasible & (asked_at_s < state.limit_at_s)
+    ).nonzero()[0]
+    if len(rows := rows[ledger.jobs.phase[options.sensors[rows]] == JobPhase.OFFERED.value]):
+        waited_s = now_s - ledger.reports.woke_at_s[options.sensors[rows]]
+        retry_at_s = np.maximum(asked_at_s[rows], now_s) + np.maximum(waited_s / 2, state.step_s)
+        poll_at_s[rows] = np.where(retry_at_s < state.limit_at_s, retry_at_s, np.inf)
+        reasons[rows[retry_at_s < state.limit_at_s]] = DecisionReason.STANDBY.value
     decisions["reason"] = DecisionReason.NOT_NEEDED.value
     decisions["reason"][jobless], decisions["wake_at_s"][jobless] = reasons, poll_at_s
     state.sensors.second_poll_at_s[options.sensors] = poll_at_s
@@ -210,14 +221,18 @@ def _add_offers(snapshot: Snapshot, admission: Admission, plan: Plan, holders: I
     state, terms, now_s = snapshot.state, snapshot.terms, admission.now_s
     held = state.ledger.find_held_offers(holders)
     # Without a resolver, as after the holder's restart, a release would not free the slot.
-    offers, cancelled = plan.offers, held[state.ledger.charges.resolver[held] >= 0]
+    held = held[state.ledger.charges.resolver[held] >= 0]
+    offers, cancelled = plan.offers, held
     if terms is None:
         return plan._replace(cancelled=cancelled)
     has_quota = terms.forecast.target.quota > snapshot.added_update_count
     if terms.forecast.is_reachable and has_quota:
         queues = admission.queues.copy(admission.queues.free_slot_counts)  # Most offers never run.
         admission = Admission(queues, admission.farm_allowances, now_s)
-        offers, cancelled = terms.offers.renew_offers(admission, holders, cancelled, plan.decisions["sensor"])
+        offers, cancelled = terms.offers.renew_offers(admission, holders, held, plan.decisions["sensor"])
+        if (is_conflicting := find_conflicting_offers(state.ledger, offers)).any():
+            cancelled = np.union1d(cancelled, np.intersect1d(held, offers["sensor"][is_conflicting]))
+            offers = offers.compress(~is_conflicting)
     records = terms.build_terms(holders, now_s)
     records["finish_by_s"] *= has_quota
     state.contacts.table.write_records(holders, records)

@@ -113,6 +113,7 @@ class Battery(Row, frozen=True):
     gauge_step_j: NonNegative = 0.0
     # 0 unless it is a primary cell. It is a date, so that only the cluster's clock releases its energy.
     service_end_unix_s: NonNegative = 0.0
+    service_life_s: NonNegative = 0.0  # From the cell's installation until that date; 0 if unknown.
 
 
 class CheckIn(Row, frozen=True):

@@ -44,12 +44,14 @@ class EnergyStorage(Settings, frozen=True, kw_only=True):
 
     def describe_battery(self, unit: EnergyUnit) -> Battery:
         """Return the declaration that goes with a gauge reading in `unit`."""
-        capacity_j, step_percent, end_unix_s = self.battery_capacity_j or 0.0, self.gauge_step_percent, 0.0
+        capacity_j, step_percent = self.battery_capacity_j or 0.0, self.gauge_step_percent
+        end_unix_s = life_s = 0.0
         if step_percent is None:
             step_percent = 1.0 if unit is EnergyUnit.BATTERY_PERCENT else 0.0
         if self.service_life_days is not None and self.installed_unix_s is not None:
-            end_unix_s = min(self.installed_unix_s + self.service_life_days * DAY_S, MAX_QUANTITY)
-        return Battery(capacity_j, capacity_j * step_percent / 100, end_unix_s)
+            life_s = min(self.service_life_days * DAY_S, MAX_QUANTITY)
+            end_unix_s = min(self.installed_unix_s + life_s, MAX_QUANTITY)
+        return Battery(capacity_j, capacity_j * step_percent / 100, end_unix_s, life_s)
 
     def _convert_level(self, level: float, unit: EnergyUnit) -> float:
         if unit is EnergyUnit.JOULES:

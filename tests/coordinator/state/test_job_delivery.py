@@ -135,3 +135,30 @@ def test_sensor_with_one_link_is_asked_for_its_profile_after_unseen_check_ins(se
     farm.request_decision()
     decision = farm.send_check_in(profile=None, sequence=farm.report.sequence + sequence_step)
     assert decision.reason is DecisionReason.UNREGISTERED
+
+
+@EACH_MODE
+@pytest.mark.parametrize("has_restarted", [False, True])
+async def test_retry_at_a_sibling_gets_no_other_job_than_the_unreported_hand_over(profile, has_restarted):
+    farm = await start_with_offer(profile)
+    first = farm.send_check_in()
+    if has_restarted:
+        farm.restart_gateway("g")
+        farm.exchange_report("g")
+    second = farm.request_decision("sibling", goodput_bps={"g": 1e6, "sibling": 2e6})
+    assert first.gateway_id == "g"
+    assert (second.mode, second.gateway_id) in ((first.mode, "g"), (Mode.SIT_OUT, None))
+
+
+@EACH_MODE
+async def test_sensor_that_moves_to_a_sibling_gets_a_job_there_once_its_offer_is_released(profile):
+    farm = await start_with_offer(profile)
+    while (decision := farm.send_check_in("sibling", goodput_bps={"sibling": 1e6})).mode is Mode.SIT_OUT:
+        poll_at_s = farm.log.now_s + decision.wait_s
+        while (due := min((core.get_report_time(), name) for name, core in farm.cores.items()))[
+            0
+        ] <= poll_at_s:
+            farm.exchange_report(due[1])
+        farm.log.now_s = poll_at_s
+    assert decision.gateway_id == "sibling"
+    assert farm.log.now_s - farm.log.entry.opened_at_s < 10

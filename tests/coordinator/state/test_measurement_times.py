@@ -2,13 +2,16 @@
 
 import math
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from joulefed.coordinator.state.reports import build_report_rows
 from joulefed.coordinator.worker.cluster_clock import ClusterClock
+from joulefed.planner.ledger.batteries import BatteryTable
 from joulefed.protocol.messages import Battery, CheckIn, CheckIns
 from joulefed.protocol.outcomes import DecisionReason, Mode
-from joulefed.protocol.sensor_energy import DAY_S
+from joulefed.protocol.sensor_energy import DAY_S, EnergyStorage, EnergyUnit
 from tests.support.memory_farm import LOCAL_PROFILE, SENDERS, MemoryFarm
 from tests.support.memory_log import MemoryLog
 
@@ -108,3 +111,21 @@ def test_wrong_age_neither_releases_nor_locks_the_allowance_of_a_cell(ages_s, la
     items[-1] = replace(items[-1], energy_j=last_energy_j)
     replies = [log.send_request(CheckIns(0, [item])) for item in items]
     assert replies[-1].decisions[0].budget_j == pytest.approx(17_436 / 1825)
+
+
+@pytest.mark.parametrize("event", ["none", "forgotten", "gauge_dip"])
+def test_cell_with_a_stuck_gauge_lasts_its_service_life_although_its_count_starts_again(event):
+    storage = EnergyStorage(battery_capacity_j=3000.0, service_life_days=100.0, installed_unix_s=0.0)
+    item = replace(CHECK_IN, battery=storage.describe_battery(EnergyUnit.BATTERY_PERCENT))
+    table, standing_w, stored_j, job_j = BatteryTable(1), np.array([5 / DAY_S]), 3000.0, np.zeros(1)
+    for day in range(100):
+        if day == 50 and event == "forgotten":  # By a restore, or after 30 days of silence.
+            table.reset_rows(slice(None))
+        reading_j = 1000.0 if (day, event) == (50, "gauge_dip") else 3000.0
+        rows = build_report_rows([replace(item, energy_j=reading_j)], day * DAY_S)
+        rows["sensor"] = 0
+        job_j = table.record_reports(
+            rows, table.advance_times(rows, day * DAY_S), job_j, standing_w, np.zeros(1)
+        )
+        stored_j -= 5 + job_j.item()
+    assert -1e-6 <= stored_j < 100

@@ -123,6 +123,24 @@ def test_restarted_gateway_gets_local_offers_instead_of_offloads_above_its_new_c
     assert {offer.mode for offer in send_report(log, 1, number).offers} == {Mode.LOCAL}
 
 
+@pytest.mark.parametrize("capacity", [0, 1, 3])
+async def test_holder_is_told_to_release_offloads_above_the_lowered_capacity_of_its_sibling(capacity):
+    log = MemoryLog(quorum=3)
+    log.send_request(Declare(log.connect_gateway(), 1, replace(GATEWAY_PROFILE, capacity=0)))
+    number = log.connect_gateway(SENDERS["sibling"])
+    log.open_round()
+    log.send_request(build_check_ins("abc", "sibling"))
+    await log.end_round()
+    log.open_round(lead_s=20.0)
+    log.send_request(CheckIns(0, [], (), number, 1), SENDERS["sibling"])
+    assert [(item.mode, item.gateway_id) for item in send_report(log, 1).offers] == [
+        (Mode.OFFLOAD, "sibling")
+    ] * 3
+    log.send_request(Declare(number, 1, replace(GATEWAY_PROFILE, capacity=capacity)), SENDERS["sibling"])
+    kept_count = 3 - len(send_report(log, 2).cancelled_sensor_ids)
+    assert kept_count <= capacity and (kept_count == 3) == (capacity == 3)
+
+
 class UnreliableFarm:
     """Two gateways that restart, whose reports are lost and repeated, and whose sensors move between them."""
 

@@ -25,7 +25,7 @@ from joulefed.coordinator.log.formats import GatewayEntry
 from joulefed.coordinator.log.records import Control, View
 from joulefed.coordinator.state.registry import UNKNOWN_SENSOR, RegisteredFarm, Registry
 from joulefed.planner.arrays import build_records
-from joulefed.planner.ledger.batteries import BatteryKind
+from joulefed.planner.ledger.batteries import BatteryKind, compute_elapsed_life
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.types import (
     HAND_OVER_DTYPE,
@@ -80,6 +80,7 @@ _CHECK_IN = _RowFormat(
     capacity_j="d",
     gauge_step_j="d",
     service_end_unix_s="d",
+    service_life_s="d",
 )
 _HAND_OVER = _RowFormat(
     sensor="q",
@@ -189,6 +190,7 @@ def _pack_check_ins(check_ins: Sequence[CheckIn], sensors: Mapping[str, int]) ->
             (battery := item.battery if item.battery and item.battery.capacity_j else _NO_BATTERY).capacity_j,
             battery.gauge_step_j,
             battery.service_end_unix_s,
+            battery.service_life_s,
         )
         for item in check_ins
     ]
@@ -229,9 +231,9 @@ def build_reports(
     return reports, rows, report_rows
 
 
-def build_report_rows(check_ins: Sequence[CheckIn]) -> Records:
+def build_report_rows(check_ins: Sequence[CheckIn], unix_s: float = 0.0) -> Records:
     """Return REPORT_DTYPE rows whose `sensor` and `gateway` the caller fills in."""
-    return _convert_check_ins(_CHECK_IN.unpack_rows([_pack_check_ins(check_ins, {})]), 0.0)
+    return _convert_check_ins(_CHECK_IN.unpack_rows([_pack_check_ins(check_ins, {})]), unix_s)
 
 
 def _convert_check_ins(packed: Records, unix_s: float) -> Records:
@@ -242,6 +244,7 @@ def _convert_check_ins(packed: Records, unix_s: float) -> Records:
         len(packed),
         battery_kind=np.where(end_unix_s > 0, BatteryKind.CELL.value, packed["has_battery"]),
         remaining_life_s=np.maximum(end_unix_s - unix_s, 0.0),
+        elapsed_life_fraction=compute_elapsed_life(end_unix_s - unix_s, packed["service_life_s"]),
         **{name: packed[name] for name in packed.dtype.names or () if name in (REPORT_DTYPE.names or ())},
     )
 

@@ -6,7 +6,8 @@ released evenly over the remaining life into an *allowance*, from which each job
 
 The gauge alone cannot meter this. A whole percent of a 30 kJ cell is weeks of use, so a budget that follows
 the gauge repeats in every round, and then vanishes when the gauge steps. The table therefore counts the
-jobs, and uses the gauge only as a bound, at the low end of its step.
+jobs, and uses the gauge only as a bound, at the low end of its step. Without an earlier count, as after a
+restore, it assumes that the cell has been used evenly since its installation, until the gauge falls.
 
 Any other battery may or may not have a harvester, and none declares one. The table keeps the most that it has
 lately regained in a day. That tells a solar sensor at dawn from a battery that is running out.
@@ -98,7 +99,9 @@ class BatteryTable(Table):
                 values[rows] = getattr(self, name)[sensors[rows]]
         new |= self._compute_trends(sensors, new, elapsed_s, job_j)
         if new["is_cell"].any():
-            cell_columns, usable_j = self._compute_allowances(sensors, new, elapsed_s, job_j, standing_w)
+            cell_columns, usable_j = self._compute_allowances(
+                sensors, new, elapsed_s, job_j, standing_w, reports["elapsed_life_fraction"]
+            )
             new |= {name: np.where(new["is_cell"], values, 0.0) for name, values in cell_columns.items()}
             np.minimum(reading_j, usable_j, out=reading_j, where=new["is_cell"])
         self.write_rows(sensors, **new)
@@ -149,6 +152,7 @@ class BatteryTable(Table):
         elapsed_s: Floats,
         job_j: Floats,
         standing_w: Floats,
+        elapsed_fraction: Floats,
     ) -> tuple[dict[str, Floats], Floats]:
         """Return the columns of cells, and the joules that each may use."""
         reading_j, step_j, remaining_s = new["reading_j"], new["gauge_step_j"], new["remaining_life_s"]
@@ -158,8 +162,11 @@ class BatteryTable(Table):
             self.lowest_reading_j[sensors],
             step_j + GAUGE_RECOVERY_FRACTION * new["capacity_j"],
         )
-        restarts_count = is_new_cell | (reading_j < lowest_j) | (reading_j > lowest_j + tolerance_j)
+        is_uncounted = is_new_cell | (reading_j > lowest_j + tolerance_j)
+        restarts_count = is_uncounted | (reading_j < lowest_j)
         counted_j = np.where(restarts_count, 0.0, self.counted_j[sensors] + standing_w * elapsed_s + job_j)
+        even_charge_j = new["capacity_j"] * (1 - elapsed_fraction)
+        np.copyto(counted_j, (reading_j - even_charge_j).clip(0), where=is_uncounted & (elapsed_fraction > 0))
         lowest_j = np.where(restarts_count, reading_j, lowest_j)
         surplus_j = np.maximum(
             bound_cell_charges(lowest_j, step_j, counted_j) - standing_w * remaining_s, 0.0
@@ -179,6 +186,13 @@ def bound_cell_charges(reading_j: Floats, gauge_step_j: Floats, counted_j: Float
     """Return the least that cells hold. A gauge may round up, and a stuck one has missed more than a step."""
     charge_j: Floats = reading_j - np.maximum(gauge_step_j, counted_j)
     return charge_j
+
+
+def compute_elapsed_life(remaining_s: Floats, life_s: Floats) -> Floats:
+    """Return the elapsed fraction of each service life; 0 if it is unknown or not in progress."""
+    return np.where(
+        (remaining_s > 0) & (remaining_s < life_s), 1 - remaining_s / np.maximum(life_s, 1.0), 0.0
+    )
 
 
 def compute_standing_power(idle_power_w: Floats, message_j: Floats, period_s: float) -> Floats:

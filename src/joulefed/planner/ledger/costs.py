@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, NamedTuple
 import numpy as np
 
 from joulefed.planner.types import Floats, Indexes, Mask
+from joulefed.protocol.outcomes import Mode
 
 if TYPE_CHECKING:
     from joulefed.planner.ledger.ledger import Balances, Ledger
@@ -45,4 +46,9 @@ def compute_costs(ledger: "Ledger", balances: "Balances", is_live: Mask) -> Cost
     is_usable = np.append(is_live & ~ledger.gateways.is_disabled, False)  # The last entry is for gateway -1.
     if not (has_link := is_usable.take(gateways) & (goodput_bps >= MIN_GOODPUT_BPS)).all():
         local_j[~has_link] = offload_j[~has_link] = np.inf
+    if balances.is_bound is not None and len(rows := balances.is_bound.nonzero()[0]):
+        is_offered = gateways[rows] == ledger.jobs.gateway[sensors[rows], None]
+        is_local = ledger.jobs.mode[sensors[rows], None] == Mode.LOCAL.value
+        local_j[rows] = np.where(is_offered & is_local, local_j[rows], np.inf)
+        offload_j[rows] = np.where(is_offered & ~is_local, offload_j[rows], np.inf)
     return Costs(gateways, offload_bytes, offload_j, raw_s, local_j, 2.0 * slice_s)

@@ -20,10 +20,10 @@ class BudgetViolationError(JoulefedError):
     """A plan exceeds a sensor's budget or a gateway's capacity, and must not be committed."""
 
 
-def check_plan(ledger: Ledger, plan: Plan, now_s: float, *, reprices_jobs: bool = True) -> None:
+def check_plan(ledger: Ledger, plan: Plan, now_s: float, *, checks_retries: bool = True) -> None:
     """Raise BudgetViolationError unless `plan` keeps the promise. Call it just before `record_plan`.
 
-    `reprices_jobs` is false for a logged plan of a release that left a repeated job's price to the gateway.
+    `checks_retries` is false for a logged plan of a release that had no rules for a sensor's retry.
     """
     answers = plan.decisions.compress(plan.decisions["mode"] != Mode.SIT_OUT.value)
     parts = [jobs for jobs in (plan.assignments, plan.offers) if len(jobs)]
@@ -33,7 +33,7 @@ def check_plan(ledger: Ledger, plan: Plan, now_s: float, *, reprices_jobs: bool 
         raise BudgetViolationError("the plan names a job, but no round is open")
     _check_answers(ledger, answers, plan.assignments)
     table, reserve_j = ledger.gateways, ledger.spec.settings.reserve_j
-    if reprices_jobs and len(jobs := answers.compress(ledger.find_repeated_jobs(answers["sensor"]))):
+    if checks_retries and len(jobs := answers.compress(ledger.find_repeated_jobs(answers["sensor"]))):
         _check_repeated_jobs(ledger, jobs, reserve_j, now_s)
     job_counts = table.job_count
     for jobs in parts:
@@ -41,6 +41,10 @@ def check_plan(ledger: Ledger, plan: Plan, now_s: float, *, reprices_jobs: bool 
         _require_all(ledger.jobs.phase[sensors] < JobPhase.RUNNING.value, jobs, "is the sensor's second job")
         _require_all((gateways >= 0) & (gateways < table.row_count), jobs, "names an undeclared gateway")
         _require_all(table.farm[gateways] == ledger.sensors.farm[sensors], jobs, "leaves the sensor's farm")
+        if checks_retries and len(bound := jobs.compress(ledger.find_bound_sensors(sensors))):
+            offers = ledger.get_jobs(bound["sensor"])
+            is_offered = (bound["mode"] == offers["mode"]) & (bound["gateway"] == offers["gateway"])
+            _require_all(is_offered, bound, "differs from an offer that may have been handed over")
         _check_prices(ledger, jobs, _recompute_upload_sizes(ledger, jobs))
         charge_j = jobs["limit_j" if jobs is plan.offers else "estimated_j"]
         is_affordable = charge_j <= ledger.get_budgets(sensors, now_s) - reserve_j

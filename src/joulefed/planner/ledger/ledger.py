@@ -7,8 +7,9 @@ the commit succeeds, so it records the first three in a `trial`, which it keeps 
 therefore change columns only through `Table.write_rows`, which logs the old values.
 
 A sensor runs at most one job in a round, but it can have had several offers: the owner replaces one when the
-links change or the sensor appears at another gateway, without knowing whether it was handed over. So the
-sensor is charged the largest limit, and keeps a slot at each gateway, until one holder can account for all.
+links change, without knowing whether it was handed over. So the sensor is charged the largest limit, and
+keeps a slot at each gateway, until one holder can account for all. Only that holder knows whether to drop a
+replacement, so through any other gateway or connection the sensor can get only the job that it was offered.
 """
 
 import zlib
@@ -69,6 +70,7 @@ class Balances(NamedTuple):
     missing_bytes: Indexes
     cost_scales: Floats  # Multiplies the declared cost of a job.
     is_last_resort: Mask
+    is_bound: Mask | None = None  # See `find_bound_sensors`. A forecast omits it, since a release ends it.
 
 
 class Ledger:
@@ -408,6 +410,22 @@ class Ledger:
         """Return which of `sensors` must be answered with the job that they already have."""
         return (self.jobs.phase[sensors] >= _RUNNING) & ~self.jobs.is_withdrawn[sensors]
 
+    def find_bound_sensors(self, sensors: Indexes) -> Mask:
+        """Return which of `sensors` may have heard of their offer, and so may get no other job."""
+        jobs = self.jobs
+        is_bound: Mask = (jobs.update_slots[sensors] != 0) & (jobs.phase[sensors] < _RUNNING)
+        is_bound &= self.charges.resolver[sensors] != self.reports.relay[sensors]
+        rows = is_bound.nonzero()[0]
+        is_bound[rows] = ~self.find_obsolete_offers(sensors[rows])
+        return is_bound
+
+    def find_obsolete_offers(self, sensors: Indexes) -> Mask:
+        """Return whose offers a new profile, a lower capacity or a disabled gateway has overtaken."""
+        jobs, table, gateways = self.jobs, self.gateways, self.jobs.gateway[sensors]
+        is_full = (table.job_count > table.capacity)[gateways] & (jobs.mode[sensors] == _OFFLOAD)
+        is_obsolete: Mask = is_full | table.is_disabled[gateways] | jobs.is_withdrawn[sensors]
+        return is_obsolete
+
     def find_jobs_at(self, sensors: Indexes, gateways: Indexes) -> Mask:
         """Return whether each of `sensors` has had a job or offer of the newest round at its gateway."""
         has_job: Mask = self.jobs.update_slots[sensors] >> self.gateways.slot[gateways] & 1 != 0
@@ -437,15 +455,12 @@ class Ledger:
     def find_undelivered_offers(self, holders: Indexes) -> Records:
         """Return the recorded offers (OFFER_DTYPE) that answer the newest reports of `holders`.
 
-        There are some if such a report is a retry, or the first of a new connection. They omit the offers
-        that a new profile or a lower capacity has overtaken.
+        There are some if such a report is a retry, or the first of a new connection. None is obsolete.
         """
         jobs, table, sensors = self.jobs, self.gateways, self.find_held_offers(holders)
         sensors = sensors[self.charges.report_number[sensors] == table.report_number[jobs.holder[sensors]]]
-        sensors = sensors[self.reports.has_labels[sensors] & ~jobs.is_withdrawn[sensors]]
-        offers = self.get_jobs(sensors, OFFER_DTYPE)
-        is_full = (table.job_count > table.capacity)[offers["gateway"]] & (offers["mode"] == _OFFLOAD)
-        return offers.compress(~is_full & ~table.is_disabled[offers["gateway"]])
+        sensors = sensors[self.reports.has_labels[sensors] & ~self.find_obsolete_offers(sensors)]
+        return self.get_jobs(sensors, OFFER_DTYPE)
 
     def get_earlier_charges(self, sensors: Indexes) -> tuple[Indexes, Indexes, Floats]:
         """Return the `min_job_round_id`, `pending_round_id` and `pending_j` of offers to `sensors`."""

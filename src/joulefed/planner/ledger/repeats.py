@@ -10,8 +10,15 @@ from joulefed.planner.arrays import overwrite_records
 from joulefed.planner.ledger.costs import compute_costs
 from joulefed.planner.ledger.guard import RELATIVE_TOLERANCE
 from joulefed.planner.ledger.ledger import Ledger
-from joulefed.planner.types import Records
+from joulefed.planner.types import Mask, Records
 from joulefed.protocol.outcomes import DecisionReason, Mode
+
+
+def find_conflicting_offers(ledger: Ledger, offers: Records) -> Mask:
+    """Return which of the new `offers` differ from one that may have been handed over by another holder."""
+    sensors, jobs = offers["sensor"].copy(), ledger.jobs
+    differs: Mask = (offers["mode"] != jobs.mode[sensors]) | (offers["gateway"] != jobs.gateway[sensors])
+    return differs & ledger.find_bound_sensors(sensors)
 
 
 def repeat_jobs(ledger: Ledger, decisions: Records, now_s: float) -> None:

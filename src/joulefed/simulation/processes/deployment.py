@@ -77,14 +77,15 @@ class FleetDeployment:
         columns = self.world.sensors
         if not columns.service_life_s[sensor]:
             return EnergyStorage()
-        # Only the end of the service life matters, and an installation before 1970 could not be stored.
         end_unix_s = (
             self._started_unix_s + columns.installed_s.item(sensor) + columns.service_life_s.item(sensor)
         )
+        # An installation before 1970 could not be stored.
+        installed_unix_s = max(self._started_unix_s + columns.installed_s.item(sensor), 0.0)
         return EnergyStorage(
             battery_capacity_j=columns.storage_j.item(sensor),
-            service_life_days=max(end_unix_s / DAY_S, 1.0),
-            installed_unix_s=0.0,
+            service_life_days=max(end_unix_s - installed_unix_s, 1.0) / DAY_S,
+            installed_unix_s=installed_unix_s,
             gauge_step_percent=100.0 * self.world.scenario.sensor.cell_gauge_step,
         )
 

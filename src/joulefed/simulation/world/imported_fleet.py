@@ -120,12 +120,12 @@ def _import_energy(sheet: Spreadsheet, sensors: Sensors) -> Floats:
     """Apply the sheet's attributes to `sensors`, and return `energy_j`, which sets the initial charge."""
     if not (gauges := [column for column in GAUGE_COLUMNS if column in sheet]):
         raise InputError(f"{sheet.path}: no column {' or '.join(GAUGE_COLUMNS)} in the header")
-    capacity_j, step_j, end_unix_s = np.zeros((3, sheet.row_count))
+    capacity_j, step_j, end_unix_s, life_s = np.zeros((4, sheet.row_count))
     if gauges == ["energy_j"] and not any(column in sheet for column in STORAGE_COLUMNS):
         energy_j = sheet.parse_numbers("energy_j")
     else:
         charges = parse_charges(sheet, parse_energy_storages(sheet))
-        energy_j, capacity_j, step_j, end_unix_s = np.array(
+        energy_j, capacity_j, step_j, end_unix_s, life_s = np.array(
             [(charge_j, *astuple(battery)) for charge_j, battery in charges]
         ).T
         sheet.check_cells(gauges[0], ~np.isnan(energy_j), "is missing")
@@ -134,7 +134,7 @@ def _import_energy(sheet: Spreadsheet, sensors: Sensors) -> Floats:
     # As in a cluster, `battery_capacity_j` takes precedence over `storage_j`.
     np.copyto(sensors.storage_j, np.maximum(capacity_j, energy_j), where=capacity_j > 0)
     cells = np.flatnonzero(end_unix_s)
-    sensors.install_cells(cells, -time.time(), end_unix_s[cells], step_j[cells])
+    sensors.install_cells(cells, (end_unix_s - life_s)[cells] - time.time(), life_s[cells], step_j[cells])
     sheet.check_cells("storage_j", energy_j <= sensors.storage_j, "is below the row's energy")
     sensors.initial_charge[:] = energy_j / sensors.storage_j
     return energy_j

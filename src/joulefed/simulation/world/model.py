@@ -12,7 +12,7 @@ from itertools import pairwise
 import numpy as np
 from numpy.typing import NDArray
 
-from joulefed.planner.ledger.batteries import BatteryKind
+from joulefed.planner.ledger.batteries import BatteryKind, compute_elapsed_life
 from joulefed.planner.types import GATEWAY_DTYPE, REPORT_DTYPE, SENSOR_DTYPE, Floats, Indexes, Mask, Records
 from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM
 from joulefed.simulation.weather import load_weather
@@ -297,6 +297,9 @@ class World:
             reports["battery_kind"][rows] = BatteryKind.CELL.value
             reports["gauge_step_j"][rows] = columns.gauge_step_j[cells]
             reports["remaining_life_s"][rows] = np.maximum(end_s - time_s, 0)
+            reports["elapsed_life_fraction"][rows] = compute_elapsed_life(
+                end_s - time_s, columns.service_life_s[cells]
+            )
         return reports
 
     def build_sensor_profiles(self) -> Records:
