@@ -8,5 +8,5 @@ Status: fixed
 - **Fix:** the gateway also reports the length of the service life. A count that starts within it, or after a rise of the gauge, assumes that the cell has been used evenly since its installation. The next fall of the gauge ends that assumption.
   A gateway of release 0.3.0 does not send the length, and one of 0.2.0 does not even say that a sensor is a cell, so the coordinator cannot protect their cells this way until they are upgraded.
 - **What failed first:** rejected by reasoning: never forgetting a silent cell, which keeps retired ones for years and does nothing for a restore; and keeping the assumption after the gauge has fallen, which would never release what a cell has really saved.
-- **Cost:** a cell that is fuller than even use would leave it trains at only the even rate until its gauge next falls. One more field in `Battery`, and one more column in the log's reports.
+- **Cost:** a cell that is fuller than even use would leave it trains at only the even rate until its gauge next falls; see `mixed_batteries` in [job terms](job-terms.md#cost). One more field in `Battery`, and one more column in the log's reports.
 - **Test:** `tests/coordinator/state/test_measurement_times.py::test_cell_with_a_stuck_gauge_lasts_its_service_life_although_its_count_starts_again`

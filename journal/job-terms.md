@@ -32,3 +32,11 @@ These were rejected by reasoning, not built.
 
 The backhaul protocol is version 3, so that a new gateway refuses a cluster that sends no terms. Gateways of version 2 are served as before.
 A sensor whose link is slower at its poll than at its check-in sends one more poll.
+
+Simulated with `benchmarks/scenario_measures.py --seeds 701`, release 0.3.0 against all fixes of the ledger and the gateway's core together, on 16 built-in scenarios: none lost a further round, and 15 kept their delay,
+energy and messages to three digits. In `mixed_batteries`, the median delay rose from 57 to 62 s, and the energy per update from 0.916 to 0.994 J.
+By reading, that comes from the [bound on a cell whose count starts within its service life](bug-restarted-count-overspends-stuck-cell.md); the fixes were not measured one by one.
+
+## A mistake
+
+The first version counted a job as lost whenever a check-in had no link to its gateway. Each gateway checks in for an MQTT sensor with only its own link, so the sibling's check-in lost a job that was running.

@@ -11,7 +11,7 @@ from joulefed.gateway.jobs.service import SensorService
 from joulefed.gateway.store.farm_store import SensorRecord
 from joulefed.protocol.messages import SensorProfile
 from joulefed.protocol.outcomes import DecisionReason, Mode
-from joulefed.protocol.sensor_energy import EnergyUnit
+from joulefed.protocol.sensor_energy import MQTT_BUDGET_J, EnergyUnit
 from joulefed.protocol.sensor_messages import (
     CheckInReply,
     CheckInRequest,
@@ -20,16 +20,14 @@ from joulefed.protocol.sensor_messages import (
     ReadingsUpload,
 )
 
-# A job costs the sensor nothing, so its budget is a constant above any reserve. Local training exceeds it.
-BUDGET_J = 1e6
 PROFILE = SensorProfile(
-    train_j=2 * BUDGET_J,
+    train_j=2 * MQTT_BUDGET_J,  # So that it gets no local job.
     train_s=86400.0,
     tx_power_w=0.0,
     rx_power_w=0.0,
     idle_power_w=0.0,
     message_j=0.0,
-    storage_j=BUDGET_J,
+    storage_j=MQTT_BUDGET_J,
     raw_bytes=0,
     slice_bytes=0,
 )
@@ -96,7 +94,7 @@ class MqttSensors:
             boot_count=0,
             sequence=round_id,  # The same order on every gateway, and across restarts.
             layout=(config.model.layout.block_count, config.model.block_size),
-            energy_level=BUDGET_J,
+            energy_level=MQTT_BUDGET_J,
             energy_unit=EnergyUnit.JOULES,
             age_s=0.0,
             last_job_round_id=0,

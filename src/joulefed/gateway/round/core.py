@@ -383,6 +383,9 @@ class RoundCore:
 
     def _deliver_job(self, exchange: Exchange, job: Decision, poll: CheckIn, now_s: float) -> Decision:
         """Return `job` if `poll` meets its terms. If they are only outdated, relay `poll` for new ones."""
+        if job.gateway_id != self._gateway_id and not poll.goodput_bps.get(job.gateway_id or ""):
+            # The job is not reported as lost: a sibling runs that of an MQTT sensor by itself.
+            return Decision(Mode.SIT_OUT, DecisionReason.NO_LINK, budget_j=job.budget_j)
         terms, known = exchange.job_terms, self._relay.profiles[poll.sensor_id]
         verdict, budget_j, airtime_s = Verdict.OUTDATED_TERMS, job.budget_j, 0.0
         if terms:

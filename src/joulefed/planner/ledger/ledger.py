@@ -49,6 +49,7 @@ from joulefed.planner.types import (
 from joulefed.protocol.fields import MAX_QUANTITY
 from joulefed.protocol.messages import SensorProfile
 from joulefed.protocol.outcomes import DecisionReason, Mode
+from joulefed.protocol.sensor_energy import MQTT_BUDGET_J
 from joulefed.protocol.settings import RoundSettings
 
 DRAIN_HISTORY_LENGTH = 7
@@ -272,7 +273,7 @@ class Ledger:
         """Return the step of the counters in each of `rows` (REPORT_DTYPE), and which rows are outdated.
 
         A negative step comes from a delayed copy or from an erased device. Such a report counts only once the
-        recorded one has expired.
+        recorded one has expired, or if a gateway has made it for an MQTT sensor in the newest round.
         """
         sensors = rows["sensor"].copy()
         steps: Indexes = (rows["boot_count"] - self.reports.boot_count[sensors]) << 32
@@ -280,6 +281,8 @@ class Ledger:
         if (is_outdated := steps < 0).any():
             expired_round_ids = self.expiries.find_expired_rounds(now_s, rows["age_s"])
             is_outdated &= self.reports.recorded_round_id[sensors] >= expired_round_ids
+            is_mqtt = (rows["boot_count"] == 0) & (rows["energy_j"] == MQTT_BUDGET_J)
+            is_outdated &= ~(is_mqtt & (rows["sequence"] == self.round_id))
         return steps, is_outdated
 
     def record_reports(self, reports: Reports, now_s: float) -> Mask:
@@ -501,9 +504,12 @@ class Ledger:
         self.jobs.write_rows(sensors, charge_j=charge_j * (self.jobs.update_slots[sensors] != 0))
 
     def _record_repeated_jobs(self, decisions: Records, now_s: float) -> None:
-        """Charge the prices that `decisions` raise, and count the jobs that they withhold as lost."""
-        jobs, sensors, reasons = self.jobs, decisions["sensor"].copy(), decisions["reason"]
-        is_withheld = (reasons == DecisionReason.LOW_ENERGY.value) | (reasons == DecisionReason.NO_LINK.value)
+        """Charge the prices that `decisions` raise, and count the unaffordable jobs as lost.
+
+        A job without a link may still run: each gateway reports only its own link to an MQTT sensor.
+        """
+        jobs, sensors = self.jobs, decisions["sensor"].copy()
+        is_withheld = decisions["reason"] == DecisionReason.LOW_ENERGY.value
         is_withheld &= (self.reports.poll_at_s[sensors] < np.inf) & ~self.find_settled_jobs(sensors)
         if is_withheld.any():
             self.record_lost_jobs(sensors[is_withheld], now_s)
