@@ -41,7 +41,7 @@ class JobState(IntEnum):
     EXPIRED = 8
     NO_CAPACITY = 9
     NO_LABELS = 10
-    MISSING_READINGS = 11  # Only in answer to `ReadingsUpload.stored`.
+    MISSING_READINGS = 11  # `ReadingsUpload.stored` differs, or the upload is empty.
 
 
 class Transfer(IntEnum):

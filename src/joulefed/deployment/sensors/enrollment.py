@@ -93,6 +93,13 @@ class Enrollment:
             self.notes.append(
                 f"removed the keys of {len(retired_ids)} retired sensor(s), such as {retired_ids[0]!r}"
             )
+        if moved_ids := [
+            key for key, record in records.items() if self._records.get(key, record).plot_id != record.plot_id
+        ]:
+            self.notes.append(
+                f"{len(moved_ids)} sensor(s), such as {moved_ids[0]!r}, now have another plot_id, also for "
+                "their earlier readings: if a device has moved, retire it on its former plot instead"
+            )
         self.files.store_configs(configs)
         self._store.add_sensors(records.values())
         return sum(row.sensor_id not in self._records for row in rows)
