@@ -22,7 +22,7 @@ def explore_gate() -> dict[str, int]:
 def run_seed(seed: int) -> str:
     """Return the outcome of one schedule."""
     try:
-        return "vouched" if run_schedules([seed])["vouch"] else "recovered"
+        return "isolated_start" if run_schedules([seed])["isolated start"] else "recovered"
     except AssertionError as error:
         print(f"seed {seed}: {error}", file=sys.stderr, flush=True)
         return "lost_write" if isinstance(error, LostWriteError) else "stalled"

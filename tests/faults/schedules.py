@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from joulefed.protocol.outcomes import PolicyName
 from tests.faults.harness import Setup
-from tests.faults.kinds import CLUSTER_KINDS, GATEWAY_KINDS, MEMBER_KINDS, REPLICATED_KINDS
+from tests.faults.kinds import CLUSTER_KINDS, ETCD_KINDS, GATEWAY_KINDS, MEMBER_KINDS, REPLICATED_KINDS
 from tests.faults.triggers import Trigger
 from tests.faults.workload.fleet import FleetShape
 
@@ -55,7 +55,7 @@ def create_schedule(seed: int, chosen_kinds: list[str] | None = None, replica_co
 
     Every fourth seed adds real gateway daemons and sensors, and their faults.
     Half of the seeds stage batches, and start with a fault between a staged write and its commit.
-    Every eighth seed changes the members and the partitions instead.
+    Every eighth seed changes the members and the partitions instead. Another eighth end with a fault of etcd.
     With `chosen_kinds`, every seed repeats one of those alone.
     """
     generator = random.Random(seed)
@@ -100,6 +100,8 @@ def create_schedule(seed: int, chosen_kinds: list[str] | None = None, replica_co
         trigger = generator.choice(_ROUND_TRIGGERS)
         step = Step(kind, trigger, generator.uniform(0.1, 5.0), next_after_s=generator.uniform(0.0, 2.0))
         steps.insert(generator.randrange(len(steps)), step)
+    if seed % 8 == 7 and setup.replica_count > 1 and not chosen_kinds:
+        steps.append(Step(ETCD_KINDS[seed // 8 % len(ETCD_KINDS)], Trigger.UPLOAD_PEAK))
     schedule = Schedule(setup, steps)
     if set(step_kinds) == {"slow_down_cpu_for_a_round"}:
         # A slow owner keeps its partitions, and `time_scale` shortens the deadline but not its replies.

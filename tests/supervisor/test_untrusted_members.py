@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import re
 import shutil
 import signal
 
@@ -24,8 +23,8 @@ from joulefed.storage.factory import open_metadata_store
 from joulefed.storage.metadata import swap_membership
 from joulefed.supervisor.certificate_files import load_certificates
 from joulefed.supervisor.etcd.executable import find_etcd
-from joulefed.supervisor.start_gate.client import GateClient
-from joulefed.supervisor.start_gate.gate import Phase
+from joulefed.supervisor.start_gate.client import GateClient, Grant
+from joulefed.supervisor.start_gate.gate import IsolatedStart, Phase
 from joulefed.tls import create_client_context
 from tests.supervisor.test_supervisor import (
     FIRST,
@@ -38,6 +37,7 @@ from tests.supervisor.test_supervisor import (
     vouch_for_disk,
     wait_for_gate,
 )
+from tests.support.etcd_corruption import EPOCH_REVISION_PATTERN, VERSION_PATTERN, flip_database_bit
 from tests.support.live_cluster import create_cluster, publish_round
 
 FAIL_WITH_FULL_DISK = """echo '{"level":"fatal","error":"no space left on device"}' >&2; exit 1"""
@@ -56,18 +56,6 @@ async def publish_round_that_only_the_first_replica_keeps(cluster, operator, gat
     shutil.rmtree(data_directory)
     shutil.move(tmp_path / "old", data_directory)
     return saved
-
-
-def flip_bit(cluster, name, pattern):
-    """In the member's database file, flip a bit of the byte that follows each match of `pattern`."""
-    path = cluster.replica_configs[name].data_directory / "etcd/member/snap/db"
-    content = path.read_bytes()
-    offsets = [match.end() for match in re.finditer(pattern, content, re.DOTALL)]
-    assert offsets
-    with path.open("r+b", buffering=0) as file:
-        for offset in offsets:
-            file.seek(offset)
-            file.write(bytes([content[offset] ^ 2]))
 
 
 async def wait_for_rebuild(cluster, name, log_offset):
@@ -94,6 +82,9 @@ async def test_peers_wait_for_the_only_current_log_while_its_disk_is_full(
         async with OperatorClient(cluster.client_config, timeout_s=5.0) as client:
             with pytest.raises(UnavailableError):
                 await client.fetch_model()
+        await vouch_for_disk(cluster, THIRD)
+        with pytest.raises(UnavailableError, match=f"lacks the newer log of {FIRST}"):
+            await vouch_for_disk(cluster, SECOND)
     await check_recovery(cluster, operator, gateway, *saved)
 
 
@@ -138,7 +129,7 @@ async def test_corrupt_leader_is_not_copied_to_a_lagging_replica(cluster, operat
     with contextlib.suppress(TimeoutError, UnavailableError):  # The leader's log becomes the longest.
         await asyncio.wait_for(call_member(cluster, leader, "/v3/kv/deleterange", {"key": b"absent"}), 1.0)
     cluster.kill_replica(leader)
-    flip_bit(cluster, leader, b"\xa7version")
+    flip_database_bit(cluster, leader, VERSION_PATTERN)
     (marker := cluster.replica_configs[follower].data_directory / "etcd/intact").touch()
     await check_recovery(cluster, operator, gateway, *saved)
     assert marker.exists()
@@ -153,7 +144,7 @@ async def test_running_member_with_a_changed_revision_serves_nothing_old_and_is_
     await call_member(cluster, name, "/v3/maintenance/defragment", {})  # It writes the database file.
     (supervisor := psutil.Process(cluster.processes[name].pid)).suspend()  # The workers must notice alone.
     try:
-        flip_bit(cluster, name, b"\x0a\x05epoch\x10[\x80-\xff]*.\x18")  # Its `mod_revision` follows.
+        flip_database_bit(cluster, name, EPOCH_REVISION_PATTERN)
         batch, accepted = await publish_round(operator, gateway)
         url = cluster.replica_configs[name].address.get_worker_url(0)
         async with create_session(create_client_context(cluster.client_config.tls)) as session:
@@ -178,7 +169,7 @@ async def test_corrupt_member_list_is_not_adopted(cluster, operator, gateway):
     saved = await publish_round(operator, gateway)
     await call_member(cluster, THIRD, "/v3/maintenance/defragment", {})  # It writes the database file.
     cluster.kill_replica(THIRD)
-    flip_bit(cluster, THIRD, b"\xaageneration")
+    flip_database_bit(cluster, THIRD, b"\xaageneration")
     log_offset = len(cluster.get_log_path(THIRD).read_text())
     cluster.start()
     await wait_for_rebuild(cluster, THIRD, log_offset)
@@ -212,6 +203,26 @@ async def test_supervisors_refuse_a_certificate_as_soon_as_its_revocation_has_re
                     await client.fetch_status(address)
 
 
+async def test_isolated_members_elect_no_leader_without_the_third(cluster, operator, gateway):
+    saved = await publish_round(operator, gateway)
+    for name in NAMES:
+        cluster.kill_replica(name)
+    for name in (SECOND, THIRD):
+        cluster.start_replica(name)
+    async with GateClient(cluster.replica_configs[FIRST].tls, timeout_s=30.0) as client:
+        reports = {}
+        for address in operator.membership.addresses[1:]:
+            await wait_for_gate(cluster, address.name, Phase.WAITING)
+            reports[address] = await client.request_position(address)
+        serials = frozenset(report.serial for report in reports.values())
+        for address, report in reports.items():
+            start = IsolatedStart(serials - {report.serial})
+            await client.send_grant(address, Grant(report.generation, isolated_start=start))
+        await asyncio.sleep(5.0)  # Several election timeouts.
+        assert set((await client.fetch_statuses(list(reports))).phases.values()) == {Phase.STARTING}
+    await check_recovery(cluster, operator, gateway, *saved)
+
+
 async def test_replica_that_was_suspended_during_a_restore_is_rebuilt(tmp_path):
     with create_cluster(tmp_path / "cluster") as cluster:
         cluster.start()
@@ -227,7 +238,7 @@ async def test_replica_that_was_suspended_during_a_restore_is_rebuilt(tmp_path):
             for name in (SECOND, THIRD):
                 await wait_for_gate(cluster, name, Phase.WAITING, "joulefed cluster vouch")
                 await vouch_for_disk(cluster, name)
-            version, _ = await operator.fetch_model()
+            version = (await operator.get_status(include_replicas=False)).model_version
         cluster.signal_replica(FIRST, signal.SIGCONT)
         await wait_for_rebuild(cluster, FIRST, 0)
         url = cluster.replica_configs[FIRST].address.get_worker_url(0)

@@ -6,7 +6,8 @@ import pytest
 from joulefed.coordinator.log.records import Head, encode_stored
 from joulefed.coordinator.worker import views
 from joulefed.coordinator.worker.views import ViewTracker
-from joulefed.errors import UnavailableError
+from joulefed.errors import JoulefedError, UnavailableError
+from joulefed.storage.metadata import Entry
 from tests.support.waiting import wait_until
 
 
@@ -56,3 +57,20 @@ async def test_read_waits_through_an_election_but_not_through_an_outage(store, m
     monkeypatch.setattr(views, "MAX_ELECTION_S", 0.0)
     with pytest.raises(UnavailableError):
         await tracker.read_view()
+
+
+async def test_event_that_a_read_contradicts_is_never_served_and_ends_the_process(store):
+    snapshot = await store.read_snapshot()
+
+    async def watch_diverged_member(revision):
+        yield {"partition/0": Entry(encode_stored(Head(owner="a")), revision + 1)}
+        await asyncio.Future()
+
+    store.watch_changes.side_effect = watch_diverged_member
+    tracker = ViewTracker(store, snapshot, 1.0)
+    following = asyncio.create_task(tracker.follow_changes())
+    await wait_until(lambda: tracker.view.heads[0].owner)
+    with pytest.raises(UnavailableError):
+        await tracker.read_view()
+    with pytest.raises(JoulefedError, match="other members do not have"):
+        await following

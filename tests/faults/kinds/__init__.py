@@ -6,6 +6,7 @@ from tests.faults.kinds import (
     clocks,
     commands,
     disks,
+    etcd_members,
     gateways,
     liveness,
     members,
@@ -33,10 +34,11 @@ _MODULES = (
 )
 FAULT_KINDS = {
     function.__name__: function
-    for module in (*_MODULES, gateways, members)
+    for module in (*_MODULES, etcd_members, gateways, members)
     for function in module.FAULT_KINDS
 }
 CLUSTER_KINDS = [function.__name__ for module in _MODULES for function in module.FAULT_KINDS]
+ETCD_KINDS = [function.__name__ for function in etcd_members.FAULT_KINDS]
 GATEWAY_KINDS = [function.__name__ for function in gateways.FAULT_KINDS]
 MEMBER_KINDS = [function.__name__ for function in members.FAULT_KINDS]
 # These need peers, or lose data that a single replica has nowhere else.

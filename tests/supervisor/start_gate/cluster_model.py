@@ -57,6 +57,7 @@ class Machine:
     phase: Phase = Phase.WAITING
     is_damaged: bool = False
     is_cut_off: bool = False
+    is_isolated: bool = False  # From the other members with this flag.
     copied_generation: int = -1
     match_counts: dict[tuple[str, int], int] | None = None  # Only while it leads.
 
@@ -109,7 +110,7 @@ class ClusterModel:
 
     def stop(self, machine: Machine) -> None:
         machine.phase, machine.match_counts, machine.copied_generation = Phase.WAITING, None, -1
-        disk = machine.disk
+        disk, machine.is_isolated = machine.disk, False
         if disk.log and disk.applied.voters == {machine.member}:  # The inspection lets it elect itself.
             log = (*disk.log, disk.log[-1]._replace(term=disk.term + 1, number=next(self.numbers)))
             machine.disk = replace(disk, term=disk.term + 1, log=log, applied_count=len(log))
@@ -226,14 +227,11 @@ class ClusterModel:
                 self._form_cluster(founders[: self.random.randint(1, 2 * len(founders))], membership)
             elif groups := gate.list_starting_groups(disks, membership):
                 self.step_counts[f"comparison of {len(disks)}"] += 1
-                for name in reversed(self.random.choice(groups)):  # The oldest logs get a head start.
+                isolated_names = gate.select_isolated_members(disks, group := self.random.choice(groups))
+                for name in reversed(group):  # The oldest logs get a head start.
+                    self.machines[name].is_isolated = name in isolated_names
                     self._start(self.machines[name], Phase.STARTING)
-            elif len({disk.position.voter_ids for disk in disks.values() if disk.position}) > 1:
-                # The logs' lists of voters differ too much for a safe group.
-                self.step_counts["vouch"] += 1
-                for other in (machine, *peers):
-                    if not other.is_damaged and other.disk.log:
-                        self._start(other, Phase.STARTING)
+                self.step_counts["isolated start"] += len(isolated_names) > 1
 
     def _may_vote(self, machine: Machine) -> bool:
         member = machine.membership.find_member(machine.name)
@@ -273,7 +271,10 @@ class ClusterModel:
         return [
             other
             for other in self._select_reachable(machine, self.machines.values())
-            if other.phase is not Phase.WAITING and other.member in members and self.random.random() < 0.9
+            if other.phase is not Phase.WAITING
+            and not (machine.is_isolated and other.is_isolated)
+            and other.member in members
+            and self.random.random() < 0.9
         ]
 
     def _campaign(self, candidate: Machine) -> None:
@@ -347,7 +348,7 @@ class ClusterModel:
             if self._may_vote(machine):
                 self._commit_entry(machine, voters=applied.voters | applied.learners, learners=frozenset())
             return
-        machine.phase = Phase.SERVING
+        machine.phase, machine.is_isolated = Phase.SERVING, False
         self._copy_blobs(machine, peers)
         self._write_blob(machine, peers)
         following = steps.choose_next_step(machine.membership, self._collect_reports(machine))

@@ -26,7 +26,50 @@ def test_no_schedule_loses_a_write_or_prevents_recovery():
     step_counts = run_schedules(range(60))
     comparisons = {f"comparison of {count}" for count in range(1, 8)}
     assert step_counts.keys() >= {"restore", "adding", "copying", "draining", "removing", *comparisons}
-    assert step_counts["vouch"] <= 2
+
+
+@pytest.mark.parametrize("seed", [716, 1297])
+def test_power_cut_during_a_change_or_a_rebuild_needs_no_operator(seed):
+    ClusterModel(seed).run_schedule(STEP_COUNT)
+
+
+def start_two_disks_from_before_a_growth_beside_the_newest(model, monkeypatch):
+    def run_until_ready():
+        while (
+            any(machine.copied_generation < 0 for machine in machines.values())
+            or model.membership.changing_member
+        ):
+            for machine in machines.values():
+                model.make_progress(machine)
+
+    machines = model.machines
+    run_until_ready()
+    old_disks = {name: machines[name].disk for name in ("replica-0", "replica-1")}
+    while len(machines) < 5:
+        model.add_replica(machines["replica-0"])
+        run_until_ready()
+    for name, disk in old_disks.items():
+        machines[name].disk, machines[name].is_damaged = disk, True
+    model.cut_power(None)
+    with monkeypatch.context() as patch:
+        patch.setattr(gate, "list_starting_groups", lambda disks, _: [(find_newest_name(disks), *old_disks)])
+        run_until_ready()
+
+
+def find_newest_name(disks):
+    return max(disks, key=lambda name: (disks[name].position.term, disks[name].position.index))
+
+
+def test_older_logs_in_a_starting_group_lose_a_write_unless_they_are_isolated(monkeypatch):
+    def run_seeds():
+        for model in map(ClusterModel, range(100)):
+            if len(model.machines) == 3:
+                start_two_disks_from_before_a_growth_beside_the_newest(model, monkeypatch)
+
+    run_seeds()
+    monkeypatch.setattr(gate, "_can_elect_older_log", lambda *_: False)
+    with pytest.raises(LostWriteError):
+        run_seeds()
 
 
 def keep_data_of_any_voter(position, _, voter_ids):
@@ -49,7 +92,7 @@ PLANTED_BUGS = [
     (ClusterModel, "draws_cluster_ids", False),
     (gate, "has_current_voters", keep_data_of_any_voter),
     (gate, "_select_comparable_positions", compare_every_disk),
-    (gate, "_can_elect_older_log", lambda *_: False),
+    (gate, "_has_log_of", lambda *_: True),
     (steps, "_select_copied", count_ready_replicas_as_copied),
     (Membership, "has_storage_majority", store_on_the_old_list_only),
 ]

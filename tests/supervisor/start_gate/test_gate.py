@@ -13,6 +13,9 @@ from joulefed.supervisor.start_gate.gate import (
     RaftPosition,
     Signal,
     apply_event,
+    choose_founders,
+    find_vouch_objection,
+    has_current_voters,
     list_starting_groups,
 )
 from tests.supervisor.start_gate.gate_model import MEMBERSHIP, NAMES, VOTER_IDS, GateModel, LostWriteError
@@ -165,3 +168,43 @@ def test_nothing_starts_after_two_disks_are_lost():
 def test_member_that_needs_a_snapshot_starts_only_if_no_other_can_be_compared():
     assert list_groups({"index": 11, "snapshot_index": 9}, {}, {"index": 8}) == [("a", "b")]
     assert list_groups({"index": 11, "snapshot_index": 9}, None, {"index": 8}) == [("a", "c")]
+
+
+def test_replica_that_missed_two_replacements_starts_beside_the_newest_log():
+    assert list_groups({"index": 5, "voter_ids": frozenset({0, 8, 9})}, None, {}) == [("c", "a")]
+
+
+def test_disk_that_never_ran_since_the_upgrade_does_not_outvote_those_that_did():
+    between_restores = {"term": 9, "predates_upgrade": True}
+    assert list_groups(between_restores, {}, {}) == [("b", "c")]
+    assert not has_current_voters(replace(POSITION, **between_restores), POSITION.cluster_id, VOTER_IDS)
+    assert list_groups(between_restores, {"predates_upgrade": True}, {}) == [("a", "b"), ("a", "c")]
+
+
+def test_copy_from_before_the_first_start_founds_no_cluster_with_a_replica_that_never_started():
+    disks = {
+        "a": Disk(POSITION, founder_ids=frozenset({"a1", "b1"})),
+        "b": Disk(origin="new", origin_id="b1"),
+        "c": Disk(origin="new", origin_id="c1"),
+    }
+    assert choose_founders(disks, MEMBERSHIP) == []
+    assert "first start" in find_vouch_objection(disks["b"], {"a": disks["a"]}, [], MEMBERSHIP)
+    assert choose_founders(disks | {"b": Disk(origin="new", origin_id="b2")}, MEMBERSHIP) == ["b", "c"]
+
+
+@pytest.mark.parametrize(
+    ("own", "peers", "running_names", "expected_text"),
+    [
+        ({}, {}, [], None),
+        ({}, {"b": {"index": 11}}, [], None),
+        ({}, {"b": {"index": 11}}, ["b"], None),
+        ({}, {"b": {"index": 9}}, ["b"], None),
+        ({}, {"b": {"index": 9}, "c": {"index": 11}}, ["b"], "lacks the newer log of c"),
+        ({}, {"b": {"cluster_id": 2}}, ["b"], "another bootstrap or restore"),
+        ({"voter_ids": frozenset({0}), "term": 9}, {"b": {}}, ["b"], "pilot"),
+    ],
+)
+def test_vouch_is_refused_only_if_a_peer_shows_the_disk_to_be_old(own, peers, running_names, expected_text):
+    disks = {name: Disk(replace(POSITION, **fields)) for name, fields in peers.items()}
+    objection = find_vouch_objection(Disk(replace(POSITION, **own)), disks, running_names, MEMBERSHIP)
+    assert expected_text in objection if expected_text else objection is None

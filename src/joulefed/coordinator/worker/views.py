@@ -5,7 +5,8 @@ nothing, though: the watch of an isolated or paused process is as silent as that
 read or a swap is linearizable, so each answer that must reflect every earlier change waits for one.
 
 A read or a swap returns only the keys that have changed since the previous read or swap. It never builds on
-the watch, so its result is complete even if the watch has lost an event.
+the watch, so its result is complete even if the watch has lost an event. No second etcd member confirms an
+event, so the process ends if a read or a swap contradicts one.
 """
 
 import asyncio
@@ -22,7 +23,7 @@ from joulefed.coordinator.log.records import ROUND_KEY, RoundEntry, View, encode
 from joulefed.coordinator.state.takeover import LIVENESS_KEY_PREFIX, Liveness
 from joulefed.coordinator.worker.cluster_clock import ClusterClock
 from joulefed.coordinator.worker.transactions import SwapBatcher
-from joulefed.errors import UnavailableError
+from joulefed.errors import JoulefedError, UnavailableError
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.runtime.timeouts import wait_for_event
 from joulefed.storage.metadata import MetadataStore, Snapshot, get_newest_revision, get_revision
@@ -34,6 +35,7 @@ MAX_WATCH_LAG_S = 1.0
 MIN_OUTAGE_S = 0.5  # An operation that suddenly takes this long has probably waited for an etcd election.
 MAX_ELECTION_S = 2.5
 RETRY_INTERVAL_S = 0.1
+CORRUPT_VIEW_MESSAGE = "an etcd watch has delivered an entry that the other members do not have"
 
 
 class MetadataUnavailableError(UnavailableError):
@@ -68,11 +70,12 @@ class ViewTracker:
         self._read_interval_s = MIN_READ_INTERVAL_S
         self._was_slow = False
         self._watched_revision = 0
+        self._is_view_corrupt = False
         self._watch_timeout: asyncio.Timeout | None = None
 
     async def follow_changes(self) -> None:
         """Watch the store until cancelled. A watch that lags behind a read or a swap is replaced."""
-        while True:
+        while not self._is_view_corrupt:
             with suppress(UnavailableError, TimeoutError):
                 await self.refresh_view()
                 self._watched_revision = get_newest_revision(self._confirmed)
@@ -86,6 +89,7 @@ class ViewTracker:
                 finally:
                     self._watch_timeout = None
             await asyncio.sleep(RETRY_INTERVAL_S)
+        raise JoulefedError(CORRUPT_VIEW_MESSAGE)
 
     @contextmanager
     def subscribe_event(self, event: asyncio.Event, *keys: str) -> Iterator[None]:
@@ -124,9 +128,9 @@ class ViewTracker:
 
     async def refresh_view(self) -> None:
         """Read the view at once, without waiting to share the read."""
-        base = self._confirmed
+        base, known = self._confirmed, self._snapshot
         with self._track_operation():
-            self._confirm_snapshot(base | await self._store.read_snapshot(get_newest_revision(base)))
+            self._confirm_snapshot(base | await self._store.read_snapshot(get_newest_revision(base)), known)
 
     async def swap_values(
         self, expected: Mapping[str, int], values: Mapping[str, msgspec.Struct]
@@ -159,9 +163,10 @@ class ViewTracker:
         self, expected: dict[str, int], values: dict[str, bytes]
     ) -> tuple[bool, View]:
         base, values = self._confirmed, values and values | self.build_liveness_record()
+        known = self._snapshot
         with self._track_operation():
             result = await self._store.compare_and_swap(expected, values, get_newest_revision(base))
-            self._confirm_snapshot(snapshot := base | result.snapshot)
+            self._confirm_snapshot(snapshot := base | result.snapshot, known)
         return result.succeeded, parse_view(_omit_liveness_records(snapshot), self.view)
 
     @contextmanager
@@ -178,8 +183,17 @@ class ViewTracker:
         self.failing_since_s, self._was_slow = math.inf, is_slow
         self.current_at_s = max(self.current_at_s, started_at_s)
 
-    def _confirm_snapshot(self, snapshot: Snapshot) -> None:
+    def _confirm_snapshot(self, snapshot: Snapshot, known: Snapshot) -> None:
+        """`known` has the entries of both sources from before the read or swap that returned `snapshot`."""
         revision, timeout = get_newest_revision(snapshot), self._watch_timeout
+        self._is_view_corrupt |= any(
+            entry.revision >= get_revision(snapshot, key) and entry != snapshot.get(key)
+            for key, entry in known.items()
+        )
+        if self._is_view_corrupt:
+            if timeout and not timeout.expired():
+                timeout.reschedule(0.0)
+            raise UnavailableError(CORRUPT_VIEW_MESSAGE)
         if revision > get_newest_revision(self._confirmed):
             self._confirmed = snapshot
             self._record_changes(snapshot)

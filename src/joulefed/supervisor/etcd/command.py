@@ -34,6 +34,7 @@ def build_member_command(
     trusted_root: Path,
     revocation_list: Path,
     peer_urls: Mapping[str, str] | None = None,
+    peer_revocation_list: Path | None = None,
 ) -> list[str]:
     """Return the command of a member that connects to its peers. It can never create a cluster.
 
@@ -54,13 +55,14 @@ def build_member_command(
         "log-level": "warn",  # A member logs its own removal as a warning.
         # With this check, etcd adds no learner while a voter is down. The supervisors check the majority.
         "strict-reconfig-check": "false",
+        "client-crl-file": revocation_list,
+        "peer-crl-file": peer_revocation_list or revocation_list,
     }
     for prefix in ("", "peer-"):
         flags[f"{prefix}cert-file"] = config.tls.certificate
         flags[f"{prefix}key-file"] = config.tls.key
         flags[f"{prefix}trusted-ca-file"] = trusted_root
         flags[f"{prefix}client-cert-auth"] = "true"
-        flags[f"{prefix or 'client-'}crl-file"] = revocation_list
     # Behind NAT or on a host with several addresses, a peer's source address is not in its certificate.
     prefix = "experimental-" if etcd.version < (3, 6) else ""
     flags[f"{prefix}peer-skip-client-san-verification"] = "true"

@@ -57,6 +57,13 @@ async def read_at_barrier(
     return ranges
 
 
+def may_copy_database(ranges: Mapping[str, KeyRange], voter_count: int) -> bool:
+    """Return whether a further member may start. A copy of the leader's database would confirm its errors."""
+    return len(ranges) >= min(2, voter_count) and all(
+        not keys.is_corrupt and all(map(keys.has_same_values, ranges.values())) for keys in ranges.values()
+    )
+
+
 def find_corrupt_members(ranges: Mapping[str, KeyRange]) -> set[str]:
     """Return the members that must be rebuilt, given the keys of each at one position of the log.
 

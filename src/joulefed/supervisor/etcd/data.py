@@ -8,12 +8,13 @@ timeout or a lack of resources proves nothing, because its cause can end before 
 import errno
 import os
 import re
+import secrets
 import selectors
 import shutil
 import socket
 import subprocess
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -31,7 +32,7 @@ from joulefed.supervisor.etcd.command import (
 )
 from joulefed.supervisor.etcd.executable import EtcdExecutable, find_etcd
 from joulefed.supervisor.processes import set_parent_death_signal
-from joulefed.supervisor.start_gate.gate import MAX_FAILURE_COUNT, RaftPosition
+from joulefed.supervisor.start_gate.gate import MAX_FAILURE_COUNT, Disk, RaftPosition
 from joulefed.tls import create_client_context
 
 ORIGIN_FILE_NAME = "origin"
@@ -80,6 +81,9 @@ class EtcdData:
         self._origin_path = config.data_directory / ORIGIN_FILE_NAME
         self._stop_proof_path = self.directory / "stop-proof"
         self._corruption_path = self.directory / "corrupt"
+        self._upgrade_path = self.directory / "upgraded"
+        self._origin_id_path = config.data_directory / f"{ORIGIN_FILE_NAME}-id"
+        self._founders_path = self.directory / "founders"
 
     def get_executable(self) -> EtcdExecutable:
         """Return the etcd that the last inspection found. Raise InputError if there is none."""
@@ -87,19 +91,34 @@ class EtcdData:
         return self._executable
 
     def write_origin(self, origin: str) -> None:
+        replace_file(self._origin_id_path, secrets.token_hex(16).encode())
         replace_file(self._origin_path, origin.encode())
 
-    def read_origin(self) -> str | None:
-        return self._origin_path.read_text(errors="replace") if self._origin_path.exists() else None
+    def describe_disk(self, position: RaftPosition | None) -> Disk:
+        origin = _read_text(self._origin_path) or None
+        return Disk(
+            position,
+            origin,
+            origin_id=_read_text(self._origin_id_path) if origin else "",
+            founder_ids=frozenset(_read_text(self._founders_path).split()),
+        )
 
-    def delete_origin(self) -> None:
+    def record_start(self) -> None:
+        """Call this before the member first connects to its peers."""
+        if not self._upgrade_path.exists():
+            replace_file(self._upgrade_path, b"")
         if self._origin_path.exists():
             self._origin_path.unlink()
             sync_path(self._config.data_directory)
+            self._origin_id_path.unlink(missing_ok=True)
 
-    def create_first_entries(self, token: str, replicas: Sequence[ReplicaAddress]) -> None:
+    def create_first_entries(
+        self, token: str, replicas: Sequence[ReplicaAddress], founder_ids: Iterable[str] = ()
+    ) -> None:
         """Write the initial log of the cluster that `token` identifies. It is equal on all `replicas`."""
         self.erase_data()
+        replace_file(self._founders_path, " ".join(founder_ids).encode())
+        self._upgrade_path.touch()
         command = build_isolated_command(self._config, self.get_executable(), token, replicas)
         if not CAMPAIGN_PATTERN.search(log := self._boot_isolated(command)[0]):
             self.erase_data()
@@ -120,7 +139,7 @@ class EtcdData:
         command, crash_count = build_isolated_command(self._config, self.get_executable()), 0
         for _ in range(MAX_FAILURE_COUNT):
             log, exit_code = self._boot_isolated(command)
-            if exit_code is None and (position := _parse_position(log)):
+            if exit_code is None and (position := self._build_position(log)):
                 return position
             self.check_machine()
             crash_count += is_crash(exit_code, log)
@@ -136,7 +155,7 @@ class EtcdData:
             command = build_isolated_command(copy._config, self.get_executable())
             shutil.copytree(self.directory, copy.directory, ignore=shutil.ignore_patterns("*.tmp"))
             log, exit_code = copy._boot_isolated(command)
-        return _parse_position(log) if exit_code is None else None
+        return self._build_position(log) if exit_code is None else None
 
     def mark_corrupt(self, cause: str) -> None:
         logger.error("etcd_data_unusable", cause=cause)
@@ -187,6 +206,10 @@ class EtcdData:
             return None
         return proof if position is not None and proof.position == position else None
 
+    def _build_position(self, log: str) -> RaftPosition | None:
+        position = _parse_position(log)
+        return position and replace(position, predates_upgrade=not self._upgrade_path.exists())
+
     def _has_log(self) -> bool:
         try:  # `Path.glob` would take a directory that it may not read for an empty one.
             return any(path.suffix == ".wal" for path in (self.directory / "member/wal").iterdir())
@@ -231,6 +254,10 @@ def find_exit_cause(log: str) -> str:
     fatal_line = FATAL_LINE_PATTERN.search(log)
     line = fatal_line[0] if fatal_line else log.rstrip().rpartition("\n")[2]
     return line.partition(',"stacktrace"')[0][:MAX_CAUSE_LENGTH]
+
+
+def _read_text(path: Path) -> str:
+    return path.read_text(errors="replace") if path.exists() else ""
 
 
 def _parse_position(log: str) -> RaftPosition | None:

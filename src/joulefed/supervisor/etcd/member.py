@@ -44,6 +44,8 @@ class EtcdMember:
         self._process: asyncio.subprocess.Process | None = None
         self._log_tail = b""
         self._revocation_list_path = config.data_directory.absolute() / "revoked.crl"
+        self._peer_list_path = config.data_directory.absolute() / "refused-peers.crl"
+        self._isolated_serials: frozenset[str] = frozenset()
         self._revoked_serials: frozenset[str] | None = None
         self.refused_serials: frozenset[str] = frozenset()  # The process has no connection from these.
         self._is_restarting = False
@@ -56,7 +58,14 @@ class EtcdMember:
         """Refuse new connections from `serials`, such as a removed replica's. etcd rereads the file."""
         if serials != self._revoked_serials:
             replace_file(self._revocation_list_path, encode_revocation_list(serials))
+            replace_file(self._peer_list_path, encode_revocation_list(serials | self._isolated_serials))
             self._revoked_serials = serials
+
+    def isolate_from(self, serials: frozenset[str]) -> None:
+        """Until the next call, also refuse new Raft connections from `serials`."""
+        if serials != self._isolated_serials:
+            self._isolated_serials, self._revoked_serials = serials, None
+            self.revoke_certificates(self.read_revoked_serials())
 
     def close_connections(self, serials: frozenset[str]) -> None:
         """End any connection from `serials`, which `revoke_certificates` has been given.
@@ -81,7 +90,7 @@ class EtcdMember:
             raise
 
     async def _start_process(self, peer_urls: Mapping[str, str] | None) -> None:
-        self.data.delete_origin()
+        self.data.record_start()
         self._revoked_serials, self._peer_urls = None, peer_urls
         self.revoke_certificates(serials := self.read_revoked_serials())
         trusted_root = self.data.directory / "replica-root.pem"
@@ -89,7 +98,12 @@ class EtcdMember:
         self._log_tail = b""
         self._process = await asyncio.create_subprocess_exec(
             *build_member_command(
-                self._config, self.data.get_executable(), trusted_root, self._revocation_list_path, peer_urls
+                self._config,
+                self.data.get_executable(),
+                trusted_root,
+                self._revocation_list_path,
+                peer_urls,
+                self._peer_list_path,
             ),
             env=build_environment(self._config),
             stdin=asyncio.subprocess.DEVNULL,

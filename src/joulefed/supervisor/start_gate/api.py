@@ -28,10 +28,10 @@ from joulefed.supervisor.start_gate.client import (
     TAKE_TOKEN_PATH,
     VOUCH_PATH,
     Grant,
-    PositionReport,
     TokenReply,
 )
 from joulefed.supervisor.start_gate.driver import GateDriver
+from joulefed.supervisor.start_gate.etcd_driver import EtcdGateDriver, build_position_report
 from joulefed.supervisor.start_gate.gate import Event, Phase, Signal, store_stop_token, take_stop_token
 from joulefed.tls import parse_identity
 
@@ -88,15 +88,12 @@ class GateApi:
     async def _handle_position(self, request: web.Request) -> web.Response:
         self.authorize_request(request, Role.REPLICA)
         self._submit_event(Signal.POSITION_REQUESTED, self._driver.state.generation)
-        state, member_generation = self._driver.state, self._driver.membership.generation
-        return _build_response(
-            PositionReport(state.disk, state.is_disk_complete, state.generation, member_generation)
-        )
+        return _build_response(build_position_report(self._driver))
 
     async def _handle_grant(self, request: web.Request) -> web.Response:
         self.authorize_request(request, Role.REPLICA)
         grant = await _read_body(request, Grant)
-        self._submit_event(grant.formation or Signal.START_GRANTED, grant.generation)
+        self._submit_event(grant.event, grant.generation)
         return await self._handle_status(request)
 
     async def _handle_token_issue(self, request: web.Request) -> web.Response:
@@ -117,6 +114,10 @@ class GateApi:
             raise web.HTTPForbidden(text=f"only the certificate of {name} can vouch for its disk")
         if releases := self._driver.other_releases:
             raise web.HTTPConflict(text=self._driver.describe_mixed_releases(releases))
+        if isinstance(self._driver, EtcdGateDriver) and (
+            objection := await self._driver.find_vouch_objection()
+        ):
+            raise web.HTTPConflict(text=f"cannot vouch for {name}: {objection}")
         self._submit_event(Signal.VOUCHED, self._driver.state.generation)
         return await self._handle_status(request)
 

@@ -16,7 +16,7 @@ from joulefed.protocol.membership import Membership
 from joulefed.runtime.closing import AsyncClosable
 from joulefed.runtime.http import create_session, send_http_request
 from joulefed.supervisor.members.steps import MemberReport
-from joulefed.supervisor.start_gate.gate import Disk, Formation, Phase
+from joulefed.supervisor.start_gate.gate import Disk, Event, Formation, IsolatedStart, Phase, Signal
 from joulefed.tls import create_client_context
 
 POSITION_PATH = "/v1/gate/position"
@@ -41,6 +41,7 @@ class GateStatus(msgspec.Struct, frozen=True):
     copied_generation: int = -1  # The last one for which its workers have fetched the blobs that they lack.
     pending_serials: frozenset[str] = frozenset()  # Of removed replicas that may still be connected to etcd.
     is_rebuilding: bool = False
+    disk: Disk = Disk()  # At its last inspection.
 
 
 class PositionReport(msgspec.Struct, frozen=True):
@@ -48,6 +49,7 @@ class PositionReport(msgspec.Struct, frozen=True):
     is_disk_complete: bool
     generation: int
     member_generation: int
+    serial: str  # Of the replica's certificate.
 
 
 class Grant(msgspec.Struct, frozen=True):
@@ -55,6 +57,11 @@ class Grant(msgspec.Struct, frozen=True):
 
     generation: int
     formation: Formation | None = None
+    isolated_start: IsolatedStart | None = None
+
+    @property
+    def event(self) -> Event:
+        return self.formation or self.isolated_start or Signal.START_GRANTED
 
 
 class PeerStatuses(msgspec.Struct):

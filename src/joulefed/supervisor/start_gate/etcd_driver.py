@@ -22,6 +22,7 @@ from pathlib import Path
 from typing import Any, NoReturn
 
 import structlog
+from msgspec.structs import replace
 
 from joulefed.config import ReplicaAddress, ReplicaConfig
 from joulefed.errors import JoulefedError, UnavailableError
@@ -31,6 +32,7 @@ from joulefed.runtime.tasks import wait_for_first
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.storage.metadata import MetadataStore, Snapshot, increment_epoch
 from joulefed.supervisor.bootstrap import prepare_for_rebuild, set_aside_blobs
+from joulefed.supervisor.certificate_files import load_certificates
 from joulefed.supervisor.etcd.admin import (
     EtcdAdmin,
     fetch_etcd_cluster,
@@ -38,15 +40,24 @@ from joulefed.supervisor.etcd.admin import (
     find_version_mismatch,
     read_etcd_cluster,
 )
-from joulefed.supervisor.etcd.comparison import compare_members, read_at_barrier
+from joulefed.supervisor.etcd.comparison import compare_members, may_copy_database, read_at_barrier
 from joulefed.supervisor.etcd.data import UnknownPositionError
 from joulefed.supervisor.etcd.leadership import watch_leader
 from joulefed.supervisor.etcd.member import EtcdMember
 from joulefed.supervisor.members.steps import is_stored_on_majority
 from joulefed.supervisor.start_gate import gate
-from joulefed.supervisor.start_gate.client import GateClient, Grant, PeerStatuses, PositionReport
+from joulefed.supervisor.start_gate.client import GateClient, GateStatus, Grant, PeerStatuses, PositionReport
 from joulefed.supervisor.start_gate.driver import GateDriver
-from joulefed.supervisor.start_gate.gate import Disk, Event, Formation, GateState, Phase, RaftPosition, Signal
+from joulefed.supervisor.start_gate.gate import (
+    Disk,
+    Event,
+    Formation,
+    GateState,
+    IsolatedStart,
+    Phase,
+    RaftPosition,
+    Signal,
+)
 from joulefed.supervisor.workers import WorkerGroup
 from joulefed.tls import create_client_context
 
@@ -63,7 +74,15 @@ MEMBERSHIP_TIMEOUT_S = 30.0
 DEFRAGMENT_INTERVAL_S = 60.0
 COMPARISON_INTERVAL_S = 2.0
 MAX_STOP_DELAY_S = 15.0
+VOUCH_POLL_TIMEOUT_S = 1.0  # Within the timeout of the request that vouches.
 logger = structlog.get_logger()
+
+
+def build_position_report(driver: GateDriver) -> PositionReport:
+    state, serial = driver.state, f"{load_certificates(driver.config.tls.certificate)[0].serial_number:x}"
+    return PositionReport(
+        state.disk, state.is_disk_complete, state.generation, driver.membership.generation, serial
+    )
 
 
 class EtcdGateDriver(GateDriver):
@@ -77,6 +96,7 @@ class EtcdGateDriver(GateDriver):
         self._failed_grant_count = 0
         self._inspected_at_s = 0.0
         self._failing_since_s = math.inf
+        self._inspected_disk = Disk()
         self._known_position: RaftPosition | None = None  # Until the member starts.
         self._token_lock = asyncio.Lock()  # A stop must not fall between taking a token and using it.
         self._vouch_command = f"joulefed cluster vouch --config {shlex.quote(str(config_path))}"
@@ -84,10 +104,13 @@ class EtcdGateDriver(GateDriver):
     async def run_phase(self, state: GateState) -> Event:
         if state.phase in (Phase.STARTING, Phase.JOINING):
             self._known_position = None
+        if state.phase is not Phase.INSPECTING:  # It may still run until the inspection has stopped it.
+            self._member.isolate_from(state.isolated_serials)
         match state.phase:
             case Phase.INSPECTING:
                 await self._member.stop()
-                return await self._inspect_data(state)
+                self._inspected_disk = await self._inspect_data(state)
+                return self._inspected_disk
             case Phase.WAITING | Phase.UNREADABLE:
                 return await self._wait_for_permission(state)
             case Phase.STARTING:
@@ -101,6 +124,7 @@ class EtcdGateDriver(GateDriver):
                     peer_urls = await retry_until_available(self._add_learner)
                 # Until its member was removed, a majority could still have needed the old data.
                 await asyncio.to_thread(prepare_for_rebuild, self.config)
+                self._inspected_disk = Disk()
                 await self._member.start(peer_urls)
                 return await self._run_with_member(self._promote_learner)
             case Phase.SERVING:
@@ -135,6 +159,16 @@ class EtcdGateDriver(GateDriver):
         if self.state.phase in (*gate.STOPPED_PHASES, Phase.REMOVED):
             return frozenset()
         return self.membership.revoked_serials - self._member.refused_serials
+
+    def build_status(self) -> GateStatus:
+        return replace(super().build_status(), disk=self._inspected_disk)
+
+    async def find_vouch_objection(self) -> str | None:
+        async with GateClient(self.config.tls, VOUCH_POLL_TIMEOUT_S) as client:
+            statuses = await client.fetch_statuses(self.peers)
+        disks = {peer.name: status.disk for peer, status in statuses.replies.items()}
+        running_names = [peer.name for peer in statuses.select_replicas(*gate.RUNNING_PHASES)]
+        return gate.find_vouch_objection(self.state.disk, disks, running_names, self.membership)
 
     def adopt_membership(self, membership: Membership | None) -> None:
         super().adopt_membership(membership)
@@ -183,7 +217,7 @@ class EtcdGateDriver(GateDriver):
             await asyncio.to_thread(self._member.data.write_stop_proof, issued, self.state.is_disk_complete)
             logger.info("stop_proof_saved", holders=sorted(issued))
 
-    async def _inspect_data(self, state: GateState) -> Event:
+    async def _inspect_data(self, state: GateState) -> Disk:
         try:
             disk = await asyncio.to_thread(self._read_disk, state)
         except (OSError, JoulefedError) as error:
@@ -200,7 +234,9 @@ class EtcdGateDriver(GateDriver):
     def _read_disk(self, state: GateState) -> Disk:
         data = self._member.data
         if state.formation is not None:
-            data.create_first_entries(state.formation.token, self.membership.addresses)
+            data.create_first_entries(
+                state.formation.token, self.membership.addresses, state.formation.founder_ids
+            )
         elif self._member.exit_cause:
             data.check_machine()
         if self._member.crash_count >= gate.MAX_FAILURE_COUNT:
@@ -212,17 +248,17 @@ class EtcdGateDriver(GateDriver):
             self._member.exit_cause = str(error)
             return Disk(is_unknown=True)
         data.get_executable()
-        return Disk(self._known_position, data.read_origin())
+        return data.describe_disk(self._known_position)
 
     def _read_unusable_disk(self) -> Disk:
         """Return what can be learned of the data on a machine that cannot run its member."""
         data = self._member.data
         with contextlib.suppress(OSError, JoulefedError):
-            return Disk(data.read_position(), data.read_origin(), can_start=False)
+            return replace(data.describe_disk(data.read_position()), can_start=False)
         with contextlib.suppress(OSError, JoulefedError):
             self._known_position = self._known_position or data.read_position_of_copy()
             if self._known_position is not None:
-                return Disk(self._known_position, data.read_origin(), can_start=False)
+                return replace(data.describe_disk(self._known_position), can_start=False)
         return Disk(is_unknown=True, can_start=False)
 
     async def _wait_for_permission(self, state: GateState) -> Event:
@@ -272,12 +308,9 @@ class EtcdGateDriver(GateDriver):
     async def _commit_epoch(self, state: GateState, peers: list[ReplicaAddress]) -> Signal:
         """Apply rule 1."""
         store, position = self._admin.get_store(random.choice(peers)), state.disk.position
-        ranges = list((await read_at_barrier(self.config.name, store, self._get_stores(peers))).values())
+        ranges = await read_at_barrier(self.config.name, store, self._get_stores(peers))
         cluster = await fetch_etcd_cluster(store)
-        # This member may get a copy of the leader's database, and would then confirm any corruption in it.
-        if len(ranges) < min(2, len(cluster.voter_ids)) or any(
-            keys.is_corrupt or not keys.has_same_values(ranges[0]) for keys in ranges
-        ):
+        if not may_copy_database(ranges, len(cluster.voter_ids)):
             raise UnavailableError("the running etcd members have not confirmed each other's values")
         if gate.has_current_voters(position, cluster.cluster_id, cluster.voter_ids):
             return Signal.EPOCH_COMMITTED
@@ -313,14 +346,23 @@ class EtcdGateDriver(GateDriver):
             if are_all_stopped or report.is_disk_complete
         }
         names: list[str] | tuple[str, ...] = gate.choose_founders(disks, membership)
-        formation = Formation(secrets.token_hex(16)) if names else None
+        founder_ids = frozenset(disks[name].origin_id for name in names) - {""}
+        formation = Formation(secrets.token_hex(16), founder_ids) if names else None
+        isolated_names: set[str] = set()
         if are_all_stopped and not names and (groups := gate.list_starting_groups(disks, membership)):
             names = groups[self._failed_grant_count % len(groups)]
+            isolated_names = gate.select_isolated_members(disks, names)
             self._failed_grant_count += 1  # Until this replica serves.
+        reports = {**reports, self.config.address: build_position_report(self)}
+        serials = frozenset(report.serial for peer, report in reports.items() if peer.name in isolated_names)
         for peer, report in reports.items():
             if peer.name in names:
-                await self.client.send_grant(peer, Grant(report.generation, formation))
-        return (formation or Signal.START_GRANTED) if self.config.name in names else None
+                start = IsolatedStart(serials - {report.serial}) if peer.name in isolated_names else None
+                grant = Grant(report.generation, formation, start)
+                if peer == self.config.address:  # It is the last.
+                    return grant.event
+                await self.client.send_grant(peer, grant)
+        return None
 
     async def _collect_reports(self, peers: list[ReplicaAddress]) -> Mapping[ReplicaAddress, PositionReport]:
         """Return reports that were all true at one instant: when the last of `peers` answered."""

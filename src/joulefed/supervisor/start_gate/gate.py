@@ -11,7 +11,7 @@ these rules. They are safe while fewer than half of the disks are damaged: old, 
    only elect a member with the newest log. Each peer reports again after the last one, because rule 4 could
    have restarted it in between. A disk counts as empty only if its data is absent or proven corrupt. While
    a position is unknown, or only a member that cannot run has the newest log, all wait.
-3. The operator vouches for the disk.
+3. The operator vouches for the disk, and no reachable peer shows that its start could lose a write.
 4. The disk has the single-use tokens that peers issued when this replica last stopped, and have kept in
    memory since. With this replica they are a majority, so rule 1, which first voids the tokens at a majority,
    leaves too few.
@@ -56,6 +56,8 @@ class RaftPosition(msgspec.Struct, frozen=True):
     term: int
     index: int
     snapshot_index: int = 0  # As the leader, it sends its database to a member whose log ends earlier.
+    # No release after 0.3.0 has run it. If 0.2.0 restored one backup twice, both clusters have the same ids.
+    predates_upgrade: bool = False
 
 
 class Disk(msgspec.Struct, frozen=True):
@@ -65,12 +67,21 @@ class Disk(msgspec.Struct, frozen=True):
     origin: str | None = None  # From `cluster bootstrap` or `cluster restore`, until the first start.
     is_unknown: bool = False  # The data could not be read, and may have the newest log.
     can_start: bool = True  # False if etcd fails on this machine whatever its data.
+    origin_id: str = ""  # Random, from the command that wrote `origin`.
+    founder_ids: frozenset[str] = frozenset()  # The `origin_id` of each disk that formed its etcd cluster.
 
 
 class Formation(msgspec.Struct, frozen=True):
     """The order to write the first log entries of the etcd cluster that `token` identifies."""
 
     token: str
+    founder_ids: frozenset[str] = frozenset()
+
+
+class IsolatedStart(msgspec.Struct, frozen=True):
+    """Rule 2 for a member that must refuse the peers with these certificates until it has caught up."""
+
+    serials: frozenset[str]
 
 
 class Signal(Enum):
@@ -88,7 +99,7 @@ class Signal(Enum):
     REMOVED = auto()
 
 
-Event = Disk | Formation | Signal
+Event = Disk | Formation | IsolatedStart | Signal
 
 
 class GateState(msgspec.Struct, frozen=True):
@@ -101,6 +112,7 @@ class GateState(msgspec.Struct, frozen=True):
     phase: Phase = Phase.INSPECTING
     disk: Disk = Disk()  # Only in `STOPPED_PHASES`.
     formation: Formation | None = None  # Only in INSPECTING.
+    isolated_serials: frozenset[str] = frozenset()  # Only in STARTING.
     failure_count: int = 0
     is_disk_complete: bool = False  # It is known to have every blob that it ever acknowledged.
     stop_tokens: frozenset[tuple[str, int]] = frozenset()  # (peer name, token). Only while etcd runs.
@@ -133,6 +145,8 @@ def apply_event(state: GateState, event: Event, generation: int) -> GateState:
             has_data
         ):
             return replace(reset, phase=Phase.STARTING)
+        case Phase.WAITING, IsolatedStart(serials) if has_data:
+            return replace(reset, phase=Phase.STARTING, isolated_serials=serials)
         case Phase.WAITING, Signal.VOUCHED | Signal.STOP_PROVEN if has_data:
             return replace(reset, phase=Phase.STARTING, is_disk_complete=True)
         case Phase.WAITING, Signal.VOUCHED if state.disk.origin is not None:
@@ -140,7 +154,7 @@ def apply_event(state: GateState, event: Event, generation: int) -> GateState:
         case Phase.STARTING | Phase.SERVING, Signal.VOUCHED:
             return replace(same, phase=Phase.STARTING, is_disk_complete=True)
         case Phase.STARTING | Phase.JOINING, Signal.CAUGHT_UP:
-            return replace(same, phase=Phase.SERVING, failure_count=0)
+            return replace(same, phase=Phase.SERVING, failure_count=0, isolated_serials=frozenset())
         case Phase.SERVING, Signal.WORKER_EXITED:
             # etcd never stopped, so it needs no new permission. The blobs need a new epoch.
             return replace(same, phase=Phase.STARTING)
@@ -185,6 +199,7 @@ def has_current_voters(position: RaftPosition | None, cluster_id: int, voter_ids
         position is not None
         and (position.cluster_id, position.voter_ids) == (cluster_id, voter_ids)
         and position.member_id in voter_ids
+        and not position.predates_upgrade
     )
 
 
@@ -192,13 +207,19 @@ def choose_founders(disks: Mapping[str, Disk], membership: Membership) -> list[s
     """Return the replicas that must first form a new etcd cluster: a majority that has never started.
 
     If an earlier formation reached only some of them, it is repeated. So before any of them starts, all have
-    the log, and a copy of a disk from before the formation is only one damaged disk.
+    the log, and a copy of a disk from before the formation is only one damaged disk. Such a copy founds no
+    second cluster with a replica that missed the first.
     """
     positions = _select_comparable_positions(disks, membership)
     if _has_unknown_disk(disks) or any(disks[name].origin is None for name in positions):
         return []
-    for origin in {disk.origin for disk in disks.values()} - {None}:
-        names = [name for name, disk in disks.items() if disk.origin == origin and disk.can_start]
+    candidates = {
+        name: disk
+        for name, disk in disks.items()
+        if disk.can_start and not _is_used_origin(disk, disks.values())
+    }
+    for origin in {disk.origin for disk in candidates.values()} - {None}:
+        names = [name for name, disk in candidates.items() if disk.origin == origin]
         if is_majority(names, membership.owner_names) and not positions.keys() >= set(names):
             return names
     return []
@@ -212,17 +233,79 @@ def list_starting_groups(disks: Mapping[str, Disk], membership: Membership) -> l
     """
     positions = _select_comparable_positions(disks, membership)
     names = sorted(positions, key=lambda name: _get_log_end(positions[name]), reverse=True)
+    # An active replica is a learner only in a rebuild, so it is one of the damaged. It cannot be elected.
+    while names and names[0] in membership.owner_names and not _is_voter(positions[names[0]]):
+        del names[0]
     if not names or _has_unknown_disk(disks):
         return []
     newest = positions[names[0]]
     voters = [name for name in names if positions[name].member_id in newest.voter_ids]
-    groups = [
-        group
+    groups = {
+        group: [positions[name] for name in group]
         for group in combinations(voters, len(newest.voter_ids) // 2 + 1)
-        if not _can_elect_older_log([positions[name] for name in group], newest)
-    ]
-    independent = [group for group in groups if not _needs_snapshot([positions[name] for name in group])]
-    return [group for group in independent or groups if all(disks[name].can_start for name in group)]
+        if _has_log_of(positions[group[0]], newest)
+    }
+    for has_drawback in (_needs_snapshot, _can_elect_older_log):
+        groups = {group: items for group, items in groups.items() if not has_drawback(items)} or groups
+    return [group for group in groups if all(disks[name].can_start for name in group)]
+
+
+def select_isolated_members(disks: Mapping[str, Disk], group: Collection[str]) -> set[str]:
+    """Return those of a starting group that could elect an older log if they reached each other."""
+    positions = {name: position for name in group if (position := disks[name].position)}
+    if not _can_elect_older_log(positions.values()):
+        return set()
+    log_end = max(map(_get_log_end, positions.values()))
+    return {name for name, position in positions.items() if _get_log_end(position) < log_end}
+
+
+def find_vouch_objection(
+    disk: Disk, peer_disks: Mapping[str, Disk], running_names: Collection[str], membership: Membership
+) -> str | None:
+    """Return why rule 3 must not start `disk`. A running peer's disk is the one on which it started."""
+    if _is_used_origin(disk, peer_disks.values()) and disk.position is None:
+        return "its disk is a copy from before the cluster's first start"
+    if (own := disk.position) is None:
+        return None
+    if _is_outgrown_pilot(own, membership):
+        return "its disk is a copy from the cluster's time as a pilot"
+    positions = {name: peer.position for name, peer in peer_disks.items() if peer.position is not None}
+    comparable = {name: item for name, item in positions.items() if item.cluster_id == own.cluster_id}
+    if not comparable:
+        is_foreign = bool(positions) and disk.origin is None
+        return (
+            f"its disk belongs to another bootstrap or restore than that of {min(positions)}"
+            if is_foreign
+            else None
+        )
+    newest_name = max(comparable, key=lambda name: _get_log_end(comparable[name]))
+    log_end = _get_log_end(comparable[newest_name])
+    elector_count = 1 + sum(_get_log_end(comparable.get(name, own)) < log_end for name in running_names)
+    if _get_log_end(own) < log_end and 2 * elector_count > len(own.voter_ids):
+        return (
+            f"it would complete a majority that lacks the newer log of {newest_name}. Start that replica "
+            "first, or switch it off to give up its log"
+        )
+    return None
+
+
+def _has_log_of(position: RaftPosition, other: RaftPosition) -> bool:
+    return _get_log_end(position) >= _get_log_end(other)
+
+
+def _is_voter(position: RaftPosition) -> bool:
+    return position.member_id in position.voter_ids
+
+
+def _is_used_origin(disk: Disk, disks: Collection[Disk]) -> bool:
+    """Return whether a cluster that `disk` helped to form has started on one of `disks`."""
+    return any(other.origin is None and disk.origin_id in other.founder_ids for other in disks)
+
+
+def _is_outgrown_pilot(position: RaftPosition, membership: Membership) -> bool:
+    """A sole voter elects itself whenever it is inspected, so its old disk can have any term."""
+    names = membership.select_names(MemberState.ACTIVE, MemberState.COPYING, MemberState.DRAINING)
+    return len(names) > 1 and position.voter_ids == {position.member_id}
 
 
 def _has_unknown_disk(disks: Mapping[str, Disk]) -> bool:
@@ -237,27 +320,24 @@ def _select_comparable_positions(
     disks: Mapping[str, Disk], membership: Membership
 ) -> dict[str, RaftPosition]:
     positions = {name: disk.position for name, disk in disks.items() if disk.position is not None}
-    has_grown = (
-        len(membership.select_names(MemberState.ACTIVE, MemberState.COPYING, MemberState.DRAINING)) > 1
-    )
     for cluster_id in {position.cluster_id for position in positions.values()}:
         names = [name for name, position in positions.items() if position.cluster_id == cluster_id]
         if is_voter_majority(names, membership):
-            # A sole voter elects itself whenever it is inspected, so its old disk can have any term.
+            upgraded_names = [name for name in names if not positions[name].predates_upgrade]
+            names = upgraded_names if is_voter_majority(upgraded_names, membership) else names
             return {
-                name: positions[name]
-                for name in names
-                if not (has_grown and positions[name].voter_ids == {positions[name].member_id})
+                name: positions[name] for name in names if not _is_outgrown_pilot(positions[name], membership)
             }
     return {}
 
 
-def _can_elect_older_log(group: Collection[RaftPosition], newest: RaftPosition) -> bool:
+def _can_elect_older_log(group: Collection[RaftPosition]) -> bool:
     """Return whether the members that lack the newest log could be a majority of some list of voters.
 
     A candidate's log is at least as new as that of each member that votes for it. Its list of voters may be
     any from that log to the newest, and every such list contains the voters that are in both.
     """
+    newest = max(group, key=_get_log_end)
     for position in group:
         elector_ids = {other.member_id for other in group if _get_log_end(other) <= _get_log_end(position)}
         other_voter_ids = (position.voter_ids & newest.voter_ids) - elector_ids
