@@ -2,7 +2,9 @@ import asyncio
 import os
 import socket
 import struct
+from datetime import datetime
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 import uvloop
@@ -165,3 +167,20 @@ def test_error_in_the_protocol_is_logged_and_closes_the_connection(listener):
         writer.close()
 
     assert list(map(type, listener.run_test(send_data))) == [TypeError]
+
+
+@pytest.mark.parametrize("is_idle", [True, False])
+def test_connection_ends_when_the_peer_certificate_expires(listener, monkeypatch, is_idle):
+    async def pass_expiry():
+        _, writer, protocol = await listener.open_connection()
+        monkeypatch.setattr(
+            tls_server, "datetime", SimpleNamespace(now=lambda tz: datetime(3000, 1, 1, tzinfo=tz))
+        )
+        if not is_idle:
+            writer.write(b"request")
+        await wait_until(lambda: protocol.events or protocol.received)
+        assert (protocol.events, protocol.received) == (["lost"], b"")
+        writer.transport.abort()
+
+    monkeypatch.setattr(tls_server, "MAX_EXPIRY_CHECK_INTERVAL_S", 0.01 if is_idle else 1000.0)
+    assert listener.run_test(pass_expiry) == []

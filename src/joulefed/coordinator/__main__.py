@@ -42,7 +42,6 @@ async def run_workers(config: ReplicaConfig, partitions: Sequence[int], is_disk_
         access, metadata = AccessControl(), open_metadata_store(config)
         members = MemberFollower(config, metadata, access.set_revoked_serials)
         await retry_until_available(members.read_membership)
-        access.removed_names = members.get_membership().removed_names
         config = replace(config, partition_count=members.get_membership().partition_count)
         blobs = {
             partition: ReplicatedBlobStore(config, partition, session, members.get_membership)
@@ -53,9 +52,9 @@ async def run_workers(config: ReplicaConfig, partitions: Sequence[int], is_disk_
             await server.start_listening(config, partition, blobs[partition].get_routes())
         polling = asyncio.create_task(members.poll_membership())
         await asyncio.gather(*(store.catch_up(is_disk_complete) for store in blobs.values()))
-        polling.cancel()
         _report_copied_generation(0)
         snapshot = await load_first_snapshot(config, partitions[0], metadata, blobs[partitions[0]])
+        polling.cancel()
         members.tracker = tracker = ViewTracker(metadata, snapshot, config.time_scale)
         workers = [Worker(config, partition, tracker, blobs[partition], session) for partition in partitions]
         mark_writers = [HighWaterWriter(config)] if 0 in partitions else []

@@ -7,14 +7,18 @@ few times a period, so those buffers were a quarter of its memory (journal/memor
 Here OpenSSL reads and writes the non-blocking socket itself, and frees its record buffers when they are
 empty. The event loop only accepts connections and reports their readiness. The context must require TLS 1.3:
 without renegotiation, a read never waits for a writable socket, nor a write for a readable one.
+
+TLS checks the dates only at the handshake. Here a connection also ends when the peer's certificate expires.
 """
 
 import asyncio
+import math
 import os
 import ssl
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
+from datetime import UTC, datetime
 from typing import cast
 
 from joulefed.runtime.frames import FrameProtocol
@@ -23,8 +27,9 @@ RECORD_BYTES = 2**14  # The largest plaintext of a TLS record. A read returns at
 MAX_RECORDS_PER_READ = 16
 DEFAULT_HIGH_WATER_BYTES = 2**16
 CLOSE_TIMEOUT_S = 30.0
+MAX_EXPIRY_CHECK_INTERVAL_S = 60.0  # The wall clock can jump.
 
-ProtocolFactory = Callable[[asyncio.Transport], asyncio.Protocol | FrameProtocol]
+ProtocolFactory = Callable[["TlsTransport"], asyncio.Protocol | FrameProtocol]
 
 
 class TlsAcceptor(asyncio.Protocol):
@@ -62,11 +67,16 @@ class TlsTransport(asyncio.Transport):
         self._high_water_bytes = DEFAULT_HIGH_WATER_BYTES
         self._is_reading = self._is_writing_paused = self._is_closing = False
         self._timeout = self._loop.call_later(handshake_timeout_s, self.abort)
+        self._expiry_unix_s = math.inf
         connection.setblocking(False)
         self._loop.add_reader(self._descriptor, self._continue_handshake, create_protocol)
 
     def is_closing(self) -> bool:
         return self._is_closing
+
+    def ignore_expiry(self) -> None:
+        """Stay open although the peer's certificate has expired. The protocol must handle no request."""
+        self._expiry_unix_s = math.inf
 
     def pause_reading(self) -> None:
         if not self._is_closing:
@@ -103,6 +113,7 @@ class TlsTransport(asyncio.Transport):
         if not self._is_closing:
             self.pause_reading()
             self._is_closing = True
+            self._timeout.cancel()
             self._timeout = self._loop.call_later(CLOSE_TIMEOUT_S, self.abort)
             self._resume_sending()
 
@@ -122,7 +133,9 @@ class TlsTransport(asyncio.Transport):
         try:
             self._socket.do_handshake()
             self._timeout.cancel()
-            self._extra_info.update(peercert=self._socket.getpeercert(), sslcontext=self._socket.context)
+            if certificate := self._socket.getpeercert():
+                self._expiry_unix_s = ssl.cert_time_to_seconds(str(certificate["notAfter"]))
+            self._extra_info.update(peercert=certificate, sslcontext=self._socket.context)
             self.resume_reading()
             self._protocol = create_protocol(self)
             self._protocol.connection_made(self)
@@ -133,10 +146,24 @@ class TlsTransport(asyncio.Transport):
         except Exception as error:
             self._handle_error(error)
         else:
+            self._schedule_expiry_check()
             self._read_records()
+
+    def _schedule_expiry_check(self) -> None:
+        remaining_s = self._abort_if_expired()
+        if not self._is_closing:
+            delay_s = min(remaining_s, MAX_EXPIRY_CHECK_INTERVAL_S)
+            self._timeout = self._loop.call_later(delay_s, self._schedule_expiry_check)
+
+    def _abort_if_expired(self) -> float:
+        """Return the seconds until the peer's certificate expires."""
+        if (remaining_s := self._expiry_unix_s - datetime.now(UTC).timestamp()) <= 0:
+            self.abort()
+        return remaining_s
 
     def _read_records(self) -> None:
         """Read until the socket would block, since uvloop reports a reset connection only once."""
+        self._abort_if_expired()  # The timer is late after a pause or a jump of the clock.
         try:
             for _ in range(MAX_RECORDS_PER_READ):
                 if not self._is_reading:

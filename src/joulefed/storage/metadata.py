@@ -74,14 +74,26 @@ async def increment_epoch(store: MetadataStore) -> None:
         snapshot = result.snapshot
 
 
-async def swap_membership(store: MetadataStore, snapshot: Snapshot, membership: Membership) -> bool:
-    """Replace the list of `snapshot`. The new epoch fails each commit that counted copies by that list."""
+async def swap_membership(
+    store: MetadataStore,
+    snapshot: Snapshot,
+    membership: Membership,
+    expected: Mapping[str, int] | None = None,
+) -> bool:
+    """Replace the list of `snapshot`, if each key of `expected` also has that revision.
+
+    The new epoch fails each commit that counted copies by the earlier list.
+    """
     values = {MEMBERS_KEY: msgspec.msgpack.encode(membership)}
-    return (await _swap_with_next_epoch(store, snapshot, values)).succeeded
+    return (await _swap_with_next_epoch(store, snapshot, values, expected)).succeeded
 
 
 async def _swap_with_next_epoch(
-    store: MetadataStore, snapshot: Snapshot, values: dict[str, bytes]
+    store: MetadataStore,
+    snapshot: Snapshot,
+    values: dict[str, bytes],
+    expected: Mapping[str, int] | None = None,
 ) -> SwapResult:
     values = values | {EPOCH_KEY: b"%d" % (int(snapshot.get(EPOCH_KEY, Entry(b"0", 0)).value) + 1)}
-    return await store.compare_and_swap({key: get_revision(snapshot, key) for key in values}, values)
+    revisions = {key: get_revision(snapshot, key) for key in values}
+    return await store.compare_and_swap(revisions | dict(expected or {}), values)

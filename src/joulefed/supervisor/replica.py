@@ -12,7 +12,9 @@ from aiohttp import web
 
 from joulefed.config import ReplicaConfig
 from joulefed.errors import JoulefedError
+from joulefed.protocol.streams import HANDSHAKE_TIMEOUT_S
 from joulefed.runtime.tasks import wait_for_first
+from joulefed.runtime.tls_server import TlsAcceptor
 from joulefed.storage.factory import uses_etcd
 from joulefed.supervisor.directory_lock import lock_data_directory
 from joulefed.supervisor.etcd.member import EtcdMember
@@ -58,14 +60,19 @@ async def _serve_api(driver: GateDriver) -> AsyncIterator[MemberChanges]:
     application.add_routes(changes.get_routes())
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
     await runner.setup()
+    context, create_handler = create_server_context(driver.config.tls), runner.server
+    assert create_handler is not None
     try:
-        await web.TCPSite(runner, host, port, ssl_context=create_server_context(driver.config.tls)).start()
+        server = await asyncio.get_running_loop().create_server(
+            lambda: TlsAcceptor(context, lambda _: create_handler(), HANDSHAKE_TIMEOUT_S), host, port
+        )
     except OSError as error:
         await driver.close()
         raise JoulefedError(f"cannot listen on host={host} port={port}: {error}") from error
     try:
         yield changes
     finally:
+        server.close()
         await runner.cleanup()
 
 

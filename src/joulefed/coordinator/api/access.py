@@ -1,8 +1,8 @@
 """Authorization of HTTP requests and streams by the role in the client's certificate."""
 
 import asyncio
-import time
 from collections.abc import Collection
+from datetime import UTC, datetime
 from pathlib import Path
 
 from aiohttp import web
@@ -11,15 +11,15 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec
 
+from joulefed.errors import UnavailableError
 from joulefed.protocol.endpoints import GATEWAY_PATH
 from joulefed.protocol.identity import Identity, Role
-from joulefed.runtime.timeouts import wait_for_event
+from joulefed.protocol.membership import Membership
 from joulefed.storage.refs import LOG_KINDS
 from joulefed.tls import parse_identity
 
 PEER_PATH_PREFIX = "/v1/peer/"
 MIN_SWEEP_SIZE = 64
-MAX_EXPIRY_CHECK_INTERVAL_S = 60.0  # The wall clock can jump.
 
 
 class AccessDeniedError(Exception):
@@ -27,8 +27,12 @@ class AccessDeniedError(Exception):
 
 
 def require_unrevoked(identity: Identity, revoked_serials: frozenset[str]) -> Identity:
+    """Also refuse a certificate that has expired since its request arrived."""
     if identity.serial in revoked_serials:
         raise AccessDeniedError(f"certificate {identity.serial} is revoked")
+    if 0 < identity.expiry_unix_s <= datetime.now(UTC).timestamp():
+        # Its connection ends. A gateway that got `forbidden` would exit instead of waiting for its renewal.
+        raise UnavailableError(f"certificate {identity.serial} has expired")
     return identity
 
 
@@ -54,14 +58,13 @@ def get_allowed_roles(method: str, route_path: str) -> Collection[Role]:
 
 
 class AccessControl:
-    """Parses each connection's certificate once, and closes the connection if that is revoked or expires."""
+    """Parses each connection's certificate once, and closes the connection if that is revoked."""
 
     def __init__(self) -> None:
-        self.removed_names: frozenset[str] = frozenset()  # `restore --alone` knows no serial numbers.
+        self._removed_names: frozenset[str] = frozenset()  # `restore --alone` knows no serial numbers.
         self._identities: dict[asyncio.Transport, Identity] = {}
         self._revoked_serials: frozenset[str] = frozenset()
         self._sweep_size = MIN_SWEEP_SIZE
-        self._has_earlier_expiry = asyncio.Event()
 
     def authorize_request(self, request: web.Request) -> Identity:
         identity = self._get_valid_identity(request.transport)
@@ -85,7 +88,7 @@ class AccessControl:
 
     def _get_valid_identity(self, transport: asyncio.Transport | None) -> Identity:
         identity = require_unrevoked(self.get_identity(transport), self._revoked_serials)
-        if identity.role is Role.REPLICA and identity.name in self.removed_names:
+        if identity.role is Role.REPLICA and identity.name in self._removed_names:
             raise AccessDeniedError(f"{identity.name} was removed from the cluster")
         return identity
 
@@ -102,26 +105,12 @@ class AccessControl:
                 self._identities[transport] = parse_identity(transport.get_extra_info("peercert"))
             except (KeyError, ValueError) as error:
                 raise AccessDeniedError("the certificate's subject has no valid role and name") from error
-            if self._identities[transport].expiry_unix_s < time.time() + MAX_EXPIRY_CHECK_INTERVAL_S:
-                self._has_earlier_expiry.set()
         return self._identities[transport]
 
-    def set_revoked_serials(self, serials: frozenset[str]) -> None:
-        self._revoked_serials = serials
+    def set_revoked_serials(self, serials: frozenset[str], membership: Membership) -> None:
+        """Refuse `serials`, and the replicas that `membership` has removed."""
+        self._revoked_serials = serials | membership.revoked_serials
+        self._removed_names = membership.removed_names
         for transport, identity in self._identities.items():
-            if identity.serial in serials and not transport.is_closing():
+            if identity.serial in self._revoked_serials and not transport.is_closing():
                 transport.abort()
-
-    async def close_expiring_connections(self) -> None:
-        """Run until cancelled. A connection that began after its expiry only carries a renewal, and stays."""
-        checked_unix_s = 0.0
-        while True:
-            now_unix_s, delay_s = time.time(), MAX_EXPIRY_CHECK_INTERVAL_S
-            for transport, identity in self._identities.items():
-                if identity.expiry_unix_s > now_unix_s:
-                    delay_s = min(delay_s, identity.expiry_unix_s - now_unix_s)
-                elif identity.expiry_unix_s > checked_unix_s and not transport.is_closing():
-                    transport.abort()
-            checked_unix_s = now_unix_s
-            self._has_earlier_expiry.clear()
-            await wait_for_event(self._has_earlier_expiry, delay_s)

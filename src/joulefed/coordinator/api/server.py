@@ -33,7 +33,7 @@ from joulefed.protocol.membership import Membership
 from joulefed.protocol.messages import Rejected
 from joulefed.protocol.outcomes import ErrorCode
 from joulefed.protocol.streams import HANDSHAKE_TIMEOUT_S, PEER_PROTOCOL_NAME
-from joulefed.runtime.tls_server import TlsAcceptor
+from joulefed.runtime.tls_server import TlsAcceptor, TlsTransport
 from joulefed.storage.metadata import MEMBERS_KEY
 from joulefed.tls import VERIFY_NO_CHECK_TIME, create_server_context, has_expired
 
@@ -65,7 +65,7 @@ class Server:
         runner = web.AppRunner(app, access_log=None, auto_decompress=False)
         await runner.setup()
 
-        def create_protocol(transport: asyncio.Transport) -> asyncio.Protocol | GatewayStream:
+        def create_protocol(transport: TlsTransport) -> asyncio.Protocol | GatewayStream:
             role = STREAM_ROLES.get(transport.get_extra_info("ssl_object").selected_alpn_protocol())
             if has_expired(transport.get_extra_info("peercert")):
                 return self._handle_expired_connection(transport, role)
@@ -90,7 +90,6 @@ class Server:
         service, self._membership = GatewayService(worker), worker.membership
         self._apis = (GatewayApi(service, self._pacer), OperatorApi(worker))
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._access.close_expiring_connections())
             tasks.create_task(self._renewals.send_renewals(worker.tracker, worker.blobs.read_blob))
             await self._follow_view(worker, service)
 
@@ -99,10 +98,7 @@ class Server:
         while True:
             view = worker.tracker.view
             if revisions != (revisions := view.select_revisions(CONTROL_KEY, MEMBERS_KEY)):
-                self._access.set_revoked_serials(
-                    view.control.revoked_serials | worker.membership.revoked_serials
-                )
-                self._access.removed_names = worker.membership.removed_names
+                self._access.set_revoked_serials(view.control.revoked_serials, worker.membership)
                 self._renewals.has_changes.set()
                 self._membership = worker.membership
                 for stream in list(self._gateway_streams):
@@ -140,13 +136,14 @@ class Server:
         return stream
 
     def _handle_expired_connection(
-        self, transport: asyncio.Transport, role: Role | None
+        self, transport: TlsTransport, role: Role | None
     ) -> asyncio.Protocol | GatewayStream:
         """Return a protocol that ignores every message, and stays open only to carry a renewal."""
         stream, loop = GatewayStream(lambda *_: None, lambda _: None), asyncio.get_running_loop()
         if role is Role.GATEWAY and self._renewals.add_stream(
             stream, self._access.get_identity(transport).serial
         ):
+            transport.ignore_expiry()
             loop.call_later(EXPIRED_STREAM_TIMEOUT_S, stream.abort_connection)
             return stream
         loop.call_soon(transport.abort)
@@ -190,6 +187,8 @@ class Server:
             return build_error_response(error, HTTPStatus.LOCKED)
         except OutdatedCommandError as error:
             return build_error_response(error, HTTPStatus.PRECONDITION_FAILED)
+        except web.HTTPRequestEntityTooLarge as error:
+            return build_error_response(InputError(error.text), error.status)
         except InputError as error:
             return build_error_response(error, 400)
         except (UnavailableError, ConnectionError, TimeoutError) as error:

@@ -32,7 +32,7 @@ class MemberFollower:
         self,
         config: ReplicaConfig,
         store: MetadataStore,
-        set_revoked_serials: Callable[[frozenset[str]], None],
+        set_revoked_serials: Callable[[frozenset[str], Membership], None],
     ) -> None:
         """Each poll calls `set_revoked_serials`, because the process already serves blobs to its peers."""
         self._set_revoked_serials = set_revoked_serials
@@ -47,8 +47,9 @@ class MemberFollower:
     async def read_membership(self) -> None:
         snapshot = await self._store.read_snapshot()
         self._polled = parse_membership(snapshot) or self._polled
-        if entry := snapshot.get(CONTROL_KEY):
-            self._set_revoked_serials(decode_stored(entry.value, Control).revoked_serials)
+        entry = snapshot.get(CONTROL_KEY)
+        serials = decode_stored(entry.value, Control).revoked_serials if entry else frozenset()
+        self._set_revoked_serials(serials, self._polled)
 
     async def poll_membership(self) -> NoReturn:
         while True:

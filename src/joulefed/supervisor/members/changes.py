@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 from http import HTTPStatus
 from typing import Any, NoReturn
@@ -12,6 +12,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from joulefed.client.calls import RevocationsPendingError
+from joulefed.coordinator.api.access import AccessDeniedError, require_unrevoked
 from joulefed.coordinator.api.preconditions import (
     build_error_response,
     check_generation,
@@ -74,8 +75,8 @@ class MemberChanges:
         build_successor: Callable[[Membership, Any], Awaitable[Membership]],
         request: web.Request,
     ) -> web.Response:
-        self._api.authorize_request(request, Role.OPERATOR)
         try:
+            sender = self._api.authorize_request(request, Role.OPERATOR)
             parameters = msgspec.json.decode(await request.read(), type=endpoint.parameters_type)
             snapshot, membership = await self._read_membership()
             self._api.authorize_request(request, Role.OPERATOR)  # The read has updated the revocations.
@@ -84,9 +85,16 @@ class MemberChanges:
                 return outdated_reply
             if decode_stored(snapshot[CONTROL_KEY].value, Control).awaits_revocations:
                 return build_error_response(RevocationsPendingError(), HTTPStatus.LOCKED)
-            if (following := await build_successor(membership, parameters)) is not membership:
+            following = await build_successor(membership, parameters)  # It can take seconds.
+            control = (await self._driver.read_metadata())[CONTROL_KEY]
+            require_unrevoked(sender, decode_stored(control.value, Control).revoked_serials)
+            if following is not membership:
                 require_connection(request)
-                await self._commit_membership(snapshot, following)
+                await self._commit_membership(snapshot, following, {CONTROL_KEY: control.revision})
+        except web.HTTPClientError as error:
+            return build_error_response(InputError(error.text), error.status)
+        except AccessDeniedError as error:
+            return build_error_response(error, HTTPStatus.FORBIDDEN)
         except (msgspec.DecodeError, RecursionError, InputError, UnavailableError) as error:
             status = 503 if isinstance(error, UnavailableError) else 400
             return build_error_response(error, status)
@@ -120,7 +128,9 @@ class MemberChanges:
         statuses.replies[own_address] = self._driver.build_status()
         return statuses.reports
 
-    async def _commit_membership(self, snapshot: Snapshot, membership: Membership) -> None:
-        if not await swap_membership(self._driver.store, snapshot, membership):
-            raise UnavailableError("the member list has changed meanwhile")
+    async def _commit_membership(
+        self, snapshot: Snapshot, membership: Membership, expected: Mapping[str, int] | None = None
+    ) -> None:
+        if not await swap_membership(self._driver.store, snapshot, membership, expected):
+            raise UnavailableError("the member list or `control` has changed meanwhile")
         self._driver.adopt_membership(membership)
