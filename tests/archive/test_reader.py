@@ -14,12 +14,12 @@ from joulefed.protocol.identity import Role
 from joulefed.protocol.messages import Battery, CheckIns
 from joulefed.simulation.world.scenario_files import load_scenario
 from tests.support.in_process_cli import run_for_json, run_in_process
-from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
+from tests.support.live_cluster import connect_gateway, create_cluster, prepare_batch, publish_round
 from tests.support.messages import build_check_ins
 
 
 async def run_rounds(cluster):
-    """Publish two rounds without the farm 'dark', roll back, and restart the replica."""
+    """Publish two rounds without the farm 'dark', roll back, restart the replica, and open a round."""
     async with OperatorClient(cluster.client_config) as operator:
         await operator.wait_until_ready()
         async with await connect_gateway(cluster, "dark") as dark, await connect_gateway(cluster) as gateway:
@@ -32,6 +32,8 @@ async def run_rounds(cluster):
         cluster.stop()
         cluster.start()
         await operator.wait_until_ready()
+        async with await connect_gateway(cluster) as gateway:
+            await prepare_batch(operator, gateway)
 
 
 @pytest.fixture(scope="module")
@@ -61,6 +63,12 @@ def test_sensor_is_explained_as_of_an_earlier_round(config):
     assert "no check-in" in run_in_process("explain", "cell", "--round", 1, *config)
     with pytest.raises(InputError, match="exists on 2 farms"):
         run_in_process("explain", "s0", "--round", 1, *config)
+    with pytest.raises(InputError, match=r"without training \(rollback\)"):
+        run_in_process("explain", "cell", "--round", 3, *config)
+
+
+def test_export_during_the_round_after_a_rollback_uses_the_last_training_round(config, tmp_path):
+    assert run_for_json("fleet", "export", tmp_path, *config)["round_id"] == 2
 
 
 def test_export_is_read_by_plan_and_simulate_and_replaces_no_file(config, tmp_path):

@@ -13,6 +13,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from joulefed.archive.export import export_fleet
+from joulefed.archive.reader import explain_round, explain_sensor_in_round
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.gateway import GatewayClient
 from joulefed.client.operator import OperatorClient
@@ -20,6 +22,7 @@ from joulefed.config import ClientConfig, ReplicaConfig, load_config
 from joulefed.deployment.access import revoke_serials
 from joulefed.deployment.backup import read_manifest, restore_replica, write_backup
 from joulefed.deployment.specification import ClusterSpecification
+from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.forecast.guard import load_versions
 from joulefed.gateway.jobs.job_labels import JobLabels
@@ -291,3 +294,31 @@ async def test_backup_of_the_release_is_restored(release, source, release_direct
         if release != "0.1.0":
             assert (await operator.get_status()).quarantined_farm_ids == ("ridge",)
             assert read_manifest(release_directory / "backup").label_key_ids == {"ridge": 22}
+
+
+async def test_every_round_is_explained_with_its_counts_or_refused(release, release_directory):
+    async with (
+        start_crashed_replica(release, release_directory) as (cluster, operator),
+        GatewayClient(cluster.issue_gateway_config("farm", "g"), "farm") as gateway,
+    ):
+        await check_requests_of_0_2_0(gateway, release)
+        await gateway.send_request(batch := load_message("unsent_batch", release))
+        await wait_for_phase(gateway, RoundPhase.PUBLISHED)
+        for round_id in (1, 2, 4):
+            if round_id < 4 and release != "0.3.0":
+                with pytest.raises(InputError, match="upgrade"):
+                    await explain_round(operator, round_id)
+                continue
+            explanation = await explain_round(operator, round_id)
+            assert sum(farm.update_count for farm in explanation.farms) == explanation.round.update_count
+        assert (
+            await explain_sensor_in_round(operator, 4, batch.members[0].sensor_id, "farm")
+        ).has_saved_update
+        export = await export_fleet(operator, release_directory / "export")
+        assert (export.round_id, export.unmeasured_backhaul_count) == (4, export.gateway_count)
+
+
+@since_0_2_0
+def test_replicas_of_the_release_refuse_the_connect_of_a_current_gateway(release):
+    """Only that refusal tells the gateway's operator to upgrade the replicas."""
+    assert load_message("Connect", release).protocol_version < messages.PROTOCOL_VERSION

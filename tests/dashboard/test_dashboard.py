@@ -22,6 +22,7 @@ from joulefed.dashboard.server import serve_dashboard
 from joulefed.deployment.local import LocalCluster
 from joulefed.errors import InputError
 from joulefed.protocol.operator import FarmStatus, Fleet, GatewayLoad, ReplicaStatus
+from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.quality import Outlier, OutlierCause, Quality
 from joulefed.protocol.settings import RoundSettings
 from tests.support.browser import PHONE_VIEWPORT, check_page_fits_phone
@@ -268,12 +269,47 @@ async def test_command_plots_the_loss_on_held_out_files_and_exits_on_sigterm(tmp
     readings.write_text(f"sensor_id,time,Temp,humidity_percent\n{rows}")
     observations.write_text("plot_id,time,value\nplot,2025-06-30 20:00,1\n")
     options = ("--readings", readings, "--observations", observations, "--column", "temperature_c=Temp:f")
-    with LocalCluster(tmp_path / "cluster", RoundSettings(quorum=1), replica_count=1) as cluster:
+    with LocalCluster(
+        tmp_path / "cluster", RoundSettings(quorum=1), replica_count=1, start_paused=True
+    ) as cluster:
         cluster.start()
         async with (
             run_dashboard(cluster, *options) as (_, url),
             aiohttp.ClientSession(url) as session,
         ):
-            while not (losses := await (await session.get("/api/losses")).json()):
-                await asyncio.sleep(0.1)
-    assert dict(losses) == pytest.approx({0: math.log(2)})
+            await wait_for_losses(session, 1)
+            observations.unlink()
+            async with OperatorClient(cluster.client_config) as client:
+                await client.roll_back_model(0)
+            losses = await wait_for_losses(session, 2)
+    assert dict(losses) == pytest.approx({0: math.log(2), 1: math.log(2)})
+
+
+async def wait_for_losses(session, version_count):
+    while len(losses := await (await session.get("/api/losses")).json()) < version_count:
+        await asyncio.sleep(0.1)
+    return losses
+
+
+async def test_page_replaces_outdated_state(tmp_path, page, monkeypatch):
+    with create_cluster(tmp_path, replica_count=1, time_scale=0.25) as cluster:
+        cluster.start()
+        async with (
+            OperatorClient(cluster.client_config) as client,
+            serve_dashboard(client) as url,
+            await connect_gateway(cluster) as gateway,
+        ):
+            await publish_round(client, gateway)
+            await page.goto(f"{url}#round=001")
+            await expect(page.locator("#round-details")).to_contain_text("4 / 4")
+            await gateway.send_request(build_check_ins(["late"]))
+            await expect(page.locator("#round-details")).to_contain_text("5 / 5")
+
+            status = await client.get_status()
+            announced = replace(status, round_id=2, phase=RoundPhase.OPEN, elapsed_s=-15.0)
+            monkeypatch.setattr(client, "get_status", AsyncMock(return_value=announced))
+            await expect(page.locator("#round-title")).to_have_text("Round 2: announced")
+            survivors = [ReplicaStatus("a", False, "no_majority", "the majority is lost")]
+            monkeypatch.setattr(client, "get_replicas", AsyncMock(return_value=survivors))
+            await expect(page.locator("#majority")).to_be_visible()
+        await expect(page.locator("#majority")).to_be_hidden()

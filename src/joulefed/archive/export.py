@@ -50,6 +50,7 @@ class FleetExport(msgspec.Struct, frozen=True):
     sensor_count: int
     gateway_count: int
     files: list[Path]
+    unmeasured_backhaul_count: int = 0
 
 
 class RoundSample(NamedTuple):
@@ -88,9 +89,11 @@ async def export_fleet(client: OperatorClient, directory: Path) -> FleetExport:
         sensor_count = _write_parts(
             sensors_path, (_list_sensors(item, archived, cost_scale, id_counts) for item in loaded.partitions)
         )
-        gateway_count = _write_parts(gateways_path, map(_list_gateways, loaded.partitions))
+        gateway_parts = list(map(_list_gateways, loaded.partitions))
+        gateway_count = _write_parts(gateways_path, gateway_parts)
         scenario_path.write_bytes(msgspec.toml.encode(scenario))
-    return FleetExport(archived.summary.round_id, sensor_count, gateway_count, paths)
+    unmeasured_count = sum(part["backhaul_bps"].count("") for part in gateway_parts)
+    return FleetExport(archived.summary.round_id, sensor_count, gateway_count, paths, unmeasured_count)
 
 
 def _count_sensors(loaded: LoadedRound) -> list[int]:
@@ -230,6 +233,9 @@ def _list_gateways(partition: Partition) -> Columns:
         asdict(entry.profile or UNDECLARED_PROFILE) | (asdict(entry.health) if entry.health else {})
         for entry in entries
     ]
+    for row in rows:
+        if row.get("release") == "0.3.0":  # It declared an upper bound.
+            del row["backhaul_bps"]
     return {
         "gateway_id": [entry.gateway_id for entry in entries],
         "farm_id": [entry.farm_id for entry in entries],

@@ -26,6 +26,7 @@ from joulefed.protocol.operator import (
     RoundExplanation,
     RoundKind,
     RoundQuery,
+    RoundSummary,
     SensorExplanation,
     SensorQuery,
 )
@@ -38,6 +39,7 @@ class LoadedRound(NamedTuple):
     archived: ArchivedRound
     partitions: list[Partition]  # One that took no part in the round is as it was before.
     opened_at_s: float
+    is_final: bool = True
 
     def collect_facts(self) -> RoundFacts:
         return collect_facts(self.partitions, self.archived.summary, self.opened_at_s)
@@ -49,23 +51,27 @@ async def load_round(client: OperatorClient, round_id: int | None = None) -> Loa
 
     summary = archived.summary
 
-    async def load_partition(index: int) -> Partition | None:
+    async def load_partition(index: int) -> tuple[Partition, bool] | None:
         if not (
             data := await client.call_endpoint(endpoints.ROUND_LEDGER, LedgerQuery(summary.round_id, index))
         ):
             return None
         checkpoint = decode_stored(data, Checkpoint)
+        if checkpoint.ledger is None and checkpoint.round_id == summary.round_id:
+            raise InputError(
+                f"round {summary.round_id} precedes the upgrade, and its release did not record its jobs"
+            )
         ref = BlobRef(index, BlobKind.CHECKPOINT, summary.round_id, "")
-        return Partition.load_checkpoint(checkpoint, ref, archived.model.layout)
+        is_logged = checkpoint.previous is not None
+        return Partition.load_checkpoint(checkpoint, ref, archived.model.layout), is_logged
 
     if summary.kind is not RoundKind.TRAINING:
         return LoadedRound(archived, [], 0.0)
-    partitions = list(
-        filter(None, await asyncio.gather(*map(load_partition, range(archived.partition_count))))
-    )
+    parts = list(filter(None, await asyncio.gather(*map(load_partition, range(archived.partition_count)))))
+    partitions, is_final = [partition for partition, _ in parts], all(is_logged for _, is_logged in parts)
     for partition in partitions:
         if retained := partition.retained_rounds.get(summary.round_id):
-            return LoadedRound(archived, partitions, retained.opened_at_s)
+            return LoadedRound(archived, partitions, retained.opened_at_s, is_final)
     raise InputError(f"no partition has a log of round {summary.round_id}, as after a restore or an upgrade")
 
 
@@ -76,23 +82,28 @@ async def explain_round(client: OperatorClient, round_id: int) -> RoundExplanati
     )
     summary = loaded.archived.summary
     if summary.kind is not RoundKind.TRAINING:
-        sentence = f"Round {round_id} published version {summary.version} without training ({summary.kind})."
-        return RoundExplanation(summary=sentence, round=summary)
+        return RoundExplanation(summary=f"Round {_describe_republication(summary)}.", round=summary)
     delays_s = {item.round_id: item.close_delay_s for item in earlier if item.publish_delay_s and item.quorum}
     usual_delay_s, baseline = None, None
     if delays_s:
         usual_delay_s = statistics.median_low(delays_s.values())
         baseline_id = max(key for key, delay_s in delays_s.items() if delay_s <= usual_delay_s)
-        with suppress(InputError):  # It is past retention.
+        with suppress(InputError):  # It is past retention, or precedes a restore or an upgrade.
             baseline = (await load_round(client, baseline_id)).collect_facts()
-    return explain_facts(loaded.collect_facts(), baseline, usual_delay_s)
+    return replace(explain_facts(loaded.collect_facts(), baseline, usual_delay_s), is_final=loaded.is_final)
+
+
+def _describe_republication(summary: RoundSummary) -> str:
+    return f"{summary.round_id} published version {summary.version} without training ({summary.kind})"
 
 
 async def explain_sensor_in_round(
     client: OperatorClient, round_id: int, sensor_id: str, farm_id: str | None = None
 ) -> SensorExplanation:
     """Return what `explain` would have said when the round ended."""
-    archived, partitions, opened_at_s = await load_round(client, round_id)
+    archived, partitions, opened_at_s, _ = await load_round(client, round_id)
+    if archived.summary.kind is not RoundKind.TRAINING:
+        raise InputError(f"round {_describe_republication(archived.summary)}")
     query, now_s = SensorQuery(sensor_id, farm_id), opened_at_s + archived.summary.close_delay_s
     parts = (explain_sensors(partition, query, archived.settings, now_s) for partition in partitions)
     if not (matches := [match for part in parts for match in part.sensors]):

@@ -156,7 +156,9 @@ def _collect_sensors(ledger: Ledger, round_id: int, opened_at_s: float) -> Recor
     reports, jobs, sensors = ledger.reports, ledger.jobs, find_expected_sensors(ledger)
     has_job = (jobs.phase[sensors] >= JobPhase.RUNNING) & (ledger.round_id == round_id)
     rows = np.zeros(len(sensors), _SENSOR_DTYPE)
-    rows["gateway"] = np.where(has_job, jobs.gateway[sensors], reports.relay[sensors])
+    # Release 0.1.0 recorded no relay.
+    relays = np.where(reports.relay >= 0, reports.relay, ledger.farms.gateways[ledger.sensors.farm, 0])
+    rows["gateway"] = np.where(has_job, jobs.gateway[sensors], relays[sensors])
     rows["has_checked_in"] = reports.decided_round_id[sensors] == round_id
     is_low = ledger.batteries.reading_j < LOW_CHARGE * ledger.batteries.capacity_j
     rows["has_low_charge"] = rows["has_checked_in"] & is_low[sensors]

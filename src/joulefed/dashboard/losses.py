@@ -5,9 +5,10 @@ from collections.abc import Callable
 
 import structlog
 
+from joulefed.client.calls import RevocationsPendingError
 from joulefed.client.operator import OperatorClient
 from joulefed.dashboard.server import HISTORY_ROUND_COUNT
-from joulefed.errors import InputError, UnavailableError
+from joulefed.errors import InputError, JoulefedError
 from joulefed.learning.blocks import Values
 
 POLL_INTERVAL_S = 3.0
@@ -23,9 +24,12 @@ async def track_losses(
             newest = (await client.get_status(include_replicas=False)).model_version
             for version in range(max(next_version, newest - HISTORY_ROUND_COUNT), newest + 1):
                 if (weights := await _fetch_unless_pruned(client, version)) is not None:
-                    losses[version] = await asyncio.to_thread(compute_loss, weights)
+                    try:
+                        losses[version] = await asyncio.to_thread(compute_loss, weights)
+                    except JoulefedError as error:
+                        structlog.get_logger().warning("scoring_failed", version=version, cause=str(error))
                 next_version = version + 1
-        except UnavailableError as error:
+        except JoulefedError as error:
             structlog.get_logger().warning("model_fetch_failed", cause=str(error))
         await asyncio.sleep(POLL_INTERVAL_S)
 
@@ -33,5 +37,7 @@ async def track_losses(
 async def _fetch_unless_pruned(client: OperatorClient, version: int) -> Values | None:
     try:
         return (await client.fetch_model(version))[1]
+    except RevocationsPendingError:
+        raise
     except InputError:
         return None

@@ -1,6 +1,7 @@
 """The dashboard's HTTP server: static files, and a read-only proxy of the operator API."""
 
 import asyncio
+import re
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import asynccontextmanager
 from pathlib import Path
@@ -59,7 +60,8 @@ def _create_application(client: OperatorClient, losses: Mapping[int, float] | No
         return await client.call_endpoint(endpoints.SENSORS, query)
 
     async def get_round(request: web.Request) -> object:
-        return await explain_round(client, msgspec.convert(request.query.get("id"), Counter, strict=False))
+        text = re.sub(r"^0+(?=\d)", "", request.query.get("id", ""))  # JSON's numbers have no leading zeros.
+        return await explain_round(client, msgspec.convert(text, Counter, strict=False))
 
     queries: dict[str, Callable[[web.Request], Awaitable[object]]] = {
         "status": lambda _: client.get_status(include_replicas=False),

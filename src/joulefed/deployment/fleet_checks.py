@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from joulefed.audit.auditor import RemoteLog
 from joulefed.client.operator import OperatorClient
+from joulefed.coordinator.log.records import View
 from joulefed.deployment.access import find_authority
 from joulefed.deployment.certificates import RENEWAL_DAYS, get_identity
 from joulefed.deployment.findings import Finding, Severity
@@ -31,16 +32,21 @@ MAX_SILENCE_S = DAY_S / 2  # A gateway without sensors only declares its health,
 def list_gateways(fleet: Fleet, config_path: Path) -> list[tuple[str, GatewayLoad]]:
     """Return each gateway with its farm's id.
 
-    If `config_path` is in a cluster directory, the authority adds the gateways that have never connected, and
-    the expiry of certificates that replicas of release 0.2.0 recorded.
+    If `config_path` is in a cluster directory, the authority adds the gateways that have never connected,
+    also in place of a revoked predecessor, and the expiry of certificates that replicas of 0.2.0 recorded.
     """
     gateways = {(farm.farm_id, item.gateway_id): item for farm in fleet.farms for item in farm.gateways}
     authority = find_authority(config_path)
     for certificates in authority.group_unrevoked_by_key(Role.GATEWAY) if authority else ():
-        for identity in map(get_identity, certificates):
+        identities = list(map(get_identity, certificates))
+        for identity in identities:
             key = (identity.farm_id, identity.name)
-            gateway = gateways.setdefault(key, GatewayLoad(identity.name, 0, 0))
-            if gateway.certificate_serial == identity.serial:
+            gateway = gateways.get(key)
+            if gateway is None or (
+                gateway.is_revoked and all(item.serial != gateway.certificate_serial for item in identities)
+            ):
+                gateways[key] = GatewayLoad(identity.name, 0, 0)
+            elif gateway.certificate_serial == identity.serial:
                 gateways[key] = replace(gateway, certificate_expiry_unix_s=identity.expiry_unix_s)
     return [
         (key[0], gateways[key])
@@ -53,13 +59,13 @@ async def check_fleet(client: OperatorClient, config_path: Path) -> list[Finding
     fleet, view = await client.get_fleet(), await RemoteLog(client).read_view()
     names_by_problem: defaultdict[Finding, list[str]] = defaultdict(list)
     for farm_id, gateway in list_gateways(fleet, config_path):
-        for problem in () if gateway.is_revoked else find_gateway_problems(gateway):
+        for problem in () if gateway.is_revoked else find_gateway_problems(gateway, fleet.is_restored):
             names_by_problem[problem].append(repr(f"{farm_id}/{gateway.gateway_id}"))
     findings = []
     for problem, names in names_by_problem.items():
         listed = ", ".join(names[:MAX_NAME_COUNT]) + ", ..." * (len(names) > MAX_NAME_COUNT)
         findings.append(replace(problem, detail=f"{len(names)} with {problem.detail}: {listed}"))
-    if view.control.pruned_round_id < view.round.cleanup_round_id <= view.round.model.round_id:
+    if await _has_versions_before_cleanup(client, view):
         fix = f"run `joulefed model prune --before {view.round.version}`, and replace older backups"
         findings.append(Finding("versions", Severity.WARNING, "old versions have plot blocks", fix))
     return findings or [
@@ -67,14 +73,33 @@ async def check_fleet(client: OperatorClient, config_path: Path) -> list[Finding
     ]
 
 
-def find_gateway_problems(gateway: GatewayLoad) -> Iterator[Finding]:
+async def _has_versions_before_cleanup(client: OperatorClient, view: View) -> bool:
+    if not view.control.pruned_round_id < view.round.cleanup_round_id <= view.round.model.round_id:
+        return False
+    # `pruned_round_id` is only that of the full copy on which the steps of `oldest_version` build.
+    (preceding,) = await client.list_rounds(1, view.round.cleanup_round_id)
+    return view.control.oldest_version <= preceding.version
+
+
+def is_contact_unknown(gateway: GatewayLoad) -> bool:
+    """Return whether `gateway` has declared itself only to replicas that did not record the time."""
+    return gateway.last_contact_s is None and bool(gateway.label_policy or gateway.capacity)
+
+
+def find_gateway_problems(gateway: GatewayLoad, is_restored: bool = False) -> Iterator[Finding]:
     build_warning = partial(Finding, "gateways", Severity.WARNING)
     valid_days = ((gateway.certificate_expiry_unix_s or math.inf) - time.time()) / DAY_S
     if valid_days < 0:
         yield Finding("gateways", Severity.FAILED, "an expired certificate", RENEWAL_FIX)
     elif valid_days < RENEWAL_DAYS:
         yield build_warning(f"a certificate that expires within {RENEWAL_DAYS} days", RENEWAL_FIX)
-    if gateway.last_contact_s is None or gateway.last_contact_s > MAX_SILENCE_S:
+    if is_contact_unknown(gateway):
+        fix = "upgrade the replicas; if they are current, check its power and backhaul, or restart it"
+        yield build_warning("an unknown last contact, which replicas before 0.3.0 did not record", fix)
+    elif gateway.last_contact_s is None and is_restored:
+        fix = "it reconnects at its sensors' next check-in; after that, check its power and backhaul"
+        yield build_warning("no contact since the restore", fix)
+    elif gateway.last_contact_s is None or gateway.last_contact_s > MAX_SILENCE_S:
         fix = "install it, or check its power and backhaul; revoke one that is out of service"
         yield build_warning(f"no contact in the last {format_duration(MAX_SILENCE_S)}", fix)
     if gateway.is_outdated:

@@ -43,7 +43,7 @@ class HealthMonitor:
         self, config: GatewayConfig, wall_clock: WallClock, rounds: RoundTracker, declarer: Declarer
     ) -> None:
         self.fault_sources: dict[str, Callable[[], ConnectionFault | None]] = {}  # By peer.
-        self.estimate_link: Callable[[], tuple[float, float] | None] = lambda: None
+        self.estimate_link: Callable[[], tuple[float | None, float] | None] = lambda: None
         self._stored_faults = read_faults(config.data_directory)
         self._config = config
         self._wall_clock = wall_clock
@@ -119,7 +119,7 @@ class HealthMonitor:
         if _list_conditions(health) != _list_conditions(declared) and now_s >= self._next_report_at_s:
             self._next_report_at_s = now_s + MIN_REPORT_INTERVAL_S
             return True
-        if declared.backhaul_bps is None and health.backhaul_bps is not None:
+        if declared.backhaul_rtt_s is None and health.backhaul_rtt_s is not None:
             self._refresh_at_s = now_s
         has_learned_time = declared.clock_offset_s is None and health.clock_offset_s is not None
         has_learned_replica = not set(health.replica_names) <= set(declared.replica_names)

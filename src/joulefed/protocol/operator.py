@@ -242,6 +242,7 @@ class RoundExplanation(Result, frozen=True, kw_only=True):
     limit: RoundLimit | None = None  # The first cause in `summary`,
     limiting_farm_ids: tuple[str, ...] = ()  # and its farms, the most affected first.
     farms: tuple[FarmRound, ...] = ()
+    is_final: bool = True  # False until the round's checkpoints are written: late reports still count.
 
 
 class ReplicaStatus(Result, frozen=True):
@@ -317,7 +318,7 @@ class FarmStatus(Result, frozen=True):
     sensor_count: int
     update_count: int  # Of the current or last round.
     silent_s: float | None  # Time since the last check-in; None if there has been none.
-    is_silent: bool  # No check-in for two periods.
+    is_silent: bool  # No check-in for two periods, although it has an unrevoked gateway.
     gateways: list[GatewayLoad]
     label_key_id: int | None = None  # A digest of the key that randomizes its labels.
 
@@ -326,6 +327,7 @@ class Fleet(Result, frozen=True):
     farms: list[FarmStatus]
     energy_counts: list[int]  # Sensors per budget bin; bin i starts at energy_bin_edges_j[i].
     energy_bin_edges_j: tuple[float, ...] = ENERGY_BIN_EDGES_J
+    is_restored: bool = False  # If so, `farms` has only the gateways that have connected since the restore.
 
 
 class BatteryState(StrEnum):
@@ -346,10 +348,11 @@ class BatteryStatus(Result, frozen=True, gc=False):
     days_left: float | None  # None if the charge is not falling.
     service_days_left: float | None  # None without a declared service life.
     state: BatteryState
+    is_silent: bool = False  # No check-in in the last two rounds, so the other values are outdated.
 
 
 class BatteryList(Result, frozen=True):
-    batteries: list[BatteryStatus]  # By `days_left`, then by `charge_percent`.
+    batteries: list[BatteryStatus]  # By `days_left`, `is_silent` and `charge_percent`.
     sensor_count: int  # Including those beyond the query's limit.
 
 

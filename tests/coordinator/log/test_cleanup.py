@@ -49,3 +49,20 @@ async def test_blocks_of_outdated_gateways_are_removed_for_good(tmp_path):
             assert (await audit_cluster(cluster.client_config)).violations == []
             await operator.prune_models(2)
             assert [item.status for item in await check_fleet(operator, cluster.client_config_path)] == ["ok"]
+
+
+async def test_advised_prune_ends_the_warning_if_no_cleanup_version_was_needed(tmp_path):
+    with create_cluster(tmp_path, replica_count=1, partition_count=1) as cluster:
+        cluster.start()
+        async with (
+            OperatorClient(cluster.client_config) as operator,
+            await connect_gateway(cluster) as gateway,
+        ):
+            await publish_round(operator, gateway)
+            await operator.roll_back_model(0)
+            await record_outdated_gateway(cluster)
+            await publish_round(operator, gateway)
+            (finding,) = await check_fleet(operator, cluster.client_config_path)
+            assert "--before 3" in finding.fix
+            await operator.prune_models(3)
+            assert [item.status for item in await check_fleet(operator, cluster.client_config_path)] == ["ok"]

@@ -1,11 +1,13 @@
 from msgspec.structs import replace
 
+from joulefed.coordinator.state.batteries import list_batteries
 from joulefed.coordinator.state.explanations import CAUSES, describe_sensor, explain_sensor
-from joulefed.coordinator.state.inspection import explain_sensors
+from joulefed.coordinator.state.inspection import explain_sensors, summarize_farms
 from joulefed.coordinator.state.rounds import build_cluster_status
-from joulefed.protocol.operator import SensorQuery
+from joulefed.protocol.messages import CheckIns
+from joulefed.protocol.operator import BatteryQuery, SensorQuery
 from joulefed.protocol.outcomes import DecisionReason
-from tests.support.memory_log import MemoryLog, start_round
+from tests.support.memory_log import GATEWAY, MemoryLog, start_round
 from tests.support.messages import SENSOR_PROFILE, build_check_ins, build_constant_batch
 
 
@@ -78,3 +80,45 @@ def test_only_a_round_that_cannot_reach_its_quorum_has_a_warning():
     assert "the quorum is 5" in get_warning(log)
     log.send_request(build_check_ins("abcdefghij", sequence=1))
     assert get_warning(log) is None
+
+
+async def test_rollbacks_are_no_missed_rounds():
+    log = start_round()
+    await log.end_round()
+    log.entry = replace(log.entry, round_id=3)
+    log.open_round()
+    assert not explain_farm(log)["a"].is_silent
+
+
+async def test_silent_sensor_is_marked_and_follows_the_steady_batteries():
+    log = MemoryLog()
+    log.connect_gateway()
+    log.send_request(build_check_ins(["retired"], energy_j=9.0))
+    for sequence in range(3):
+        log.open_round()
+        log.send_request(build_check_ins(["live"], sequence=sequence))
+        await log.end_round()
+    (first,) = list_batteries(log.partition, BatteryQuery(limit=1), log.now_s).batteries
+    assert (first.sensor_id, first.is_silent) == ("live", False)
+    retired = explain_farm(log)["retired"]
+    assert retired.battery.is_silent and retired.notes[-1] == "Its battery was at 45% in its last report."
+
+
+async def test_update_that_precedes_its_report_counts_as_one_check_in():
+    log = start_round()
+    await log.end_round()
+    log.open_round(lead_s=20.0)
+    assert len(log.send_request(CheckIns(0, [], (), 1, 1)).offers) == 3
+    log.now_s += 25
+    log.send_request(build_constant_batch(2, 0, "ab"))
+    assert log.view.sum_counts().check_in_count == 2
+    log.send_request(build_check_ins("abc", sequence=2, profile=None))
+    assert log.view.sum_counts().check_in_count == 3
+
+
+def test_farm_whose_gateways_are_all_revoked_is_not_silent():
+    log = start_round()
+    log.connect_gateway(replace(GATEWAY, name="sibling", serial="2"))
+    for serials, expected in (({"1"}, True), ({"1", "2"}, False)):
+        log.control = replace(log.control, revoked_serials=frozenset(serials))
+        assert summarize_farms(log.partition, log.view, 86400.0)[0].is_silent == expected

@@ -52,11 +52,13 @@ def _create_loss_function(
     config: Path, readings: Path, observations: Path, mappings: Sequence[str]
 ) -> LossFunction:
     source = load_model_source(config, None, None)
-    predictor = Predictor(source.settings, source.model, source.sensors, readings, mappings)
+    predictor = Predictor(source.settings, source.model, source.sensors, readings, mappings, source.farm_id)
+    label_file = predictor.load_labels(observations, source.farm_id)
+    predictor.compute_score(label_file)  # Refuses files without a common plot and time.
     print_notes(predictor.notes)
 
     def compute_loss(weights: Values) -> float:
-        return predictor.compute_score(observations, source.farm_id, wrap_weights(None, weights)).loss
+        return predictor.compute_score(label_file, wrap_weights(None, weights)).loss
 
     return compute_loss
 

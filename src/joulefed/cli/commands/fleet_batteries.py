@@ -1,13 +1,20 @@
 """`joulefed fleet batteries`."""
 
-import sys
 from typing import Annotated
 
 import typer
 from msgspec.structs import astuple
 
 from joulefed.cli.connection import call_cluster
-from joulefed.cli.output import ConfigOption, JsonOption, print_json, print_notes, print_table
+from joulefed.cli.output import (
+    ConfigOption,
+    CsvOption,
+    JsonOption,
+    get_result_stream,
+    print_json,
+    print_notes,
+    print_table,
+)
 from joulefed.csv_files.writer import SpreadsheetWriter
 from joulefed.errors import InputError
 from joulefed.protocol.operator import MAX_LISTED_BATTERY_COUNT, BatteryQuery, BatteryStatus
@@ -21,7 +28,7 @@ def run_command(
     limit: Annotated[
         int, typer.Option(min=1, max=MAX_LISTED_BATTERY_COUNT, help="Number of sensors.")
     ] = DEFAULT_LIMIT,
-    as_csv: Annotated[bool, typer.Option("--csv", help="Print CSV on standard output.")] = False,
+    as_csv: CsvOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """List the sensors whose batteries will run out first."""
@@ -32,7 +39,7 @@ def run_command(
     if as_json:
         print_json(result)
     elif as_csv:
-        SpreadsheetWriter(sys.stdout, header).write_columns(*zip(*rows, strict=True))
+        SpreadsheetWriter(get_result_stream(), header).write_columns(*zip(*rows, strict=True))
     else:
         print_table(header, rows)
     if not rows:

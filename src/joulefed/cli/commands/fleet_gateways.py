@@ -1,18 +1,22 @@
 """`joulefed fleet gateways`."""
 
-import sys
 import time
 from datetime import UTC, datetime
-from typing import Annotated
 
-import typer
 from msgspec.structs import asdict
 
 from joulefed.cli.connection import call_cluster
-from joulefed.cli.output import ConfigOption, JsonOption, print_json, print_table
+from joulefed.cli.output import (
+    ConfigOption,
+    CsvOption,
+    JsonOption,
+    get_result_stream,
+    print_json,
+    print_table,
+)
 from joulefed.client.operator import OperatorClient
 from joulefed.csv_files.writer import SpreadsheetWriter
-from joulefed.deployment.fleet_checks import list_gateways
+from joulefed.deployment.fleet_checks import is_contact_unknown, list_gateways
 from joulefed.errors import InputError
 from joulefed.gateway.wall_clock import describe_offset, format_duration
 from joulefed.protocol.operator import GatewayLoad
@@ -22,29 +26,41 @@ HEADER = "farm,gateway,last contact,release,certificate until,clock,free disk,jo
 
 def run_command(
     config_path: ConfigOption,
-    as_csv: Annotated[bool, typer.Option("--csv", help="Print CSV, with the keys of --json.")] = False,
+    as_csv: CsvOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """List each gateway's last contact, release, certificate in use, clock offset, free disk and load."""
     if as_csv and as_json:
         raise InputError("--csv and --json exclude each other")
-    gateways = list_gateways(call_cluster(config_path, OperatorClient.get_fleet), config_path)
+    fleet = call_cluster(config_path, OperatorClient.get_fleet)
+    gateways = list_gateways(fleet, config_path)
     rows = [{"farm_id": farm_id, **asdict(gateway)} for farm_id, gateway in gateways]
     if as_json:
-        print_json({"gateways": rows})
+        print_json({"gateways": rows, "is_restored": fleet.is_restored})
     elif as_csv:
         rows = [row | {"replica_names": " ".join(row["replica_names"])} for row in rows]
         keys = ("farm_id", *GatewayLoad.__struct_fields__)
-        SpreadsheetWriter(sys.stdout, keys).write_columns(*([row[key] for row in rows] for key in keys))
+        SpreadsheetWriter(get_result_stream(), keys).write_columns(
+            *([row[key] for row in rows] for key in keys)
+        )
     else:
-        print_table(HEADER.split(","), ((farm_id, *_format_cells(gateway)) for farm_id, gateway in gateways))
+        cells = ((farm_id, *_format_cells(gateway, fleet.is_restored)) for farm_id, gateway in gateways)
+        print_table(HEADER.split(","), cells)
 
 
-def _format_cells(gateway: GatewayLoad) -> tuple[str | None, ...]:
+def _format_contact(gateway: GatewayLoad, is_restored: bool) -> str:
+    if gateway.last_contact_s is not None:
+        return f"{format_duration(gateway.last_contact_s)} ago"
+    if is_contact_unknown(gateway):
+        return "unknown"
+    return "not since the restore" if is_restored else "never"
+
+
+def _format_cells(gateway: GatewayLoad, is_restored: bool) -> tuple[str | None, ...]:
     offset_s, free_bytes = gateway.clock_offset_s, gateway.free_disk_bytes
     return (
         gateway.gateway_id,
-        "never" if gateway.last_contact_s is None else f"{format_duration(gateway.last_contact_s)} ago",
+        _format_contact(gateway, is_restored),
         gateway.release or ("before 0.3.0" if gateway.label_policy else None),
         _format_certificate(gateway),
         None if offset_s is None else describe_offset(offset_s) or f"{round(offset_s):+} s",

@@ -36,7 +36,9 @@ def run_command(
     if source.gateway:
         predictor.adapt_to_farm(source.gateway, may_keep_older=model is None)
     forecast = predictor.compute_forecast()
-    score = predictor.compute_score(observations, source.farm_id) if observations else None
+    score = (
+        predictor.compute_score(predictor.load_labels(observations, source.farm_id)) if observations else None
+    )
     print_notes(predictor.notes)
     if as_json:
         print_json({**asdict(forecast), "unenrolled_sensors": predictor.unenrolled_ids, "score": score})

@@ -1,13 +1,12 @@
 """`joulefed plan`: one round's plan from a spreadsheet."""
 
-import sys
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from joulefed.cli.fleet_options import GatewaysOption, QuorumOption
-from joulefed.cli.output import JsonOption, print_json, print_notes, print_table
+from joulefed.cli.output import CsvOption, JsonOption, get_result_stream, print_json, print_notes, print_table
 from joulefed.csv_files.writer import SpreadsheetWriter
 from joulefed.errors import InputError
 from joulefed.simulation.single_plan import Assignment, SinglePlan, plan_round
@@ -24,7 +23,7 @@ def run_command(
     scenario: Annotated[
         str, typer.Option(metavar="FILE", help="Supplies the reserve and every missing value.")
     ] = "hulda",
-    as_csv: Annotated[bool, typer.Option("--csv", help="Print CSV on standard output.")] = False,
+    as_csv: CsvOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Plan one round for the sensors in a spreadsheet."""
@@ -43,7 +42,7 @@ def run_command(
     for name in ("estimated_j", "budget_j"):
         columns[name] = [round(value, 6) if as_csv else f"{value:.3f}" for value in columns[name]]
     if as_csv:
-        SpreadsheetWriter(sys.stdout, header).write_columns(*columns.values())
+        SpreadsheetWriter(get_result_stream(), header).write_columns(*columns.values())
     else:
         print_table(header, zip(*columns.values(), strict=True))
         print(f"\n{_describe_plan(plan)}")

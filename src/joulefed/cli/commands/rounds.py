@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from joulefed.cli.connection import call_cluster
-from joulefed.cli.output import ConfigOption, JsonOption, print_json, print_table
+from joulefed.cli.output import ConfigOption, JsonOption, print_json, print_notes, print_table
 from joulefed.errors import InputError
 from joulefed.protocol.operator import RoundExplanation, RoundHistory, RoundSummary
 from joulefed.protocol.quality import Quality
@@ -33,6 +33,8 @@ def run_command(
 
         explanation = call_cluster(config, lambda client: explain_round(client, round_id))
         (print_json if as_json else _print_explanation)(explanation)
+        if not explanation.is_final:
+            print_notes([f"round {round_id} has just ended, so late reports can still change this"])
         return
     rounds = call_cluster(config, lambda client: client.list_rounds(limit, before))
     if as_json:

@@ -4,12 +4,25 @@ import numpy as np
 
 from joulefed.coordinator.state.partition import Partition
 from joulefed.planner.ledger.batteries import BatteryTable, bound_cell_charges
-from joulefed.planner.types import Floats, Indexes
+from joulefed.planner.types import Floats, Indexes, Mask
 from joulefed.protocol.operator import BatteryList, BatteryQuery, BatteryState, BatteryStatus
 from joulefed.protocol.sensor_energy import DAY_S
 
 RECOVERY_DAY_COUNT = 3  # A loss that so many days of harvest restore is weather, not a trend.
 MAX_DAYS_LEFT = 36_500  # A slower loss is the noise of a steady charge.
+SILENT_ROUND_COUNT = 2
+
+
+def find_silent_sensors(partition: Partition, sensors: Indexes) -> Mask:
+    """Return which of `sensors` have missed the last SILENT_ROUND_COUNT training rounds."""
+    ledger = partition.ledger
+    # Rollbacks also take round ids, and an update that precedes its report sets only `decided_round_id`.
+    round_counts = np.minimum(
+        ledger.round_number - ledger.reports.seen_round_number[sensors],
+        ledger.round_id - ledger.reports.decided_round_id[sensors],
+    )
+    is_silent: Mask = round_counts - partition.is_round_active >= SILENT_ROUND_COUNT
+    return is_silent
 
 
 def list_batteries(partition: Partition, query: BatteryQuery, now_s: float) -> BatteryList:
@@ -21,7 +34,8 @@ def list_batteries(partition: Partition, query: BatteryQuery, now_s: float) -> B
     starts = np.cumsum([0, *map(len, by_farm)])
     rows = np.flatnonzero(table.capacity_j[sensors] > 0)
     days_left = _estimate_lifetimes(partition, sensors[rows], now_s)[1]
-    listed = np.sort(rows[np.lexsort((_compute_charges(table, sensors[rows]), days_left))[: query.limit]])
+    keys = (_compute_charges(table, sensors[rows]), find_silent_sensors(partition, sensors[rows]), days_left)
+    listed = np.sort(rows[np.lexsort(keys)[: query.limit]])
     names = []
     for (farm_id, farm), start, farm_rows in zip(
         farms, starts, np.split(listed, listed.searchsorted(starts[1:])), strict=False
@@ -59,12 +73,15 @@ def build_battery_statuses(
         np.where(days_left < np.inf, days_left.round(1), np.array(None)),
         np.where(table.is_cell[sensors], ((remaining_s - age_s) / DAY_S).clip(0).round(1), np.array(None)),
         np.array(list(conditions), object)[np.argmax(list(conditions.values()), axis=0)],
+        find_silent_sensors(partition, sensors),
     )
     rows = zip(names, *(column.tolist() for column in columns), strict=True)
     return [BatteryStatus(sensor_id, farm_id, *values) for (farm_id, sensor_id), *values in rows]
 
 
 def describe_battery(battery: BatteryStatus) -> str:
+    if battery.is_silent:
+        return f"Its battery was at {battery.charge_percent:.3g}% in its last report."
     charge = f"Its battery is at {battery.charge_percent:.3g}%"
     if battery.days_left is None:
         return f"{charge}, and is not falling."

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import asdict
 
 from joulefed.coordinator.log.records import View
-from joulefed.coordinator.state.batteries import build_battery_statuses, describe_battery
+from joulefed.coordinator.state.batteries import build_battery_statuses, describe_battery, find_silent_sensors
 from joulefed.coordinator.state.explanations import describe_sensor, explain_sensor
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import RegisteredFarm, RegisteredGateway, Registry
@@ -42,6 +42,7 @@ def summarize_farms(partition: Partition, view: View, now_s: float) -> list[Farm
         ]
         update_count = sum(registry.update_counts.get(index, 0) for index in indexes)
         is_silent = silent_s is None or silent_s > SILENT_PERIOD_COUNT * view.round.settings.period_s
+        is_silent &= not all(load.is_revoked for load in loads)
         key_id = farm.get_label_key_id()
         farms.append(FarmStatus(farm_id, len(farm.sensors), update_count, silent_s, is_silent, loads, key_id))
     return farms
@@ -86,8 +87,7 @@ def explain_sensors(
         sensor = farm.sensors[sensor_id]
         explanation = explain_sensor(partition.ledger, sensor, now_s)
         has_saved_update = partition.registry.saved_round_ids[sensor] == explanation.round_id
-        missed_round_count = partition.position.round_id - partition.is_round_active - explanation.round_id
-        is_silent = missed_round_count >= SILENT_PERIOD_COUNT
+        is_silent = bool(find_silent_sensors(partition, np.array([sensor])).item())
         summary, notes = describe_sensor(explanation, settings.reserve_j, has_saved_update, is_silent)
         battery = None
         if partition.ledger.batteries.capacity_j[sensor]:

@@ -57,6 +57,8 @@ def find_round_checkpoint(partition: Partition, round_id: int) -> BlobRef | None
 
 def remove_scores(checkpoint: Checkpoint) -> Checkpoint:
     """Return `checkpoint` without each gateway's loss, which a read-only client may not learn."""
+    if not checkpoint.is_compressed:  # Release 0.1.0.
+        checkpoint = checkpoint.compress_state()
     state = replace(checkpoint, planner=b"", estimates=b"").decompress_state()
     registry = msgspec.msgpack.decode(state.registry, type=Registry)
     for farm in registry.farms.values():

@@ -4,6 +4,8 @@ import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 
+import numpy as np
+
 from joulefed.coordinator.log.formats import Segment
 from joulefed.coordinator.log.records import Counts, View
 from joulefed.coordinator.state.batches import BatchValidator
@@ -13,6 +15,7 @@ from joulefed.coordinator.state.partition import Partition, record_updates
 from joulefed.coordinator.state.registry import MAX_SILENCE_S
 from joulefed.coordinator.state.reports import ResolvedCheckIns, resolve_check_ins
 from joulefed.coordinator.state.rounds import build_round_status
+from joulefed.planner.ledger.tables import JobPhase
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Batch, CheckIns, Connect, Declare, Rejected, Reply
 from joulefed.protocol.outcomes import Mode, RoundPhase
@@ -122,10 +125,13 @@ def _count_totals(partition: Partition, view: View, planned: PlannedCheckIns) ->
     if view.round.phase is not RoundPhase.OPEN:
         return counts
     modes = planned.arrays[1].assignments["mode"].tolist() if planned.arrays else []
-    job_count, offload_count = partition.ledger.count_started_jobs()
+    ledger = partition.ledger
+    job_count, offload_count = ledger.count_started_jobs()
+    # The update of an offer can arrive, and close the round, before the report with its sensor's check-in.
+    has_checked_in = (ledger.reports.woke_at_s < math.inf) | (ledger.jobs.phase >= JobPhase.RUNNING.value)
     return Counts(
-        counts.check_in_count + planned.first_check_in_count,
+        int(np.count_nonzero(has_checked_in)),
         job_count + len(modes),
         offload_count + modes.count(Mode.OFFLOAD),
-        partition.ledger.accepted_count,
+        ledger.accepted_count,
     )

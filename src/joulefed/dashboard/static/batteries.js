@@ -19,7 +19,7 @@ export function renderBatteries({ batteries, sensor_count }) {
     `${Number(battery.charge_percent.toPrecision(3))}%`,
     formatDays(battery.days_left),
     formatDays(battery.service_days_left),
-    createLabel(...STATES[battery.state]),
+    battery.is_silent ? createLabel("silent: this is its last report", "bad") : createLabel(...STATES[battery.state]),
   ]);
   const header = ["Sensor", "Farm", "Charge", "Days left", "Service days left", "State"];
   setContent("battery-summary", `the first ${rows.length} of ${formatCount(sensor_count)} to run out`);

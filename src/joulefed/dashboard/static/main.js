@@ -68,7 +68,15 @@ async function refreshSensors() {
 
 const showRoundDetails = () => renderRoundDetails(roundDetails.explanation, offsets["round-details"]);
 
-/** An ended round never changes, so it is fetched once, unless that failed. */
+/** Late reports change a round's explanation until it is final. */
+async function refreshRoundDetails() {
+  const details = roundDetails;
+  if (details.explanation?.is_final !== false) return;
+  details.explanation = await fetchJson("round", { id: details.roundId });
+  showRoundDetails();
+}
+
+/** Fetch the selected round, unless it is already shown. */
 async function loadRoundDetails() {
   const { round } = getSelection();
   if (round === roundDetails.roundId) return;
@@ -85,7 +93,8 @@ async function loadRoundDetails() {
 }
 
 startFeed(["cluster", "round-panel"], FAST_INTERVAL_MS, refreshStatus);
-startFeed(["replicas"], SLOW_INTERVAL_MS, async () => renderReplicas(await fetchJson("replicas")));
+startFeed(["round-details-panel"], SLOW_INTERVAL_MS, refreshRoundDetails);
+startFeed(["replicas", "majority"], SLOW_INTERVAL_MS, async () => renderReplicas(await fetchJson("replicas")));
 startFeed(["history", "history-chart", "fleet-loss"], SLOW_INTERVAL_MS, refreshRounds);
 startFeed(["loss"], SLOW_INTERVAL_MS, async () => renderHeldOutLoss(await fetchJson("losses")));
 startFeed(["farms", "farm-summary", "energy"], SLOW_INTERVAL_MS, refreshFleet);

@@ -18,12 +18,13 @@ function createProgress(label, value, maximum, formatValue) {
 
 export function renderStatus(status) {
   const isRunning = status.phase === "open" || status.phase === "closed";
+  const isAnnounced = isRunning && status.elapsed_s < 0;
   const fleet = `${formatCount(status.sensor_count)} sensors · ${formatCount(status.gateway_count)} gateways`;
   setContent("cluster", `model version ${status.model_version} · ${fleet} · leader ${status.leader ?? "none"}`);
   setContent(
     "round-title",
     `Round ${status.round_id}: `,
-    createLabel(status.phase, status.phase === "abandoned" || status.warning ? "bad" : "good"),
+    createLabel(isAnnounced ? "announced" : status.phase, status.phase === "abandoned" || status.warning ? "bad" : "good"),
     status.warning ? createLabel(", likely to be abandoned", "bad") : "",
     status.is_paused ? createLabel(" · the cluster is paused", "bad") : "",
   );
@@ -36,7 +37,7 @@ export function renderStatus(status) {
   ];
   // The initial version, a rollback and a restore take a round id, but collect no updates.
   if (!status.quorum) indicators.splice(0, Infinity, createNote(`Version ${status.model_version} was published without training.`));
-  if (isRunning && status.elapsed_s < 0) {
+  if (isAnnounced) {
     indicators.push(createProgress("Opens in", -status.elapsed_s, status.settings.period_s, formatDuration));
   } else if (isRunning) {
     indicators.push(createProgress("Time against the deadline", status.elapsed_s, status.deadline_s, formatDuration));

@@ -9,7 +9,8 @@ from joulefed.protocol.messages import Batch, CheckIns, Reply, Request
 
 SAMPLE_COUNT = 128
 MIN_BATCH_COUNT = 12
-MIN_TRANSFER_S = 0.001  # A shorter transfer is lost in the noise of the round trip.
+MIN_JITTER_S = 0.01
+MIN_TRANSFER_TO_JITTER_RATIO = 4  # It bounds the rate's error to about a quarter.
 
 
 class MeteredBackhaul:
@@ -31,11 +32,16 @@ class MeteredBackhaul:
             self._batches.append((len(request.sums), latency_s))
         return reply
 
-    def estimate_link(self) -> tuple[float, float] | None:
-        """Return the uplink's bits per second and the round trip."""
+    def estimate_link(self) -> tuple[float | None, float] | None:
+        """Return the uplink's bits per second, or None if the batches are too small, and the round trip."""
         if len(self._batches) < MIN_BATCH_COUNT or not self._report_latencies_s:
             return None
         round_trip_s = statistics.median(self._report_latencies_s)  # With the wait for a commit.
         largest = sorted(self._batches)[3 * len(self._batches) // 4 :]
-        rates_bps = (8 * size / max(latency_s - round_trip_s, MIN_TRANSFER_S) for size, latency_s in largest)
-        return max(rates_bps), round_trip_s  # A busy coordinator or an outage only ever lowers a sample.
+        # A busy coordinator or an outage only ever slows a sample, so the fastest one counts.
+        size, latency_s = min(largest, key=lambda batch: (batch[1] - round_trip_s) / max(batch[0], 1))
+        # Its own round trip may have been as short as the shortest report's.
+        jitter_s = max(round_trip_s - min(self._report_latencies_s), MIN_JITTER_S)
+        if (transfer_s := latency_s - round_trip_s) < MIN_TRANSFER_TO_JITTER_RATIO * jitter_s:
+            return None, round_trip_s
+        return 8 * size / transfer_s, round_trip_s

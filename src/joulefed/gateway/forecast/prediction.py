@@ -4,6 +4,7 @@ import time
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -35,6 +36,11 @@ class Score(msgspec.Struct, frozen=True):
     loss: float
     untrained_loss: float  # Of `Trainer.initialize_weights`.
     plots_without_readings: list[str]  # Their observations are not scored; the id may be misspelled.
+
+
+class LabelFile(NamedTuple):
+    path: Path
+    by_plot: dict[str, dict[int, float]]  # Then by time.
 
 
 class Predictor:
@@ -102,10 +108,7 @@ class Predictor:
             forecast, newest_version=max(self._newest_version, model.version), version_error=version_error
         )
 
-    def compute_score(
-        self, observations_path: Path, farm_id: str | None, model: CachedModel | None = None
-    ) -> Score:
-        """Score `model`, by default the predictor's own."""
+    def load_labels(self, observations_path: Path, farm_id: str | None) -> LabelFile:
         plot_ids = {sensor.plot_id for sensor in self._sensors}
         rows = load_observations(
             observations_path, farm_id, self._trainer.observation_range, self._now_s, plot_ids, self.notes
@@ -113,6 +116,11 @@ class Predictor:
         by_plot: dict[str, dict[int, float]] = defaultdict(dict)
         for plot_id, time_s, value, _ in sorted(rows):
             by_plot[plot_id][time_s] = value
+        return LabelFile(observations_path, by_plot)
+
+    def compute_score(self, label_file: LabelFile, model: CachedModel | None = None) -> Score:
+        """Score `model`, by default the predictor's own."""
+        observations_path, by_plot = label_file
         untrained = create_initial_weights(msgspec.structs.replace(self._settings, initial_weights=None))
         totals = np.zeros((2, 2))
         for sensor in self._sensors:
@@ -138,7 +146,7 @@ class Predictor:
         (loss_sum, example_count), (untrained_loss_sum, _) = totals.tolist()
         if example_count == 0:
             raise InputError(f"{observations_path}: the readings cover the plot and time of no observation")
-        unmatched_ids = sorted(by_plot.keys() - plot_ids)
+        unmatched_ids = sorted(by_plot.keys() - {sensor.plot_id for sensor in self._sensors})
         return Score(
             int(example_count), loss_sum / example_count, untrained_loss_sum / example_count, unmatched_ids
         )

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from joulefed.coordinator.api import metrics
 from joulefed.coordinator.log import history
 from joulefed.coordinator.log.formats import Checkpoint, RoundRecord
-from joulefed.coordinator.log.records import decode_stored, encode_stored
+from joulefed.coordinator.log.records import View, decode_stored, encode_stored
 from joulefed.coordinator.state import inspection
 from joulefed.coordinator.state.batteries import list_batteries
 from joulefed.coordinator.state.quality import collect_figures
@@ -113,9 +113,9 @@ class Queries:
         """Return each farm's activity and gateway load, and a histogram of the sensors' budgets."""
         parts = await self._ask_owners(endpoints.PARTITION_FLEET, parameters)
         farms = sorted((farm for part in parts for farm in part.farms), key=lambda farm: farm.farm_id)
-        return operator.Fleet(
-            farms, list(map(sum, zip(*(part.energy_counts for part in parts), strict=True)))
-        )
+        energy_counts = list(map(sum, zip(*(part.energy_counts for part in parts), strict=True)))
+        is_restored = self._tracker.view.control.restored_round_id > 0
+        return operator.Fleet(farms, energy_counts, is_restored=is_restored)
 
     async def explain_sensors(self, query: operator.SensorQuery) -> operator.SensorList:
         """Return the budget, the costs and the last decision of a sensor, or of a farm's sensors."""
@@ -127,7 +127,12 @@ class Queries:
         parts = await self._ask_owners(endpoints.PARTITION_BATTERIES, query, query.farm_id)
         batteries = sorted(
             (battery for part in parts for battery in part.batteries),
-            key=lambda battery: (battery.days_left is None, battery.days_left or 0.0, battery.charge_percent),
+            key=lambda item: (
+                item.days_left is None,
+                item.days_left or 0.0,
+                item.is_silent,
+                item.charge_percent,
+            ),
         )
         return operator.BatteryList(batteries[: query.limit], sum(part.sensor_count for part in parts))
 
@@ -137,15 +142,25 @@ class Queries:
 
     async def find_round(self, query: operator.RoundQuery) -> operator.ArchivedRound:
         """Return an ended round's summary and settings."""
-        view, round_id = self._tracker.view, query.round_id
-        if round_id is None:
-            round_id = max(head.position.round_id for head in view.heads)
+        view = self._tracker.view
+        round_id = await self._find_last_training_round(view) if query.round_id is None else query.round_id
         record = await history.find_record(
             self._read_blob, view.round.record, lambda item: item.round_id > round_id
         )
-        if record is None or query.round_id not in (None, record.summary.round_id):
+        if record is None or record.summary.round_id != round_id:
             raise InputError(f"no round with round_id={round_id} has ended")
         return operator.ArchivedRound(record.summary, record.settings, view.control.model, len(view.heads))
+
+    async def _find_last_training_round(self, view: View) -> int:
+        """Return the id of the newest ended round that a partition has opened."""
+        opened_round_id = max(head.position.round_id for head in view.heads)
+        newest = await history.read_record(self._read_blob, view.round.record)
+        async for record in history.iterate_records(self._read_blob, newest):
+            if (summary := record.summary).kind is operator.RoundKind.RESTORE:
+                raise InputError("no training round has ended since the restore")
+            if summary.kind is operator.RoundKind.TRAINING and summary.round_id <= opened_round_id:
+                return summary.round_id
+        raise InputError("no training round has ended")
 
     async def get_round_ledger(self, query: operator.LedgerQuery) -> bytes:
         """Return a partition's devices and ledger at the end of a round, in the format of a checkpoint."""
@@ -183,7 +198,8 @@ class Queries:
         if partition.spec is not None and partition.spec.round_id <= query.round_id:
             if partition.is_round_active:
                 raise UnavailableError(f"partition {partition.index} has yet to end round {query.round_id}")
-            checkpoint = partition.build_checkpoint(None, 0)  # The round ended moments ago.
+            # The round ended moments ago. Without `previous`, this is no entry of the log, and may change.
+            checkpoint = replace(partition.build_checkpoint(None, 0), previous=None)
         elif ref := find_round_checkpoint(partition, query.round_id):
             checkpoint = decode_stored(await self._read_blob(ref), Checkpoint)
         else:

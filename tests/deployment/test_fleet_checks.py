@@ -1,0 +1,46 @@
+"""What `doctor` and `fleet gateways` say of a gateway without a recorded contact."""
+
+from pathlib import Path
+
+import pytest
+
+from joulefed.deployment.fleet_checks import find_gateway_problems, list_gateways
+from joulefed.protocol.operator import FarmStatus, Fleet, GatewayLoad
+from joulefed.protocol.outcomes import LabelPolicy
+from tests.support.in_process_cli import run_for_json, run_in_process
+
+CONFIG_PATH = Path("cluster/clients/operator/client.toml")
+
+
+@pytest.fixture
+def describe_fleet(tmp_path, monkeypatch):
+    """A function that returns the row of `fleet gateways`, and the problems of `doctor`."""
+    monkeypatch.chdir(tmp_path)
+    run_for_json("cluster", "init", "cluster", "--sensors=8", "--replica=127.0.0.1")
+    run_for_json("gateway", "enroll", "--farm=north", "--gateway=barn", "--cluster=cluster")
+
+    def run_commands(*gateways, **fields):
+        fleet = Fleet([FarmStatus("north", 1, 0, 5.0, False, list(gateways))], [], **fields)
+        monkeypatch.setattr("joulefed.cli.commands.fleet_gateways.call_cluster", lambda *_: fleet)
+        _, row = run_in_process("fleet", "gateways", "--config", CONFIG_PATH).splitlines()
+        ((_, gateway),) = list_gateways(fleet, CONFIG_PATH)
+        return row, [problem.detail for problem in find_gateway_problems(gateway, **fields)]
+
+    return run_commands
+
+
+def test_unconnected_replacement_is_shown_instead_of_its_revoked_predecessor(describe_fleet):
+    revoked = GatewayLoad("barn", 60, 0, last_contact_s=5.0, certificate_serial="abc", is_revoked=True)
+    row, problems = describe_fleet(revoked)
+    assert "never" in row and "revoked" not in row
+    assert problems == ["no contact in the last 12 h"]
+
+
+def test_restored_cluster_knows_only_the_contacts_since_the_restore(describe_fleet):
+    row, problems = describe_fleet(is_restored=True)
+    assert "not since the restore" in row and problems == ["no contact since the restore"]
+
+
+def test_contact_that_an_older_release_did_not_record_is_unknown(describe_fleet):
+    row, (problem,) = describe_fleet(GatewayLoad("barn", 60, 0, LabelPolicy.RANDOMIZED))
+    assert "unknown" in row and "unknown last contact" in problem
