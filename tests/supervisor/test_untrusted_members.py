@@ -12,7 +12,7 @@ from joulefed.client.calls import call_endpoint
 from joulefed.client.operator import OperatorClient
 from joulefed.deployment.backup import restore_replica, write_backup
 from joulefed.deployment.certificates import get_identity
-from joulefed.errors import UnavailableError
+from joulefed.errors import InputError, UnavailableError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.endpoints import STATUS
 from joulefed.protocol.identity import Role
@@ -26,6 +26,7 @@ from joulefed.supervisor.etcd.executable import find_etcd
 from joulefed.supervisor.start_gate.client import GateClient, Grant
 from joulefed.supervisor.start_gate.gate import IsolatedStart, Phase
 from joulefed.tls import create_client_context
+from tests.faults.injection.replica import fail_writes
 from tests.supervisor.test_supervisor import (
     FIRST,
     NAMES,
@@ -201,6 +202,17 @@ async def test_supervisors_refuse_a_certificate_as_soon_as_its_revocation_has_re
             for address in operator.membership.addresses:
                 with pytest.raises(UnavailableError, match="revoked"):
                     await client.fetch_status(address)
+
+
+async def test_replica_with_a_full_disk_is_not_ready_and_supports_no_removal(cluster, operator):
+    with fail_writes(lambda: [cluster.processes[SECOND].pid]):  # etcd keeps running.
+        async with asyncio.timeout(30):
+            while "cannot write" not in (status := await operator.get_status()).replicas[1].detail:
+                await asyncio.sleep(0.1)
+        assert (status.replicas[1].is_ready, status.tolerated_failure_count) == (False, 0)
+        with pytest.raises(InputError, match="would lose the majority"):
+            await operator.remove_replica(THIRD)
+    await operator.wait_until_ready(90.0)
 
 
 async def test_isolated_members_elect_no_leader_without_the_third(cluster, operator, gateway):

@@ -23,6 +23,7 @@ class _GateReply(msgspec.Struct):
     detail: str = ""
     membership: Membership | None = None
     pending_serials: frozenset[str] = frozenset()
+    disk_error: str = ""
 
 
 async def inspect_replicas(session: aiohttp.ClientSession, cache: MembershipCache) -> list[ReplicaStatus]:
@@ -66,7 +67,8 @@ async def _inspect_replica(
         return ReplicaStatus(address.name, False, "unreachable", str(error), (), member.state)
     cache.adopt_membership(gate.membership)
     results = await fetch_worker_health(session, address, cache.membership.partition_count)
-    errors = [str(result) for result in results if not isinstance(result, Health)]
+    errors = [gate.disk_error] if gate.disk_error else []
+    errors += [str(result) for result in results if not isinstance(result, Health)]
     owned = tuple(result.partition for result in results if isinstance(result, Health) and result.is_owner)
     return ReplicaStatus(
         address.name, not errors, gate.state, gate.detail or "".join(errors[:1]), owned, member.state

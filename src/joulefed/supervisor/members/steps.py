@@ -25,7 +25,7 @@ class MemberReport(NamedTuple):
 
     is_waiting: bool  # Its etcd works, and waits at the start gate.
     stored_generation: int
-    copied_generation: int  # Negative until its workers have caught up.
+    copied_generation: int  # Negative until its workers have caught up, and while its disk takes no writes.
 
 
 Reports = Mapping[str, MemberReport]

@@ -41,6 +41,7 @@ class GateStatus(msgspec.Struct, frozen=True):
     copied_generation: int = -1  # The last one for which its workers have fetched the blobs that they lack.
     pending_serials: frozenset[str] = frozenset()  # Of removed replicas that may still be connected to etcd.
     is_rebuilding: bool = False
+    disk_error: str = ""  # Why it cannot store blobs.
     disk: Disk = Disk()  # At its last inspection.
 
 
@@ -75,7 +76,9 @@ class PeerStatuses(msgspec.Struct):
     def reports(self) -> dict[str, MemberReport]:
         return {
             replica.name: MemberReport(
-                reply.state is Phase.WAITING, reply.stored_generation, reply.copied_generation
+                reply.state is Phase.WAITING,
+                reply.stored_generation,
+                -1 if reply.disk_error else reply.copied_generation,
             )
             for replica, reply in self.replies.items()
         }

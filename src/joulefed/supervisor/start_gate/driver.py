@@ -15,6 +15,7 @@ import secrets
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Mapping, Sequence
+from typing import NoReturn
 
 import structlog
 from msgspec.structs import replace
@@ -40,6 +41,7 @@ from joulefed.storage.metadata import (
     parse_membership,
 )
 from joulefed.storage.sqlite_store import SqliteStore
+from joulefed.supervisor.disk_probe import find_disk_error
 from joulefed.supervisor.start_gate.client import GateClient, GateStatus, PeerStatuses
 from joulefed.supervisor.start_gate.gate import (
     Disk,
@@ -59,6 +61,7 @@ MAX_BACKOFF_S = 4.0
 BACKOFF_RESET_S = 20.0
 METADATA_POLL_INTERVAL_S = 1.0
 METADATA_WATCH_TIMEOUT_S = 20.0
+DISK_PROBE_INTERVAL_S = 2.0
 FAILURE_SIGNALS = (Signal.RESTART_NEEDED, Signal.ETCD_FAILED, Signal.WORKER_EXITED)
 logger = structlog.get_logger()
 
@@ -72,6 +75,7 @@ class GateDriver(ABC):
         self.client = GateClient(config.tls)
         self.state = GateState(generation=secrets.randbits(52))
         self.detail = ""
+        self._disk_error = ""
         self.is_store_available = False  # Whether the last read succeeded.
         self.is_round_active = False
         self.is_rebuilding = False  # From finding its metadata corrupt until it serves again.
@@ -128,6 +132,7 @@ class GateDriver(ABC):
             self._workers.copied_generation,
             self.pending_serials,
             self.is_rebuilding,
+            self._disk_error if self.state.phase is Phase.SERVING else "",
         )
 
     def adopt_membership(self, membership: Membership | None) -> None:
@@ -209,8 +214,15 @@ class GateDriver(ABC):
         partition_count = self.membership.partition_count
         await self._workers.start(self.membership, self.state.is_disk_complete)
         return await wait_for_first(
-            self._workers.wait_for_exit(self._record_complete_disk), self._follow_metadata(partition_count)
+            self._workers.wait_for_exit(self._record_complete_disk),
+            self._follow_metadata(partition_count),
+            self._probe_disk(),
         )
+
+    async def _probe_disk(self) -> NoReturn:
+        while True:
+            self._disk_error = await asyncio.to_thread(find_disk_error, self.config.data_directory)
+            await asyncio.sleep(DISK_PROBE_INTERVAL_S)
 
     def _record_complete_disk(self) -> None:
         if self.state.phase is Phase.SERVING:
