@@ -316,6 +316,8 @@ class Ledger:
         will_poll, requested_at_s = rows["poll_after_s"] < MAX_QUANTITY, now_s - rows["waited_s"]
         if self.spec:  # A report may hold the final check-in of a sensor that woke after the previous close.
             requested_at_s[~will_poll & (requested_at_s < self.spec.opened_at_s)] = np.inf
+        is_earliest = requested_at_s < table.woke_at_s[sensors]
+        table.write_rows(sensors[is_earliest], report_delay_s=rows["waited_s"][is_earliest])
         table.write_rows(
             sensors,
             seen_round_number=self.round_number,

@@ -72,6 +72,7 @@ class ReportTable(Table):
 
     seen_round_number: Indexes = add_column("i4", UNDECLARED)  # Of the last check-in or first declaration.
     woke_at_s: Floats = add_column("f8", np.inf)  # The first request since the newest announcement.
+    report_delay_s: Floats = add_column("f4", 0.0)  # How long that request waited to be reported.
     poll_at_s: Floats = add_column("f8", np.inf)  # The next request of a sensor that waits for a job.
     # Of the last update in a published version; before one, of the first declaration and the first report.
     served_round_number: Indexes = add_column("i4", 0)
