@@ -49,6 +49,7 @@ REPORT_DTYPE = np.dtype(
         ("gauge_step_j", "<f4"),
         ("remaining_life_s", "<f4"),  # Of a cell's service life; otherwise 0.
         ("elapsed_life_fraction", "<f8"),  # Of a cell within its service life; otherwise 0.
+        ("max_elapsed_s", "<f8"),  # Since the previous report, if the clock has stepped since; otherwise 0.
         ("waited_s", "<f8"),  # Since the sensor's request.
         ("poll_after_s", "<f8"),  # Until its next one: 0 if it waits for this answer, MAX_QUANTITY for never.
         ("max_delay_s", "<f8"),  # The longest that the report can have been in transit, which `age_s` omits.

@@ -129,3 +129,17 @@ def test_cell_with_a_stuck_gauge_lasts_its_service_life_although_its_count_start
         )
         stored_j -= 5 + job_j.item()
     assert -1e-6 <= stored_j < 100
+
+
+@pytest.mark.parametrize(("has_stepped", "expected_days"), [(True, 1), (False, 201)])
+def test_step_of_the_clock_releases_no_allowance(has_stepped, expected_days):
+    log = MemoryLog(quorum=1)
+    log.connect_gateway()
+    log.open_round()
+    profile = replace(LOCAL_PROFILE, train_j=1e5, message_j=0.0)
+    item = replace(CHECK_IN, energy_j=30_000.0, profile=profile, battery=Battery(30_000, 0, 1000 * DAY_S))
+    log.send_request(CheckIns(0, [item]))
+    log.now_s += 200 * DAY_S
+    log.clock_stepped_at_s = log.now_s if has_stepped else 0.0
+    (decision,) = log.send_request(CheckIns(0, [replace(item, sequence=2)])).decisions
+    assert decision.budget_j == pytest.approx(30 * expected_days, rel=0.03)

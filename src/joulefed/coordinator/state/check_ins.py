@@ -19,7 +19,11 @@ import numpy as np
 
 from joulefed.coordinator.log.formats import PlanEntry
 from joulefed.coordinator.log.records import Control, View
-from joulefed.coordinator.state.measurement_times import find_stale_reports, invalidate_delay_bounds
+from joulefed.coordinator.state.measurement_times import (
+    bound_elapsed_times,
+    find_stale_reports,
+    invalidate_delay_bounds,
+)
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.reports import ResolvedCheckIns, build_reports, find_lost_sensors
 from joulefed.coordinator.state.rounds import OVERDUE_POLL_S, build_round_status, is_opening_overdue
@@ -60,6 +64,7 @@ def plan_check_ins(
     reports, received, report_rows = build_reports(ledger, view, requests, now_s)
     sensors = reports.rows["sensor"]
     invalidate_delay_bounds(ledger, reports.rows, now_s, clock_stepped_at_s)
+    bound_elapsed_times(ledger, reports.rows, now_s, clock_stepped_at_s, view.round.settings.period_s)
     is_stale, needs_poll = find_stale_reports(ledger, view, requests, reports.rows, report_rows, now_s)
     exclusions = _find_exclusions(view.control, requests, reports.rows, is_stale)
     # For the selector, an excluded sensor has nothing to train on, so no forecast counts on it either.

@@ -1,6 +1,6 @@
-"""Whether a measurement certainly follows a restore, or the deadline of an unresolved offer.
+"""Whether a measurement certainly follows a restore or an offer's deadline, and the time since the last one.
 
-Either conclusion frees energy, so neither may rest on the arrival time less `age_s` alone: that omits the
+Each of these frees energy, so none may rest on the arrival time less `age_s` alone: that omits the
 report's time in transit, and the clock may have stepped.
 """
 
@@ -24,6 +24,19 @@ def invalidate_delay_bounds(ledger: Ledger, rows: Records, now_s: float, clock_s
     """
     ended_at_s = clock_stepped_at_s + ANNOUNCEMENT_LEAD_S + ledger.expiries.deadline_s.max()
     rows["max_delay_s"][now_s - rows["max_delay_s"] - rows["age_s"] < ended_at_s] = np.inf
+
+
+def bound_elapsed_times(
+    ledger: Ledger, rows: Records, now_s: float, clock_stepped_at_s: float, period_s: float
+) -> None:
+    """Set `max_elapsed_s` in `rows` (REPORT_DTYPE). Before the clock's last step, only rounds show time."""
+    sensors = rows["sensor"].copy()
+    round_counts = np.minimum(
+        ledger.round_id - ledger.reports.recorded_round_id[sensors], ledger.round_number
+    )
+    has_stepped = ledger.batteries.counted_until_s[sensors] < clock_stepped_at_s
+    bounds_s = max(now_s - clock_stepped_at_s, 0.0) + (round_counts + 1) * period_s
+    rows["max_elapsed_s"] = np.where(has_stepped, bounds_s, 0.0)
 
 
 def find_stale_reports(

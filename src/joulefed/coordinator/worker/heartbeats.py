@@ -40,7 +40,7 @@ class HeartbeatSender:
         self._workers = workers
         self._timeout_s = config.failover_timeout_s
         self._loop_busy_since_s = math.inf
-        tracker.build_liveness_record = self._build_record
+        tracker.build_liveness_record = self._build_timed_record
 
     async def send_heartbeats(self) -> None:
         """Run until cancelled. A process that has nothing to write reads, which tests its watch."""
@@ -108,6 +108,10 @@ class HeartbeatSender:
         return (
             build_liveness_record(self._config.name, self._workers[0].index, partitions) if partitions else {}
         )
+
+    def _build_timed_record(self) -> dict[str, bytes]:
+        is_leader = 0 in self._list_served_partitions()
+        return self._build_record() | (self._tracker.clock.build_time_record() if is_leader else {})
 
     async def _run_thread(self, main_loop: asyncio.AbstractEventLoop) -> None:
         """Writes overlap, because one that an election drops ends only at its timeout."""

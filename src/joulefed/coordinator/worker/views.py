@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from joulefed.coordinator.log.records import ROUND_KEY, RoundEntry, View, encode_stored, parse_view
 from joulefed.coordinator.state.takeover import LIVENESS_KEY_PREFIX, Liveness
-from joulefed.coordinator.worker.cluster_clock import ClusterClock
+from joulefed.coordinator.worker.cluster_clock import LEADER_TIME_KEY, ClusterClock
 from joulefed.coordinator.worker.transactions import SwapBatcher
 from joulefed.errors import JoulefedError, UnavailableError
 from joulefed.runtime.tasks import BackgroundTasks
@@ -214,6 +214,8 @@ class ViewTracker:
                 event.set()
         if ROUND_KEY in changes:
             self.clock.synchronize_with(self.view.round, time_s - self.current_at_s)
+        elif self.clock.is_estimated and LEADER_TIME_KEY in changes.keys() - self.build_liveness_record():
+            self.clock.follow_leader(changes[LEADER_TIME_KEY].value, time_s - self.current_at_s)
         self.liveness.record_changes(changes, self.view, time_s)
 
 

@@ -100,7 +100,7 @@ class BatteryTable(Table):
         new |= self._compute_trends(sensors, new, elapsed_s, job_j)
         if new["is_cell"].any():
             cell_columns, usable_j = self._compute_allowances(
-                sensors, new, elapsed_s, job_j, standing_w, reports["elapsed_life_fraction"]
+                sensors, new, elapsed_s, job_j, standing_w, reports
             )
             new |= {name: np.where(new["is_cell"], values, 0.0) for name, values in cell_columns.items()}
             np.minimum(reading_j, usable_j, out=reading_j, where=new["is_cell"])
@@ -152,7 +152,7 @@ class BatteryTable(Table):
         elapsed_s: Floats,
         job_j: Floats,
         standing_w: Floats,
-        elapsed_fraction: Floats,
+        reports: Records,
     ) -> tuple[dict[str, Floats], Floats]:
         """Return the columns of cells, and the joules that each may use."""
         reading_j, step_j, remaining_s = new["reading_j"], new["gauge_step_j"], new["remaining_life_s"]
@@ -165,6 +165,7 @@ class BatteryTable(Table):
         is_uncounted = is_new_cell | (reading_j > lowest_j + tolerance_j)
         restarts_count = is_uncounted | (reading_j < lowest_j)
         counted_j = np.where(restarts_count, 0.0, self.counted_j[sensors] + standing_w * elapsed_s + job_j)
+        elapsed_fraction, max_elapsed_s = reports["elapsed_life_fraction"], reports["max_elapsed_s"]
         even_charge_j = new["capacity_j"] * (1 - elapsed_fraction)
         np.copyto(counted_j, (reading_j - even_charge_j).clip(0), where=is_uncounted & (elapsed_fraction > 0))
         lowest_j = np.where(restarts_count, reading_j, lowest_j)
@@ -172,7 +173,8 @@ class BatteryTable(Table):
             bound_cell_charges(lowest_j, step_j, counted_j) - standing_w * remaining_s, 0.0
         )
         allowance_j = np.where(is_new_cell, 0.0, self.allowance_j[sensors] - job_j)
-        released_fraction = np.where(is_new_cell, DAY_S, elapsed_s) / np.maximum(remaining_s, 1.0)
+        released_s = np.where(max_elapsed_s > 0, np.minimum(elapsed_s, max_elapsed_s), elapsed_s)
+        released_fraction = np.where(is_new_cell, DAY_S, released_s) / np.maximum(remaining_s, 1.0)
         allowance_j += np.maximum(surplus_j - allowance_j, 0.0) * np.minimum(released_fraction, 1.0)
         columns = {
             "allowance_j": allowance_j,
