@@ -2,6 +2,7 @@ import asyncio
 from contextlib import suppress
 
 import pytest
+from aiocoap.transports.tcp import TcpConnection
 
 from joulefed.protocol.sensor_messages import JobStatus, StatusRequest
 from joulefed.sensor import transport
@@ -73,3 +74,36 @@ async def test_idle_connection_is_replaced_before_its_next_request(proxy, monkey
     monkeypatch.setattr(transport, "MAX_IDLE_S", 0.0, raising=False)
     await request_status(proxy)
     await wait_until(lambda: (proxy.opened_count, proxy.closed_count) == (2, 1))
+
+
+async def test_response_that_arrives_as_its_request_is_cancelled_raises_no_error(proxy, monkeypatch):
+    loop_errors, data_received = [], TcpConnection.data_received
+    asyncio.get_running_loop().set_exception_handler(lambda _, context: loop_errors.append(context))
+
+    def cancel_before_response(connection, data):
+        if not connection._local_is_server:
+            task.cancel()
+        data_received(connection, data)
+
+    monkeypatch.setattr(TcpConnection, "data_received", cancel_before_response)
+    task = asyncio.create_task(request_status(proxy))
+    with pytest.raises(asyncio.CancelledError):
+        await task
+    assert loop_errors == []
+    await request_status(proxy)
+
+
+async def test_connection_that_is_lost_before_it_is_pooled_is_replaced(proxy, monkeypatch):
+    monkeypatch.setattr(transport, "MAX_IDLE_S", 0.0)
+    send_settings = TcpConnection._send_initial_csm
+
+    def lose_connection(connection):
+        send_settings(connection)
+        if not connection._local_is_server:
+            monkeypatch.undo()
+            connection._transport.abort()
+
+    monkeypatch.setattr(TcpConnection, "_send_initial_csm", lose_connection)
+    with pytest.raises(transport.UnansweredError, match="unreachable"):
+        await request_status(proxy)
+    await request_status(proxy)

@@ -39,7 +39,7 @@ class _Stream:
         self.request_count += 1
         try:
             return await response
-        except asyncio.CancelledError:  # A timeout, here or in a caller.
+        except BaseException:  # A network error, or a timeout here or in a caller.
             self.is_retired = True
             raise
         finally:
@@ -74,12 +74,23 @@ class SensorTransport:
         try:
             async with asyncio.timeout(EXCHANGE_TIMEOUT_S):
                 stream = await self._connect_request(uri, request)
-                response = self._context.request(request, handle_blockwise=False).response
+                response = self._send_request(request)
                 return await (stream.wait_for_response(response) if stream else response)
         except TimeoutError:
             raise UnansweredError(f"{uri} did not answer in {EXCHANGE_TIMEOUT_S:g} s") from None
         except (error.Error, OSError, RuntimeError) as failure:  # uvloop: RuntimeError on a closed socket.
             raise UnansweredError(f"{uri} is unreachable: {failure.__cause__ or failure!r}") from failure
+
+    async def _send_request(self, request: Message) -> Message:
+        exchange = self._context.request(request, handle_blockwise=False)
+        try:
+            await asyncio.wait([exchange.response])
+            return exchange.response.result()
+        finally:
+            # aiocoap would notice a cancellation only in the loop's next iteration. A response or an error
+            # before then raises InvalidStateError, which closes a connection that other sensors share.
+            if exchange.response.cancel():
+                exchange._response_cancellation_handler(exchange.response)
 
     async def _connect_request(self, uri: str, request: Message) -> _Stream | None:
         """Set `request.remote`, and return its stream if it is a TCP connection."""
@@ -93,4 +104,8 @@ class SensorTransport:
                 return None
             if stream is None or stream.connection is not request.remote:
                 stream = self._streams[uri] = _Stream(request.remote, now_s)
+            # aiocoap evicts a connection when it is lost, which can be before it adds it to its pool.
+            if stream.connection._transport.is_closing():
+                self._streams.pop(uri).retire_connection()
+                raise ConnectionResetError("the connection was closed before the request")
             return stream
