@@ -164,3 +164,25 @@ async def test_gateway_that_refuses_the_optional_fields_gets_whole_uploads_until
     await offloads.run_round()
     await offloads.run_round()
     assert (await offloads.run_round())[0] < 100
+
+
+@pytest.mark.parametrize(
+    "gateway_id",
+    [
+        "gateway",
+        pytest.param(
+            "other",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bug-offload-above-gateway-limit-repeats-forever.md",
+            ),
+        ),
+    ],
+)
+async def test_offload_fits_max_readings_bytes_of_its_gateway(offloads, gateway_id):
+    await offloads.erase_store(gateway_id)
+    await offloads.farm.stop_device(gateway_id)
+    await offloads.farm.start_gateway(gateway_id, max_readings_bytes=FULL_BYTES // 2)
+    byte_count, _ = await offloads.run_round(gateway_id=gateway_id)
+    assert byte_count <= FULL_BYTES // 2

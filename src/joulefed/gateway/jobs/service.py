@@ -135,7 +135,7 @@ class SensorService:
             goodput_bps=request.goodput_bps,
             has_labels=not is_faulty and len(self._get_history(sensor).times_s) > 0,
             profile=request.profile,
-            missing_bytes=request.missing_bytes,
+            missing_bytes=min(request.missing_bytes, self.config.max_readings_bytes),
             observation_tag=_compute_observation_tag(self.labels.get_history(sensor.plot_id)),
             battery=sensor.energy.describe_battery(request.energy_unit),
         )
