@@ -51,7 +51,7 @@ version than the first.
 | A request's nonce protects at most one response; a truncated option raises `IndexError` | aiocoap `oscore.py` | Holds |
 | A retransmitted datagram gets the stored response, not a replay error | aiocoap `messagemanager.py` | Holds for 247 s. For the size of the table, see `sensor-input-limits.md` |
 | The ID Contexts are R1, R2‖ID1 and R2‖R3, of 8 random bytes each, sent as CBOR byte strings; request #1 is not executed | RFC 8613, appendix B.2, and its source in `core-wg/oscoap` | Holds |
-| A replayed request #2 is refused, and every cached R2 is removed on success | RFC 8613, appendix B.2 | Holds. Replays of request #1 can evict a pending R2, a denial of service that the appendix describes |
+| A replayed request #2 is refused, and every cached R2 is removed on success | RFC 8613, appendix B.2 | Holds. Replays of request #1 could evict a pending R2, a denial of service that the appendix describes, [since fixed](bug-replays-block-oscore-negotiation.md) |
 | `synchronous = FULL` syncs the log at each commit; a failed sync has a code that ends in `_FSYNC` | SQLite `wal.c`, `os_unix.c` | Holds |
 | `-wal` and `-shm` get the database's mode 0600; `data_version` shows another connection's commit | SQLite `os_unix.c`; 3.40.1, tried | Holds |
 

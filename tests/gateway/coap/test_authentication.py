@@ -5,6 +5,7 @@ import pytest
 from aiocoap import Code, Message, oscore
 
 from joulefed.errors import UnavailableError
+from joulefed.gateway.coap.authentication import ProtectedSite
 from joulefed.protocol.sensor_keys import compute_key_id
 from joulefed.protocol.sensor_messages import CheckInReply, KeyGenerationHint, encode_payload
 from joulefed.sensor.requests import send_request
@@ -120,6 +121,57 @@ async def test_echo_resumes_a_context_without_repeating_a_request_or_a_nonce(
         await farm.stop_device()
         await farm.start_gateway(transports=("udp",))
     assert len(set(key_nonce_pairs)) == len(key_nonce_pairs)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-cloned-gateway-reuses-oscore-nonces.md"
+)
+@pytest.mark.parametrize("is_original_restarted", [False, True])
+async def test_two_copies_of_a_gateway_share_no_nonce_and_execute_no_request_twice(
+    farm, executed_requests, key_nonce_pairs, monkeypatch, is_original_restarted
+):
+    sites, render_to_pipe = [], ProtectedSite.render_to_pipe
+
+    async def render_with_first_site(site, pipe):
+        sites[:] = sites or [site]
+        await render_to_pipe(sites[0], pipe)
+
+    def copy_site(site):
+        copy = ProtectedSite(site._resources)
+        copy.set_sensors(session.sensor for session in site._sessions.values())
+        return copy
+
+    monkeypatch.setattr(ProtectedSite, "render_to_pipe", render_with_first_site)
+    await farm.start_gateway()
+    recorder = RecordingTransport(farm.transport)
+    channel = farm.open_channel("a", recorder)
+    response = await channel.exchange_message(build_check_in())
+    channel._context.id_context = channel._context.nonces
+    sites[:] = [copy_site(sites[0]) if is_original_restarted else sites[0], copy_site(sites[0])]
+    for _ in range(4):
+        response = await channel.exchange_message(build_check_in())
+        if response.code == Code.UNAUTHORIZED:
+            response = await channel.exchange_message(build_check_in(echo=response.opt.echo))
+        assert response.code == Code.CHANGED
+        assert (await channel.exchange_message(build_check_in(echo=response.opt.echo))).code == Code.CHANGED
+        sites.reverse()
+        for request in recorder.requests[-2:]:
+            await farm.transport.exchange_message(farm.get_uri(), request.copy())
+    assert len(set(key_nonce_pairs)) == len(key_nonce_pairs)
+    assert len(executed_requests) == 9
+
+
+async def test_replayed_first_requests_do_not_interrupt_a_negotiation(farm):
+    await farm.start_gateway()
+    recorder = RecordingTransport(farm.transport)
+    channel = farm.open_channel("a", recorder)
+
+    async def replay_first_request(key_generation):
+        for _ in range(50):
+            await farm.transport.exchange_message(farm.get_uri(), recorder.requests[0].copy())
+
+    channel._record_rekey = replay_first_request
+    assert (await send_request(channel, CHECK_IN, CheckInReply)).round_id == 1
 
 
 async def test_sensor_that_ignores_echo_challenges_gets_a_new_negotiation(farm):

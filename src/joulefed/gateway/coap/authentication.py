@@ -10,7 +10,6 @@ Such a client, which shows itself by a bare ID Context, is first asked to prove 
 import math
 import secrets
 import time
-from collections import deque
 from collections.abc import Iterable
 
 import structlog
@@ -34,13 +33,28 @@ from joulefed.protocol.sensor_security import (
 
 MAX_UNKNOWN_KEY_COUNT = 256
 FAULT_DURATION_S = 3600.0  # How long a refused request counts as a fault, and is not logged again.
-MAX_PENDING_NONCES = 4
+_NONCE_MODULUS = 1 << 8 * NONCE_BYTES
 # Per sensor and start. Each takes a random 39-bit sequence number under a key that earlier starts have used,
 # so replays must not be able to draw many (journal/oscore-restarts.md).
 MAX_ECHO_CHALLENGES = 3
 # Outer blocks are unauthenticated until the last one, so they cannot evict the sensors' inner transfers.
 MAX_UNFRAGMENTED_BYTES = 2**20
 MAX_OUTER_BUFFERED_BYTES = 8 * 2**20
+
+
+class _PendingNonces:
+    """Consecutive nonces from a random start. They need no memory, so replays cannot evict one."""
+
+    def __init__(self) -> None:
+        self._start = secrets.randbelow(_NONCE_MODULUS)
+        self._count = 0
+
+    def draw_nonce(self) -> bytes:
+        self._count += 1
+        return ((self._start + self._count - 1) % _NONCE_MODULUS).to_bytes(NONCE_BYTES)
+
+    def __contains__(self, nonce: bytes) -> bool:
+        return (int.from_bytes(nonce) - self._start) % _NONCE_MODULUS < self._count
 
 
 class _Session:
@@ -50,7 +64,7 @@ class _Session:
         self.sensor = sensor
         self.context: SecurityContext | None = None
         # Each nonce establishes at most one context, so a replay can never reset a replay window.
-        self.pending_nonces: deque[bytes] = deque(maxlen=MAX_PENDING_NONCES)
+        self.pending_nonces = _PendingNonces()
         self.echo = secrets.token_bytes(NONCE_BYTES)
         self.echo_challenge_count = 0
 
@@ -81,15 +95,13 @@ class _Session:
         """Adopt `verified` if its request was fresh. Return whether it is the established context."""
         has_echoed = self.context is None and verified.echo_recovery is not None
         if has_echoed or verified.nonces[:NONCE_BYTES] in self.pending_nonces:
-            self.pending_nonces.clear()
+            self.pending_nonces = _PendingNonces()
             self.context = verified
         return verified is self.context
 
     def build_challenge(self, request_nonces: bytes, request_id: oscore.RequestIdentifiers) -> Message:
         """Return response #1 of appendix B.2: a protected 4.01 with a new nonce as its 'kid context'."""
-        nonce = secrets.token_bytes(NONCE_BYTES)
-        self.pending_nonces.append(nonce)
-        context = self.derive_context(nonce, implicit_suffix=request_nonces)
+        context = self.derive_context(self.pending_nonces.draw_nonce(), implicit_suffix=request_nonces)
         request_id.can_reuse_nonce = False
         response, _ = context.protect(Message(code=Code.UNAUTHORIZED), request_id)
         # aiocoap writes a 'kid context' only into requests. RFC 8613, section 6.1, gives the option's layout.
