@@ -5,7 +5,7 @@ import pytest
 from joulefed.deployment.sensors.sensor_files import SensorFiles
 from joulefed.errors import InputError
 from joulefed.gateway.store.farm_store import FarmStore
-from joulefed.protocol.sensor_keys import derive_master_secret
+from joulefed.protocol.sensor_keys import Algorithm, derive_master_secret
 
 FILES = SensorFiles(Path("sensors"), "farm")
 SENSOR_ROWS = "dev_eui;Farm ID;plot_id\n007;farm;north\n1E5;farm;south\nx;other;north\n"
@@ -180,3 +180,10 @@ def test_one_device_stays_one_sensor_in_every_spelling(import_sensors, run_comma
     assert list(read_records("b")) == FILES.list_ids() == ["00-AA-00-BB-00-CC-00-D2"]
     run_command("sensor", "retire", "00AA00BB00CC00D2")
     assert read_records() == {}
+
+
+def test_sensor_on_tcp_gets_the_algorithm_that_libcoap_supports(import_sensors, run_command):
+    import_sensors()
+    Path("more.csv").write_text("sensor_id,plot_id\nnew,north\n")
+    run_command("sensor", "import", "more.csv", "--gateway-uri", "coap+tcp://127.0.0.1:5683")
+    assert read_records()["new"].algorithm is Algorithm.CCM

@@ -103,9 +103,7 @@ async def test_coap_client_transfers_a_slice_and_large_readings(farm, tmp_path, 
     reply = await post_with_libcoap(tmp_path, uri, "slice", PAYLOADS["slice-request"], options)
     assert len(reply[2]) == 2048
     readings = cbor2.loads(PAYLOADS["readings-upload"])[1].ljust(96000, b"\0")
-    reply = await post_with_libcoap(
-        tmp_path, uri, "readings", cbor2.dumps([1, readings]), [*options, "-b1024"]
-    )
+    reply = await post_with_libcoap(tmp_path, uri, "readings", cbor2.dumps([1, readings]), options)
     assert reply == [1, JobState.RECEIVED, ""]
     await wait_until(lambda: farm.coordinator.list_saved_sensors() == [KEYS["sensor_id"]])
 

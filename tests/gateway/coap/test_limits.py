@@ -11,7 +11,9 @@ from aiocoap import CON, Code, Message, error
 
 from joulefed.gateway.coap import deduplication, tcp_server
 from joulefed.gateway.coap.options import MAX_OPTION_BYTES, limit_option_bytes
+from joulefed.protocol.sensor_keys import Algorithm
 from joulefed.protocol.sensor_messages import JobStatus, StatusRequest
+from joulefed.protocol.sensor_security import STREAM_BLOCK_BYTES
 from joulefed.sensor.requests import send_request
 from tests.support.waiting import TIMEOUT_S
 
@@ -105,3 +107,11 @@ def test_invalid_options_make_a_message_unparsable(options):
     limit_option_bytes()
     with pytest.raises(error.UnparsableMessage):
         Message.decode(b"\x40\x02\0\0" + options)
+
+
+async def test_gateway_announces_no_bert_and_a_message_size_that_aes_ccm_can_encrypt(farm):
+    await farm.start_gateway()
+    await send_request(farm.open_channel("a"), StatusRequest(7), JobStatus)
+    settings = farm.transport._streams[farm.get_uri()].connection._remote_settings
+    assert STREAM_BLOCK_BYTES[Algorithm.CCM] + MAX_OPTION_BYTES < settings["max-message-size"] <= 65535
+    assert "block-wise-transfer" not in settings

@@ -26,7 +26,7 @@ from joulefed.learning.blocks import BLOCK_DTYPE, VALUE_DTYPE, count_slice_block
 from joulefed.learning.trainer import Trainer
 from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM
 from joulefed.protocol.sensor_energy import EnergyStorage
-from joulefed.protocol.sensor_keys import SECRET_BYTES, Algorithm, derive_master_secret
+from joulefed.protocol.sensor_keys import SECRET_BYTES, derive_master_secret
 from joulefed.sensor.config import FileSensorConfig, GatewayAddress
 
 
@@ -196,7 +196,6 @@ class Enrollment:
         config = config or FileSensorConfig(
             **self._create_identity(row.sensor_id),
             gateways=(),
-            algorithm=Algorithm.GCM if address.uri.startswith("coap+tcp") else Algorithm.CCM,
             readings_file=self._get_default_readings_file(row.sensor_id),
         )
         previous_gauges = (

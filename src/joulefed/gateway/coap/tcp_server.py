@@ -4,12 +4,16 @@ import asyncio
 import socket
 
 from aiocoap import Code, Message
+from aiocoap.optiontypes import UintOption
 from aiocoap.tokenmanager import TokenManager
 from aiocoap.transports.tcp import TcpConnection, TCPServer, _extract_message_size
 
 READ_BYTES = 2**13  # Per read, beyond the current message. A message can be as short as 2 bytes.
 MAX_PARTIAL_BYTES = 32 * 2**20  # Of all connections' incomplete messages.
 MAX_UNANSWERED_COUNT = 4096  # Of all connections' requests.
+# libcoap sizes its blocks by the announced Max-Message-Size, and AES-CCM encrypts at most 65,535 bytes.
+ANNOUNCED_MESSAGE_BYTES = 62 * 1024
+_MAX_MESSAGE_SIZE_OPTION = 2  # RFC 8323, section 5.3.1.
 
 
 class BoundedTcpServer(TCPServer):  # type: ignore[misc]
@@ -55,6 +59,12 @@ class BoundedTcpServer(TCPServer):  # type: ignore[misc]
 
 
 class _Connection(TcpConnection, asyncio.BufferedProtocol):  # type: ignore[misc]
+    def _send_initial_csm(self) -> None:
+        """Announce no BERT, whose blocks libcoap truncates under OSCORE. Larger messages stay valid."""
+        settings = Message(code=Code.CSM)
+        settings.opt.add_option(UintOption(_MAX_MESSAGE_SIZE_OPTION, ANNOUNCED_MESSAGE_BYTES))
+        self._send_message(settings)
+
     def get_buffer(self, sizehint: int) -> bytearray:
         missing_bytes = sum(_extract_message_size(self._spool) or ()) - len(self._spool)
         self._buffer = bytearray(missing_bytes + READ_BYTES)
