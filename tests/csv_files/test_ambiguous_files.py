@@ -172,6 +172,8 @@ def test_other_capitals_are_no_zone(find_offset_hours, heading):
         "Timestamp,Plot ID,Date,Value\n2025-08-20 07:02,creek,last Monday,1",
         "Timestamp,Plot ID,Date,Time,Value\n2025-08-14 21:14,creek,2025-08-14,09:00,1",
         "datetime,year,month,day,a,b\n2025-08-20 07:00,2025,8,14,1,2",
+        "datetime,year,month,day,a,b\n2025-08-20 07:00,2025,August,14,1,2",
+        "datetime,year,month,day,a,b\n2025-08-20 07:00,25,8,14,1,2",
     ],
 )
 def test_two_columns_that_disagree_on_the_time_are_refused(load_text, text):
@@ -228,3 +230,93 @@ def test_row_order_separates_the_repeated_hour_at_any_interval(
 def test_row_with_an_offset_takes_no_local_time_from_another_row(load_text):
     rows = load_text("plot_id,time,value\ncreek,2025-01-07 18:00+01:00,0\nnorth,2025-01-07 18:00,1")
     assert [row.local_time_s for row in rows] == [None, rows[1].time_s + 3600]
+
+
+@pytest.mark.parametrize("zone", ["", "Europe/London", "Europe/Berlin", "America/Los_Angeles"])
+@pytest.mark.parametrize(
+    ("title", "expected_hours"),
+    [
+        ("Times in UTC (24-hour clock)", 0),
+        ("Times in UTC (12-hour clock)", 0),
+        ("Times in UTC,06/30/2025 - 07/30/2025", 0),
+        ("Times: UTC,3 June 2025", 0),
+        ("Times: 2025-06-01 to 2025-06-30 UTC", 0),
+        ("Time zone: UTC,2 m above ground", 0),
+        ("Time zone: Coordinated Universal Time (UTC),Station: North", 0),
+        ("Time zone: Zulu Time (UTC)", 0),
+        ("Time zone: Pacific Standard Time (UTC-8),Elevation: 120 m", -8),
+        ("Time zone: UTC-8 (does not observe DST)", -8),
+        ("Time zone: UTC-08:00,Daylight Saving Time is not applied", -8),
+        ("Times are UTC with no adjustment for daylight saving", 0),
+        ("Time zone: UTC+1,DST: none", 1),
+        ("Time zone: UTC+1,Sector 4", 1),
+        ("Time zone: UTC-6,Minnesota", -6),
+        ("Time zone: UTC/GMT +2 hours", 2),
+    ],
+)
+def test_other_words_of_a_title_leave_its_offset_unchanged(find_offset_hours, title, expected_hours, zone):
+    assert find_offset_hours(f"{title}\ntime", zone) == expected_hours
+
+
+@pytest.mark.parametrize("unit", ["yyyy-mm-dd hh:mm", "TS", "ISO 8601"])
+def test_row_of_units_leaves_the_offset_of_a_heading_unchanged(load_text, unit):
+    (time_s,) = load_text(f"Time (UTC),a,b\n{unit},,\n2025-07-01 14:00,1,2", zone="Europe/London").times_s
+    assert time_s == datetime(2025, 7, 1, 14, tzinfo=UTC).timestamp()
+
+
+def test_local_zone_must_have_every_stated_offset(find_offset_hours):
+    with pytest.raises(InputError, match="names no known zone"):
+        find_offset_hours("Times are UTC (local time is UTC+2)\ntime", "Europe/Berlin")
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+@pytest.mark.parametrize("interval_s", [600, 1800, 3600])
+def test_file_sorted_by_local_time_keeps_both_passes_of_the_repeated_hour(load_text, interval_s, direction):
+    start_s = int(datetime(2025, 10, 25, 22, tzinfo=UTC).timestamp())
+    expected = [start_s + index * interval_s for index in range(50)]
+    moments = sorted((datetime.fromtimestamp(time_s, BERLIN) for time_s in expected), key="{:%F %T}".format)
+    assert load_text(format_rows(moments[::direction])).times_s.tolist() == expected
+
+
+@pytest.mark.parametrize("columns", ["a,b", "plot_id,value"])
+@pytest.mark.parametrize(
+    ("names", "cells"),
+    [
+        ("year,month,day", "2025,August,14"),
+        ("year,month,day", "2025,8,Thursday"),
+        ("year,month,day", "2025,8,226"),
+        ("year,month,day", "25,8,14"),
+        ("date", "2025-08-14 00:00:00"),
+        ("date", "NA"),
+        ("date,time", "2025-08-14,evening"),
+    ],
+)
+def test_column_that_states_no_other_time_makes_no_difference(load_text, names, cells, columns):
+    rows = load_text(f"timestamp,{names},{columns}\n2025-08-14T23:00:00Z,{cells},1,1")
+    assert (rows[0].time_s if isinstance(rows, list) else rows.times_s[0]) == 1755212400
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "time,a,b,battery\n2025-06-01,21,93,3.6,\n2025-06-02,22,94,3.6,",
+        "site,block,date,a,flag,b,scout\nhill,north,2025-06-01,21,ok,93,Ann,\nhill,north,2025-06-02,22,ok,94,Bo,",
+    ],
+)
+def test_trailing_commas_are_ignored_if_other_cells_exclude_a_shift(load_text, text):
+    assert load_text(text).values.tolist() == [[21, 93], [22, 94]]
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="journal/bug-some-files-of-0-3-0-are-refused.md")
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Times are UTC (local time is UTC+2)\ntime,a,b\n2025-08-14 23:00,1,2",
+        "Time zone: Europe/Berlin,Exported at 10:00 UTC\ntime,a,b\n2025-08-15 01:00,1,2",
+        "Timestamps (LEFT aligned)\ntime,a,b\n2025-08-15 01:00,1,2",
+        "timestamp,date,a,b\n2025-08-14T23:00Z,14-Aug,1,2",
+        "time,a,b,wind\n2025-08-14T23:00Z,20,60,3,\n2025-08-14T23:15Z,21,61,4,",
+    ],
+)
+def test_file_that_release_0_3_0_reads_correctly_is_accepted(load_text, text):
+    assert load_text(text).times_s[0] == 1755212400

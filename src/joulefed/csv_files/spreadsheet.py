@@ -313,8 +313,13 @@ def _read_columns(text: str, header: Header) -> tuple[dict[str, list[str]], list
     row_number = header.row_number
     repeatable_rows = header.rows[-2:]
     rows = read_rows(text, header.delimiter, skipped_count=header.row_number)
+    # A shift before the column of dates would put no date into it, which is an error of its own.
+    date_position = next(
+        (header.positions[name] for name in ("timestamp", "datetime", "date") if name in header.positions), 0
+    )
     cell_counts: set[int] = set()
     split_rows: dict[int, int] = {}  # Cell counts by row number.
+    has_decimal_point = False  # In any column of those rows.
     try:
         for row_number, row in enumerate(rows, start=header.row_number + 1):
             if row_number > header.row_number + MAX_ROW_COUNT:
@@ -332,8 +337,9 @@ def _read_columns(text: str, header: Header) -> tuple[dict[str, list[str]], list
             if len(row) > width and header.delimiter == ",":
                 if _SPLIT_NUMBER.fullmatch(",".join(row[width - 1 : width + 1])) and width - 1 in positions:
                     raise _build_surplus_error(header, row_number, width + 1, width)
-                if len(row) > len(header.cells) and _may_be_split(row[: max(positions) + 2]):
+                if len(row) > len(header.cells) and _may_be_split(row[date_position : max(positions) + 2]):
                     split_rows[row_number] = len(row)
+                    has_decimal_point = has_decimal_point or "." in find_decimal_marks(row)
             if len(row) < width:
                 row += [""] * (width - len(row))
             cells += map(row.__getitem__, positions)
@@ -353,7 +359,7 @@ def _read_columns(text: str, header: Header) -> tuple[dict[str, list[str]], list
     has_trailing_delimiters = len(cell_counts) == 1 and (
         len(split_rows) < len(row_numbers)
         or (width - 1 in positions and len(row_numbers) > 1)
-        or "." in find_decimal_marks(cells)
+        or has_decimal_point
     )
     if split_rows and not has_trailing_delimiters:
         raise _build_surplus_error(header, *max(split_rows.items(), key=itemgetter(1)), len(header.cells))

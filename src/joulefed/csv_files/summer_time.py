@@ -76,5 +76,7 @@ def _find_step_back(series_s: Times, indexes: Times, shift_s: int) -> int | None
     nearby_s = steps_s[first : indexes[-1] + 1]
     if not len(nearby_s) or (nearby_s < 0).sum() > 1 or nearby_s.min() <= -shift_s:
         return None
+    if (nearby_s == nearby_s.min()).sum() > 1:  # Sorting by local time has interleaved the two passes.
+        return None
     is_shorter = nearby_s.min() <= max(np.median(steps_s) - shift_s / 2, 0)
     return first + int(nearby_s.argmin()) + 1 if is_shorter else None

@@ -13,13 +13,17 @@ from zoneinfo import ZoneInfo, ZoneInfoNotFoundError, available_timezones
 _SIGN = r"[-+\N{MINUS SIGN}\N{EN DASH}]"
 # No zone is 25, 50 or 75 minutes past an hour, so those digits are a decimal fraction.
 _MINUTES = {"0": 0, "00": 0, "25": 15, "30": 30, "45": 45, "5": 30, "50": 30, "75": 45}
-_DURATION = r" ?-?(?:min|sec|day|(?:h|hrs?|hours?) (?:mean|av|interval|data|value))"
+_DURATION = r" ?-?(?:(?:min|minute|sec|second|day)s?\b|(?:h|hrs?|hours?) (?:mean|av|interval|data|value))"
+# From 1 to 14, unless the number starts a date, a height or a word such as `12-hour`.
+_UNSIGNED_HOURS = r"(?:0?[1-9]|1[0-4])(?![-/]\w|\.\d+\.\d| [a-z]{3,9} \d{4}| ?(?:c?m|ft)\b)"
 _OFFSET = (
     rf"({_SIGN}) ?(\d\d?)(?::?([0-5]\d)(?::00)?|(?:[.,h]| (?=7?5\s*$))({'|'.join(_MINUTES)}))?"
     rf"(?!\d|[.:]\d|{_DURATION})(?: ?(?:h|hrs?|hours?)\b)?"
 )
 UTC_OFFSET = re.compile(
-    rf"(?<![a-z])(?<!etc/)(?:UTC|GMT)(?![a-z])(?:(?:[ _]offset)?[ :=(]{{0,3}}{_OFFSET})?", re.IGNORECASE
+    r"(?<![a-z])(?<!etc/)(?:UTC(?:/GMT)?|GMT(?:/UTC)?)(?![a-z])"
+    rf"(?:(?:[ _]offset)?[ :=(]{{0,3}}{_OFFSET})?",
+    re.IGNORECASE,
 )
 _ZONE_NAME = re.compile(r"\b(?:US|[A-Z][a-z]{2,12})(?:/[A-Z][-+\w]{1,30}){1,2}")
 _ZONE_STATEMENT = re.compile(
@@ -29,19 +33,27 @@ _LABELLED_NAME = re.compile(r"time[ _]?zone\W+(?!local\b)(\w+(?:[-+]\d+)?)", re.
 _UTC_NAME = re.compile(r"\b(?:z|zulu|universal|greenwich mean)\b", re.IGNORECASE)
 # Such as `Pacific Time`, whose offset may change with the season.
 _REGION_NAME = re.compile(
-    r"\b(?!Local|Standard|Daylight|Summer|Winter|Universal|Mean|Date|Start|End|Logger|Station|Time)"
+    r"\b(?!Local|Standard|Daylight|Summer|Winter|Universal|Zulu|Mean|Date|Start|End|Logger|Station|Time)"
     r"[A-Z][a-z]+ [Tt]ime\b"
+)
+_NEGATED_SUMMER_TIME = re.compile(
+    r"\b(?:no|not|never|without|ignor\w+)(?: \w+){0,3} (?:DST|daylight|summer)"
+    r"|\b(?:DST|daylight.saving|summer).{0,12}\b(?:off|no|not|none|false|disabled|ignored|0)\b",
+    re.IGNORECASE,
 )
 # These two are searched in a statement whose UTC offset is replaced by `@`.
 _SEASONAL_OFFSET = re.compile(
-    r"\(@\) *(?!(?:coordinated )?universal|\w+ (?:standard|daylight))[a-z]|@ ?/ ?(?:[-+]\d|[a-z]{3,4}\b)"
-    r"|\b[a-z]{3}/[a-z]{3,4} \(?@|(?<!no )(?<!not )(?<!without )"
-    r"\b(?:DST|daylight.saving|(?:with|in|observes) summer)(?!.{0,12}\b(?:off|no|not|false|disabled)\b)",
+    # A zone of Windows starts with its standard offset, which names of places follow.
+    r"(?:^\w*|[:=]|\b(?:zone|is|are|in))\W*\(@\) *"
+    r"(?!(?:coordinated )?universal|\w+ (?:standard|daylight))(?-i:[A-Z][a-z])"
+    r"|@ ?/ ?(?:[-+]\d|[a-z]{3,4}\b)|\b[a-z]{3}/[a-z]{3,4} \(?@"
+    r"|\b(?:DST|daylight.saving|(?:with|in|observes) summer)",
     re.IGNORECASE,
 )
 _OTHER_THAN_UTC = re.compile(
     r"\b(?:not|not in|non|no|ahead of|behind|east of|west of|from)[- ]@|@[ _](?:plus|minus|offset)\b"
-    rf"|@[ :=(]{{0,3}}(?:{_SIGN} ?\d+|\d\d?)(?!\d|{_DURATION})|{_SIGN} ?\d[\d:.]* ?\w{{0,5}} \(?@",
+    rf"|@[ :=(]{{0,3}}(?:{_SIGN} ?\d+|{_UNSIGNED_HOURS})(?!\d|{_DURATION})"
+    rf"|(?<!\w)(?<!\d ){_SIGN} ?\d[\d:.]* ?\w{{0,5}} \(?@",
     re.IGNORECASE,
 )
 # Capitals where a zone is expected. Those that the zone database has count anywhere.
@@ -64,7 +76,7 @@ def find_zone(text: str) -> tzinfo | None:
     offsets, remainder = _parse_offsets(text)
     if (match := _ZONE_NAME.search(text)) and (zone := _load_zone(match[0])):
         return zone if offsets <= _list_seasons(zone).keys() else None
-    if len(offsets) == 1 and not _SEASONAL_OFFSET.search(remainder):
+    if len(offsets) == 1 and not _SEASONAL_OFFSET.search(_NEGATED_SUMMER_TIME.sub("", remainder)):
         is_region = re.search(rf"{_REGION_NAME.pattern}\W+@", remainder) and _ZONE_STATEMENT.match(text)
         return None if is_region else timezone(offsets.pop())
     return None
@@ -107,10 +119,10 @@ def check_stated_names(zone: tzinfo | None, names: Iterable[str], texts: Sequenc
     for name in names:
         (statements if UTC_OFFSET.search(name) else abbreviations).append(name)
     offsets = {offset for text in statements for offset in _parse_offsets(text)[0]}
-    is_fitting = not offsets.isdisjoint(seasons) if offsets else any(seasons)
+    is_fitting = offsets <= seasons.keys() if offsets else any(seasons)
     for text in statements:
         if _has_unknown_name(text, seasons.values()) and not (
-            os.environ.get("TZ") and (is_fitting or _UTC_NAME.search(text))
+            os.environ.get("TZ") and (is_fitting or (not any(seasons) and _UTC_NAME.search(text)))
         ):
             raise ValueError(
                 f"has no UTC offset, and {text.strip()!r} names no known zone: "

@@ -10,7 +10,7 @@ import numpy as np
 
 from joulefed.csv_files.dates import DateOrder, find_date_orders, parse_date, parse_time_of_day
 from joulefed.csv_files.header import MissingColumnsError
-from joulefed.csv_files.spreadsheet import Spreadsheet
+from joulefed.csv_files.spreadsheet import MISSING_MARKER, Spreadsheet
 from joulefed.csv_files.summer_time import describe_skipped_time, find_second_pass
 from joulefed.csv_files.time_zones import (
     check_stated_names,
@@ -20,6 +20,7 @@ from joulefed.csv_files.time_zones import (
     list_zone_statements,
     load_local_zone,
 )
+from joulefed.errors import InputError
 from joulefed.learning.series import MAX_TIME_S, Times
 
 DATE_COLUMNS = ("timestamp", "datetime", "date", "time")  # The first that a file has is read.
@@ -130,7 +131,7 @@ def check_other_time_columns(sheet: Spreadsheet, column: str, remedy: str, *, al
     cells = _join_columns(sheet, column)
     parts = _split_cells(set(cells))
     for other in others:
-        other_cells = _join_columns(sheet, other)
+        other_cells = _list_comparable_cells(sheet, other)
         other_parts = _split_cells(set(other_cells))
         for row, (cell, other_cell) in enumerate(zip(cells, other_cells, strict=True)):
             if other_cell and not any(
@@ -143,6 +144,18 @@ def check_other_time_columns(sheet: Spreadsheet, column: str, remedy: str, *, al
     sheet.add_note(f"the times were read from the column {column}, not {' or '.join(others)}")
 
 
+def _list_comparable_cells(sheet: Spreadsheet, column: str) -> list[str]:
+    """Return the times of a `column` that is not read, with an empty text for each row that states none."""
+    try:
+        cells = _join_columns(sheet, column)
+    except InputError:  # Such as `morning` in the column time.
+        cells = _join_date_parts(sheet, column)
+    if column == "day":  # It may hold a weekday, or the day of the year. A month's name needs the year last.
+        cells = [re.sub(r"^(\d+)-([A-Za-z]+)-(\d+)", r"\3-\2-\1", cell) for cell in cells]
+        return [cell if _list_midnights(cell.partition(" ")[0]) else "" for cell in cells]
+    return ["" if MISSING_MARKER.fullmatch(cell) else cell for cell in cells]
+
+
 def _list_written_times(date_text: str, time_text: str) -> list[tuple[float, float]]:
     """Return (seconds, uncertainty) for each order in which a cell is valid, with its zone left out."""
     if not time_text and (match := _UNIX_TIME.fullmatch(date_text)):
@@ -153,7 +166,9 @@ def _list_written_times(date_text: str, time_text: str) -> list[tuple[float, flo
             clock, carry = parse_time_of_day(time_text)
         except ValueError:
             return []
-        time_s, error_s = carry.total_seconds() + 3600 * clock.hour + 60 * clock.minute, 30
+        # A spreadsheet writes a date alone as its midnight.
+        if clock_s := carry.total_seconds() + 3600 * clock.hour + 60 * clock.minute:
+            time_s, error_s = clock_s, 30
     return [(midnight_s + time_s, error_s) for midnight_s in _list_midnights(date_text)]
 
 
@@ -171,11 +186,16 @@ def _has_dates(sheet: Spreadsheet) -> bool:
     return any(re.search(r"\d{8}|\d[-/.]\w+[-/.]\d", cell) for cell in sheet.get_texts("time")[:1])
 
 
+def _join_date_parts(sheet: Spreadsheet, column: str) -> list[str]:
+    if column != "day":
+        return sheet.get_texts(column)
+    return list(map("-".join, zip(*map(sheet.get_texts, _DATE_PART_COLUMNS), strict=True)))
+
+
 def _join_columns(sheet: Spreadsheet, column: str) -> list[str]:
     """Return each row's date, followed by the time of day if the column `time` or `hour` holds that."""
-    cells = sheet.get_texts(column)
+    cells = _join_date_parts(sheet, column)
     if column == "day":
-        cells = list(map("-".join, zip(*map(sheet.get_texts, _DATE_PART_COLUMNS), strict=True)))
         sheet.parse_numbers("year", 1970, 2105, is_integer=True)
     clock_column = next((name for name in ("time", "hour") if name in sheet), None)
     if column not in ("date", "day") or clock_column is None:
