@@ -56,6 +56,13 @@ class MembershipCache:
                     _log_warning("member_list_not_stored", error=str(error))
         return is_newer
 
+    def replace_seeds(self, membership: Membership) -> None:
+        """Store `membership` in place of a list of generation 0, which may be another cluster's."""
+        if self.membership.generation == 0 and self.membership != membership:
+            self.membership = membership
+            self.path.unlink(missing_ok=True)
+            self._write_file()
+
     def _read_file(self) -> Membership | None:
         try:
             with self.path.open("rb") as file:

@@ -89,6 +89,11 @@ def test_percent_signs_and_missing_markers_are_read_where_allowed(tmp_path):
     ]
 
 
+def test_writer_keeps_a_carriage_return_inside_its_cell():
+    SpreadsheetWriter(file := io.StringIO(), ["id"]).write_columns(["x\r=1+1"])
+    assert file.getvalue().splitlines() == ["id", r"x\r=1+1"]
+
+
 def test_writer_keeps_formulas_as_text():
     file = io.StringIO()
     SpreadsheetWriter(file, ["id", "value"]).write_columns(["=1+1", "a,b"], [-1.5, None])

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 from contextlib import suppress
+from unittest.mock import AsyncMock
 
 import pytest
 import structlog.testing
@@ -15,23 +16,24 @@ from cryptography.hazmat.primitives.serialization import Encoding
 
 from joulefed import __version__
 from joulefed.cli.commands.gateway_run import _run_gateway
-from joulefed.client.gateway import GatewayClient
+from joulefed.client.gateway import GatewayClient, RequestRejectedError
 from joulefed.client.operator import OperatorClient
 from joulefed.client.transport import GatewayTransport
 from joulefed.config import ClientConfig, load_config
+from joulefed.deployment.access import send_renewals
 from joulefed.deployment.bundles import Deployment
 from joulefed.deployment.certificates import Authority
 from joulefed.deployment.doctor import diagnose_config
 from joulefed.deployment.ports import reserve_ports
-from joulefed.errors import UnavailableError
+from joulefed.errors import JoulefedError, UnavailableError
 from joulefed.gateway.certificate import install_renewals
 from joulefed.gateway.config import GatewayConfig
 from joulefed.protocol import endpoints
 from joulefed.protocol.identity import Role
 from joulefed.protocol.messages import PROTOCOL_VERSION, Connect
-from joulefed.protocol.operator import Parameters
+from joulefed.protocol.operator import MAX_REPLACED_SERIALS, Parameters
 from joulefed.supervisor.certificate_files import load_certificates
-from tests.support.in_process_cli import run_in_process
+from tests.support.in_process_cli import run_for_json, run_in_process
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 DAY_S = 86400
@@ -156,6 +158,76 @@ async def test_expired_certificate_gets_only_its_renewal_and_a_revoked_one_nothi
         with pytest.raises(UnavailableError):
             await exchange
     assert recipients == ["away"]
+
+
+async def test_gateway_that_missed_many_renewals_gets_the_newest(deployment, operator):
+    config = ship_gateway(deployment, "away", 0)
+    for days in range(1, 2 * MAX_REPLACED_SERIALS + 2):
+        expected = deployment.authority.extend_certificate(load_certificates(config.tls.certificate)[0], days)
+    await send_renewals(deployment.authority, operator)
+    task = asyncio.create_task(_run_gateway(config))
+    try:
+        await wait_until(lambda: load_certificates(config.tls.certificate) == [expected])
+    finally:
+        await stop_gateway(task)
+
+
+@pytest.mark.parametrize("has_new_key", [False, True])
+async def test_old_copy_of_the_cluster_directory_revokes_later_certificates(
+    deployment, operator, has_new_key
+):
+    async def connect_gateway(config):
+        async with GatewayClient(config, config.farm_id) as client:
+            await client.send_request(Connect(config.model.layout, PROTOCOL_VERSION))
+
+    configs = [ship_gateway(deployment, "stolen", 1)]
+    copy = shutil.copytree(
+        deployment.directory, deployment.directory.with_name("copy"), ignore=lambda *_: ["data"]
+    )
+    for days in (10, 20):
+        await asyncio.to_thread(
+            run_in_process,
+            "certificate",
+            "renew",
+            f"--validity-days={days}",
+            "--cluster",
+            deployment.directory,
+        )
+        directory = shutil.copytree(
+            deployment.directory / "gateways/stolen/stolen", copy.with_name(str(days))
+        )
+        configs.append(load_config(directory / "gateway.toml", GatewayConfig))
+    if has_new_key:
+        deployment.authority.issue_certificate(directory, Role.GATEWAY, "stolen", farm_id="stolen")
+    await connect_gateway(configs[-1])
+    for arguments in (("certificate", "renew"), ("gateway", "revoke", "--farm=stolen", "--gateway=stolen")):
+        await asyncio.to_thread(run_in_process, *arguments, "--cluster", copy)
+    for config in configs:
+        with pytest.raises(RequestRejectedError, match="revoked"):
+            await connect_gateway(config)
+
+
+async def test_failed_revocation_is_pending_until_the_next_command(deployment, operator, monkeypatch):
+    def read_row():
+        rows = run_for_json("certificate", "list", "--cluster", deployment.directory)["certificates"]
+        return next(row for row in rows if row["name"] == "prometheus")
+
+    path = deployment.get_client_config_path()
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError):
+        patch.setattr(
+            OperatorClient, "call_endpoint", AsyncMock(side_effect=UnavailableError("no replica answered"))
+        )
+        await asyncio.to_thread(
+            run_in_process, "certificate", "revoke", read_row()["serial"], "--cluster", deployment.directory
+        )
+    assert not read_row()["is_revoked"] and read_row()["is_revocation_pending"]
+    assert "revocations" in [finding.check for finding in await asyncio.to_thread(diagnose_config, path)]
+    await asyncio.to_thread(run_in_process, "pause", "--config", path)
+    assert read_row()["is_revoked"] and not read_row()["is_revocation_pending"]
+    with pytest.raises(JoulefedError, match="is revoked"):
+        await asyncio.to_thread(
+            run_in_process, "status", "--config", deployment.get_client_config_path("prometheus")
+        )
 
 
 async def test_open_connection_ends_when_its_certificate_expires(deployment, operator):

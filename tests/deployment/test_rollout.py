@@ -17,6 +17,7 @@ from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.identity import Role
 from joulefed.protocol.membership import Member, Membership, ReplicaAddress
 from joulefed.protocol.operator import Fleet
+from joulefed.runtime import fsync
 from joulefed.sensor.config import FileSensorConfig
 from tests.support.in_process_cli import run_for_json
 
@@ -97,6 +98,71 @@ def test_repeated_installation_takes_new_credentials_and_keeps_the_farms_data():
     assert (INSTALLED / "gateway.toml").read_text() == settings
     with FarmStore(INSTALLED / "data") as store:
         assert store.read_observations("plot").values == [1]
+
+
+@pytest.mark.parametrize("old_validity_days", [1, 3650])
+def test_bundle_with_an_earlier_key_does_not_replace_the_installed_one(old_validity_days):
+    def issue_certificate(name, days):
+        authority, directory = Deployment(Path("cluster")).authority, Path("cluster/gateways/north", name)
+        return authority.issue_certificate(
+            directory, Role.GATEWAY, "barn", farm_id="north", validity_days=days
+        )
+
+    shutil.copytree("cluster/gateways/north/barn", "cluster/gateways/north/old")
+    issue_certificate("old", old_validity_days)
+    expected = issue_certificate("barn", 730).key.read_bytes()
+    for name in ("old", "barn", "old"):
+        install_bundle(f"north/{name}")
+    assert (INSTALLED / "key.pem").read_bytes() == expected
+
+
+def test_bundle_of_a_new_cluster_brings_its_replicas():
+    install_bundle("north/barn")
+    cache = MembershipCache(load_config(INSTALLED / "gateway.toml", AnyConfig))
+    cache.adopt_membership(Membership(generation=9, partition_count=1, members=cache.membership.members))
+    shutil.rmtree("cluster")
+    run_for_json("cluster", "init", "cluster", "--sensors=8", "--replica=127.0.0.2")
+    run_for_json("gateway", "enroll", "gateways.csv", "--cluster=cluster")
+    install_bundle("north/barn")
+    (address,) = MembershipCache(load_config(INSTALLED / "gateway.toml", AnyConfig)).membership.addresses
+    assert address.host == "127.0.0.2"
+
+
+@pytest.mark.parametrize("directory", [INSTALLED, Path("cluster/gateways/north/barn")])
+def test_bundle_does_not_bring_back_a_retired_key(directory):
+    import_sensors(text := "farm_id,sensor_id\nnorth,kept\nnorth,stolen")
+    install_bundle("north/barn")
+    shutil.copytree("cluster/gateways/north/barn", "cluster/gateways/old")
+    run_for_json("sensor", "retire", "stolen", "--config", directory / "gateway.toml")
+    if directory != INSTALLED:
+        install_bundle("north/barn", "--replace-sensors")
+    with pytest.raises(InputError, match=r"retired sensor.*'stolen'"):
+        install_bundle("old", "--replace-sensors")
+    assert list_sensor_ids(INSTALLED) == ["kept"]
+    import_sensors(text)  # It issues a new secret.
+    install_bundle("north/barn", "--replace-sensors")
+    assert list_sensor_ids(INSTALLED) == ["kept", "stolen"]
+
+
+def test_bundle_does_not_lower_the_key_generation():
+    import_sensors("farm_id,sensor_id\nnorth,s1")
+    install_bundle("north/barn")
+    run_for_json(
+        "sensor", "import", "sensors.csv", "--key-generation=1", "--config", INSTALLED / "gateway.toml"
+    )
+    with pytest.raises(InputError, match="key_generation=0 is below the gateway's 1"):
+        install_bundle("north/barn", "--replace-sensors")
+
+
+def test_record_of_a_certificate_is_durable_before_its_bundle_exists(monkeypatch):
+    def record_sync(_, path):
+        synced_paths.append(Path(path).parts[:3])
+        assert not Path("bundle").exists()
+
+    synced_paths = []
+    monkeypatch.setattr(fsync, "sync_descriptor", record_sync)
+    Deployment(Path("cluster")).authority.issue_certificate(Path("bundle"), Role.OPERATOR, "other")
+    assert synced_paths == [("cluster", "authority", "issued")] * 2  # The file and its directory.
 
 
 @pytest.mark.parametrize("name", ["key.pem", "data/farm.sqlite"])

@@ -22,7 +22,8 @@ from joulefed.client.operator import OperatorClient
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import UNDECLARED_PROFILE
 from joulefed.csv_files.ids import normalize_eui
-from joulefed.csv_files.writer import SpreadsheetWriter
+from joulefed.csv_files.spreadsheet import MAX_ID_LENGTH, ROUNDED_ID
+from joulefed.csv_files.writer import SpreadsheetWriter, escape_text
 from joulefed.errors import InputError, translate_errors
 from joulefed.planner.estimates.history import DEFAULT_ATTENDANCE, History
 from joulefed.planner.ledger.batteries import TREND_WINDOW_S
@@ -200,9 +201,17 @@ def _list_sensors(
 
 
 def _make_id_unique(sensor_id: str, id_counts: Counter[str]) -> str:
-    """A cluster's ids are unique within a farm, but those of `plan` within its file."""
-    id_counts[key := normalize_eui(sensor_id)] += 1
-    return sensor_id if id_counts[key] == 1 else f"{sensor_id[:56]}~{id_counts[key]}"
+    """A cluster's ids are unique within a farm, but those of `plan` within its file.
+
+    A gateway may also have stored an id that `Spreadsheet.get_ids` refuses. That too gets a suffix.
+    """
+    name = text = escape_text(sensor_id.strip())
+    key = normalize_eui(text)
+    while not 0 < len(name) <= MAX_ID_LENGTH or ROUNDED_ID.match(name) or id_counts[normalize_eui(name)]:
+        id_counts[key] += 1
+        name = f"{text[:56]}~{id_counts[key]}"
+    id_counts[normalize_eui(name)] = 1
+    return name
 
 
 def _estimate_reading_bytes(ledger: Ledger, sensors: Indexes) -> Floats:

@@ -5,10 +5,11 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
 
+from joulefed.cli.output import print_notes
 from joulefed.client.calls import RevocationsPendingError
 from joulefed.client.operator import OperatorClient
 from joulefed.config import AnyConfig, ClientConfig, load_config
-from joulefed.errors import UnavailableError
+from joulefed.errors import JoulefedError, UnavailableError
 
 ResultT = TypeVar("ResultT")
 
@@ -34,7 +35,7 @@ def call_cluster(
 
     config = load_client_config(config_path)
     try:
-        return asyncio.run(run_operation())
+        result = asyncio.run(run_operation())
     except UnavailableError as error:
         from joulefed.gateway.certificate import (
             find_certificate_fault,  # Its imports would slow each command.
@@ -43,3 +44,17 @@ def call_cluster(
         if fault := find_certificate_fault(config.tls):
             raise UnavailableError(f"this client's {fault.error}: {fault.fix}") from error
         raise
+    _send_pending_revocations(config_path, config)
+    return result
+
+
+def _send_pending_revocations(config_path: Path, config: ClientConfig) -> None:
+    if any(any(parent.glob("authority/pending/*")) for parent in config_path.resolve().parents):
+        from joulefed.deployment import access
+
+        try:
+            if authority := access.find_authority(config_path):
+                asyncio.run(access.revoke_serials(authority, config, []))
+                print_notes(["the cluster has confirmed the pending revocations"])
+        except JoulefedError as error:
+            print_notes([f"a revocation is pending until `joulefed certificate revoke` succeeds: {error}"])

@@ -27,9 +27,13 @@ def select_given_options(**options: Any) -> dict[str, Any]:
 
 
 def run_revocation(
-    deployment: Deployment, config_path: Path | None, serials: Sequence[str], as_json: bool
+    deployment: Deployment,
+    config_path: Path | None,
+    serials: Sequence[str],
+    as_json: bool,
+    gateway: tuple[str, str] | None = None,
 ) -> None:
     config = load_client_config(deployment.choose_operator_config(config_path))
-    revoked_serials = asyncio.run(revoke_serials(deployment.authority, config, serials))
+    revoked_serials = asyncio.run(revoke_serials(deployment.authority, config, serials, gateway))
     message = f"Revoked {len(serials)} certificate(s). The cluster refuses {len(revoked_serials)} in all."
     print_outcome({"revoked_serials": revoked_serials}, as_json, message)

@@ -4,22 +4,24 @@ The record on the workstation is the one that lasts. A restored backup may preda
 restored cluster serves only its status until `revoke_serials` has sent all of them again.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
 
 from cryptography.hazmat.primitives.serialization import Encoding
 
-from joulefed.audit.auditor import RemoteLog
+from joulefed.audit.auditor import MissingBlobError, RemoteLog
 from joulefed.client.calls import RevocationsPendingError
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig
+from joulefed.coordinator.api.renewals import RenewalPage
 from joulefed.coordinator.log.high_water import HighWaterMark, raise_high_water_mark, read_high_water_mark
+from joulefed.coordinator.log.records import decode_stored
 from joulefed.coordinator.log.restoration import MIN_SKIPPED_COUNT
 from joulefed.deployment.bundles import SPECIFICATION_FILE_NAME, Deployment
 from joulefed.deployment.certificates import Authority, get_identity, get_serial
-from joulefed.errors import InputError
+from joulefed.errors import InputError, UnavailableError
 from joulefed.protocol import endpoints
 from joulefed.protocol.identity import Role, build_restore_statement
 from joulefed.protocol.operator import (
@@ -54,10 +56,13 @@ def find_gateway_serials(authority: Authority, farm_id: str, gateway_id: str) ->
     return serials
 
 
-async def revoke_serials(authority: Authority, config: ClientConfig, serials: Sequence[str]) -> list[str]:
+async def revoke_serials(
+    authority: Authority, config: ClientConfig, serials: Sequence[str], gateway: tuple[str, str] | None = None
+) -> list[str]:
     """Revoke `serials`, and send every earlier revocation again, since a restore can lose one. Return all.
 
     That ends the wait of a restored cluster, which therefore first gets the quarantines and renewals again.
+    `gateway` is the farm and id of a gateway whose certificate in use is also revoked.
     """
     roles = {identity.serial: identity.role for identity in map(get_identity, authority.list_certificates())}
     own_serial = authority.read_issued_serial(config.tls.certificate)
@@ -69,25 +74,63 @@ async def revoke_serials(authority: Authority, config: ClientConfig, serials: Se
             raise InputError(f"serial={serial} is this command's own certificate: pass another in --config")
         if roles[serial] is Role.REPLICA:
             raise InputError(f"serial={serial} is a replica's: `joulefed replica remove` revokes it")
-    for group in authority.group_by_key():  # A renewal is no secret, so whoever has the key could use it.
-        if not (group_serials := set(map(get_serial, group))).isdisjoint(serials):
-            for serial in group_serials:
-                authority.record_revocation(serial)
+    _record_revocations(authority, serials, [])
+    try:
+        async with OperatorClient(config) as client:
+            status = await client.get_status(include_replicas=False)
+            if not status.awaits_revocations:
+                await _send_revocations(authority, client)
+            elif roles[own_serial] is Role.OPERATOR:
+                client.authority_signature = authority.sign_statement(
+                    build_restore_statement(own_serial, status.round_id)
+                )
+                await _complete_restore(authority, client)
+            else:
+                raise RevocationsPendingError
+            await _revoke_unrecorded_certificates(authority, client, gateway)
+    except UnavailableError as error:
+        raise UnavailableError(f"{error}. The revocation is pending: repeat the command") from error
+    return sorted(authority.list_revoked_serials())
+
+
+async def _revoke_unrecorded_certificates(
+    authority: Authority, client: OperatorClient, gateway: tuple[str, str] | None
+) -> None:
+    """Another copy of the cluster directory may have renewed a key, or enrolled `gateway` again."""
+    serials = [
+        item.certificate_serial
+        for farm in ((await client.get_fleet()).farms if gateway else ())
+        for item in farm.gateways
+        if (farm.farm_id, item.gateway_id) == gateway and item.certificate_serial
+    ]
+    _record_revocations(authority, serials, (await _fetch_renewed_serials(authority, client)).values())
+    if authority.list_pending_serials():
+        await _send_revocations(authority, client)
+
+
+def _record_revocations(authority: Authority, serials: Sequence[str], groups: Iterable[set[str]]) -> None:
+    """Record `serials` and all others of their keys, since a renewal is no secret. Each group has one key."""
+    revoked = authority.list_revoked_serials().union(serials)
+    recorded_groups = [set(map(get_serial, group)) for group in authority.group_by_key()]
+    for group in (*recorded_groups, *groups, *recorded_groups):
+        if not group.isdisjoint(revoked):
+            revoked |= group
+    authority.record_pending_revocations(revoked)
     with suppress(InputError):  # A damaged mark must not delay a revocation. A restore reports it.
-        _record_high_water_mark(authority, HighWaterMark(0, frozenset(_list_revoked_serials(authority))))
-    async with OperatorClient(config) as client:
-        status = await client.get_status(include_replicas=False)
-        if not status.awaits_revocations:
-            return await _send_revocations(authority, client)
-        if roles[own_serial] is not Role.OPERATOR:
-            raise RevocationsPendingError
-        client.authority_signature = authority.sign_statement(
-            build_restore_statement(own_serial, status.round_id)
-        )
-        return await _complete_restore(authority, client)
+        _record_high_water_mark(authority, HighWaterMark(0, frozenset(revoked)))
 
 
-async def _complete_restore(authority: Authority, client: OperatorClient) -> list[str]:
+async def _fetch_renewed_serials(authority: Authority, client: OperatorClient) -> dict[str, set[str]]:
+    """Record the cluster's renewals as issued, and return by serial number all those of the same key."""
+    log, groups = RemoteLog(client), dict[str, set[str]]()
+    for ref in (await log.read_view()).control.renewals:
+        for item in decode_stored(await log.read_blob(ref), RenewalPage).renewals:
+            if item.serial in groups or authority.adopt_certificate(item.certificate):
+                groups.setdefault(item.serial, {item.serial}).update(item.replaced_serials)
+    return groups
+
+
+async def _complete_restore(authority: Authority, client: OperatorClient) -> None:
     view = await RemoteLog(client).read_view()
     removed_names = view.membership.removed_names if view.membership else frozenset()
     for identity in map(get_identity, authority.list_certificates()):
@@ -101,21 +144,17 @@ async def _complete_restore(authority: Authority, client: OperatorClient) -> lis
     round_id = max(
         view.round.round_id, read_high_water_mark(authority.directory).round_id + MIN_SKIPPED_COUNT
     )
-    _record_high_water_mark(authority, HighWaterMark(round_id, frozenset(_list_revoked_serials(authority))))
-    return await _send_revocations(authority, client, round_id)
+    _record_high_water_mark(authority, HighWaterMark(round_id, frozenset(authority.list_revoked_serials())))
+    await _send_revocations(authority, client, round_id)
 
 
-async def _send_revocations(authority: Authority, client: OperatorClient, min_round_id: int = 0) -> list[str]:
-    revoked = _list_revoked_serials(authority)
+async def _send_revocations(authority: Authority, client: OperatorClient, min_round_id: int = 0) -> None:
+    revoked = sorted(authority.list_revoked_serials())
     for start in range(0, max(len(revoked), 1), SERIALS_PER_REQUEST):
         end = start + SERIALS_PER_REQUEST
         page = Revocation(revoked[start:end], is_complete=end >= len(revoked), min_round_id=min_round_id)
         await client.call_endpoint(endpoints.REVOKE, page)
-    return revoked
-
-
-def _list_revoked_serials(authority: Authority) -> list[str]:
-    return list(filter(authority.is_revoked, map(get_serial, authority.list_certificates())))
+        authority.confirm_revocations(page.serials)
 
 
 def _record_high_water_mark(authority: Authority, mark: HighWaterMark) -> None:
@@ -141,15 +180,16 @@ async def renew_keys_in_use(
 
 async def send_renewals(authority: Authority, client: OperatorClient) -> None:
     """Replace the cluster's renewals with the longest-lived certificate of each key that has several."""
-    renewals = [
-        Renewal(
-            get_serial(newest),
-            newest.public_bytes(Encoding.DER),
-            list(map(get_serial, replaced[-MAX_REPLACED_SERIALS:])),
+    renewals, known_serials = [], {}
+    with suppress(MissingBlobError):  # These renewals replace it.
+        known_serials = await _fetch_renewed_serials(authority, client)
+    for certificates in authority.group_unrevoked_by_key(Role.GATEWAY):
+        serials, data = list(map(get_serial, certificates)), certificates[-1].public_bytes(Encoding.DER)
+        replaced = sorted(
+            set(serials).union(*(known_serials.get(item, ()) for item in serials)) - {serials[-1]}
         )
-        for *replaced, newest in authority.group_unrevoked_by_key(Role.GATEWAY)
-        if replaced
-    ]
+        for start in range(0, len(replaced), MAX_REPLACED_SERIALS):
+            renewals.append(Renewal(serials[-1], data, replaced[start : start + MAX_REPLACED_SERIALS]))
     for start in range(0, len(renewals), MAX_RENEWALS_PER_PAGE):
         page = Renewals(renewals[start : start + MAX_RENEWALS_PER_PAGE], is_first_page=start == 0)
         await client.call_endpoint(endpoints.RENEW, page)

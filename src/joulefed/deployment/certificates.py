@@ -5,21 +5,25 @@ It has two roots. One signs replicas, and is the only one that etcd trusts. The 
 """
 
 import ipaddress
+import re
+from collections.abc import Collection
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
+from functools import cached_property
 from pathlib import Path
 from typing import Self
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from joulefed.config import TlsFiles
-from joulefed.errors import InputError
+from joulefed.errors import InputError, translate_errors
 from joulefed.protocol.identity import Identity, Role
-from joulefed.runtime.fsync import sync_path
+from joulefed.runtime.fsync import replace_file, sync_path
 from joulefed.runtime.output_files import write_output_file
 from joulefed.supervisor.certificate_files import load_certificates
 
@@ -28,6 +32,7 @@ DEFAULT_VALIDITY_DAYS = 730
 RENEWAL_DAYS = 90
 MAX_NAME_BYTES = 64  # RFC 5280's limit for a common name and an organization name.
 # A gateway whose clock is far behind must still reach the cluster, from which it learns the time.
+# Each further key of a gateway is valid from one second later, which orders its keys without a clock.
 VALID_FROM = datetime.fromtimestamp(0, UTC)
 ROOT_NAMES = ("replica-root", "client-root")
 PEM = serialization.Encoding.PEM
@@ -82,7 +87,11 @@ class Authority:
             attributes[NameOID.ORGANIZATION_NAME] = farm_id
         subject = x509.Name([x509.NameAttribute(oid, value) for oid, value in attributes.items()])
         key = ec.generate_private_key(ec.SECP256R1())
-        certificate = self._sign_certificate(subject, key.public_key(), role, validity_days, host)
+        valid_from = VALID_FROM
+        if role is Role.GATEWAY:
+            valid_from = self._next_valid_from.get(subject, VALID_FROM)
+            self._next_valid_from[subject] = valid_from + timedelta(seconds=1)
+        certificate = self._sign_certificate(subject, key.public_key(), role, valid_from, validity_days, host)
         output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         files = get_tls_files(output_directory)
         write_output_file(files.authority, self._bundle)
@@ -92,19 +101,29 @@ class Authority:
     def extend_certificate(self, certificate: x509.Certificate, validity_days: float) -> x509.Certificate:
         """Return a new certificate for the subject and the key of a gateway's `certificate`."""
         return self._sign_certificate(
-            certificate.subject, certificate.public_key(), Role.GATEWAY, validity_days
+            certificate.subject,
+            certificate.public_key(),
+            Role.GATEWAY,
+            certificate.not_valid_before_utc,
+            validity_days,
         )
+
+    @cached_property
+    def _next_valid_from(self) -> dict[x509.Name, datetime]:
+        certificates = sorted(self.list_certificates(), key=lambda item: item.not_valid_before_utc)
+        return {item.subject: item.not_valid_before_utc + timedelta(seconds=1) for item in certificates}
 
     def _sign_certificate(
         self,
         subject: x509.Name,
         key: CertificatePublicKeyTypes,
         role: Role,
+        valid_from: datetime,
         validity_days: float,
         host: str = "",
     ) -> x509.Certificate:
         root = self._replica_root if role is Role.REPLICA else self._client_root
-        builder = _create_builder(subject, root.certificate.subject, key, validity_days)
+        builder = _create_builder(subject, root.certificate.subject, key, validity_days, valid_from)
         builder = builder.add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         key_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(root.key.public_key())
         builder = builder.add_extension(key_identifier, critical=False)
@@ -116,9 +135,23 @@ class Authority:
         certificate = builder.sign(root.key, hashes.SHA256())
 
         # The copy comes first, so that no certificate exists whose serial number is unknown.
-        copy_path = self.directory / "issued" / f"{get_serial(certificate)}.pem"
-        write_output_file(copy_path, certificate.public_bytes(PEM))
+        self._store_copy(certificate)
         return certificate
+
+    def adopt_certificate(self, data: bytes) -> bool:
+        """Record the DER certificate `data` if a copy of this directory issued it. Return whether one did."""
+        try:
+            certificate = x509.load_der_x509_certificate(data)
+            certificate.verify_directly_issued_by(self._client_root.certificate)
+        except (InvalidSignature, TypeError, ValueError):
+            return False
+        self._store_copy(certificate)
+        return True
+
+    def _store_copy(self, certificate: x509.Certificate) -> None:
+        if not (path := self.directory / "issued" / f"{get_serial(certificate)}.pem").exists():
+            with translate_errors(OSError, path):
+                replace_file(path, certificate.public_bytes(PEM))
 
     def sign_statement(self, statement: bytes) -> str:
         """Return the client root's signature of `statement` in hexadecimal."""
@@ -152,6 +185,32 @@ class Authority:
     def record_revocation(self, serial: str) -> None:
         (self.directory / "revoked" / serial).touch()
         sync_path(self.directory / "revoked")
+
+    def record_pending_revocations(self, serials: Collection[str]) -> None:
+        """Record revocations that the cluster has yet to confirm."""
+        (directory := self.directory / "pending").mkdir(exist_ok=True)
+        for serial in serials:
+            if not self.is_revoked(serial):
+                (directory / serial).touch()
+                sync_path(directory)
+                sync_path(self.directory)
+                self.record_revocation(serial)
+
+    def confirm_revocations(self, serials: Collection[str]) -> None:
+        for serial in serials:
+            (self.directory / "pending" / serial).unlink(missing_ok=True)
+
+    def list_pending_serials(self) -> set[str]:
+        return self._list_serials("pending")
+
+    def list_revoked_serials(self) -> set[str]:
+        """Return the confirmed and the pending ones."""
+        return self._list_serials("revoked") | self.list_pending_serials()
+
+    def _list_serials(self, name: str) -> set[str]:
+        return {
+            path.name for path in self.directory.glob(f"{name}/*") if re.fullmatch("[0-9a-f]+", path.name)
+        }
 
     def is_revoked(self, serial: str) -> bool:
         return (self.directory / "revoked" / serial).exists()
@@ -190,7 +249,11 @@ def get_serial(certificate: x509.Certificate) -> str:
 
 
 def _create_builder(
-    subject: x509.Name, issuer: x509.Name, key: CertificatePublicKeyTypes, validity_days: float
+    subject: x509.Name,
+    issuer: x509.Name,
+    key: CertificatePublicKeyTypes,
+    validity_days: float,
+    valid_from: datetime = VALID_FROM,
 ) -> x509.CertificateBuilder:
     now = datetime.now(UTC)
     return (
@@ -199,7 +262,7 @@ def _create_builder(
         .issuer_name(issuer)
         .public_key(key)
         .serial_number(x509.random_serial_number())
-        .not_valid_before(VALID_FROM)
+        .not_valid_before(valid_from)
         .not_valid_after(now + timedelta(days=validity_days))
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
     )

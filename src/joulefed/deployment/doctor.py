@@ -16,6 +16,7 @@ from cryptography import x509
 from joulefed.client.calls import call_endpoint
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig, ConfigKind, ReplicaAddress, ReplicaConfig, load_config
+from joulefed.deployment.access import find_authority
 from joulefed.deployment.certificates import RENEWAL_DAYS, get_identity, parse_host
 from joulefed.deployment.findings import Finding, Severity
 from joulefed.deployment.fleet_checks import check_fleet
@@ -59,7 +60,7 @@ def diagnose_config(path: Path) -> list[Finding]:
     if isinstance(config, ReplicaConfig) and config.name in removed_names:
         fix = "stop it, and delete its bundle; to use this machine again, run `joulefed replica add`"
         return [Finding("member", Severity.FAILED, f"{config.name} was removed from the cluster", fix)]
-    findings = [_check_certificate(config)]
+    findings = [_check_certificate(config), *_check_revocations(path)]
     if findings[0].status is not Severity.FAILED:
         findings += [
             _check_key_permissions(config.tls.key),
@@ -111,6 +112,15 @@ def _check_certificate(config: ClientConfig) -> Finding:
     if (expiry - datetime.now(UTC)).days < RENEWAL_DAYS:
         return Finding("certificate", Severity.WARNING, detail, RENEWAL_FIX)
     return Finding("certificate", Severity.OK, detail)
+
+
+def _check_revocations(config_path: Path) -> Iterator[Finding]:
+    with contextlib.suppress(OSError, InputError):  # Only its owner can read the authority.
+        if (authority := find_authority(config_path)) and (serials := authority.list_pending_serials()):
+            detail = f"the cluster has not confirmed {len(serials)} revocation(s)"
+            yield Finding(
+                "revocations", Severity.FAILED, detail, "run `joulefed certificate revoke --cluster DIR`"
+            )
 
 
 def _matches_config(certificate: x509.Certificate, config: ClientConfig) -> bool:

@@ -6,13 +6,15 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from joulefed.config import load_config
+from cryptography.exceptions import InvalidSignature
+
+from joulefed.config import TlsFiles, load_config
 from joulefed.deployment.service_files import write_systemd_unit
 from joulefed.errors import InputError, JoulefedError
-from joulefed.gateway.certificate import find_certificate_fault, is_renewal
+from joulefed.gateway.certificate import find_certificate_fault
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
-from joulefed.membership_cache import MembershipCache
+from joulefed.membership_cache import CACHE_FILE_NAME, MembershipCache
 from joulefed.protocol.identity import Role
 from joulefed.runtime.fsync import sync_path
 from joulefed.runtime.output_files import write_output_file
@@ -97,19 +99,69 @@ def _update_installation(
             f"{config_path.parent} holds gateway {installed.gateway_id!r} of farm {installed.farm_id!r}: "
             "stop its service and move that directory away first"
         )
-    if find_certificate_fault(installed.tls) or not is_renewal(
-        *(load_certificates(config.tls.certificate)[0] for config in (installed, bundle))
-    ):
+    with FarmStore(installed.data_directory) as target:
+        if replace_sensors:
+            _replace_sensors(bundle, sensors, target)
+        elif sensors and sensors != target.list_sensors():
+            notes.append("kept the enrolled sensors: --replace-sensors takes the bundle's, which differ")
+    if _has_newer_credentials(installed.tls, bundle.tls):
+        notes.append(f"kept {installed.tls.certificate}, which is newer than the bundle's")
+    else:
+        if not _has_same_authority(installed.tls, bundle.tls):
+            (installed.tls.certificate.parent / CACHE_FILE_NAME).unlink(missing_ok=True)
         for name in ("authority", "key", "certificate"):
             write_output_file(getattr(installed.tls, name), getattr(bundle.tls, name).read_bytes(), True)
-    MembershipCache(installed).adopt_membership(MembershipCache(bundle).membership)
-    with FarmStore(installed.data_directory) as target:
-        installed_sensors = target.list_sensors()
-        if replace_sensors:
-            if not sensors:
-                raise InputError("the bundle has no sensors: run `joulefed sensor import` for it first")
-            target.add_sensors(sensors)
-            kept_ids = {sensor.sensor_id for sensor in sensors}
-            target.remove_sensors({sensor.sensor_id for sensor in installed_sensors} - kept_ids)
-        elif sensors and sensors != installed_sensors:
-            notes.append("kept the enrolled sensors: --replace-sensors takes the bundle's, which differ")
+        MembershipCache(installed).replace_seeds(MembershipCache(bundle).membership)
+    if _has_same_authority(installed.tls, bundle.tls):
+        MembershipCache(installed).adopt_membership(MembershipCache(bundle).membership)
+
+
+def _has_same_authority(installed: TlsFiles, bundle: TlsFiles) -> bool:
+    return installed.authority.exists() and installed.authority.read_bytes() == bundle.authority.read_bytes()
+
+
+def _has_newer_credentials(installed: TlsFiles, bundle: TlsFiles) -> bool:
+    try:
+        create_client_context(installed)
+        certificate, root = (
+            load_certificates(installed.certificate)[0],
+            load_certificates(installed.authority)[-1],
+        )
+        certificate.verify_directly_issued_by(root)
+    except (InputError, InvalidSignature, ValueError):  # Damage, or an interrupted installation.
+        return False
+    offered, offered_root = load_certificates(bundle.certificate)[0], load_certificates(bundle.authority)[-1]
+    if root == offered_root and certificate.not_valid_before_utc != offered.not_valid_before_utc:
+        return certificate.not_valid_before_utc > offered.not_valid_before_utc  # The order of its keys.
+    return (
+        certificate.not_valid_after_utc > offered.not_valid_after_utc
+        and root.not_valid_after_utc >= offered_root.not_valid_after_utc
+    )
+
+
+def _replace_sensors(bundle: GatewayConfig, sensors: list[SensorRecord], target: FarmStore) -> None:
+    """Refuse a bundle that would bring back a retired key, or those of a replaced gateway."""
+    if not sensors:
+        raise InputError("the bundle has no sensors: run `joulefed sensor import` for it first")
+    installed_sensors, retired_keys = target.list_sensors(), target.read_retired_keys()
+    generation = max((sensor.key_generation for sensor in installed_sensors), default=0)
+    if (bundle_generation := min(sensor.key_generation for sensor in sensors)) < generation:
+        raise InputError(
+            f"the bundle's key_generation={bundle_generation} is below the gateway's {generation}: "
+            f"run `joulefed sensor import --key-generation {generation}` for the bundle first"
+        )
+    if retired_ids := [sensor.sensor_id for sensor in sensors if sensor.key_digest in retired_keys]:
+        raise InputError(
+            f"the bundle has the keys of {len(retired_ids)} retired sensor(s), such as {retired_ids[0]!r}: "
+            "repeat `joulefed sensor retire` or `sensor replace` for the bundle first"
+        )
+    with FarmStore(bundle.data_directory) as source:
+        retired_keys = source.read_retired_keys()
+    target.remove_sensors(
+        sensor.sensor_id for sensor in installed_sensors if sensor.key_digest in retired_keys
+    )
+    target.add_sensors(sensors)
+    omitted_ids = {sensor.sensor_id for sensor in installed_sensors} - {
+        sensor.sensor_id for sensor in sensors
+    }
+    target.remove_sensors(omitted_ids, retire_keys=False)

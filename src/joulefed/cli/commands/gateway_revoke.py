@@ -20,4 +20,4 @@ def run_command(
     """Refuse every certificate that a gateway has had, and end its open connections."""
     deployment = Deployment(cluster_directory)
     serials = find_gateway_serials(deployment.authority, farm_id, gateway_id)
-    run_revocation(deployment, config_path, serials, as_json)
+    run_revocation(deployment, config_path, serials, as_json, (farm_id, gateway_id))

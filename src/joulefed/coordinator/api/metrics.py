@@ -19,6 +19,7 @@ MAX_SERIES_COUNT = 20  # Per metric that names farms or gateways.
 
 # Name without the prefix, help text, and either a value or the labels of each series whose value is 1.
 Sample = tuple[str, str, float | list[dict[str, str]]]
+_METADATA_AGE = ("metadata_age_seconds", "Time since this worker last reached the metadata store.")
 
 
 class WorkerMetrics:
@@ -68,6 +69,11 @@ class WorkerMetrics:
         return counter
 
 
+def render_metadata_age(view_age_s: float) -> bytes:
+    """Return all that an isolated worker tells a scraper, whose certificate may have been revoked."""
+    return generate_latest(_Gauges([(*_METADATA_AGE, view_age_s)]))
+
+
 def sample_worker(
     data_directory: Path,
     certificate_expiry_unix_s: float,
@@ -94,7 +100,7 @@ def sample_worker(
         ),
         ("outdated_gateway", "An owned gateway that sends plot blocks and trains on true labels.", outdated),
         ("partition_owned", "1 if this worker owns its partition.", farms is not None),
-        ("metadata_age_seconds", "Time since this worker last reached the metadata store.", view_age_s),
+        (*_METADATA_AGE, view_age_s),
         ("disk_free_ratio", "Free fraction of the data directory's file system.", disk.free / disk.total),
         (
             "certificate_expiry_timestamp_seconds",

@@ -1,5 +1,6 @@
 """The enrolled sensors and the observations of one gateway. A running gateway reloads them on change."""
 
+import hashlib
 import itertools
 import secrets
 import sqlite3
@@ -81,6 +82,8 @@ CREATE TABLE scoring_start (id INTEGER PRIMARY KEY, time_s INTEGER);
 """
     + build_copy_indexes("retirements", "id, sensor_id, plot_id, time_s")
     + build_copy_indexes("scoring_start", "id, time_s"),
+    "CREATE TABLE retired_keys (id INTEGER PRIMARY KEY, digest BLOB NOT NULL);"
+    + build_copy_indexes("retired_keys", "id, digest"),
 ]
 _BY_OBSERVATION = "FROM observations GROUP BY plot_id, local_time_s IS NULL, COALESCE(local_time_s, time_s)"
 
@@ -96,6 +99,10 @@ class SensorRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     algorithm: Algorithm = Algorithm.CCM
     energy: EnergyStorage = EnergyStorage()
     is_mqtt: bool = False  # The sensor speaks no CoAP: the gateway checks in for it and runs its jobs.
+
+    @property
+    def key_digest(self) -> bytes:
+        return hashlib.sha256(self.master_secret).digest()
 
 
 _decode_record = msgspec.msgpack.Decoder(SensorRecord).decode
@@ -171,15 +178,25 @@ class FarmStore:
             )
         self.respell_plot_ids()
 
-    def remove_sensors(self, sensor_ids: Iterable[str]) -> int:
-        """Remove `sensor_ids` and their keys, and return how many of them were enrolled."""
+    def remove_sensors(self, sensor_ids: Iterable[str], retire_keys: bool = True) -> int:
+        """Remove `sensor_ids` and their keys, and return how many of them were enrolled.
+
+        With `retire_keys`, no bundle can bring those keys back.
+        """
         with self._database.begin_transaction() as connection:
             connection.execute("BEGIN IMMEDIATE")
             enrolled = _read_records(connection)
             removed_ids = sorted(enrolled.keys() & set(sensor_ids))
             self._record_retirements(connection, [enrolled[sensor_id] for sensor_id in removed_ids])
             connection.executemany("DELETE FROM sensors WHERE sensor_id = ?", zip(removed_ids))
+            digests = [enrolled[sensor_id].key_digest for sensor_id in removed_ids if retire_keys]
+            connection.executemany("INSERT INTO retired_keys VALUES (NULL, ?)", zip(digests))
         return len(removed_ids)
+
+    def read_retired_keys(self) -> set[bytes]:
+        """Return the `key_digest` of each retired sensor."""
+        with self._database.begin_transaction() as connection:
+            return {digest for (digest,) in connection.execute("SELECT digest FROM retired_keys")}
 
     def list_sensors(self) -> list[SensorRecord]:
         with self._database.begin_transaction() as connection:

@@ -32,6 +32,7 @@ from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.messages import (
     Batch,
     CheckIns,
+    Declare,
     Declared,
     Expired,
     FetchModel,
@@ -87,6 +88,7 @@ class GatewayService:
         request: Request | Rejected
         try:
             request = decode_request(data)
+            _require_printable_names(request)
         except _DECODE_ERRORS as error:
             request = Rejected(ErrorCode.MALFORMED, str(error)[:300])
         if isinstance(request, WatchRound) and request.is_subscription and stream is not None:
@@ -214,6 +216,18 @@ class GatewayService:
             registry = await self._registries.get_value(retained.registry)
         sensors = find_member_indexes(registry, sender.farm_id, batch)
         return refuse_batch(batch, sensors, receipts, RefusalReason.LATE)
+
+
+def _require_printable_names(request: Request) -> None:
+    """Check the names that the log stores. A check-in without a profile registers no sensor."""
+    names = []
+    if isinstance(request, CheckIns):
+        names = [item.sensor_id for item in request.check_ins if item.profile]
+    elif isinstance(request, Declare) and (health := request.health):
+        names = [health.release, health.broker_fault or "", *health.replica_names]
+    for name in names:
+        if not name.isprintable():
+            raise ValueError(f"{name!r} has a non-printing character")
 
 
 def build_size_rejection(size_bytes: int, max_bytes: int) -> Rejected:

@@ -1,5 +1,7 @@
 """HTTP handling of the operator API, driven by the endpoint table."""
 
+import asyncio
+import time
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -10,11 +12,12 @@ from prometheus_client import CONTENT_TYPE_LATEST
 from joulefed.client.calls import RevocationsPendingError
 from joulefed.coordinator.api.access import is_signed_by_authority, require_unrevoked
 from joulefed.coordinator.api.gateway.fetches import require_version
+from joulefed.coordinator.api.metrics import render_metadata_age
 from joulefed.coordinator.api.operator.control import Controls
 from joulefed.coordinator.api.operator.queries import Queries
 from joulefed.coordinator.api.preconditions import check_generation, read_generation, require_connection
 from joulefed.coordinator.worker.partition_worker import Worker
-from joulefed.errors import InputError
+from joulefed.errors import InputError, UnavailableError
 from joulefed.protocol import endpoints
 from joulefed.protocol.endpoints import MIN_VERSION_HEADER, Endpoint
 from joulefed.protocol.fields import Counter
@@ -59,8 +62,7 @@ PEER_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
     endpoints.PARTITION_CORRECTION: Queries.get_partition_correction,
 }
 OPERATIONS = PUBLIC_OPERATIONS | PEER_OPERATIONS
-# These describe one worker, and need no majority. All others start with a linearizable read.
-_LOCAL_ENDPOINTS = {endpoints.HEALTH, endpoints.METRICS, *PEER_OPERATIONS}
+MONITORING_READ_TIMEOUT_S = 2.5
 # What a restored cluster serves to a certificate that it cannot judge yet.
 _RESTORE_ENDPOINTS = {endpoints.HEALTH, endpoints.STATUS, *PEER_OPERATIONS}
 
@@ -69,6 +71,10 @@ def _read_command(request: web.Request) -> Command | None:
     names = {"command_id": endpoints.COMMAND_ID_HEADER, "expected_count": endpoints.COMMAND_COUNT_HEADER}
     fields = {field: request.headers[name] for field, name in names.items() if name in request.headers}
     return msgspec.convert(fields, Command, strict=False) if fields else None
+
+
+def _build_metrics_response(body: bytes) -> web.Response:
+    return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
 
 class OperatorApi:
@@ -91,7 +97,16 @@ class OperatorApi:
             raise InputError(str(error)[:300]) from error
         if endpoint is endpoints.BLOB:
             await self._tracker.refresh_view()  # An audit reads thousands of blobs, so this writes nothing.
-        elif endpoint not in _LOCAL_ENDPOINTS:
+        elif endpoint in (endpoints.HEALTH, endpoints.METRICS):
+            try:
+                await asyncio.wait_for(self._tracker.read_view(), MONITORING_READ_TIMEOUT_S)
+            except (UnavailableError, TimeoutError) as error:
+                if endpoint is endpoints.HEALTH:
+                    raise UnavailableError(str(error) or "the metadata store does not answer") from error
+                return _build_metrics_response(
+                    render_metadata_age(time.monotonic() - self._tracker.current_at_s)
+                )
+        elif endpoint not in PEER_OPERATIONS:
             # A new process sends no min_version, and etcd's reads, unlike its swaps, can be stale after a
             # pause (journal/library-assumptions.md).
             await self._tracker.swap_values({}, {})
@@ -110,7 +125,7 @@ class OperatorApi:
         )
         result = await OPERATIONS[endpoint](service, parameters)
         if endpoint is endpoints.METRICS:
-            return web.Response(body=result, headers={"Content-Type": CONTENT_TYPE_LATEST})
+            return _build_metrics_response(result)
         if isinstance(result, bytes):
             return web.Response(body=result, content_type="application/octet-stream")
         return web.json_response(body=msgspec.json.encode(result))
