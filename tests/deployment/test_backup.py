@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from joulefed.audit.auditor import audit_cluster
 from joulefed.client.gateway import GatewayClient
 from joulefed.client.operator import OperatorClient
+from joulefed.coordinator.state.declarations import UNKNOWN_KEY_ID
 from joulefed.deployment.access import find_gateway_serials, revoke_serials
 from joulefed.deployment.backup import read_manifest, restore_replica, write_backup
 from joulefed.errors import InputError
@@ -128,10 +129,12 @@ async def test_restore_readmits_no_revoked_gateway_quarantined_farm_or_earlier_m
 
 
 async def test_label_keys_outlive_restores_even_if_their_farms_do_not_connect_in_between(tmp_path):
-    async def declare_key(farm_id, *key_ids):
+    async def declare_key(farm_id, *key_ids, is_new=False):
         async with GatewayClient(cluster.issue_gateway_config(farm_id, "g"), farm_id) as gateway:
             number = (await gateway.send_request(CONNECT)).connection_number
-            request = Declare(number, 0, GATEWAY_PROFILE, LabelPolicy.RANDOMIZED, None, *key_ids)
+            request = Declare(
+                number, 0, GATEWAY_PROFILE, LabelPolicy.RANDOMIZED, None, *key_ids, is_label_key_new=is_new
+            )
             return (await gateway.send_request(request)).label_key_id
 
     with create_cluster(tmp_path / "cluster", replica_count=1, partition_count=2) as cluster:
@@ -142,6 +145,7 @@ async def test_label_keys_outlive_restores_even_if_their_farms_do_not_connect_in
             assert [await declare_key(farm_id, 7) for farm_id in "abcd"] == [7] * 4
             for directory in (tmp_path / "first", tmp_path / "second"):
                 await write_backup(operator, directory)
+                assert [await declare_key(farm_id, 5) for farm_id in ("kept", "lost")] == [5, 5]
                 cluster.stop()
                 shutil.rmtree(config.data_directory)
                 await asyncio.to_thread(restore_replica, config, directory)
@@ -150,4 +154,9 @@ async def test_label_keys_outlive_restores_even_if_their_farms_do_not_connect_in
                 await revoke_serials(cluster.authority, cluster.client_config, [])
 
             assert [await declare_key(farm_id, 8) for farm_id in "abc"] == [7] * 3
-            assert (await declare_key("d", 9, 7), await declare_key("new", 8)) == (9, 8)
+            assert (await declare_key("d", 9, 7), await declare_key("new", 8, is_new=True)) == (9, 8)
+
+            # No backup has the keys of these two farms.
+            for farm_id in ("kept", "lost"):
+                assert await declare_key(farm_id, 8, is_new=True) == UNKNOWN_KEY_ID
+            assert (await declare_key("kept", 5), await declare_key("lost", 9, UNKNOWN_KEY_ID)) == (5, 9)

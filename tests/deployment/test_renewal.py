@@ -222,7 +222,7 @@ async def test_failed_revocation_is_pending_until_the_next_command(deployment, o
         )
     assert not read_row()["is_revoked"] and read_row()["is_revocation_pending"]
     assert "revocations" in [finding.check for finding in await asyncio.to_thread(diagnose_config, path)]
-    await asyncio.to_thread(run_in_process, "pause", "--config", path)
+    await asyncio.to_thread(run_in_process, "resume", "--config", path)
     assert read_row()["is_revoked"] and not read_row()["is_revocation_pending"]
     with pytest.raises(JoulefedError, match="is revoked"):
         await asyncio.to_thread(

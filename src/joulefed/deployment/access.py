@@ -17,6 +17,7 @@ from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig
 from joulefed.coordinator.api.renewals import RenewalPage
 from joulefed.coordinator.log.high_water import HighWaterMark, raise_high_water_mark, read_high_water_mark
+from joulefed.coordinator.log.history import read_restored_key_ids
 from joulefed.coordinator.log.records import decode_stored
 from joulefed.coordinator.log.restoration import MIN_SKIPPED_COUNT
 from joulefed.deployment.bundles import SPECIFICATION_FILE_NAME, Deployment
@@ -140,6 +141,11 @@ async def _complete_restore(authority: Authority, client: OperatorClient) -> Non
         Deployment(authority.directory.parent).record_membership(view.membership)
     await QuarantineRecord(authority).resend_farms(client, view.control.backup_command_count)
     await send_renewals(authority, client)
+    key_ids = await read_restored_key_ids(RemoteLog(client).read_blob, view.control)
+    farm_ids = sorted({get_identity(item).farm_id for item in authority.list_certificates()} - {"", *key_ids})
+    for start in range(0, len(farm_ids), SERIALS_PER_REQUEST):
+        page = Revocation([], unknown_key_farm_ids=tuple(farm_ids[start : start + SERIALS_PER_REQUEST]))
+        await client.call_endpoint(endpoints.REVOKE, page)
     # The bundle of the replica that chose the number may have missed an earlier restore.
     round_id = max(
         view.round.round_id, read_high_water_mark(authority.directory).round_id + MIN_SKIPPED_COUNT

@@ -63,6 +63,7 @@ class Gateway:
         self._config = config
         self._labels = JobLabels(config, self.trainer, declarer.set_label_policy)
         declarer.on_key_answer = self._record_key_answer
+        declarer.is_key_new = self._labels.is_key_new
         self._service = SensorService(
             config,
             self.trainer,

@@ -259,6 +259,7 @@ class Declare(Message, frozen=True):
     label_key_id: Counter | None = None  # A digest of the key that randomizes its labels.
     replaced_key_id: Counter | None = None  # That of the farm's previous key, if the farm has lost it.
     health: GatewayHealth | None = None
+    is_label_key_new: bool = False  # The gateway has created the key, and no cluster has accepted it.
 
 
 class Declared(Message, frozen=True):

@@ -99,6 +99,8 @@ class Revocation(Parameters, frozen=True):
     serials: Annotated[list[Annotated[str, Meta(pattern="^[0-9a-fA-F]{1,40}$")]], Meta(max_length=1000)]
     is_complete: bool = False  # With this request, the cluster has every revocation of the authority.
     min_round_id: Counter = 0  # With `is_complete`, a restored round with a lower id is first renumbered.
+    # After a restore: enrolled farms whose label key the backup lacks.
+    unknown_key_farm_ids: Annotated[tuple[Name, ...], Meta(max_length=1000)] = ()
 
 
 Serial = Annotated[str, Meta(pattern="^[1-9a-f][0-9a-f]{0,39}$")]

@@ -149,6 +149,20 @@ async def test_new_key_yields_no_label_until_the_coordinator_has_answered(farm):
         await fetch_observations(farm)
 
 
+@pytest.mark.parametrize("has_key_file", [True, False])
+async def test_key_is_declared_as_new_if_the_gateway_has_created_it_until_it_is_accepted(farm, has_key_file):
+    def list_flags():
+        return [item.is_label_key_new for item in farm.coordinator.requests if isinstance(item, Declare)]
+
+    if not has_key_file:
+        with closing(sqlite3.connect(farm.directory / "gateway/farm.sqlite")) as connection:
+            connection.executescript("DELETE FROM label_key; DELETE FROM scoring_start;")
+    await farm.start_gateway()
+    farm.gateways["gateway"].repeat_declaration()
+    await wait_until(lambda: len(list_flags()) > 1)
+    assert list_flags()[:2] == [not has_key_file, False]
+
+
 async def test_refused_key_stays_unused_after_a_restore_until_the_farms_key_replaces_it(farm, monkeypatch):
     monkeypatch.setattr("joulefed.gateway.daemon.RELOAD_INTERVAL_S", 0.02)
     farm_key = LabelKey(bytes([3] * 32))

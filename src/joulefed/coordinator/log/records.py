@@ -124,6 +124,8 @@ class Control(Stored, frozen=True, kw_only=True):
     restore_record: BlobRef | None = None  # The record of round `restored_round_id`.
     awaits_revocations: bool = False  # After a restore, whose backup may predate a revocation.
     backup_command_count: int = 0  # `CommandLog.count` in the backup of the last restore.
+    # Enrolled before a restore whose backup has no label key of theirs. They may have had one since.
+    unknown_key_farm_ids: frozenset[str] = frozenset()
     quarantined_farm_ids: frozenset[str] = frozenset()
     exclusions: tuple[Exclusion, ...] = ()
     former_partition_counts: tuple[int, ...] = ()  # Before each `cluster grow`.

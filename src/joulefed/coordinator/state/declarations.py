@@ -31,6 +31,7 @@ from joulefed.protocol.messages import (
 from joulefed.protocol.outcomes import ErrorCode, LabelPolicy
 from joulefed.protocol.settings import ModelSettings
 
+UNKNOWN_KEY_ID = 0  # Stands for a label key that a restore may have forgotten.
 OUTDATED_REJECTION = Rejected(
     ErrorCode.FORBIDDEN,
     f"protocol_version is below {MIN_PROTOCOL_VERSION}: a gateway of release 0.1.0 is refused, because its "
@@ -48,9 +49,11 @@ class Declarations:
         status: RoundStatus,
         revoked_serials: frozenset[str],
         restored_key_ids: Mapping[str, int],
+        unknown_key_farm_ids: frozenset[str],
         now_s: float,
     ) -> None:
         self._restored_key_ids = restored_key_ids
+        self._unknown_key_farm_ids = unknown_key_farm_ids
         self._revoked_serials = revoked_serials
         self._now_s = now_s
         self._registry = registry
@@ -137,7 +140,13 @@ class Declarations:
             if request.label_key_id not in (None, key_id):
                 entry = replace(entry, label_policy=LabelPolicy.MISSING_KEY, scores=None)
             self.gateways[sender.farm_id, sender.name] = entry
-        return Declared(self._status, None if request.label_key_id is None else entry.label_key_id)
+        key_id = entry.label_key_id
+        if key_id is None and self._may_be_second_key(sender.farm_id, request):
+            key_id = UNKNOWN_KEY_ID
+        return Declared(self._status, None if request.label_key_id is None else key_id)
+
+    def _may_be_second_key(self, farm_id: str, request: Declare) -> bool:
+        return request.is_label_key_new and farm_id in self._unknown_key_farm_ids
 
     def _choose_label_key(self, farm_id: str, request: Declare) -> tuple[int, int | None]:
         """Return the generation and id of the farm's key: its first, until a successor names that one.
@@ -149,7 +158,11 @@ class Declarations:
         entries += [entry for entry in self.gateways.values() if entry.farm_id == farm_id]
         newest = max(entries, key=lambda entry: entry.label_key_generation)
         key_id = self._restored_key_ids.get(farm_id) if newest.label_key_id is None else newest.label_key_id
-        if request.label_key_id is not None and key_id in (None, request.replaced_key_id):
+        if (
+            request.label_key_id is not None
+            and key_id in (None, request.replaced_key_id)
+            and not self._may_be_second_key(farm_id, request)
+        ):
             key_id = request.label_key_id
         return newest.label_key_generation + (key_id != newest.label_key_id), key_id
 

@@ -67,7 +67,13 @@ def propose_segment(
     registry = partition.registry
     status = build_round_status(view, now_s)
     declarations = Declarations(
-        registry, view.control.model, status, view.control.revoked_serials, restored_key_ids, now_s
+        registry,
+        view.control.model,
+        status,
+        view.control.revoked_serials,
+        restored_key_ids,
+        view.control.unknown_key_farm_ids,
+        now_s,
     )
     replies: dict[int, Reply] = {}
     batches: dict[int, tuple[Identity, Batch]] = {}

@@ -35,6 +35,7 @@ class Declarer:
         self.on_key_answer: Callable[[LabelKeyState], None] = lambda _: None
         self.on_declared: Callable[[Declared], None] = lambda _: None
         self.take_health: Callable[[], GatewayHealth | None] = lambda: None
+        self.is_key_new: Callable[[], bool] = lambda: False
         self._backhaul = backhaul
         self._rounds = rounds
         self._connect_request = Connect(model.layout, PROTOCOL_VERSION, model.trainer)
@@ -109,6 +110,7 @@ class Declarer:
                 self._sendable_scores,
                 *key_ids,
                 health=self.take_health(),
+                is_label_key_new=self.is_key_new(),
             )
             reply = cast(Declared, await self._backhaul.send_request(request))
             self.on_declared(reply)

@@ -39,6 +39,7 @@ class Farm:
     # By plot and time: the draw time of each observation that has no stored epsilon.
     unused_times_s: dict[str, dict[int, int]] = field(default_factory=dict)
     retirements: dict[str, list[Retirement]] = field(default_factory=dict)  # By sensor id.
+    has_own_key: bool = False
 
 
 class JobLabels:
@@ -66,9 +67,13 @@ class JobLabels:
         """Whether the coordinator has yet to accept the key. Until then, no label's value may be used."""
         return self._key_state is not None and self._key_state.farm_key_id is None
 
+    def is_key_new(self) -> bool:
+        return self.is_key_pending and self.farm.has_own_key
+
     def load_farm(self, store: FarmStore) -> Farm:
         """Read `store`. An observation that nothing has used yet has the configured epsilon."""
         sensors, retirements = store.list_sensors(), store.read_retirements()
+        has_own_key = store.has_own_label_key()
         if not self._configured_policy.has_labels or (key_state := store.read_label_key()) is None:
             return Farm(sensors, retirements=retirements)
         store.respell_plot_ids()  # Release 0.3.0 stored those of earlier imports as they were written.
@@ -85,7 +90,9 @@ class JobLabels:
                 history = history._replace(values=labels.values)
             observations[plot_id] = history
         is_randomized = self._configured_policy is LabelPolicy.RANDOMIZED
-        return Farm(sensors, observations, key_state if is_randomized else None, unused, retirements)
+        return Farm(
+            sensors, observations, key_state if is_randomized else None, unused, retirements, has_own_key
+        )
 
     def record_use(self, plot_id: str, times_s: Times) -> None:
         """Fix the epsilon of these labels. Call this before anything that depends on them leaves."""

@@ -310,6 +310,11 @@ class FarmStore:
             row = connection.execute("SELECT record, farm_key_id FROM label_key").fetchone()
             return LabelKeyState(msgspec.msgpack.decode(row[0], type=LabelKey), row[1]) if row else None
 
+    def has_own_label_key(self) -> bool:
+        """Return whether `set_label_key` was never called, so that any key is one that this store created."""
+        with self._database.begin_transaction() as connection:
+            return connection.execute("SELECT 1 FROM scoring_start").fetchone() is None
+
     def set_label_key(self, key: LabelKey) -> None:
         record = msgspec.msgpack.encode(key)
         with self._database.begin_transaction() as connection:

@@ -148,6 +148,7 @@ class Controls:
             control = replace(
                 control,
                 revoked_serials=control.revoked_serials | serials,
+                unknown_key_farm_ids=control.unknown_key_farm_ids.union(revocation.unknown_key_farm_ids),
                 awaits_revocations=control.awaits_revocations and not revocation.is_complete,
             )
             return renumbered | {CONTROL_KEY: control}
