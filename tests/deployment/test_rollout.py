@@ -9,6 +9,7 @@ import pytest
 
 from joulefed.config import AnyConfig, load_config
 from joulefed.deployment import installation
+from joulefed.deployment.access import find_gateway_serials
 from joulefed.deployment.bundles import Deployment
 from joulefed.deployment.fleet_checks import find_gateway_problems, list_gateways
 from joulefed.errors import InputError, JoulefedError
@@ -152,6 +153,33 @@ def test_bundle_does_not_lower_the_key_generation():
     )
     with pytest.raises(InputError, match="key_generation=0 is below the gateway's 1"):
         install_bundle("north/barn", "--replace-sensors")
+
+
+def test_revoked_gateway_makes_room_in_the_sensors_files():
+    deployment = Deployment(Path("cluster"))
+    deployment.enroll_gateways([{"farm_id": "north", "gateway_id": f"g{index}"} for index in range(14)])
+    import_sensors(text := "farm_id,sensor_id\nnorth,s1")
+    deployment.enroll_gateways([{"farm_id": "north", "gateway_id": "new"}])
+    with pytest.raises(InputError, match="already has 16 gateways"):
+        import_sensors(text)
+    deployment.authority.record_revocation(*find_gateway_serials(deployment.authority, "north", "barn"))
+    import_sensors(text)
+    addresses = load_config(Path("sensors/north/s1.toml"), FileSensorConfig).gateways
+    assert {address.gateway_id for address in addresses} & {"barn", "shed", "new"} == {"shed", "new"}
+
+
+def test_replacement_does_not_overwrite_the_energy_settings_of_an_enrolled_sensor():
+    import_sensors(
+        "farm_id,sensor_id,plot_id,battery_capacity_j,service_life_days,installed_on\n"
+        "north,old,p,1000,100,2025-01-01\nnorth,same,p,1000,100,2025-02-01\nnorth,other,p,500,100,2025-01-01"
+    )
+    config_path = Path("cluster/gateways/north/barn/gateway.toml")
+    with FarmStore(config_path.with_name("data")) as store:
+        expected = store.list_sensors()[1:]
+        with pytest.raises(InputError, match="with other energy settings"):
+            run_for_json("sensor", "replace", "old", "other", "--config", config_path)
+        run_for_json("sensor", "replace", "old", "same", "--config", config_path)
+        assert store.list_sensors() == expected
 
 
 def test_record_of_a_certificate_is_durable_before_its_bundle_exists(monkeypatch):

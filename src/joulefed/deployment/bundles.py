@@ -115,11 +115,13 @@ class Deployment:
             bundles.append(GatewayBundle(config.farm_id, config.gateway_id, path, needs_certificate))
         return bundles
 
-    def list_gateways(self) -> list[GatewayConfig]:
-        """Return the configuration of each gateway that is not revoked."""
+    def list_gateways(self, is_revoked: bool = False) -> list[GatewayConfig]:
+        """Return the configuration of each gateway whose revocation state is `is_revoked`."""
         paths = sorted(self.directory.glob("gateways/*/*/gateway.toml"))
         return [
-            load_config(path, GatewayConfig) for path in paths if self._has_unrevoked_certificate(path.parent)
+            load_config(path, GatewayConfig)
+            for path in paths
+            if self._has_unrevoked_certificate(path.parent) != is_revoked
         ]
 
     def renew_certificates(self, within_days: int, validity_days: int) -> list[Path]:

@@ -64,11 +64,13 @@ def run_command(
     gateways = [gateway for gateway in gateways if gateway.farm_id in farm_rows]
     if uri and len(gateways) > len(farm_rows):
         raise InputError("--gateway-uri cannot describe several gateways of one farm: pass --config")
+    revoked_gateways = Deployment(cluster).list_gateways(is_revoked=True) if cluster else []
     new_counts = dict.fromkeys(farm_rows, 0)
     for gateway in gateways:
         name = f"gateway {gateway.gateway_id!r} of farm {gateway.farm_id!r}"
         with FarmStore(gateway.data_directory) as store, translate_errors(InputError, name):
-            enrollment = Enrollment(gateway, store, sensor_directory)
+            revoked_ids = {item.gateway_id for item in revoked_gateways if item.farm_id == gateway.farm_id}
+            enrollment = Enrollment(gateway, store, sensor_directory, revoked_ids)
             rows = inventory.parse_rows(farm_rows[gateway.farm_id], enrollment.known_ids, enrollment.plot_ids)
             if mappings:
                 rows = [row._replace(settings=row.settings | {"columns": tuple(mappings)}) for row in rows]

@@ -4,7 +4,7 @@ A sensor's file is written before the gateway's record, so an interrupted operat
 """
 
 import secrets
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -33,10 +33,17 @@ from joulefed.sensor.config import FileSensorConfig, GatewayAddress
 class Enrollment:
     """One operation on the sensors of `gateway`, whose database is `store`."""
 
-    def __init__(self, gateway: GatewayConfig, store: FarmStore, sensor_directory: Path) -> None:
+    def __init__(
+        self,
+        gateway: GatewayConfig,
+        store: FarmStore,
+        sensor_directory: Path,
+        revoked_gateway_ids: Collection[str] = (),
+    ) -> None:
         self.files = SensorFiles(sensor_directory, gateway.farm_id)
         self.notes: list[str] = []
         self._gateway = gateway
+        self._revoked_gateway_ids = revoked_gateway_ids
         self._store = store
         store.remove_plot_blocks(gateway.model)
         self._records = {record.sensor_id: record for record in store.list_sensors()}
@@ -112,6 +119,19 @@ class Enrollment:
         enrolled = self._records.get(new_id, record)
         if new_id == old_id or (enrolled.plot_id, enrolled.blocks) != (record.plot_id, record.blocks):
             raise InputError(f"sensor {new_id!r} is already enrolled on plot {enrolled.plot_id!r}")
+        storage = record.energy
+        if new_id in self._records:  # As after an interrupted replacement.
+            storage = enrolled.energy
+            old_settings, new_settings = (
+                (replace(item.energy, installed_unix_s=now_s), item.is_mqtt) for item in (record, enrolled)
+            )
+            if old_settings != new_settings:
+                raise InputError(
+                    f"sensor {new_id!r} is already enrolled with other energy settings or another protocol: "
+                    f"only retire {old_id!r}"
+                )
+        elif storage.installed_unix_s is not None:
+            storage = replace(storage, installed_unix_s=now_s)
         config = self._find_config(new_id)  # It exists if another gateway of the farm came first.
         if config is None:
             old_config = self.files.find_config(old_id, include_retired=True)
@@ -121,9 +141,6 @@ class Enrollment:
             if config.readings_file == self._get_default_readings_file(old_id):
                 config = replace(config, readings_file=self._get_default_readings_file(new_id))
         config = replace(config, plot_id=record.plot_id, blocks=record.blocks)
-        storage = record.energy
-        if storage.installed_unix_s is not None:
-            storage = replace(storage, installed_unix_s=now_s)
         self.files.store_config(config)
         self._store.add_sensors([self._build_record(config, record.key_generation, storage, record.is_mqtt)])
         return self.retire_sensors([old_id])
@@ -191,6 +208,8 @@ class Enrollment:
             gateway.gateway_id, uri or _format_uri(gateway)
         )
         addresses[gateway.gateway_id] = replace(address, uri=uri or address.uri, **row.link)
+        if len(addresses) > MAX_GATEWAYS_PER_FARM:  # Until then, a revoked one may return under its id.
+            addresses = {key: item for key, item in addresses.items() if key not in self._revoked_gateway_ids}
         if len(addresses) > MAX_GATEWAYS_PER_FARM:
             raise InputError(f"sensor {row.sensor_id!r} already has {MAX_GATEWAYS_PER_FARM} gateways")
         config = config or FileSensorConfig(
