@@ -28,6 +28,7 @@ from joulefed.simulation.world.scenario import Scenario
 from operator_views import EXPECTED_LIMITS
 
 HEALTHY_ROUND_COUNT = 5
+AMBIGUOUS_PAIRS = {("silent", "backhaul"), ("losses", "energy")}
 
 
 def draw_scenario(seed: int) -> Scenario:
@@ -121,6 +122,9 @@ def count_outcomes(kind: str, farm_ids: set[str], rounds: list[RoundFacts]) -> C
     return counts + Counter(
         held_back=1,
         right_cause=int(is_right),
+        stated_as_alternative=int(
+            (faulty.limit, EXPECTED_LIMITS[kind]) in AMBIGUOUS_PAIRS and "cannot tell" in faulty.summary
+        ),
         affected_farms=len(farm_ids),
         right_farms=len(named_ids & farm_ids),
         wrong_farms=len(named_ids - farm_ids),

@@ -80,6 +80,11 @@ def slow_backhaul(ledger):
     ledger.jobs.ended_at_s[NORTH] += 60
 
 
+def delay_check_ins(ledger):
+    ledger.jobs.phase[NORTH], ledger.reports.reason[NORTH] = JobPhase.NONE, DecisionReason.ROUND_NOT_OPEN
+    ledger.reports.woke_at_s[NORTH], ledger.reports.report_delay_s[NORTH] = 280.0, 300.0
+
+
 def cut_backhaul(ledger):
     ledger.jobs.ended_at_s[NORTH] = np.inf
 
@@ -120,6 +125,7 @@ def lose_jobs(ledger):
         (drain_batteries_after_their_reports, "energy"),
         (move_load_to_other_farms, "capacity"),
         (slow_backhaul, "backhaul"),
+        (delay_check_ins, "backhaul"),
         (cut_backhaul, "backhaul"),
         (lower_capacity, "capacity"),
         (slow_cores, "cores"),
@@ -192,3 +198,38 @@ def test_held_updates_are_not_blamed_on_the_backhaul():
 def test_backlog_of_all_farms_that_arrives_at_once_is_blamed_on_the_coordinator():
     (partition := build_partition()).ledger.jobs.ended_at_s[:] = 90
     assert explain_partition(partition, build_partition()).limit == "coordinator"
+
+
+def test_one_emptied_battery_shows_the_frost_behind_a_farms_lost_jobs():
+    partition, usual_partition = build_partition(), build_partition()
+    for batteries in (partition.ledger.batteries, usual_partition.ledger.batteries):
+        batteries.capacity_j[:] = batteries.reading_j[:] = 20.0
+    lose_jobs(partition.ledger)
+    partition.ledger.batteries.reading_j[NORTH[0]] = 1.0
+    assert explain_partition(partition, usual_partition).limit == "energy"
+
+
+def test_ordinary_rate_of_lost_jobs_is_no_cause():
+    (partition := build_partition()).ledger.jobs.phase[::10] = JobPhase.LOST
+    explanation = explain_partition(partition, build_partition(), quorum=58)
+    assert explanation.limit == "losses"  # Here, nothing else accounts for the missing updates.
+    partition.ledger.jobs.phase[NORTH[1:6]] = JobPhase.NONE
+    partition.ledger.reports.reason[NORTH[1:6]] = DecisionReason.LOW_ENERGY
+    assert explain_partition(partition, build_partition(), quorum=52).limit == "energy"
+
+
+@pytest.mark.parametrize(
+    ("add_fault", "alternative"), [(cut_power, "slow backhaul"), (lose_jobs, "batteries")]
+)
+def test_ambiguous_cause_is_stated_as_such(add_fault, alternative):
+    add_fault((partition := build_partition()).ledger)
+    partition.ledger.gateways.contact_at_s[:] = -900.0
+    summary = explain_partition(partition, build_partition()).summary
+    assert alternative in summary.partition("; the log cannot tell")[2]
+
+
+def test_check_ins_that_a_gateway_keeps_until_a_usual_close_are_not_late():
+    ledger = (partition := build_partition()).ledger
+    ledger.jobs.phase[NORTH], ledger.reports.reason[NORTH] = JobPhase.NONE, DecisionReason.NOT_NEEDED
+    ledger.reports.woke_at_s[NORTH], ledger.reports.report_delay_s[NORTH] = 1.0, 20.0
+    assert explain_facts(close_round(partition, 40), None, None).limit is None

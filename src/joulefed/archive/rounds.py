@@ -30,6 +30,8 @@ from joulefed.protocol.sensor_energy import DAY_S
 
 SLOW_ROUND_RATIO = 1.25  # To the usual delay.
 MIN_BACKHAUL_DELAY_S = 5.0  # A shorter one may be batching, a commit or noise in the job's duration.
+MIN_REPORT_DELAY_S = 15.0  # A gateway holds a check-in for up to 10 s once the round has closed.
+MAX_REPORT_DELAY_S = 3600.0  # No backhaul that works is slower.
 MIN_ABSENT_COUNT = 5  # Fewer sensors may all just wake late, unless the rest of the fleet has woken.
 USUAL_ATTENDANCE = 0.75  # A healthy farm reaches it, although some sensors miss each round.
 FULL_FRACTION = 0.8  # Of the capacity. Offers that were released after the close held the other slots.
@@ -37,6 +39,7 @@ SPARE_JOB_FRACTION = 0.2  # So many are lost or unfinished in any round, which m
 MIN_STALLED_GATEWAY_COUNT = 3
 # Of a farm's check-ins. After a frost, the others still carry a report from before it, or have no power.
 MIN_DRAINED_FRACTION = 0.1
+MIN_CHARGE_DROP = 0.4  # Of a battery's capacity, since a usual round. Jobs take less.
 MAX_NAMED_FARM_COUNT = 3
 
 _LIMITS = list(RoundLimit)
@@ -66,13 +69,21 @@ _CLAUSES = {
     RoundLimit.CORES: "jobs waited for the gateway cores of {farms} ({sensors})",
     RoundLimit.TRAINING: "local training was too slow on {farms} ({sensors})",
 }
+_AMBIGUITIES = {
+    RoundLimit.SILENT: "an outage from a very slow backhaul",
+    RoundLimit.LOSSES: "failing links from batteries that emptied after their last report",
+}
 # Times count from the opening.
 _SENSOR_DTYPE = np.dtype(
     [
         ("gateway", "i8"),  # Of its job, or else of its last check-in. It indexes `RoundFacts.gateways`.
+        ("sensor", "i8"),  # Its index in its partition.
         ("has_checked_in", "?"),
+        ("charge", "f8"),  # The fraction of its capacity in its last report.
         ("has_low_charge", "?"),  # In this round's check-in.
         ("woke_s", "f8"),  # Of its first request; infinite without one.
+        ("reported_s", "f8"),  # When that request reached the coordinator.
+        ("is_reported_late", "?"),
         ("reason", "i1"),  # Of a sit-out; otherwise -1.
         ("phase", "i1"),  # JobPhase; NONE also for an offer that was not handed over.
         ("is_offload", "?"),
@@ -92,6 +103,7 @@ class GatewayFacts(NamedTuple):
     capacity: int
     is_full: bool
     is_served: bool  # Its partition took part in the round.
+    is_recently_heard: bool
 
 
 class RoundFacts(NamedTuple):
@@ -146,6 +158,7 @@ def collect_facts(partitions: Sequence[Partition], summary: RoundSummary, opened
                 capacity=table.capacity.item(item.index),
                 is_full=table.job_count.item(item.index) >= FULL_FRACTION * table.capacity.item(item.index),
                 is_served=ledger.round_id == summary.round_id,
+                is_recently_heard=table.contact_at_s.item(item.index) > opened_at_s - MAX_REPORT_DELAY_S,
             )
             for item in sorted(registered, key=lambda item: item.index)
         ]
@@ -163,6 +176,8 @@ def _collect_sensors(ledger: Ledger, round_id: int, opened_at_s: float) -> Recor
     is_low = ledger.batteries.reading_j < LOW_CHARGE * ledger.batteries.capacity_j
     rows["has_low_charge"] = rows["has_checked_in"] & is_low[sensors]
     rows["woke_s"] = np.where(rows["has_checked_in"], reports.woke_at_s[sensors] - opened_at_s, np.inf)
+    rows["sensor"], rows["reported_s"] = sensors, rows["woke_s"] + reports.report_delay_s[sensors]
+    rows["charge"] = (ledger.batteries.reading_j / ledger.batteries.capacity_j.clip(1e-9))[sensors]
     rows["reason"] = np.where(rows["has_checked_in"] & ~has_job, reports.reason[sensors], -1)
     rows["phase"] = jobs.phase[sensors] * has_job
     rows["is_offload"] = has_job & (jobs.mode[sensors] == Mode.OFFLOAD)
@@ -188,6 +203,7 @@ def _collect_sensors(ledger: Ledger, round_id: int, opened_at_s: float) -> Recor
     latest_s = rows["finished_s"] + (SLOW_ROUND_RATIO - 1) * (rows["airtime_s"] + rows["compute_s"])
     held_s = ledger.gateways.hold_until_s[rows["gateway"]] - opened_at_s
     rows["overdue_s"] = np.maximum(latest_s, held_s) + MIN_BACKHAUL_DELAY_S
+    rows["is_reported_late"] = rows["reported_s"] > np.maximum(rows["woke_s"], held_s) + MIN_REPORT_DELAY_S
     return rows
 
 
@@ -211,6 +227,7 @@ def explain_facts(
     if is_held_back := summary.publish_delay_s is None or due_s < summary.close_delay_s:
         is_on_time = (facts.sensors["phase"] == JobPhase.ACCEPTED) & (facts.sensors["finished_s"] <= due_s)
         missing_count = min(summary.quorum - is_on_time.sum(), excess.sum(axis=0).clip(0).sum())
+        excess = _omit_ordinary_losses(facts, excess, is_fault)
         if 2 * (excess * is_fault).sum(axis=0).max() >= max(missing_count, 1):
             excess = excess * is_fault
     else:  # Name only a fault that took most of a farm out of the round.
@@ -220,7 +237,11 @@ def explain_facts(
     causes = [(_LIMITS[code], _sum_by_farm(facts, excess[:, code])) for code in codes]
     clauses = ", and ".join(_describe_cause(*cause) for cause in causes)
     if is_held_back:
-        ending = f", because {clauses or 'too few sensors woke in time'}"
+        is_short = np.sum(facts.sensors["woke_s"] <= due_s) < summary.quorum
+        default = (
+            "too few sensors were heard in time" if is_short else "of a cause that the log does not show"
+        )
+        ending = f", because {clauses or default}{_describe_ambiguity(facts, *causes[0]) if causes else ''}"
     else:
         ending = f", although {clauses}" if clauses else ", and no farm held it back"
     limit, farm_counts = causes[0] if causes else (None, Counter())
@@ -235,6 +256,21 @@ def explain_facts(
         limiting_farm_ids=tuple(farm_counts),
         farms=tuple(farms),
     )
+
+
+def _omit_ordinary_losses(facts: RoundFacts, excess: Floats, is_fault: Mask) -> Floats:
+    """A longer round loses more jobs on every farm. If another fault has grown, those are its effect."""
+    code, others = _CODES[RoundLimit.LOSSES], excess.copy()
+    job_counts = facts.sum_by_gateway(facts.sensors["phase"] != JobPhase.NONE)
+    lost_counts = facts.sum_by_gateway(facts.sensors["phase"] == JobPhase.LOST)
+    others[lost_counts <= SPARE_JOB_FRACTION * job_counts, code] = 0
+    has_other_fault = 3 * (others * is_fault).sum(axis=0).max() > excess[:, code].sum()
+    return others if has_other_fault else excess
+
+
+def _describe_ambiguity(facts: RoundFacts, limit: RoundLimit, farm_counts: Counter[str]) -> str:
+    is_recent = any(item.is_recently_heard and item.farm_id in farm_counts for item in facts.gateways)
+    return f"; the log cannot tell {_AMBIGUITIES[limit]}" if is_recent and limit in _AMBIGUITIES else ""
 
 
 def _format_delay(delay_s: float) -> str:
@@ -253,7 +289,7 @@ def _count_limits(facts: RoundFacts, due_s: float) -> Floats:
     # A frost browns some sensors out, and leaves the others with too little.
     low_counts = facts.sum_over_farms(rows["reason"] == DecisionReason.LOW_ENERGY)
     is_drained = (2 * low_counts > facts.sum_over_farms(rows["has_checked_in"]))[gateways]
-    delay_limit, is_delayed = _find_delayed_gateways(facts, is_overdue)
+    delay_limit, is_delayed = _find_delayed_gateways(facts, is_overdue, due_s)
     is_held_up = is_delayed[gateways] & ~(is_accepted & (rows["arrived_s"] <= due_s))
     # The first condition that holds gives a sensor its limit.
     conditions = [
@@ -288,17 +324,21 @@ def _find_silent_sensors(facts: RoundFacts) -> Mask:
     return is_absent
 
 
-def _find_delayed_gateways(facts: RoundFacts, is_overdue: Mask) -> tuple[RoundLimit, Mask]:
-    """Return what delayed finished updates, and the gateways at which that hit a quarter of them."""
+def _find_delayed_gateways(facts: RoundFacts, is_overdue: Mask, due_s: float) -> tuple[RoundLimit, Mask]:
+    """Return what delayed reports and updates, and the gateways at which that hit a quarter of them."""
     rows = facts.sensors
     is_accepted = rows["phase"] == JobPhase.ACCEPTED
     # An overdue local job may have dropped out, but a gateway reports each offload that does.
     is_delayed = (is_overdue & rows["is_offload"]) | (is_accepted & (rows["arrived_s"] > rows["overdue_s"]))
+    arrived_s = np.where(is_delayed, rows["arrived_s"], rows["reported_s"])
+    # A gateway whose sensors are not needed may keep their check-ins until the round should end.
+    report_by_s = 0.0 if facts.summary.publish_delay_s is None else due_s + MIN_REPORT_DELAY_S
+    is_delayed |= rows["is_reported_late"] & (rows["reported_s"] > report_by_s) & ~is_accepted
     job_counts = facts.sum_by_gateway(is_delayed | is_accepted)
     is_slow: Mask = 4 * facts.sum_by_gateway(is_delayed) > job_counts
     # When the coordinator stalls, all gateways wait, and their backlogs arrive at once or never.
     if is_slow.sum() >= max(0.9 * np.count_nonzero(job_counts), MIN_STALLED_GATEWAY_COUNT):
-        arrivals_s = np.minimum(rows["arrived_s"][is_delayed], facts.summary.close_delay_s)
+        arrivals_s = np.minimum(arrived_s[is_delayed], facts.summary.close_delay_s)
         if np.ptp(np.quantile(arrivals_s, [0.1, 0.9])) < MIN_BACKHAUL_DELAY_S:
             return RoundLimit.COORDINATOR, is_slow
     return RoundLimit.BACKHAUL, is_slow
@@ -322,11 +362,12 @@ def _compare_limits(facts: RoundFacts, counts: Floats, baseline: RoundFacts) -> 
     low_fractions = facts.compute_low_charge_fractions() - select_usual(
         baseline.compute_low_charge_fractions()
     )
+    is_drained = (low_fractions > MIN_DRAINED_FRACTION) | _find_emptied_farms(facts, baseline)
     has_slowed = 2 * facts.estimate_goodput() < select_usual(baseline.estimate_goodput())
     has_shrunk = capacities < FULL_FRACTION * select_usual(usual_capacities)
     counts, is_fault = counts.copy(), np.tile(_IS_FAULT, (len(rows), 1))
     for is_changed, cause, effects in (
-        (low_fractions > MIN_DRAINED_FRACTION, RoundLimit.ENERGY, (RoundLimit.SILENT, RoundLimit.LOSSES)),
+        (is_drained, RoundLimit.ENERGY, (RoundLimit.SILENT, RoundLimit.LOSSES)),
         (has_slowed, RoundLimit.AIRTIME, (RoundLimit.TRAINING, RoundLimit.ENERGY)),
         (has_shrunk, RoundLimit.CAPACITY, (RoundLimit.TRAINING,)),
     ):
@@ -338,6 +379,20 @@ def _compare_limits(facts: RoundFacts, counts: Floats, baseline: RoundFacts) -> 
     for table in (counts, excess):
         np.maximum(table[:, code], usual_job_counts - capacities, out=table[:, code], where=has_shrunk)
     return counts, excess, is_fault
+
+
+def _find_emptied_farms(facts: RoundFacts, baseline: RoundFacts) -> Mask:
+    """Return, for each gateway, whether a battery of its farm is low, and has lost more than jobs explain."""
+    rows, is_emptied = facts.sensors, np.zeros(len(facts.sensors), bool)
+    usual = baseline.sensors[np.isin(baseline.sensors["sensor"], rows["sensor"][rows["has_low_charge"]])]
+    usual_charges = {
+        (baseline.gateways[gateway].farm_id, sensor): charge
+        for gateway, sensor, charge in usual[["gateway", "sensor", "charge"]].tolist()
+    }
+    for index in np.flatnonzero(rows["has_low_charge"]):
+        key = (facts.gateways[rows["gateway"][index]].farm_id, rows["sensor"][index])
+        is_emptied[index] = usual_charges.get(key, 0.0) - rows["charge"][index] > MIN_CHARGE_DROP
+    return facts.sum_over_farms(is_emptied) > 0
 
 
 def _sum_by_farm(facts: RoundFacts, counts: Floats) -> Counter[str]:

@@ -27,7 +27,7 @@ class RoundSettings(Settings, frozen=True, kw_only=True):
     deadline_s: RoundDuration = 600.0
     reserve_j: NonNegative = 2.0
     policy: PolicyName = PolicyName.INCREMENTAL
-    batch_interval_s: Positive = 0.25  # Longest time that a gateway holds a check-in or an urgent update.
+    batch_interval_s: Positive = 0.25  # How long a gateway holds an urgent update or check-in.
     clip_norm: Positive = 10.0  # Upper bound on the L2 norm of one sensor's update.
     max_weight: Positive = 1000.0  # Upper bound on the weight of one sensor's update.
     precision_bits: PrecisionBits = 4  # Per parameter, of a batch's sums and of a version's step.

@@ -122,3 +122,16 @@ def test_farm_whose_gateways_are_all_revoked_is_not_silent():
     for serials, expected in (({"1"}, True), ({"1", "2"}, False)):
         log.control = replace(log.control, revoked_serials=frozenset(serials))
         assert summarize_farms(log.partition, log.view, 86400.0)[0].is_silent == expected
+
+
+def test_forecast_is_stated_as_an_estimate_and_only_until_the_updates_exceed_it():
+    log = start_round()
+    forecast = replace(log.view.heads[0].forecast, reachable_count=1.0, lossless_count=1)
+
+    def get_warning():
+        view = replace(log.view, heads=[replace(log.view.heads[0], forecast=forecast)])
+        return build_cluster_status(view, 200.0).warning
+
+    assert get_warning().startswith("About 1 updates are expected unless more gateways")
+    log.send_request(build_constant_batch(1, 0, "ab"))
+    assert get_warning() is None

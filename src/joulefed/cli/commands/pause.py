@@ -6,7 +6,7 @@ from joulefed.client.operator import OperatorClient
 
 
 def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
-    """Open no further round. Returns when the round in progress has ended."""
+    """Announce no further round. Returns when the round in progress has ended."""
     status = call_cluster(config, OperatorClient.pause)
     print_outcome(
         status, as_json, f"Paused after round {status.round_id}, at version {status.model_version}."

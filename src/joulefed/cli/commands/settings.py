@@ -17,7 +17,7 @@ def run_command(
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Show the round settings, or change them from the next round on."""
+    """Show the round settings, or change them from the next announced round on."""
     changes = {}
     for assignment in assignments or ():
         key, separator, value = assignment.partition("=")

@@ -141,8 +141,12 @@ def find_round_warning(view: View, now_s: float) -> str | None:
         reachable_count = sum(
             max(head.forecast.reachable_count, head.forecast.lossless_count) for head in view.heads
         )
-        if reachable_count < entry.quorum:
-            return f"At most {reachable_count:,.0f} updates can arrive, and the quorum is {entry.quorum:,}."
+        if counts.update_count <= reachable_count < entry.quorum:
+            # It is no bound: it omits gateways that seem to be down, and it lags behind `counts`.
+            return (
+                f"About {reachable_count:,.0f} updates are expected unless more gateways or sensors "
+                f"report, and the quorum is {entry.quorum:,}."
+            )
     if elapsed_fraction > ASSIGNMENT_WARNING_FRACTION and counts.assigned_count < entry.quorum:
         return f"Only {counts.assigned_count:,} jobs are assigned, and the quorum is {entry.quorum:,}."
     return None
