@@ -263,8 +263,9 @@ class OperatorClient(AsyncClosable):
     async def roll_back_model(self, version: int) -> ClusterStatus:
         """Republish `version` as the next version, once no round is in progress."""
         await self.fetch_model(version)  # Refuses an unknown version before the wait.
-        status = await self._wait_for_gap()
-        return await self.call_endpoint(endpoints.ROLLBACK, operator.Rollback(version, status.model_version))
+        newest_version = (await self._wait_for_gap()).model_version
+        status = await self.call_endpoint(endpoints.ROLLBACK, operator.Rollback(version, newest_version))
+        return replace(status, rollback_version=newest_version + 1)  # Replicas of 0.3.0 omit it.
 
     async def prune_models(self, before_version: int) -> ClusterStatus:
         return await self.call_endpoint(endpoints.PRUNE, operator.VersionChoice(before_version))

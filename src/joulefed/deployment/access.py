@@ -18,7 +18,7 @@ from joulefed.config import ClientConfig
 from joulefed.coordinator.api.renewals import RenewalPage
 from joulefed.coordinator.log.high_water import HighWaterMark, raise_high_water_mark, read_high_water_mark
 from joulefed.coordinator.log.history import read_restored_key_ids
-from joulefed.coordinator.log.records import decode_stored
+from joulefed.coordinator.log.records import View, decode_stored
 from joulefed.coordinator.log.restoration import MIN_SKIPPED_COUNT
 from joulefed.deployment.bundles import SPECIFICATION_FILE_NAME, Deployment
 from joulefed.deployment.certificates import Authority, get_identity, get_serial
@@ -146,12 +146,22 @@ async def _complete_restore(authority: Authority, client: OperatorClient) -> Non
     for start in range(0, len(farm_ids), SERIALS_PER_REQUEST):
         page = Revocation([], unknown_key_farm_ids=tuple(farm_ids[start : start + SERIALS_PER_REQUEST]))
         await client.call_endpoint(endpoints.REVOKE, page)
-    # The bundle of the replica that chose the number may have missed an earlier restore.
-    round_id = max(
-        view.round.round_id, read_high_water_mark(authority.directory).round_id + MIN_SKIPPED_COUNT
-    )
+    round_id = _choose_round_id(view, read_high_water_mark(authority.directory))
     _record_high_water_mark(authority, HighWaterMark(round_id, frozenset(authority.list_revoked_serials())))
-    await _send_revocations(authority, client, round_id)
+    await _send_revocations(authority, client, round_id if round_id > view.round.round_id else 0)
+
+
+def _choose_round_id(view: View, mark: HighWaterMark) -> int:
+    """The bundle of the replica that numbered the restored round may have missed an earlier restore."""
+    if view.commands.count:
+        return max(view.round.round_id, mark.round_id + MIN_SKIPPED_COUNT)
+    # Release 0.3.0 has restored this cluster, and cannot renumber a round.
+    if view.round.round_id < mark.round_id:
+        raise InputError(
+            f"the restored version {view.round.version} is below version {mark.round_id} of an earlier "
+            "restore: upgrade the replicas, and restore again"
+        )
+    return view.round.round_id
 
 
 async def _send_revocations(authority: Authority, client: OperatorClient, min_round_id: int = 0) -> None:
@@ -202,28 +212,30 @@ async def send_renewals(authority: Authority, client: OperatorClient) -> None:
 
 
 class QuarantineRecord:
-    """One file per farm, which has the farm's id and then a line with the quarantine's `command_count`."""
+    """Two files per farm: its id, which release 0.3.0 also reads, and the quarantine's `command_count`."""
 
     def __init__(self, authority: Authority) -> None:
         self._directory = authority.directory / "quarantined"
+        self._count_directory = authority.directory / "quarantine-counts"
 
     def add_farm(self, farm_id: str, command_count: int) -> None:
-        self._directory.mkdir(exist_ok=True)
-        write_output_file(self._directory / encode_file_name(farm_id), f"{farm_id}\n{command_count}".encode())
-        for path in (self._directory / encode_file_name(farm_id), self._directory, self._directory.parent):
-            sync_path(path)
+        for directory, content in ((self._count_directory, str(command_count)), (self._directory, farm_id)):
+            directory.mkdir(exist_ok=True)
+            write_output_file(directory / encode_file_name(farm_id), content.encode())
+            for path in (directory / encode_file_name(farm_id), directory, directory.parent):
+                sync_path(path)
 
     def remove_farm(self, farm_id: str) -> None:
-        with suppress(FileNotFoundError):
-            (self._directory / encode_file_name(farm_id)).unlink()
-            sync_path(self._directory)
+        for directory in (self._directory, self._count_directory):
+            with suppress(FileNotFoundError):
+                (directory / encode_file_name(farm_id)).unlink()
+                sync_path(directory)
 
     async def resend_farms(self, client: OperatorClient, backup_command_count: int) -> None:
         """Resend the quarantines from after the backup. It holds each earlier one, or else its release."""
         for path in self._directory.glob("[!.]*"):
-            content = path.read_bytes().decode()
-            farm_id, _, command_count = content.rpartition("\n")
-            if not farm_id or not command_count.isdecimal():  # Release 0.3.0 counted no commands.
-                farm_id, command_count = content, "1"
-            if int(command_count) > backup_command_count:
-                await client.quarantine_farm(farm_id, force=True)
+            command_count = 1  # Release 0.3.0 counted no commands.
+            with suppress(FileNotFoundError, ValueError):
+                command_count = max(command_count, int((self._count_directory / path.name).read_bytes()))
+            if command_count > backup_command_count:
+                await client.quarantine_farm(path.read_bytes().decode(), force=True)

@@ -46,3 +46,11 @@ async def test_versions_rise_without_a_mark_if_the_periods_differ(log, restore_b
     settings = replace(season.control.settings, period_s=2.0, deadline_s=1.0)
     first = await restore_backup(replace(season, control=replace(season.control, settings=settings)), 9000.0)
     assert (await restore_backup(season, 9060.0)).round.version > first.round.version + 30
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-lost-mark-lowers-version-after-two-restores.md")
+async def test_versions_rise_if_the_mark_is_lost_after_two_restores(log, restore_backup):
+    backup = BackupView(**asdict(log.view))
+    first = await restore_backup(backup, 9000.0)
+    second = await restore_backup(backup, 9030.0, first.round.round_id)
+    assert (await restore_backup(backup, 9060.0)).round.version > second.round.version
