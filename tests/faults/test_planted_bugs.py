@@ -117,9 +117,12 @@ async def test_unreplaced_lost_jobs_are_reported(tmp_path):
     ("planted_bug", "rule"),
     [
         ("ignore_pending_charges", "budget.unaffordable_job"),
+        ("ignore_fresh_energy", "budget.unaffordable_job"),
         ("ignore_offer_limit", "budget.unoffered_job"),
         ("release_handed_over_offers", "budget.released_job"),
+        ("keep_released_offers", "budget.released_job"),
         ("release_handed_over_charges", "budget.exceeded"),
+        ("forget_jobs_of_cells", "budget.cell_overspent"),
     ],
 )
 async def test_bug_in_hand_over_or_release_is_reported(tmp_path, planted_bug, rule):

@@ -271,3 +271,11 @@ def test_core_answers_and_reports_as_the_simulated_gateways_do(variant, round_in
     assert set(+replay.counts) >= {"job", "poll", "final", "report", "hand_over", "release"}
     assert len(replay.differences) <= 0.01 * replay.counts.total(), replay.differences
     assert statistics.mean(replay.report_delays_s) <= 2 * simulation.settings.batch_interval_s
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-tests-fail-now-and-then.md")
+def test_core_and_simulated_gateways_agree_for_other_reply_step_counts(monkeypatch):
+    for step_count in (2.0, 1.5, 3.0):
+        monkeypatch.setattr("joulefed.planner.selection.terms.REPLY_STEP_COUNT", step_count)
+        for variant in ("slow_backhaul", "scarce_energy"):
+            test_core_answers_and_reports_as_the_simulated_gateways_do(variant, 0)

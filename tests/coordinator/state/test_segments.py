@@ -152,11 +152,13 @@ async def test_replay_rebuilds_the_state_of_the_owner():
 
 async def test_defect_of_the_selector_stops_neither_the_owner_nor_a_successor(monkeypatch):
     log = start_round()
+    log.send_requests([build_check_ins("d", energy_j=0.0)])
     monkeypatch.setattr(Selector, "follow_ledger", lambda *_: 1 / 0)
     segment, (reply,) = build_segment(
-        log.partition, log.view, [(GATEWAY, build_check_ins("a", sequence=1))], log.now_s
+        log.partition, log.view, [(GATEWAY, build_check_ins("ad", sequence=1))], log.now_s
     )
-    assert reply.decisions[0].reason is DecisionReason.FASTEST  # Its running job is repeated.
+    # The first sensor's running job is repeated, and the second has none.
+    assert [item.reason for item in reply.decisions] == [DecisionReason.FASTEST, DecisionReason.NOT_NEEDED]
     assert "ZeroDivisionError" in segment.planner_error
     log.commit_segment(segment)
     assert isinstance(log.partition.planner.pop_error(), ZeroDivisionError)

@@ -26,9 +26,13 @@ def measure_batch_error(batch: Batch, layout: ModelLayout, exact_sums: np.ndarra
     blocks, _, block_sums = decode_batch(batch, layout)
     sums = np.zeros(exact_sums.shape)
     sums[blocks] = block_sums
-    # Rounding moves a value by less than one level, and keeps each block's largest magnitude.
     peaks, exact_peaks, errors = (np.abs(item).max(axis=1) for item in (sums, exact_sums, sums - exact_sums))
-    excess = np.maximum(errors - peaks / (2 ** (batch.precision_bits - 1) - 1), np.abs(peaks - exact_peaks))
+    # Rounding moves a value by at most one level, even the largest, whose magnitude the top level keeps.
+    max_level = 2 ** (batch.precision_bits - 1) - 1
+    if batch.precision_bits != 32:
+        scales = np.frombuffer(zstandard.decompress(batch.sums), "<f4", len(blocks), 12 * len(blocks))
+        peaks[blocks] = max_level * scales
+    excess = np.maximum(errors - peaks / max_level, np.abs(peaks - exact_peaks))
     return float(excess.max()) / sum(member.weight for member in batch.members)
 
 
