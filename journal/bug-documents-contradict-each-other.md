@@ -10,4 +10,4 @@ Status: fixed
   Reads of the newest version now need a second etcd member, which settled that one. `capacity` counts jobs per round, which is stricter than 60 concurrent ones, and stays.
 - **What failed first:** nothing.
 - **Cost:** none.
-- **Test:** no test compares prose. `tests/deployment/test_guides.py` runs the guides' commands.
+- **Test:** no test compares prose. `tests/archive/test_reader.py::test_read_only_client_sees_energy_reports_and_takes_a_backup` checks what the pages now say of that role.

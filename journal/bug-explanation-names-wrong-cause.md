@@ -8,7 +8,7 @@ Status: fixed
 - **Fix:** the ledger records each first request's `report_delay_s`, and late reports count as `backhaul`. One low battery that has lost 40% of its capacity since the usual round shows a frost.
   Losses below a fifth of a gateway's jobs yield to another fault. With `silent` and `losses`, the sentence says what the log cannot tell them from.
   Simulated, on seeds 1000 to 1101, which we tuned on: slow backhauls went from 17 to 23 of 23, frosts from 15 to 18 of 18, and wrongly named farms from 27 to 0. Dark farms (22) and full gateways (23) stayed right.
-  Two of 102 healthy rounds get a cause, as before.
+  Two of 102 healthy rounds get a cause, as before. We held out only eight seeds: the old and the new rules both named all six causes, so the rate on new fleets is unknown.
 - **What failed first:** counting every report that came 15 s after its gateway's hold blamed the backhaul in four more healthy rounds, so it must also follow the usual close.
   The time of a sensor's newest measurement gives the delay in the simulator, but a real sensor measures again at each poll.
 - **Cost:** a ledger column of 4 bytes per sensor. Earlier checkpoints read as no delay.

@@ -85,3 +85,9 @@ def test_export_is_read_by_plan_and_simulate_and_replaces_no_file(config, tmp_pa
     assert load_scenario(scenario).fleet.wake_window_s < 30  # Measured, and not the default.
     with pytest.raises(InputError, match=r"sensors\.csv exists"):
         run_in_process("fleet", "export", tmp_path, *config)
+
+
+def test_read_only_client_sees_energy_reports_and_takes_a_backup(config, tmp_path):
+    assert run_for_json("fleet", "batteries", *config)["sensor_count"] == 9
+    run_for_json("cluster", "backup", tmp_path / "backup", *config)
+    assert (tmp_path / "backup/manifest").exists()
