@@ -100,6 +100,7 @@ def test_note_quotes_the_skipped_row_of_units(load_text):
         ("Time zone: (UTC) Coordinated Universal Time\ntime", 0),
         ("All times are UTC (not local)\ntime", 0),
         ("Time zone: Europe/Berlin (UTC+1)\ntime", 2),
+        ("Time zone: Europe/Berlin,Exported at 10:00 UTC\ntime", 2),
         ("Time (UTC+5.75)", 5.75),
         ("Time (GMT + 10 h)", 10),
     ],
@@ -312,7 +313,6 @@ def test_trailing_commas_are_ignored_if_other_cells_exclude_a_shift(load_text, t
     "text",
     [
         "Times are UTC (local time is UTC+2)\ntime,a,b\n2025-08-14 23:00,1,2",
-        "Time zone: Europe/Berlin,Exported at 10:00 UTC\ntime,a,b\n2025-08-15 01:00,1,2",
         "Timestamps (LEFT aligned)\ntime,a,b\n2025-08-15 01:00,1,2",
         "timestamp,date,a,b\n2025-08-14T23:00Z,14-Aug,1,2",
         "time,a,b,wind\n2025-08-14T23:00Z,20,60,3,\n2025-08-14T23:15Z,21,61,4,",

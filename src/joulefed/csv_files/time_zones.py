@@ -75,7 +75,10 @@ def find_zone(text: str) -> tzinfo | None:
     """
     offsets, remainder = _parse_offsets(text)
     if (match := _ZONE_NAME.search(text)) and (zone := _load_zone(match[0])):
-        return zone if offsets <= _list_seasons(zone).keys() else None
+        is_first = not (
+            UTC_OFFSET.search(text, 0, match.start()) or _ZONE_STATEMENT.search(text, match.end())
+        )
+        return zone if is_first or offsets <= _list_seasons(zone).keys() else None
     if len(offsets) == 1 and not _SEASONAL_OFFSET.search(_NEGATED_SUMMER_TIME.sub("", remainder)):
         is_region = re.search(rf"{_REGION_NAME.pattern}\W+@", remainder) and _ZONE_STATEMENT.match(text)
         return None if is_region else timezone(offsets.pop())

@@ -46,6 +46,8 @@ def test_omitted_columns_keep_the_battery_and_the_slice(import_sensors):
     (before,), (after,) = import_sensors(CELL), import_sensors("sensor_id,plot_id\ncell,creek")
     assert (after.plot_id, after.energy, after.blocks) == ("creek", before.energy, before.blocks)
     assert len(after.blocks) == 8
+    assert import_sensors("sensor_id,slice_bytes\ncell,4096")[0].blocks == before.blocks
+    assert len(import_sensors("sensor_id,slice_bytes\ncell,1024")[0].blocks) == 4
 
 
 def test_stated_columns_change_the_battery(import_sensors, capsys):

@@ -217,3 +217,16 @@ async def test_batch_that_release_0_1_0_sealed_on_true_labels_is_not_sent(farm):
     await wait_until(lambda: delivery.get_job_status("s1").state is not JobState.RECEIVED)
     assert not farm.coordinator.list_requests(Batch)
     assert delivery.get_job_status("s1") == JobStatus(4, JobState.EXPIRED)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-old-disk-forgets-label-use.md")
+async def test_used_label_keeps_its_epsilon_on_an_old_disk(farm):
+    await farm.start_gateway()
+    await farm.stop_device()
+    shutil.copy(path := farm.directory / "gateway/farm.sqlite", farm.directory / "old.sqlite")
+    await farm.start_gateway()
+    earlier = await fetch_observations(farm)
+    await farm.stop_device()
+    shutil.copy(farm.directory / "old.sqlite", path)
+    await farm.start_gateway(label_epsilon=4.0)
+    assert ((await fetch_observations(farm)).values == earlier.values).all()

@@ -234,9 +234,12 @@ class Enrollment:
         plot_id = row.attributes.get("plot_id") or config.plot_id or row.sensor_id
         blocks = config.blocks if config.plot_id == plot_id else None
         if self._has_built_in_slices:  # The file's slice may have plot blocks.
-            is_stated = "variety_farm_count" in row.attributes or "slice_bytes" in row.settings
             record = self._records.get(row.sensor_id)
-            blocks = record.blocks if record and not is_stated else None
+            blocks = record.blocks if record and "variety_farm_count" not in row.attributes else None
+            if blocks and "slice_bytes" in row.settings:
+                max_count = count_slice_blocks(model.layout, config.slice_bytes)
+                is_fitting = len(blocks) // BLOCK_DTYPE.itemsize <= max_count < model.layout.block_count
+                blocks = blocks if is_fitting else None
         if blocks is None or config.model != model:
             attributes = row.attributes | {"farm_id": self._gateway.farm_id, "plot_id": plot_id}
             chosen = trainer.choose_blocks(attributes, count_slice_blocks(model.layout, config.slice_bytes))
