@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import time
+from types import SimpleNamespace
 
 import msgspec
 import pytest
+from aiohttp import web
 from msgspec.structs import replace
 
 from joulefed.cli.connection import load_client_config
@@ -23,6 +25,7 @@ from joulefed.storage.metadata import MEMBERS_KEY
 from joulefed.supervisor.certificate_files import load_certificates
 from joulefed.supervisor.members.changes import MemberChanges
 from joulefed.supervisor.replica import _serve_api
+from joulefed.supervisor.start_gate.api import GateApi
 from joulefed.supervisor.start_gate.driver import SqliteGateDriver
 from joulefed.supervisor.start_gate.gate import Phase
 from joulefed.tls import create_client_context
@@ -87,3 +90,8 @@ async def test_pending_change_of_an_invalid_certificate_has_no_effect(
     after = await driver.read_metadata()
     await driver.close()
     assert (status, after.get(MEMBERS_KEY)) == (expected_status, before.get(MEMBERS_KEY))
+
+
+async def test_request_whose_connection_has_ended_is_refused_without_a_traceback():
+    with pytest.raises(web.HTTPServiceUnavailable):
+        GateApi(None).authorize_request(SimpleNamespace(get_extra_info={}.get), Role.OPERATOR)

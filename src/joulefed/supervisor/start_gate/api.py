@@ -122,7 +122,9 @@ class GateApi:
         return await self._handle_status(request)
 
     def authorize_request(self, request: web.Request, *roles: Role) -> Identity:
-        identity = parse_identity(request.get_extra_info("peercert"))
+        if (certificate := request.get_extra_info("peercert")) is None:
+            raise web.HTTPServiceUnavailable(text="the connection has ended")
+        identity = parse_identity(certificate)
         if identity.role is Role.REPLICA and identity.name in self._driver.membership.removed_names:
             if request.path != GATE_STATUS_PATH:  # The status tells it of its removal.
                 raise web.HTTPForbidden(text=f"{identity.name} was removed from the cluster")
