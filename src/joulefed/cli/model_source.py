@@ -11,12 +11,13 @@ from joulefed.client.versions import CachedModel
 from joulefed.config import ConfigKind, load_config
 from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig
-from joulefed.gateway.forecast.guard import SERVED_FILE_NAME
+from joulefed.gateway.forecast.guard import IDENTITY_FILE_NAME, SERVED_FILE_NAME
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
 from joulefed.gateway.store.model_cache import load_cached_model
 from joulefed.learning.blocks import Values
 from joulefed.modelfile import load_model
 from joulefed.protocol.settings import ModelSettings
+from joulefed.runtime.file_identity import is_file_copy
 
 
 class ModelSource(NamedTuple):
@@ -57,6 +58,11 @@ def load_model_source(config_path: Path | None, model_path: Path | None, trainer
 def _load_newest_model(config_path: Path, gateway: GatewayConfig | None) -> CachedModel:
     if gateway is None:
         return wrap_weights(*call_cluster(config_path, lambda client: client.fetch_model()))
+    if is_file_copy(gateway.data_directory / IDENTITY_FILE_NAME):
+        raise InputError(
+            f"{gateway.data_directory} is a copy, so its model may be older than one already shown: "
+            "run the gateway with forecast_port until its forecast has a version, or pass --model"
+        )
     model = load_cached_model(gateway.data_directory, gateway.model)
     if (model := model or load_cached_model(gateway.data_directory, gateway.model, SERVED_FILE_NAME)) is None:
         raise InputError(f"{gateway.data_directory} holds no model yet: run the gateway, or pass --model")

@@ -21,6 +21,7 @@ MIN_OBSERVATION_COUNT = 8
 SUFFICIENT_OBSERVATION_COUNT = 48  # With fewer, the limit grows as the standard error does.
 SERVED_FILE_NAME = "model-forecast.bin"
 REFERENCE_FILE_NAME = "model-reference.bin"
+IDENTITY_FILE_NAME = "forecast.identity"
 
 
 class ForecastVersions(NamedTuple):

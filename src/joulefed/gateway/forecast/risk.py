@@ -134,13 +134,21 @@ def _forecast_plot(
         if fault is not None:
             faults.append(SensorFault(sensor.sensor_id, fault, is_excluded=not is_usable))
         model_slice = model.find_slice(np.frombuffer(sensor.blocks, BLOCK_DTYPE)) if model else None
-        if model_slice is None or not is_usable:
+        is_window_truncated = complete_s - trainer.history_s < after_s
+        if model_slice is None or not is_usable or is_window_truncated:
             continue
         corrected = apply_correction(model_slice, corrections, sensor.plot_id)
         rows = rows.select_range(-1, complete_s)
         value = float(trainer.predict_values(corrected, rows, rows.times_s[-1:])[0])
         if math.isfinite(value):
             predictions.append(_Prediction(value, max(now_s - complete_s, 0)))
+        elif (
+            fault is None
+            and newest_s - rows.times_s[0] > STALE_AGE_S
+            and (is_absent := np.isnan(rows.values).all(axis=0)).any()
+        ):
+            fault = f"{trainer.channel_names[is_absent.argmax()]} has no value"
+            faults.append(SensorFault(sensor.sensor_id, fault, is_excluded=False))
     plot = _combine_predictions(sensors[0].plot_id, predictions)
     return msgspec.structs.replace(plot, faulty_sensors=tuple(faults))
 

@@ -11,16 +11,15 @@ from joulefed.client.versions import CachedModel
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.daemon import RELOAD_INTERVAL_S, Gateway
 from joulefed.gateway.forecast.evidence import FittedModel, collect_evidence, fit_model
-from joulefed.gateway.forecast.guard import choose_version, load_versions, save_versions
+from joulefed.gateway.forecast.guard import IDENTITY_FILE_NAME, choose_version, load_versions, save_versions
 from joulefed.gateway.jobs.job_labels import Farm
 from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.isolation.trainer import DEFAULT_TIMEOUT_S, run_in_trainer_thread
-from joulefed.runtime.file_identity import is_file_copy, write_identity_file
+from joulefed.runtime.file_identity import is_file_copy, renew_identity_file
 
 REFIT_INTERVAL_S = 300.0  # Real seconds: new readings can cover more observations.
 STORAGE_RETRY_INTERVAL_S = 10.0
-IDENTITY_FILE_NAME = "forecast.identity"
 
 logger = structlog.get_logger()
 
@@ -35,6 +34,7 @@ class ServedModel:
         self._fitted: FittedModel | None = None
         self.error: str | None = None  # Why `refresh_model` has returned None, unless there is no model yet.
         self._identity_path = config.data_directory / IDENTITY_FILE_NAME
+        self._identity_version: int | None = None  # The served version when that file was last renewed.
         # The original of a copied directory may have served any version up to the cluster's. None if unknown.
         self._min_version: int | None = None
         with suppress(OSError):
@@ -93,9 +93,10 @@ class ServedModel:
                 cause = f"the gateway cannot write it to its disk ({error.strerror or error})"
                 return fit_model(trainer, previous.served, evidence)._replace(version_error=cause)
         self._versions = versions
-        if self._may_serve(versions.served):
+        if self._may_serve(versions.served) and versions.served.version != self._identity_version:
             with suppress(OSError):  # The next fit tries again.
-                write_identity_file(self._identity_path)
+                renew_identity_file(self._identity_path)
+                self._identity_version = versions.served.version
         return fitted
 
     def _may_serve(self, model: CachedModel) -> bool:
