@@ -19,7 +19,7 @@ from msgspec.structs import replace
 sys.path.insert(0, str(Path(__file__).absolute().parents[1]))
 
 from tests.faults.injection.planted_bugs import PLANTED_BUGS
-from tests.faults.kinds import CLUSTER_KINDS, MEMBER_KINDS
+from tests.faults.kinds import CLUSTER_KINDS, ETCD_KINDS, MEMBER_KINDS
 from tests.faults.runner import Result, run_schedule
 from tests.faults.schedules import create_schedule
 from tests.faults.workload.core_bugs import CORE_BUGS
@@ -59,7 +59,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", nargs="+", default=["0-3"], metavar="FIRST[-LAST]")
     parser.add_argument(
-        "--kinds", nargs="+", choices=CLUSTER_KINDS + MEMBER_KINDS, metavar="KIND", help="default: all"
+        "--kinds",
+        nargs="+",
+        choices=CLUSTER_KINDS + ETCD_KINDS + MEMBER_KINDS,
+        metavar="KIND",
+        help="default: all",
     )
     parser.add_argument("--replicas", type=int, choices=(3, 5), default=3)
     parser.add_argument("--parallel", type=int, default=1, help="schedules at once; each uses two cores")

@@ -31,4 +31,4 @@ The list of messages that mean a lack of a resource is no return to the earlier 
 
 `gate_model.py` now lets etcd exit repeatedly on any disk, and lets a machine with an intact disk be unreadable, together with clean stops. With either old rule it loses a write.
 The test suite makes one replica unreadable, with an unknown position: 308,130 states. With a known position too there were 418,566. With all three unreadable, it did not end in 300 s,
-so `benchmarks/member_models.py` runs that. The first run reported stuck states, which were the model's own: its collector never asked again after finding no group.
+so that is left to `benchmarks/member_models.py`, and has no result yet. The first run reported stuck states, which were the model's own: its collector never asked again after finding no group.

@@ -4,6 +4,7 @@ import re
 
 VERSION_PATTERN = b"\xa7version"  # A field of the key `round`.
 EPOCH_REVISION_PATTERN = b"\x0a\x05epoch\x10[\x80-\xff]*.\x18"  # The record, up to its `mod_revision`.
+EPOCH_VALUE_PATTERN = EPOCH_REVISION_PATTERN + b"[\x80-\xff]*.\x20[\x80-\xff]*.[\x2a]."
 
 
 def flip_database_bit(cluster, name, pattern):

@@ -13,7 +13,7 @@ from tests.faults.injection.replica import Replica
 from tests.faults.kinds.disks import STALE_MAJORITY_S, allow_disk_loss
 from tests.faults.kinds.fault import Fault
 from tests.faults.kinds.processes import kill_at_once, start_in_random_order
-from tests.support.etcd_corruption import EPOCH_REVISION_PATTERN, VERSION_PATTERN, flip_database_bit
+from tests.support.etcd_corruption import EPOCH_REVISION_PATTERN, EPOCH_VALUE_PATTERN, flip_database_bit
 
 
 async def kill_etcd_beside_old_disk(fault: Fault) -> None:
@@ -43,7 +43,7 @@ async def fill_disk_beside_old_disk(fault: Fault) -> None:
 async def flip_bit_of_running_etcd(fault: Fault) -> None:
     async with _start_from_ready_cluster(fault):
         await fault.wait_for_progress()
-        pattern = fault.generator.choice((EPOCH_REVISION_PATTERN, VERSION_PATTERN))
+        pattern = fault.generator.choice((EPOCH_REVISION_PATTERN, EPOCH_VALUE_PATTERN))
         with fault.target.keep_paused():
             await fault.target.wait_until_paused()
             flip_database_bit(fault.harness.cluster, fault.target.name, pattern)
@@ -63,7 +63,7 @@ async def flip_bit_of_leader_before_its_snapshot_is_sent(fault: Fault) -> None:
         kill_at_once(followers)
         await asyncio.sleep(0.7)  # The leader's log becomes the longest.
         fault.target.kill()
-        pattern = fault.generator.choice((EPOCH_REVISION_PATTERN, VERSION_PATTERN))
+        pattern = fault.generator.choice((EPOCH_REVISION_PATTERN, EPOCH_VALUE_PATTERN))
         flip_database_bit(fault.harness.cluster, fault.target.name, pattern)
         await start_in_random_order(fault, replicas)
 

@@ -253,11 +253,19 @@ class ClusterModel:
         voters = frozenset(voter for voter in leader.disk.applied.voters if voter[0] != machine.name)
         if (
             steps.is_stored_on_majority(machine.membership, self._collect_reports(machine))
-            and self._commit_entry(leader, voters=voters)
+            and self._remove_voters(leader, voters)
             and self._commit_entry(leader, learners=frozenset([member]))
         ):
             machine.disk = Disk(None, current.cluster_id, member[1], blobs=machine.disk.blobs)
             self._start(machine, Phase.JOINING)
+
+    def _remove_voters(self, machine: Machine, remaining_voters) -> bool:
+        voters = machine.disk.applied.voters
+        voter_ids = frozenset(member_id for _, member_id in voters)
+        is_allowed = all(
+            gate.may_remove_member(member_id, voter_ids) for _, member_id in voters - remaining_voters
+        )
+        return is_allowed and bool(self._commit_entry(machine, voters=remaining_voters))
 
     def _form_cluster(self, names: list[str], membership: Membership) -> None:
         origin = self.machines[names[0]].disk.origin
@@ -354,7 +362,7 @@ class ClusterModel:
         following = steps.choose_next_step(machine.membership, self._collect_reports(machine))
         if following is not None:
             voters = frozenset(voter for voter in applied.voters if voter[0] not in following.removed_names)
-            if voters == applied.voters or self._commit_entry(machine, voters=voters):
+            if voters == applied.voters or self._remove_voters(machine, voters):
                 self._change_members(
                     machine, lambda current, _: following if current == applied.membership else current
                 )

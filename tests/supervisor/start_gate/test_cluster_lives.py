@@ -28,19 +28,24 @@ def test_no_schedule_loses_a_write_or_prevents_recovery():
     assert step_counts.keys() >= {"restore", "adding", "copying", "draining", "removing", *comparisons}
 
 
-@pytest.mark.parametrize("seed", [716, 1297])
+@pytest.mark.parametrize("seed", [716, 1297, 1677, 4909])
 def test_power_cut_during_a_change_or_a_rebuild_needs_no_operator(seed):
     ClusterModel(seed).run_schedule(STEP_COUNT)
 
 
 def start_two_disks_from_before_a_growth_beside_the_newest(model, monkeypatch):
     def run_until_ready():
-        while (
-            any(machine.copied_generation < 0 for machine in machines.values())
-            or model.membership.changing_member
-        ):
+        for _ in range(400):
+            if (
+                all(item.copied_generation >= 0 for item in machines.values())
+                and not model.membership.changing_member
+            ):
+                return
             for machine in machines.values():
                 model.make_progress(machine)
+        raise AssertionError(
+            [(item.phase, item.disk.log and item.disk.applied.voters) for item in machines.values()]
+        )
 
     machines = model.machines
     run_until_ready()
@@ -57,7 +62,8 @@ def start_two_disks_from_before_a_growth_beside_the_newest(model, monkeypatch):
 
 
 def find_newest_name(disks):
-    return max(disks, key=lambda name: (disks[name].position.term, disks[name].position.index))
+    intact_names = sorted(disks)[2:]
+    return max(intact_names, key=lambda name: (disks[name].position.term, disks[name].position.index))
 
 
 def test_older_logs_in_a_starting_group_lose_a_write_unless_they_are_isolated(monkeypatch):

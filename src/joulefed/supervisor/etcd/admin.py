@@ -16,6 +16,7 @@ from joulefed.protocol.membership import Membership
 from joulefed.runtime.http import send_http_request
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.supervisor.etcd.executable import MIN_VERSION, EtcdExecutable, format_version, parse_version
+from joulefed.supervisor.start_gate.gate import may_remove_member
 
 VERSION_TIMEOUT_S = 2.0
 # Earlier releases leave outdated members in the database file, from which 3.6 reads its list.
@@ -102,7 +103,10 @@ async def read_etcd_cluster(store: EtcdStore) -> EtcdCluster:
 
 
 async def remove_etcd_member(store: EtcdStore, replica: ReplicaAddress) -> None:
-    if (member := (await fetch_etcd_cluster(store)).find_member(replica)) is not None:
+    cluster = await fetch_etcd_cluster(store)
+    if (member := cluster.find_member(replica)) is not None:
+        if not may_remove_member(member.member_id, cluster.voter_ids):
+            raise UnavailableError(f"removing the etcd member of {replica.name} would leave a single voter")
         await store.call_api("/v3/cluster/member/remove", {"ID": str(member.member_id)})
 
 

@@ -203,6 +203,11 @@ def has_current_voters(position: RaftPosition | None, cluster_id: int, voter_ids
     )
 
 
+def may_remove_member(member_id: int, voter_ids: frozenset[int]) -> bool:
+    """Only a pilot may be a sole voter, because rule 2 cannot compare the log of one."""
+    return member_id not in voter_ids or len(voter_ids) > 2
+
+
 def choose_founders(disks: Mapping[str, Disk], membership: Membership) -> list[str]:
     """Return the replicas that must first form a new etcd cluster: a majority that has never started.
 
