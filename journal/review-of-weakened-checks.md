@@ -32,3 +32,4 @@ Durations are of real processes on 32 cores, 24 tests at once. "By reading" mean
 
 Unchanged, 7 of 8 runs had not ended after 110 s. The first round after a restore often lasts its whole deadline of 60 s: the sensors that waited through the restore
 hold older measurements, which get `stale_report` (137 and 109 of 181 in one run). The fault has two restores, in one stage of 120 s.
+On 2 cores at a load of 13, one run exceeded that stage without losing a round. Left to try: a deadline of 15 s, repeated on 2 cores. The seeded schedules still run this fault.
