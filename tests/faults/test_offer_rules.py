@@ -63,6 +63,12 @@ def repeat_job(history, decision=JOB, **changes):
     add_check_in(history, 2, decision, sequence=3, **changes)
 
 
+def repeat_job_on_a_new_link(history, decision):
+    """The link differs from the previous round's, but does not change within the round."""
+    for answer in (JOB, decision):
+        add_check_in(history, 2, answer, sequence=2, goodput_bps={"gateway": 2e6})
+
+
 def deliver_decided_job(history, **changes):
     add_check_in(history, 2, JOB, sequence=2)
     history.told_jobs.append(ToldJob(45.0, "gateway", 2, replace(CHECK_IN, sequence=3, **changes), JOB))
@@ -132,6 +138,8 @@ BREACHES = [
     ("budget.exceeded", lambda history: repeat_job(history, energy_j=2.9)),
     ("budget.second_job", lambda history: repeat_job(history, replace(JOB, estimated_j=1.25))),
     ("budget.lost_assignment", lambda history: repeat_job(history, WITHHELD)),
+    ("budget.second_job", lambda history: repeat_job_on_a_new_link(history, replace(JOB, estimated_j=1.25))),
+    ("budget.lost_assignment", lambda history: repeat_job_on_a_new_link(history, WITHHELD)),
     ("budget.job_before_opening", hand_over_before_opening),
     (
         "whole.false_refusal",

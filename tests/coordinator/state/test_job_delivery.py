@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from joulefed.audit.auditor import audit_log
+from joulefed.gateway.round.hand_over import compute_price
 from joulefed.planner.ledger.tables import JobPhase
 from joulefed.protocol.messages import Battery, CheckIns, HandOver
 from joulefed.protocol.outcomes import DecisionReason, Mode
@@ -95,7 +96,7 @@ def test_sensor_whose_link_fades_at_every_poll_stops_polling():
     farm = MemoryFarm(OFFLOAD_PROFILE)
     farm.wait_for_assignment()
     for index in range(1, 10):
-        if (decision := farm.send_check_in(goodput_bps={"g": 1e6 - index})).wait_s is None:
+        if (decision := farm.send_check_in(goodput_bps={"g": 1e6 * 0.8**index})).wait_s is None:
             break
         farm.wait_for_poll("g", decision)
     assert (decision.mode, decision.wait_s) == (Mode.SIT_OUT, None)
@@ -162,3 +163,44 @@ async def test_sensor_that_moves_to_a_sibling_gets_a_job_there_once_its_offer_is
         farm.log.now_s = poll_at_s
     assert decision.gateway_id == "sibling"
     assert farm.log.now_s - farm.log.entry.opened_at_s < 10
+
+
+@EACH_MODE
+def test_job_reaches_a_sensor_that_skips_a_sequence_number_before_each_poll(profile):
+    farm = MemoryFarm(profile)
+    decision = farm.send_check_in()
+    for _ in range(20):
+        farm.wait_for_poll("g", decision)
+        decision = farm.send_check_in(profile=None, sequence=farm.report.sequence + 2)
+        assert decision.reason is DecisionReason.UNREGISTERED
+        if (decision := farm.send_check_in(profile=profile)).mode is not Mode.SIT_OUT:
+            break
+    assert decision.mode is not Mode.SIT_OUT
+
+
+def test_changed_profile_after_a_skipped_sequence_number_gets_no_job_at_the_old_price():
+    farm = MemoryFarm(LOCAL_PROFILE)
+    farm.wait_for_assignment()
+    farm.send_check_in(profile=None, sequence=farm.report.sequence + 2)
+    assert farm.request_decision(profile=replace(LOCAL_PROFILE, train_j=9.0)).mode is Mode.SIT_OUT
+
+
+@EACH_MODE
+@pytest.mark.parametrize("factor", [0.999999, 0.97])
+def test_affordable_job_is_delivered_although_the_link_fades_slowly_at_every_poll(profile, factor):
+    farm = MemoryFarm(profile)
+    farm.wait_for_assignment()
+    for index in range(1, 10):
+        decision = farm.send_check_in(goodput_bps={"g": 1e6 * factor**index})
+        if decision.mode is not Mode.SIT_OUT or decision.wait_s is None:
+            break
+        farm.wait_for_poll("g", decision)
+    assert decision.mode is not Mode.SIT_OUT
+    cost_j = compute_price(decision.mode, "g", "g", farm.report, profile).cost_j
+    assert cost_j <= decision.estimated_j * (1 + 1e-9) <= farm.get_charge() * (1 + 1e-6)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-dead-gateway-offers-lose-round.md")
+async def test_sensor_gets_a_job_at_a_sibling_if_the_holder_of_its_offer_has_died():
+    farm = await start_with_offer(LOCAL_PROFILE)
+    assert farm.request_decision("sibling", goodput_bps={"sibling": 1e6}).gateway_id == "sibling"

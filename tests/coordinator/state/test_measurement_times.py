@@ -113,7 +113,18 @@ def test_wrong_age_neither_releases_nor_locks_the_allowance_of_a_cell(ages_s, la
     assert replies[-1].decisions[0].budget_j == pytest.approx(17_436 / 1825)
 
 
-@pytest.mark.parametrize("event", ["none", "forgotten", "gauge_dip"])
+@pytest.mark.parametrize(
+    "event",
+    [
+        "none",
+        "forgotten",
+        "gauge_dip",
+        pytest.param(
+            "small_dip",
+            marks=pytest.mark.xfail(strict=True, reason="journal/bug-small-gauge-dip-overspends-cell.md"),
+        ),
+    ],
+)
 def test_cell_with_a_stuck_gauge_lasts_its_service_life_although_its_count_starts_again(event):
     storage = EnergyStorage(battery_capacity_j=3000.0, service_life_days=100.0, installed_unix_s=0.0)
     item = replace(CHECK_IN, battery=storage.describe_battery(EnergyUnit.BATTERY_PERCENT))
@@ -121,7 +132,7 @@ def test_cell_with_a_stuck_gauge_lasts_its_service_life_although_its_count_start
     for day in range(100):
         if day == 50 and event == "forgotten":  # By a restore, or after 30 days of silence.
             table.reset_rows(slice(None))
-        reading_j = 1000.0 if (day, event) == (50, "gauge_dip") else 3000.0
+        reading_j = {(50, "gauge_dip"): 1000.0, (50, "small_dip"): 2970.0}.get((day, event), 3000.0)
         rows = build_report_rows([replace(item, energy_j=reading_j)], day * DAY_S)
         rows["sensor"] = 0
         job_j = table.record_reports(

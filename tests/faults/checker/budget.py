@@ -261,9 +261,13 @@ def _has_cost_changed(evidence: Evidence, report: Report, job: Report) -> bool:
     sensor_id, gateway_id = job.check_in.sensor_id, job.decision.gateway_id
     is_recorded = partial(precedes_assignment, round_id=job.exchange.reply.status.round_id)
     last = max(report.exchange, job.exchange, key=lambda exchange: exchange.received_at_s)
+    # Links fade between rounds, so a report that both check-ins supersede would excuse every change.
+    min_order = min(evidence.get_true_order(item.check_in) for item in (report, job))
+    min_counters = min(get_counters(item.check_in) for item in (report, job))
     inputs = {
         (item.goodput_bps.get(gateway_id), item.missing_bytes > 0, item.boot_count)
         for item, _, _ in _list_possible_reports(evidence, sensor_id, last, is_recorded)
+        if evidence.get_true_order(item) >= min_order or get_counters(item) >= min_counters
     }
     return len(inputs) > 1
 

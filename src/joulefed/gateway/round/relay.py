@@ -27,6 +27,7 @@ from joulefed.protocol.messages import (
     Decisions,
     Offer,
     RoundStatus,
+    SensorProfile,
 )
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 from joulefed.protocol.sensor_timing import (
@@ -57,6 +58,7 @@ class Exchange:
     job_terms: Offer | None = None  # Of the job in `decision`.
     repricing_count: int = 0  # Earlier exchanges whose terms for that job a poll has outdated.
     is_job_started: bool = False  # The sensor was told to run `decision`.
+    unconfirmed_profile: SensorProfile | None = None  # The known one, until a poll skipped a `sequence`.
     error: str | None = None
 
     def __lt__(self, other: "Exchange") -> bool:
@@ -81,9 +83,11 @@ class CheckInRelay:
         """The sensor goes to another gateway, which may deliver a newer report and profile."""
         self.profiles.pop(sensor_id, None)
         self._deferred.pop(sensor_id, None)
+        self._exchanges.pop(sensor_id, None)
 
     def take_exchange(self, report: CheckIn, now_s: float) -> Exchange | None:
         """Remove and return the exchange that `report` polls for; None if `report` starts a new one."""
+        known = self.profiles.get(report.sensor_id)
         has_new_profile = self.profiles.record_check_in(report)
         exchange, view = self._exchanges.pop(report.sensor_id, None), self._view
         if exchange is None or now_s >= exchange.poll_at_s + self._expiry_s:
@@ -91,7 +95,16 @@ class CheckInRelay:
         is_next_round_due = now_s >= view.next_round_at_s and not view.is_open(view.status.round_id, now_s)
         if exchange.status and (exchange.status.round_id != view.status.round_id or is_next_round_due):
             return None
-        return None if has_new_profile and (exchange.is_sent or exchange.decision) else exchange
+        if not (exchange.is_sent or exchange.decision):
+            return exchange
+        if report.boot_count == exchange.report.boot_count and report.sequence > exchange.report.sequence:
+            has_new_profile &= report.profile != exchange.unconfirmed_profile
+            exchange.unconfirmed_profile = None
+            if known and report.sensor_id not in self.profiles:
+                # The sensor repeats this poll with its profile. If that is unchanged, the decision stands.
+                exchange.unconfirmed_profile = known.profile
+                self.keep_exchange(exchange)
+        return None if has_new_profile else exchange
 
     def keep_exchange(self, exchange: Exchange) -> None:
         self._exchanges[exchange.report.sensor_id] = exchange

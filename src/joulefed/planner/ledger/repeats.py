@@ -13,6 +13,9 @@ from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.types import Mask, Records
 from joulefed.protocol.outcomes import DecisionReason, Mode
 
+# A price rises by at least this factor if the budget has room, since the link may fade again before the poll.
+MIN_REPRICING_FACTOR = 1.1
+
 
 def find_conflicting_offers(ledger: Ledger, offers: Records) -> Mask:
     """Return which of the new `offers` differ from one that may have been handed over by another holder."""
@@ -37,8 +40,10 @@ def repeat_jobs(ledger: Ledger, decisions: Records, now_s: float) -> None:
     budget_j = ledger.get_job_budgets(sensors, now_s)
 
     is_repriced = cost_j * (1 - RELATIVE_TOLERANCE / 2) > jobs["estimated_j"]
-    price_j = np.where(is_repriced, cost_j, jobs["estimated_j"])
-    is_withheld = ~(price_j <= budget_j - ledger.spec.settings.reserve_j)
+    spendable_j = budget_j - ledger.spec.settings.reserve_j
+    min_price_j = np.minimum(MIN_REPRICING_FACTOR * jobs["estimated_j"], (cost_j + spendable_j) / 2)
+    price_j = np.where(is_repriced, np.fmax(cost_j, min_price_j), jobs["estimated_j"])
+    is_withheld = ~(price_j <= spendable_j)
     is_withheld |= is_repriced & ledger.find_settled_jobs(sensors)  # A settled charge cannot be raised.
     jobs["budget_j"] = np.where(is_repriced | is_withheld, budget_j, jobs["budget_j"])
     jobs["estimated_j"], jobs["upload_limit_bytes"] = price_j, costs.offload_bytes[cells] * is_offload
