@@ -365,3 +365,19 @@ async def test_unlistable_directory_holds_up_no_catch_up_and_is_rebuilt(replicas
         for replica in replicas:
             await replica.store.catch_up(False)
             assert replica.has_blob(ref)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="denied-blob-directory-blocks-all-replicas")
+async def test_directory_that_a_peer_may_not_read_holds_up_no_catch_up(replicas, monkeypatch):
+    ref = BlobRef(0, BlobKind.SEGMENT, 1, compute_digest(b"segment"))
+    for replica in replicas:
+        replica.disk.write_blob(ref, b"segment")
+    denied_directory, list_directory = replicas[2].config.data_directory / "blobs/0/1", blobs.os.listdir
+
+    def list_permitted_directory(directory):
+        if directory == denied_directory:
+            raise PermissionError(errno.EACCES, "Permission denied")
+        return list_directory(directory)
+
+    monkeypatch.setattr(blobs.os, "listdir", list_permitted_directory)
+    await asyncio.wait_for(replicas[0].store.catch_up(False), 2.0)

@@ -235,9 +235,9 @@ class GateDriver(ABC):
                 await self._wait_for_metadata_change()
             with contextlib.suppress(UnavailableError):
                 known = self.membership
-                if _is_behind(await self.read_metadata(), known):
+                if is_store_outdated(await self.read_metadata(), known):
                     result = await self.store.compare_and_swap({}, {})  # A read can be stale after a pause.
-                    if _is_behind(result.snapshot, known):
+                    if is_store_outdated(result.snapshot, known):
                         return Signal.RESTART_NEEDED
         return Signal.WORKER_EXITED
 
@@ -262,7 +262,7 @@ class GateDriver(ABC):
             return Signal.RESTART_NEEDED
 
 
-def _is_behind(snapshot: Snapshot, known: Membership) -> bool:
+def is_store_outdated(snapshot: Snapshot, known: Membership) -> bool:
     """Return whether the store is an old copy, on which the replica started alone."""
     stored = parse_membership(snapshot)
     return ROUND_KEY in snapshot and (stored.generation if stored else 0) < known.generation

@@ -29,6 +29,7 @@ from joulefed.errors import JoulefedError, UnavailableError
 from joulefed.protocol.membership import Membership, MemberState
 from joulefed.runtime.retries import RETRY_INTERVAL_S, retry_until_available
 from joulefed.runtime.tasks import wait_for_first
+from joulefed.storage.etcd_records import build_snapshot
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.storage.metadata import MetadataStore, Snapshot, increment_epoch
 from joulefed.supervisor.bootstrap import prepare_for_rebuild, set_aside_blobs
@@ -47,7 +48,7 @@ from joulefed.supervisor.etcd.member import EtcdMember
 from joulefed.supervisor.members.steps import is_stored_on_majority
 from joulefed.supervisor.start_gate import gate
 from joulefed.supervisor.start_gate.client import GateClient, GateStatus, Grant, PeerStatuses, PositionReport
-from joulefed.supervisor.start_gate.driver import GateDriver
+from joulefed.supervisor.start_gate.driver import GateDriver, is_store_outdated
 from joulefed.supervisor.start_gate.gate import (
     Disk,
     Event,
@@ -308,10 +309,14 @@ class EtcdGateDriver(GateDriver):
     async def _commit_epoch(self, state: GateState, peers: list[ReplicaAddress]) -> Signal:
         """Apply rule 1."""
         store, position = self._admin.get_store(random.choice(peers)), state.disk.position
+        known = self.membership  # A list that arrives after the barrier may be newer than any range.
         ranges = await read_at_barrier(self.config.name, store, self._get_stores(peers))
         cluster = await fetch_etcd_cluster(store)
         if not may_copy_database(ranges, len(cluster.voter_ids)):
             raise UnavailableError("the running etcd members have not confirmed each other's values")
+        # A copy of a machine from before a growth starts without the later members, and is its own quorum.
+        if any(is_store_outdated(build_snapshot(keys.records), known) for keys in ranges.values()):
+            raise UnavailableError(f"the running etcd members lack member generation={known.generation}")
         if gate.has_current_voters(position, cluster.cluster_id, cluster.voter_ids):
             return Signal.EPOCH_COMMITTED
         if position is not None and position.cluster_id != cluster.cluster_id:

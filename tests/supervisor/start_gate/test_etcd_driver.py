@@ -1,0 +1,26 @@
+"""Rule 1 of the start gate, with fake peers."""
+
+from contextlib import nullcontext
+from unittest.mock import AsyncMock, Mock
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from joulefed.errors import UnavailableError
+from joulefed.storage.etcd_records import Header, KeyRange, Record
+from joulefed.supervisor.start_gate import etcd_driver
+from joulefed.supervisor.start_gate.gate import GateState, Phase, Signal
+from tests.supervisor.start_gate.gate_model import MEMBERSHIP
+
+
+@pytest.mark.parametrize("stored_generation", [2, 9])
+async def test_only_a_cluster_with_the_known_member_list_permits_a_rebuild(monkeypatch, stored_generation):
+    members = msgspec.msgpack.encode(replace(MEMBERSHIP, generation=stored_generation))
+    keys = KeyRange(Header(revision=1), [Record(b"members", 1, members), Record(b"round", 1)])
+    monkeypatch.setattr(etcd_driver, "read_at_barrier", AsyncMock(return_value={"a": keys}))
+    monkeypatch.setattr(etcd_driver, "fetch_etcd_cluster", AsyncMock(return_value=Mock(voter_ids={0})))
+    driver, state = Mock(membership=replace(MEMBERSHIP, generation=9)), GateState(0, Phase.WAITING)
+    with pytest.raises(UnavailableError, match="generation=9") if stored_generation < 9 else nullcontext():
+        signal = await etcd_driver.EtcdGateDriver._commit_epoch(driver, state, MEMBERSHIP.addresses[:1])
+        assert signal is Signal.REBUILD_PERMITTED
