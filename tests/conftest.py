@@ -9,6 +9,7 @@ LONG_FILES = [
     "tests/deployment/test_upgrade.py",
     "tests/supervisor/test_supervisor.py",
     "tests/faults/test_planted_bugs.py",
+    "tests/supervisor/test_untrusted_members.py",
     "tests/deployment/test_guides.py",
     "tests/end_to_end/test_rounds.py",
     "tests/end_to_end/test_lifecycle.py",
@@ -16,6 +17,7 @@ LONG_FILES = [
     "tests/deployment/test_members.py",
     "tests/supervisor/etcd/test_etcd_admin.py",
     "tests/supervisor/start_gate/test_gate.py",
+    "tests/supervisor/start_gate/test_cluster_lives.py",
 ]
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")

@@ -46,10 +46,11 @@ class _PendingNonces:
     """Consecutive nonces from a random start. They need no memory, so replays cannot evict one."""
 
     def __init__(self) -> None:
-        self._start = secrets.randbelow(_NONCE_MODULUS)
-        self._count = 0
+        self._start = self._count = 0
 
     def draw_nonce(self) -> bytes:
+        if not self._count:
+            self._start = int.from_bytes(secrets.token_bytes(NONCE_BYTES))
         self._count += 1
         return ((self._start + self._count - 1) % _NONCE_MODULUS).to_bytes(NONCE_BYTES)
 

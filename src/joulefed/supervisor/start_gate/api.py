@@ -75,10 +75,17 @@ class GateApi:
         # A replica's probe must not wait for etcd. `replica remove` waits until each supervisor knows of it.
         is_client = self.authorize_request(request, *roles).role is not Role.REPLICA
         if is_client and self._driver.state.phase is Phase.SERVING:
-            with contextlib.suppress(UnavailableError, TimeoutError):  # The status explains an outage.
-                await asyncio.wait_for(self._driver.read_metadata(), REVOCATION_READ_TIMEOUT_S)
+            with contextlib.suppress(TimeoutError):  # The status explains an outage.
+                await asyncio.wait_for(self._read_revocations(), REVOCATION_READ_TIMEOUT_S)
             self.authorize_request(request, *roles)
         return _build_response(self._driver.build_status())
+
+    async def _read_revocations(self) -> None:
+        while True:
+            with contextlib.suppress(UnavailableError):
+                await self._driver.read_metadata()
+                return
+            await asyncio.sleep(REVOCATION_READ_TIMEOUT_S / 20)
 
     async def _handle_members(self, request: web.Request) -> web.Response:
         self.authorize_request(request, Role.REPLICA)
