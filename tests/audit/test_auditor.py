@@ -1,3 +1,4 @@
+import asyncio
 from collections import Counter
 
 import pytest
@@ -147,3 +148,20 @@ async def test_log_without_updates_is_not_read_again_for_every_round(monkeypatch
 
     assert await audit_log(read_blob, log.view) == auditor.AuditReport(20, 0, [], 0)
     assert 0 < max(read_counts.values()) <= 3
+
+
+async def test_reads_of_different_rounds_overlap(monkeypatch):
+    monkeypatch.setattr(auditor, "PARTITION_ROUNDS_PER_TASK", 1)
+    log, pending_counts = start_round(), [0]
+    for _ in range(20):
+        await log.end_round()
+        log.open_round()
+
+    async def read_blob(ref):
+        pending_counts.append(pending_counts[-1] + 1)
+        await asyncio.sleep(0)
+        pending_counts.append(pending_counts[-1] - 1)
+        return await log.read_blob(ref)
+
+    await audit_log(read_blob, log.view)
+    assert 1 < max(pending_counts) <= 8

@@ -25,6 +25,7 @@ from joulefed.storage.refs import LOG_KINDS, BlobKind, BlobRef
 
 TIMEOUT_S = 30.0
 MIN_PARALLEL_CHECK_IN_COUNT = 200_000  # A shorter log takes less time than starting processes.
+CONCURRENT_ROUND_COUNT = 8  # In one process, since each read of a blob waits for the metadata store.
 PARTITION_ROUNDS_PER_TASK = 8  # A task keeps the sums of each in memory.
 
 
@@ -94,7 +95,18 @@ async def audit_log(
     tasks.reverse()
     check_in_count = sum(record.summary.check_in_count for record in records[1:])
     if config is None or check_in_count < MIN_PARALLEL_CHECK_IN_COUNT:
-        reports = [await _audit_rounds(read_blob, *task) for task in tasks]
+        slots = asyncio.Semaphore(max(CONCURRENT_ROUND_COUNT // step, 1))
+
+        async def run_task(task_view: View, selection: slice) -> AuditReport:
+            async with slots:
+                return await _audit_rounds(read_blob, task_view, records, selection)
+
+        started = [asyncio.create_task(run_task(task_view, selection)) for task_view, _, selection in tasks]
+        try:
+            reports = await asyncio.gather(*started)
+        finally:
+            for item in started:
+                item.cancel()
     else:
         executor = ProcessPoolExecutor(count_cores(), multiprocessing.get_context("spawn"))
         try:
