@@ -9,3 +9,6 @@ Status: open
 - **Fix:** none. Left to try: compare each round's quorum and forecast with those of release 0.3.0, starting with `repeatable_count` in `planner/next_quorum.py`.
 - **What failed first:** removing `MIN_SUSTAINABLE_FRACTION` and counting a shortfall at its first occurrence regained at most one round.
 - **Test:** `tests/planner/test_falling_energy.py::test_rounds_publish_at_a_lower_quorum_while_energy_falls`
+
+A real fleet may show the same cause. In 1 of 4 runs of the control for [the mixed fleet](bug-mixed-fleet-loses-reachable-rounds.md), on a busy machine, two rounds published at a quorum of 2.
+The next five, at a quorum of 4, assigned no job and answered `quorum_unreachable`, although 6 updates were possible. Our guess is that estimates from slow jobs are not corrected while no job runs. It has no test of its own yet.
