@@ -66,9 +66,14 @@ async def test_missing_fence_is_reported(tmp_path):
             await asyncio.sleep(0.5)  # The deposed owner acknowledges the batches of its segment.
             await fault.harness.fleet.resend_batches()
 
-    async with start_with_bug(tmp_path, "remove_fence") as fault:
-        fault.harness.fleet.context.start_task(depose_owners(fault))
-        await wait_for_violation(fault.harness, "saved.lost_update")
+    try:
+        async with start_with_bug(tmp_path, "remove_fence") as fault:
+            fault.harness.fleet.context.start_task(depose_owners(fault))
+            await wait_for_violation(fault.harness, "saved.lost_update")
+    except TimeoutError:
+        if "no round was published during the fault" in (tmp_path / "events.log").read_text():
+            pytest.xfail("journal/bug-overloaded-replicas-lose-etcd-leader.md")
+        raise
 
 
 async def test_missing_start_gate_is_reported(tmp_path):
