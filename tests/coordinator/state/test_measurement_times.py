@@ -113,18 +113,7 @@ def test_wrong_age_neither_releases_nor_locks_the_allowance_of_a_cell(ages_s, la
     assert replies[-1].decisions[0].budget_j == pytest.approx(17_436 / 1825)
 
 
-@pytest.mark.parametrize(
-    "event",
-    [
-        "none",
-        "forgotten",
-        "gauge_dip",
-        pytest.param(
-            "small_dip",
-            marks=pytest.mark.xfail(strict=True, reason="journal/bug-small-gauge-dip-overspends-cell.md"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("event", ["none", "forgotten", "gauge_dip", "small_dip"])
 def test_cell_with_a_stuck_gauge_lasts_its_service_life_although_its_count_starts_again(event):
     storage = EnergyStorage(battery_capacity_j=3000.0, service_life_days=100.0, installed_unix_s=0.0)
     item = replace(CHECK_IN, battery=storage.describe_battery(EnergyUnit.BATTERY_PERCENT))
@@ -140,6 +129,24 @@ def test_cell_with_a_stuck_gauge_lasts_its_service_life_although_its_count_start
         )
         stored_j -= 5 + job_j.item()
     assert -1e-6 <= stored_j < 100
+
+
+@pytest.mark.parametrize("installed_j", [3000.0, 1500.0])
+@pytest.mark.parametrize("states_life", [True, False])  # A gateway of release 0.3.0 does not.
+@pytest.mark.parametrize("seed", range(5))
+def test_no_sequence_of_readings_returns_the_energy_that_a_cell_has_used(installed_j, states_life, seed):
+    storage = EnergyStorage(battery_capacity_j=3000.0, service_life_days=100.0, installed_unix_s=0.0)
+    item = replace(CHECK_IN, battery=storage.describe_battery(EnergyUnit.BATTERY_PERCENT))
+    table, standing_w, stored_j, job_j = BatteryTable(1), np.array([5 / DAY_S]), installed_j, np.zeros(1)
+    dips_j = np.random.default_rng(seed).choice([0, 30, 90, 300, 1400], 99, p=[0.88, *[0.03] * 4])
+    for day, dip_j in enumerate([0, *dips_j]):
+        rows = build_report_rows([replace(item, energy_j=float(installed_j - dip_j))], day * DAY_S)
+        rows["sensor"] = 0
+        rows["elapsed_life_fraction"] *= states_life
+        elapsed_s = table.advance_times(rows, day * DAY_S)
+        job_j = table.record_reports(rows, elapsed_s, job_j, standing_w, np.zeros(1))
+        stored_j -= 5 + job_j.item()
+    assert -1e-6 <= stored_j < 500
 
 
 @pytest.mark.parametrize(("has_stepped", "expected_days"), [(True, 1), (False, 201)])

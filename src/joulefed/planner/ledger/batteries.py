@@ -6,8 +6,9 @@ released evenly over the remaining life into an *allowance*, from which each job
 
 The gauge alone cannot meter this. A whole percent of a 30 kJ cell is weeks of use, so a budget that follows
 the gauge repeats in every round, and then vanishes when the gauge steps. The table therefore counts the
-jobs, and uses the gauge only as a bound, at the low end of its step. Without an earlier count, as after a
-restore, it assumes that the cell has been used evenly since its installation, until the gauge falls.
+jobs, and uses the gauge only as a bound, at the low end of its step. No reading returns counted energy, since
+a stuck gauge can dip too. Without an earlier count, as after a restore, the table assumes that the cell has
+been used evenly since its installation.
 
 Any other battery may or may not have a harvester, and none declares one. The table keeps the most that it has
 lately regained in a day. That tells a solar sensor at dawn from a battery that is running out.
@@ -55,7 +56,9 @@ class BatteryTable(Table):
     remaining_life_s: Floats = add_column("f4", 0.0)
     allowance_j: Floats = add_column("f8", 0.0)
     lowest_reading_j: Floats = add_column("f8", 0.0)
-    counted_j: Floats = add_column("f8", 0.0)  # Used since the gauge first read `lowest_reading_j`.
+    counted_j: Floats = add_column("f8", 0.0)  # Used of `lowest_reading_j`.
+    highest_reading_j: Floats = add_column("f8", 0.0)  # The maximum of `lowest_reading_j`.
+    total_counted_j: Floats = add_column("f8", 0.0)  # Used of `highest_reading_j`.
 
     def advance_times(self, reports: Records, now_s: float) -> Floats:
         """Advance to the measurements of new `reports`, and return the elapsed times; NaN at first.
@@ -162,13 +165,20 @@ class BatteryTable(Table):
             self.lowest_reading_j[sensors],
             step_j + GAUGE_RECOVERY_FRACTION * new["capacity_j"],
         )
-        is_uncounted = is_new_cell | (reading_j > lowest_j + tolerance_j)
-        restarts_count = is_uncounted | (reading_j < lowest_j)
-        counted_j = np.where(restarts_count, 0.0, self.counted_j[sensors] + standing_w * elapsed_s + job_j)
+        # A checkpoint of release 0.3.0 has only the second column of each pair.
+        highest_j = np.maximum(self.highest_reading_j[sensors], lowest_j)
+        total_j = np.maximum(self.total_counted_j[sensors], self.counted_j[sensors])
+        used_j = standing_w * elapsed_s + job_j
+        total_j = np.where(is_new_cell, 0.0, total_j + used_j)
         elapsed_fraction, max_elapsed_s = reports["elapsed_life_fraction"], reports["max_elapsed_s"]
+        is_uncounted = (is_new_cell | (reading_j > highest_j + tolerance_j)) & (elapsed_fraction > 0)
         even_charge_j = new["capacity_j"] * (1 - elapsed_fraction)
-        np.copyto(counted_j, (reading_j - even_charge_j).clip(0), where=is_uncounted & (elapsed_fraction > 0))
-        lowest_j = np.where(restarts_count, reading_j, lowest_j)
+        np.maximum(total_j, reading_j - even_charge_j, out=total_j, where=is_uncounted)
+        has_moved = is_new_cell | (reading_j > lowest_j + tolerance_j) | (reading_j < lowest_j)
+        lowest_j = np.where(has_moved, reading_j, lowest_j)
+        highest_j = np.where(is_new_cell, reading_j, np.maximum(highest_j, lowest_j))
+        counted_j = np.where(has_moved, 0.0, self.counted_j[sensors] + used_j)
+        counted_j = np.maximum(counted_j, total_j - (highest_j - lowest_j))
         surplus_j = np.maximum(
             bound_cell_charges(lowest_j, step_j, counted_j) - standing_w * remaining_s, 0.0
         )
@@ -180,6 +190,8 @@ class BatteryTable(Table):
             "allowance_j": allowance_j,
             "lowest_reading_j": lowest_j,
             "counted_j": counted_j,
+            "highest_reading_j": highest_j,
+            "total_counted_j": total_j,
         }
         return columns, np.clip(allowance_j, 0.0, surplus_j)
 
