@@ -267,7 +267,7 @@ def test_row_of_units_leaves_the_offset_of_a_heading_unchanged(load_text, unit):
 
 def test_local_zone_must_have_every_stated_offset(find_offset_hours):
     with pytest.raises(InputError, match="names no known zone"):
-        find_offset_hours("Times are UTC (local time is UTC+2)\ntime", "Europe/Berlin")
+        find_offset_hours("Times are UTC or UTC+2\ntime", "Europe/Berlin")
 
 
 @pytest.mark.parametrize("direction", [1, -1])
@@ -308,15 +308,28 @@ def test_trailing_commas_are_ignored_if_other_cells_exclude_a_shift(load_text, t
     assert load_text(text).values.tolist() == [[21, 93], [22, 94]]
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="journal/bug-some-files-of-0-3-0-are-refused.md")
 @pytest.mark.parametrize(
     "text",
     [
         "Times are UTC (local time is UTC+2)\ntime,a,b\n2025-08-14 23:00,1,2",
         "Timestamps (LEFT aligned)\ntime,a,b\n2025-08-15 01:00,1,2",
         "timestamp,date,a,b\n2025-08-14T23:00Z,14-Aug,1,2",
-        "time,a,b,wind\n2025-08-14T23:00Z,20,60,3,\n2025-08-14T23:15Z,21,61,4,",
+        "timestamp,date,a,b\n2025-08-14T23:00Z,14.08.,1,2",
+        "Time zone: UTC+1,Exported at 10:00 UTC\ntime,a,b\n2025-08-15 00:00,1,2",
     ],
 )
 def test_file_that_release_0_3_0_reads_correctly_is_accepted(load_text, text):
     assert load_text(text).times_s[0] == 1755212400
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ("timestamp,date,a,b\n2025-08-14T23:00Z,19-Aug,1,2", "the time is ambiguous"),
+        # This is also a=20 and b=60,3 without a wind.
+        ("time,a,b,wind\n2025-08-14T23:00Z,20,60,3,\n2025-08-14T23:15Z,21,61,4,", "quote each cell"),
+    ],
+)
+def test_file_with_two_readings_of_its_cells_is_refused(load_text, text, cause):
+    with pytest.raises(InputError, match=cause):
+        load_text(text)

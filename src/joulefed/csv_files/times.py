@@ -137,7 +137,7 @@ def check_other_time_columns(sheet: Spreadsheet, column: str, remedy: str, *, al
             if other_cell and not any(
                 abs(time_s - other_s) <= error_s + other_error_s + allow_other_zone * _MAX_OFFSET_S
                 for time_s, error_s in _list_written_times(*parts[cell])
-                for other_s, other_error_s in _list_written_times(*other_parts[other_cell])
+                for other_s, other_error_s in _list_written_times(*other_parts[other_cell], time_s)
             ):
                 problem = f"differs from {cell[:80]!r} in the column {column}, so the time is ambiguous"
                 raise sheet.build_cell_error(other, row, f"{problem}: {remedy}")
@@ -156,8 +156,13 @@ def _list_comparable_cells(sheet: Spreadsheet, column: str) -> list[str]:
     return ["" if MISSING_MARKER.fullmatch(cell) else cell for cell in cells]
 
 
-def _list_written_times(date_text: str, time_text: str) -> list[tuple[float, float]]:
-    """Return (seconds, uncertainty) for each order in which a cell is valid, with its zone left out."""
+def _list_written_times(
+    date_text: str, time_text: str, near_s: float | None = None
+) -> list[tuple[float, float]]:
+    """Return (seconds, uncertainty) for each order in which a cell is valid, with its zone left out.
+
+    A date without a year is tried in the years around `near_s`.
+    """
     if not time_text and (match := _UNIX_TIME.fullmatch(date_text)):
         return [(int(match[1] or match[2]), _MAX_OFFSET_S)]
     time_s = error_s = 86399 / 2
@@ -169,7 +174,13 @@ def _list_written_times(date_text: str, time_text: str) -> list[tuple[float, flo
         # A spreadsheet writes a date alone as its midnight.
         if clock_s := carry.total_seconds() + 3600 * clock.hour + 60 * clock.minute:
             time_s, error_s = clock_s, 30
-    return [(midnight_s + time_s, error_s) for midnight_s in _list_midnights(date_text)]
+    midnights_s = _list_midnights(date_text)
+    if not midnights_s and near_s is not None:
+        year = 1970 + int(near_s / (365.25 * 86400))
+        midnights_s = midnights_s.union(
+            *(_list_midnights(f"{date_text} {year + shift}") for shift in (-1, 0, 1))
+        )
+    return [(midnight_s + time_s, error_s) for midnight_s in midnights_s]
 
 
 @lru_cache(4096)
