@@ -10,7 +10,7 @@ Readings of -999 °C and 0% took a plot's risk from 0.398 to 0.03. The limits of
 | humidity | 41, 19, 19, all at 100% |
 
 So a rule of 12 hours would flag working sensors, and any rule flags fog unless saturation is exempt. Fog is when the risk is highest. We chose 24 hours and 12
-readings, exempt from 97% up; that year then has no fault. A hygrometer that is stuck above 97% is not found. It raises the risk, and does not lower it.
+readings, exempt from 97% up; that year then has no fault. A hygrometer that is stuck above 97% is [found after 14 days](bug-saturated-hygrometer-is-not-found.md). Until then it raises the risk, and does not lower it.
 
 Excluding a sensor for any bad value would lose a day's forecast to one logger gap. Treating all bad values as missing would hide a dead sensor. A few therefore count
 as missing and are named; the sensor is excluded when its newest row, or a quarter of its window, is bad.

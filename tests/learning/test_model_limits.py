@@ -1,4 +1,4 @@
-"""Open limits of the built-in model."""
+"""The built-in model over long periods."""
 
 import numpy as np
 import pytest
@@ -21,8 +21,9 @@ def test_shared_block_converges_on_few_randomized_labels():
     assert norms[999] < 1.5 * norms[499]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-saturated-hygrometer-is-not-found.md")
-def test_month_of_one_saturated_value_is_a_fault():
+@pytest.mark.parametrize("humidity_percent", [97, 99, 100, 105])
+@pytest.mark.parametrize(("day_count", "is_usable"), [(13, True), (15, False), (30, False)])
+def test_two_weeks_of_one_saturated_value_are_a_fault(humidity_percent, day_count, is_usable):
     readings = create_readings(24 * 30)
-    readings.values[:, 1] = 99
-    assert not screen_readings(TRAINER, readings).is_usable
+    readings.values[-24 * day_count :, 1] = humidity_percent
+    assert screen_readings(TRAINER, readings).is_usable == is_usable

@@ -23,7 +23,7 @@ from joulefed.protocol.settings import ModelLayout
 # A wet hygrometer can read slightly above 100%, and a disconnected one reads 0%.
 CHANNEL_RANGES = {
     "temperature_c": ChannelRange(-50, 60, highest_daily_mean=40),
-    "humidity_percent": ChannelRange(2, 105, saturation=97),
+    "humidity_percent": ChannelRange(2, 105, saturation=97, max_saturated_s=14 * 86400),
 }
 STEP_COUNT = 8
 LEARNING_RATE = 1.0  # Stable for any data: the loss's curvature is below 2 / LEARNING_RATE.

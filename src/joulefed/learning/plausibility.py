@@ -28,6 +28,8 @@ class ChannelRange(NamedTuple):
     saturation: float = math.inf
     # A file with many days above this mean is taken to be in another unit.
     highest_daily_mean: float = math.inf
+    # A value from `saturation` up is stuck once it has been repeated for this long.
+    max_saturated_s: float = math.inf
 
 
 class ChannelDeclarations(Protocol):
@@ -74,6 +76,18 @@ def compute_screening_span(trainer: ChannelDeclarations) -> int:
     return trainer.history_s + STUCK_SPAN_S
 
 
+def compute_saturation_span(trainer: ChannelDeclarations, readings: Readings) -> int:
+    """Return the further seconds of rows that it takes to judge a saturated run in `readings`, or 0."""
+    span_s = 0
+    for channel, limits in get_channel_ranges(trainer).items():
+        is_saturated = readings.values[:, channel] >= limits.saturation
+        if math.isfinite(limits.max_saturated_s) and is_saturated.any():
+            is_repeated = _find_stuck_rows(readings, channel, limits._replace(max_saturated_s=STUCK_SPAN_S))
+            if is_repeated[is_saturated].any():
+                span_s = max(span_s, int(limits.max_saturated_s))
+    return span_s
+
+
 def screen_readings(trainer: ChannelDeclarations, readings: Readings) -> ScreenedReadings:
     """Mask one sensor's faulty values. It is unusable if the newest row, or many recent rows, have one."""
     times_s, values = readings
@@ -81,8 +95,7 @@ def screen_readings(trainer: ChannelDeclarations, readings: Readings) -> Screene
     is_implausible = find_implausible_values(trainer, values)
     is_faulty = is_implausible.copy()
     for channel, limits in ranges.items():
-        rows = np.flatnonzero(~(np.isnan(values[:, channel]) | is_implausible[:, channel]))
-        is_faulty[rows, channel] = _find_stuck_values(times_s[rows], values[rows, channel], limits)
+        is_faulty[:, channel] |= _find_stuck_rows(readings, channel, limits)
     if not is_faulty.any():
         return ScreenedReadings(readings, None, True)
 
@@ -113,16 +126,25 @@ def find_newest_complete_time(readings: Readings) -> int:
     return min(int(readings.times_s[column][-1]) for column in is_present.T)
 
 
+def _find_stuck_rows(readings: Readings, channel: int, limits: ChannelRange) -> Mask:
+    """A missing or implausible value does not end a run."""
+    values = readings.values[:, channel]
+    is_stuck: Mask = (values >= limits.lowest) & (values <= limits.highest)
+    rows = np.flatnonzero(is_stuck)
+    is_stuck[rows] = _find_stuck_values(readings.times_s[rows], values[rows], limits)
+    return is_stuck
+
+
 def _find_stuck_values(times_s: Times, values: Values, limits: ChannelRange) -> Mask:
     is_change = values[1:] != values[:-1]
     if len(values) - np.count_nonzero(is_change) < STUCK_ROW_COUNT:
         return np.zeros(len(values), np.bool_)
     starts = np.flatnonzero(np.append(True, is_change))
     row_counts = np.diff(starts, append=len(values))
-    is_stuck: Mask = (
-        (row_counts >= STUCK_ROW_COUNT)
-        & (times_s[starts + row_counts - 1] - times_s[starts] >= STUCK_SPAN_S)
-        & (values[starts] > limits.lowest)
-        & (values[starts] < min(limits.saturation, limits.highest))
+    spans_s, run_values = times_s[starts + row_counts - 1] - times_s[starts], values[starts]
+    is_stuck: Mask = (row_counts >= STUCK_ROW_COUNT) & np.where(
+        run_values >= limits.saturation,
+        spans_s >= limits.max_saturated_s,
+        (spans_s >= STUCK_SPAN_S) & (run_values > limits.lowest) & (run_values < limits.highest),
     )
     return is_stuck.repeat(row_counts)

@@ -14,7 +14,12 @@ from joulefed.gateway.jobs.plot_failures import PlotFailures
 from joulefed.gateway.store.farm_store import SensorRecord
 from joulefed.learning.blocks import BLOCK_DTYPE
 from joulefed.learning.corrections import Corrections, apply_correction
-from joulefed.learning.plausibility import compute_screening_span, find_newest_complete_time, screen_readings
+from joulefed.learning.plausibility import (
+    compute_saturation_span,
+    compute_screening_span,
+    find_newest_complete_time,
+    screen_readings,
+)
 from joulefed.learning.series import MAX_TIME_S, Readings
 from joulefed.learning.trainer import Trainer
 from joulefed.protocol.ordering import compute_natural_key
@@ -124,9 +129,12 @@ def _forecast_plot(
         after_s = (
             newest_s - compute_screening_span(trainer) - 1
         )  # A file has more rows than the server reads.
+        stored = readings[sensor.sensor_id]
+        further_s = compute_saturation_span(trainer, stored.select_range(after_s, MAX_TIME_S))
         rows, fault, is_usable = screen_readings(
-            trainer, readings[sensor.sensor_id].select_range(after_s, MAX_TIME_S)
+            trainer, stored.select_range(after_s - further_s, MAX_TIME_S)
         )
+        rows = rows.select_range(after_s, MAX_TIME_S)
         complete_s = find_newest_complete_time(rows)
         if fault is None and newest_s - complete_s > STALE_AGE_S:
             later_values = rows.select_range(complete_s, MAX_TIME_S).values

@@ -14,9 +14,9 @@ from joulefed.gateway.forecast.page import CONTENT_SECURITY_POLICY, render_forec
 from joulefed.gateway.forecast.risk import Forecast, compute_forecast
 from joulefed.gateway.forecast.served_model import ServedModel
 from joulefed.gateway.http_site import serve_routes
+from joulefed.gateway.jobs.screening import read_newest_rows
 from joulefed.gateway.store.placements import find_current_placement
 from joulefed.isolation.trainer import DEFAULT_TIMEOUT_S, run_in_trainer_thread
-from joulefed.learning.plausibility import compute_screening_span
 from joulefed.learning.series import Readings
 
 _HEADERS = {
@@ -89,11 +89,11 @@ class ForecastServer:
         )
 
     def _read_newest_readings(self) -> dict[str, Readings]:
-        store, span_s = self._gateway.readings, compute_screening_span(self._gateway.trainer)
         farm, readings = self._gateway.farm, {}
         for sensor in farm.sensors:
             placement = find_current_placement(sensor, farm.retirements)
-            if len((rows := placement.select_rows(store.read_newest(sensor.sensor_id, span_s))).times_s):
+            rows = read_newest_rows(self._gateway.trainer, self._gateway.readings, sensor.sensor_id)
+            if len((rows := placement.select_rows(rows)).times_s):
                 readings[sensor.sensor_id] = rows
         return readings
 

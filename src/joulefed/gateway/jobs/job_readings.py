@@ -6,11 +6,11 @@ from dataclasses import dataclass, field
 import numpy as np
 import structlog
 
-from joulefed.gateway.jobs.screening import mask_faulty_values, read_screened_windows
+from joulefed.gateway.jobs.screening import mask_faulty_values, read_newest_rows, read_screened_windows
 from joulefed.gateway.store.farm_store import Retirement, SensorRecord
 from joulefed.gateway.store.placements import Placement, find_current_placement
 from joulefed.gateway.store.readings import ReadingsStore
-from joulefed.learning.plausibility import ChannelDeclarations, compute_screening_span, screen_readings
+from joulefed.learning.plausibility import ChannelDeclarations, screen_readings
 from joulefed.learning.series import (
     MAX_TIME_S,
     Observations,
@@ -157,7 +157,7 @@ class SensorHealth:
         screened_round_id, was_faulty = self._results.get(sensor_id, (None, False))
         if screened_round_id == round_id and not has_new_readings:
             return was_faulty
-        readings = self._store.read_newest(sensor_id, compute_screening_span(self._trainer))
+        readings = read_newest_rows(self._trainer, self._store, sensor_id)
         screened = screen_readings(self._trainer, readings)
         is_faulty = not screened.is_usable and (
             has_new_readings

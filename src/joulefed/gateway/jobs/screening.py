@@ -5,11 +5,25 @@ from functools import partial
 
 from joulefed.gateway.store.placements import Placement
 from joulefed.gateway.store.readings import ReadingsStore
-from joulefed.learning.plausibility import STUCK_SPAN_S, ChannelDeclarations, screen_readings
+from joulefed.learning.plausibility import (
+    STUCK_SPAN_S,
+    ChannelDeclarations,
+    compute_saturation_span,
+    compute_screening_span,
+    screen_readings,
+)
 from joulefed.learning.series import Readings, Times, merge_readings
 
 # A stuck run can lie mostly outside a window. This holds STUCK_ROW_COUNT readings that are 6 hours apart.
 CONTEXT_S = 3 * STUCK_SPAN_S
+
+
+def read_newest_rows(trainer: ChannelDeclarations, store: ReadingsStore, sensor_id: str) -> Readings:
+    """Return as many of the sensor's newest rows as `screen_readings` needs to find its present faults."""
+    rows = store.read_newest(sensor_id, span_s := compute_screening_span(trainer))
+    if further_s := compute_saturation_span(trainer, rows):
+        return store.read_newest(sensor_id, span_s + further_s)
+    return rows
 
 
 def read_screened_windows(
@@ -32,8 +46,14 @@ def mask_faulty_values(
     if not len(rows.times_s):
         return rows
     after_s, until_s = int(rows.times_s[0]) - 1, int(rows.times_s[-1])
-    earlier = store.read_range(sensor_id, after_s - CONTEXT_S, after_s)
-    later = store.read_range(sensor_id, until_s, until_s + CONTEXT_S)
-    screened = screen_readings(trainer, merge_readings(earlier, rows, later)).readings
+
+    def add_context(span_s: int) -> Readings:
+        earlier = store.read_range(sensor_id, after_s - span_s, after_s)
+        return merge_readings(earlier, rows, store.read_range(sensor_id, until_s, until_s + span_s))
+
+    extended = add_context(CONTEXT_S)
+    if further_s := compute_saturation_span(trainer, extended):
+        extended = add_context(CONTEXT_S + further_s)
+    screened = screen_readings(trainer, extended).readings
     times_s, values = screened.select_range(after_s, until_s)
     return Readings(times_s.copy(), values.copy())  # Views would keep the context in memory.
