@@ -18,5 +18,5 @@ retirement. Its job uses them, but they are not stored, because they would enter
 | option | why not |
 | --- | --- |
 | Rename or delete the series at the retirement | Two databases would have to change at once, and a running gateway queues rows for 10 s. |
-| End a placement at the newest stored row | That queue can hold a device's whole first upload. |
+| End a placement at the newest stored row | That queue can hold a device's whole first upload. It serves only as a bound [under an unconfirmed clock](bug-wrong-clock-retirement-mixes-plots.md). |
 | Treat a changed `plot_id` as a move | It is as likely the correction of a wrong or renamed plot, which would then lose its history. The import says which reading it takes, and a move is a retirement. |

@@ -16,7 +16,7 @@ import zlib
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 
@@ -51,6 +51,11 @@ class _ClockFile(msgspec.Struct):
         self.checksum = checksum
 
 
+class BootTime(NamedTuple):
+    boot_id: str
+    uptime_s: float
+
+
 class WallClock:
     def __init__(self, data_directory: Path) -> None:
         self._path = data_directory / FILE_NAME
@@ -72,6 +77,12 @@ class WallClock:
     def get_offset(self) -> float | None:
         """Return the seconds by which the system clock is ahead of the cluster's, or None if unknown."""
         return None if self._boot_unix_s is None else time.time() - self._boot_unix_s - _read_boot_clock()
+
+    def convert_boot_time(self, boot_time: BootTime) -> float | None:
+        """Return the cluster's time at `boot_time`, or None if it is unknown for that boot."""
+        if self._boot_unix_s is None or boot_time.boot_id != (read_boot_time().boot_id or None):
+            return None
+        return self._boot_unix_s + boot_time.uptime_s
 
     def correct_past_time(self, unix_time_s: int) -> int:
         """Return the cluster's time of a past event, if `unix_time_s` is from a fast system clock."""
@@ -119,6 +130,13 @@ def describe_offset(offset_s: float | None) -> str:
     if offset_s is None or abs(offset_s) <= MAX_CLOCK_OFFSET_S:
         return ""
     return f"{format_duration(abs(offset_s))} {'ahead' if offset_s > 0 else 'behind'}"
+
+
+def read_boot_time() -> BootTime:
+    """Return the present time. Its `boot_id` is empty on a system that has none."""
+    with suppress(OSError):
+        return BootTime(BOOT_ID_PATH.read_text(), _read_boot_clock())
+    return BootTime("", 0.0)
 
 
 def _read_boot_clock() -> float:

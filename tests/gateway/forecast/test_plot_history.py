@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from joulefed.gateway.forecast.server import ForecastServer
 from joulefed.gateway.store.farm_store import FarmStore
+from joulefed.gateway.wall_clock import WallClock
 from joulefed.learning.series import MAX_TIME_S
 from tests.support.gateway_farm import START_S, create_readings
 
@@ -36,6 +37,7 @@ async def test_history_of_a_retired_sensor_stays_with_its_plot(farm, monkeypatch
         farm.enroll_sensors("new", plot_id="creek")
         with monkeypatch.context() as patch:
             patch.setattr(time, "time", lambda: RETIRED_S)
+            patch.setattr(WallClock, "get_offset", lambda _: 0.0)  # The cluster has confirmed that time.
             (old,) = (sensor for sensor in store.list_sensors() if sensor.sensor_id == "old")
             if change != "overwritten record":
                 store.remove_sensors(["old"])

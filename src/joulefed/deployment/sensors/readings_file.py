@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
-from joulefed.csv_files.ids import resolve_spellings
+from joulefed.csv_files.ids import normalize_id, resolve_spellings
 from joulefed.csv_files.readings import load_readings
 from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig
@@ -15,7 +15,7 @@ from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.isolation.loading import load_trainer
 from joulefed.learning.blocks import Values
 from joulefed.learning.plausibility import Mask, find_implausible_values
-from joulefed.learning.series import Readings
+from joulefed.learning.series import MAX_TIME_S, Readings
 
 
 @dataclass
@@ -31,10 +31,19 @@ class ReadingsFile:
         self._store = ReadingsStore(
             self.gateway.data_directory, self._trainer.channel_names, self.gateway.readings_quota_bytes
         )
+        with FarmStore(self.gateway.data_directory) as farm_store:
+            enrolled_ids = {record.sensor_id for record in farm_store.list_sensors()}
+            enrolled_keys = set(map(normalize_id, enrolled_ids))
+            self._retirement_times_s = {
+                sensor_id: items[-1].time_s
+                for sensor_id, items in farm_store.read_retirements().items()
+                if normalize_id(sensor_id) not in enrolled_keys
+            }
+        self._known_ids = enrolled_ids | self._retirement_times_s.keys()
 
     def import_rows(self) -> dict[str, Readings]:
         """Store and return the readings. A missing or implausible value never replaces a usable one."""
-        by_sensor, changed_count = self._load_rows(allow_skipped_times=False), 0
+        by_sensor, changed_count = self._remove_later_rows(self._load_rows(allow_skipped_times=False)), 0
         with self._store:
             for sensor_id, readings in by_sensor.items():
                 stored = self._read_stored_values(sensor_id, readings)
@@ -55,27 +64,40 @@ class ReadingsFile:
         return deleted_count, sum(len(rows.times_s) for rows in by_sensor.values())
 
     def _load_rows(self, allow_skipped_times: bool) -> dict[str, Readings]:
-        with FarmStore(self.gateway.data_directory) as farm_store:
-            enrolled_ids = {record.sensor_id for record in farm_store.list_sensors()}
-        (default_id,) = resolve_spellings([self.sensor_id or self.path.stem], enrolled_ids).values()
+        (default_id,) = resolve_spellings([self.sensor_id or self.path.stem], self._known_ids).values()
         by_sensor = load_readings(
             self.path,
             self._trainer,
             default_id,
             self.mappings,
-            known_ids=[default_id] if self.sensor_id else enrolled_ids,
+            known_ids=[default_id] if self.sensor_id else self._known_ids,
             skip_unknown=True,
             farm_id=self.gateway.farm_id,
             latest_s=self._store.get_latest_time(),
             allow_skipped_times=allow_skipped_times,
             notes=self.notes,
         )
-        if not by_sensor.keys() <= enrolled_ids:
+        if not by_sensor.keys() <= self._known_ids:
             raise InputError(
                 f"sensor {default_id!r} is not enrolled on gateway {self.gateway.gateway_id!r}: "
                 "run `sensor import` first, or name the file's sensor with --sensor"
             )
         return by_sensor
+
+    def _remove_later_rows(self, by_sensor: dict[str, Readings]) -> dict[str, Readings]:
+        """An export may go on listing a retired device, which may stand elsewhere by then."""
+        selected = {}
+        for sensor_id, readings in by_sensor.items():
+            rows = readings.select_range(-1, self._retirement_times_s.get(sensor_id, MAX_TIME_S))
+            if len(rows.times_s):
+                selected[sensor_id] = rows
+            if row_count := len(readings.times_s) - len(rows.times_s):
+                self.notes.append(
+                    f"{self.path}: skipped {row_count} row(s) from after the retirement of {sensor_id!r}"
+                )
+        if not selected:
+            raise InputError(f"{self.notes[-1]}, and no other row is left: run `sensor import` first")
+        return selected
 
     def _read_stored_values(self, sensor_id: str, readings: Readings) -> Values:
         """Return the stored values at the times of `readings`, with NaN where there is no row."""

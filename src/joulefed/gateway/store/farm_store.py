@@ -16,7 +16,9 @@ from msgspec.structs import replace
 from joulefed.csv_files.ids import resolve_spellings
 from joulefed.csv_files.observations import Observation
 from joulefed.errors import InputError, translate_errors
+from joulefed.gateway.store import retirements
 from joulefed.gateway.store.repair import build_copy_indexes, open_repaired_database
+from joulefed.gateway.store.retirements import Retirement as Retirement
 from joulefed.gateway.store.scores import ScoreStore
 from joulefed.gateway.wall_clock import WallClock
 from joulefed.isolation.loading import has_built_in_slices
@@ -76,11 +78,12 @@ WHERE NOT EXISTS (SELECT 1 FROM observations WHERE plot_id = scores.plot_id AND 
     + build_copy_indexes("scores", "plot_id, time_s, label, loss, untrained_loss, scored_unix_s"),
     """
 CREATE TABLE retirements (
-    id INTEGER PRIMARY KEY, sensor_id TEXT NOT NULL, plot_id TEXT NOT NULL, time_s INTEGER NOT NULL
+    id INTEGER PRIMARY KEY, sensor_id TEXT NOT NULL, plot_id TEXT NOT NULL, time_s INTEGER NOT NULL,
+    newest_reading_s INTEGER, boot_id TEXT NOT NULL, uptime_s REAL NOT NULL
 );
 CREATE TABLE scoring_start (id INTEGER PRIMARY KEY, time_s INTEGER);
 """
-    + build_copy_indexes("retirements", "id, sensor_id, plot_id, time_s")
+    + build_copy_indexes("retirements", retirements.COLUMNS)
     + build_copy_indexes("scoring_start", "id, time_s"),
     "CREATE TABLE retired_keys (id INTEGER PRIMARY KEY, digest BLOB NOT NULL);"
     + build_copy_indexes("retired_keys", "id, digest"),
@@ -106,13 +109,6 @@ class SensorRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
 
 
 _decode_record = msgspec.msgpack.Decoder(SensorRecord).decode
-
-
-class Retirement(NamedTuple):
-    """The end of a device's enrollment on a plot."""
-
-    plot_id: str
-    time_s: int
 
 
 class LabelKeyState(NamedTuple):
@@ -170,6 +166,8 @@ class FarmStore:
                 and former.master_secret != sensor.master_secret
             ]
             self._record_retirements(connection, replaced)
+            plot_ids = _get_plot_ids(enrolled.values())
+            retirements.rename_plots(connection, plot_ids, plot_ids | _get_plot_ids(sensors))
             connection.executemany(
                 "INSERT INTO sensors VALUES (?, ?, ?, FALSE) "
                 "ON CONFLICT (sensor_id) "
@@ -204,14 +202,15 @@ class FarmStore:
 
     def read_retirements(self) -> dict[str, list[Retirement]]:
         """Return the retirements of each sensor id that has any, oldest first."""
-        retirements: dict[str, list[Retirement]] = {}
         with self._database.begin_transaction() as connection:
-            rows = connection.execute(
-                "SELECT sensor_id, plot_id, time_s FROM retirements ORDER BY time_s, id"
-            )
-            for sensor_id, plot_id, time_s in rows:
-                retirements.setdefault(sensor_id, []).append(Retirement(plot_id, time_s))
-        return retirements
+            return retirements.read_retirements(connection, WallClock(self._data_directory))
+
+    def confirm_retirements(self, clock: WallClock) -> bool:
+        """Make each retirement's time final if `clock` has the cluster's. Return True after a change."""
+        if clock.get_offset() is None:
+            return False
+        with self._database.begin_transaction() as connection:
+            return retirements.confirm_retirements(connection, clock)
 
     def list_plot_ids(self) -> set[str]:
         return {sensor.plot_id for sensor in self.list_sensors()}
@@ -353,9 +352,11 @@ class FarmStore:
         return self._database.read_data_version()
 
     def _record_retirements(self, connection: sqlite3.Connection, sensors: list[SensorRecord]) -> None:
-        now_s = int(WallClock(self._data_directory).get_unix_time())
-        rows = [(sensor.sensor_id, sensor.plot_id, now_s) for sensor in sensors]
-        connection.executemany("INSERT INTO retirements VALUES (NULL, ?, ?, ?)", rows)
+        retirements.record_retirements(connection, self._data_directory, _get_plot_ids(sensors))
+
+
+def _get_plot_ids(sensors: Iterable[SensorRecord]) -> dict[str, str]:
+    return {sensor.sensor_id: sensor.plot_id for sensor in sensors}
 
 
 def _read_records(connection: sqlite3.Connection) -> dict[str, SensorRecord]:

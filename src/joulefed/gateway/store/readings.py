@@ -11,8 +11,8 @@ import shutil
 import sqlite3
 import threading
 import zlib
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Literal, NamedTuple, Self, TypeVar
 
@@ -401,6 +401,23 @@ class ReadingsStore:
             return
         except (OSError, ValueError, msgspec.DecodeError) as error:
             logger.warning("recent_readings_ignored", path=str(path), error=str(error))
+
+
+def read_newest_times(data_directory: Path, sensor_ids: Iterable[str]) -> dict[str, int]:
+    """Return the time of each sensor's newest intact row, even if it is ahead of the clock, or else -1."""
+    times_s, path = dict.fromkeys(sensor_ids, -1), data_directory / FILE_NAME
+    if path.exists():
+        with (
+            suppress(CorruptDatabaseError),
+            closing(Database(path, _MIGRATIONS, is_replaceable=True)) as database,
+            database.begin_transaction() as connection,
+        ):
+            for series in map(_Series._make, connection.execute("SELECT sensor_id, channels FROM series")):
+                if series.sensor_id in times_s:
+                    content = next(_select_chunks(connection, series, "TRUE"), b"")
+                    stored_times_s, _ = decode_rows(content, len(msgspec.json.decode(series.channels)))
+                    times_s[series.sensor_id] = int(stored_times_s.max(initial=times_s[series.sensor_id]))
+    return times_s
 
 
 def _merge_values(*parts: Readings) -> Readings:
