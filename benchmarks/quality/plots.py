@@ -85,7 +85,7 @@ class PlotFleet:
         return float(loss_sum / example_count)
 
     def compute_shared_loss(self, model: CachedModel, plots: Iterable[int]) -> float:
-        return self.compute_loss(FittedModel(model, {}, None), plots)
+        return self.compute_loss(FittedModel(model, {}, None, {}, {}), plots)
 
 
 def invert_labels(examples: Examples) -> Examples:
