@@ -47,7 +47,7 @@ A file without a zone has other Unix times under another `TZ`, so each row was s
 | the day | Two results of one day share a flip, which reveals whether they agree. |
 | the day and the rank within it | The rank depends on the order of the imports. |
 | always the wall-clock time | The repeated hour of autumn merges two rows that state their offsets. |
-| the wall-clock time unless the file states a zone (chosen) | A file that is rewritten in the other form draws again on another gateway. |
+| the wall-clock time unless the file states a zone (chosen) | A file that is rewritten in the other form would draw again on another gateway, so [a file lists the first forms](bug-rewritten-file-draws-label-twice.md). |
 
 Rows of release 0.1.0 have only Unix times, so a replacement outside UTC draws them again. That release trained on their true values.
 The plot's id is normalized too, because a replacement's inventory can spell it differently.

@@ -143,14 +143,20 @@ def test_new_key_is_refused_until_the_cluster_has_confirmed_the_clock(import_obs
     assert read_key_state("spare").key == refused_key
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-rewritten-file-draws-label-twice.md"
-)
-def test_row_that_gains_its_zone_keeps_its_draw_on_another_gateway(import_observations, monkeypatch):
+@pytest.mark.parametrize("offsets", [("", "+02:00", ""), ("+02:00", "", "+02:00")])
+def test_row_that_gains_its_zone_keeps_its_draw_on_another_gateway(import_observations, monkeypatch, offsets):
     monkeypatch.setenv("TZ", "Europe/Berlin")
     draw_times_s = []
-    for gateway, offset in (("a", ""), ("spare", "+02:00")):
-        import_observations(gateway, rows=f"north,2025-06-30 09:00{offset},1")
+    for gateway, offset, value in zip(("a", "spare", "b"), offsets, (1, 0, 0.5), strict=True):
+        import_observations(gateway, rows=f"north,2025-06-30 09:00{offset},{value}")
         with FarmStore(Path(gateway)) as store:
             draw_times_s += store.read_history("north", 0).draw_times_s.tolist()
-    assert draw_times_s[0] == draw_times_s[1]
+            assert store.read_observations("north").values.tolist() == [value]
+    assert draw_times_s == draw_times_s[:1] * 3
+
+
+def test_damaged_file_of_time_forms_is_refused(import_observations):
+    import_observations("a")
+    KEY_PATH.with_suffix(".json").write_text('{"north": [')
+    with pytest.raises(InputError, match=r"farm\.labels\.json is damaged"):
+        import_observations("b")

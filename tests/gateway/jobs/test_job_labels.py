@@ -190,13 +190,26 @@ async def test_successor_of_a_lost_key_names_it_and_randomizes_only_later_observ
     assert (await fetch_observations(farm)).times_s.tolist() == [TIMES_S[-1]]
 
 
-@pytest.mark.parametrize(("earlier", "later", "expected"), [(math.inf, 2.0, 0.6565), (2.0, math.inf, 0.5)])
-async def test_changed_epsilon_applies_to_observations_that_no_job_has_used(farm, earlier, later, expected):
-    await farm.start_gateway(label_epsilon=earlier)
+async def test_changed_epsilon_applies_to_observations_that_no_job_has_used(farm):
+    await farm.start_gateway(label_epsilon=math.inf)
     assert (await send_check_in(farm)).has_labels
     await farm.stop_device()
-    await farm.start_gateway(label_epsilon=later)
-    assert np.abs((await fetch_observations(farm)).values - 0.5) == pytest.approx(expected, abs=1e-4)
+    await farm.start_gateway(label_epsilon=2.0)
+    assert np.abs((await fetch_observations(farm)).values - 0.5) == pytest.approx(0.6565, abs=1e-4)
+
+
+@pytest.mark.parametrize(("plot_id", "expected"), [("plot", 0.6565), ("other", 0.5)])
+async def test_higher_epsilon_applies_only_to_observations_that_no_job_can_have_used(farm, plot_id, expected):
+    with FarmStore(farm.directory / "gateway") as store:
+        sensors = store.list_sensors()
+        store.add_sensors(replace(sensor, plot_id=plot_id) for sensor in sensors)
+        await farm.start_gateway()
+        await farm.stop_device()
+        store.add_sensors(sensors)
+    for _ in range(2):
+        await farm.start_gateway(label_epsilon=math.inf)
+        assert np.abs((await fetch_observations(farm)).values - 0.5) == pytest.approx(expected, abs=1e-4)
+        await farm.stop_device()
 
 
 async def test_use_of_a_label_is_stored_once_the_file_can_be_written(farm):
@@ -219,7 +232,6 @@ async def test_batch_that_release_0_1_0_sealed_on_true_labels_is_not_sent(farm):
     assert delivery.get_job_status("s1") == JobStatus(4, JobState.EXPIRED)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-old-disk-forgets-label-use.md")
 async def test_used_label_keeps_its_epsilon_on_an_old_disk(farm):
     await farm.start_gateway()
     await farm.stop_device()

@@ -4,11 +4,15 @@ The key is kept beside the scouting files, whose readers know the true labels an
 """
 
 import secrets
+from contextlib import suppress
 from pathlib import Path
 
+import msgspec
+
 from joulefed.config import encode_config, load_config
+from joulefed.csv_files.ids import normalize_id
 from joulefed.csv_files.observations import MAX_FUTURE_S, Observation, load_observations
-from joulefed.errors import InputError
+from joulefed.errors import InputError, translate_errors
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.gateway.wall_clock import WallClock
@@ -21,6 +25,10 @@ from joulefed.runtime.fsync import replace_file
 MAX_ZONE_ERROR_S = 86400  # How much earlier a gateway with another time zone may have placed an observation.
 
 
+# By normalized plot id and time: the `local_time_s` of the first import, which determines the draw.
+TimeForms = dict[str, dict[int, int | None]]
+
+
 def read_scouting_file(
     path: Path, gateway: GatewayConfig, store: FarmStore, notes: list[str]
 ) -> list[Observation]:
@@ -31,6 +39,39 @@ def read_scouting_file(
 
 def get_key_path(observations_path: Path, farm_id: str) -> Path:
     return observations_path.with_name(f"{encode_file_name(farm_id)}.labels.key")
+
+
+def store_observations(store: FarmStore, observations: list[Observation], key_path: Path) -> None:
+    """Store `observations`. One that has gained or lost its zone keeps the draw of another gateway's import.
+
+    The forms of the farm's times are kept beside its key. A store keeps the draw of a row's first form, so
+    it gets that form first.
+    """
+    path, forms = key_path.with_suffix(".json"), TimeForms()
+    if path.exists():
+        with translate_errors(msgspec.DecodeError, f"{path} is damaged, so restore or remove it"):
+            forms = msgspec.json.decode(path.read_bytes(), type=TimeForms)
+    known = {_identify_row(item) for item in (*store.list_first_forms(), *observations)}
+    earlier = []
+    for item in observations:
+        local_time_s = forms.get(normalize_id(item.plot_id), {}).get(item.time_s, item.local_time_s)
+        first = item._replace(local_time_s=local_time_s)
+        if (local_time_s is None) != (item.local_time_s is None) and _identify_row(first) not in known:
+            earlier.append(first)
+    store.add_observations([*earlier, *observations])
+    for item in store.list_first_forms():
+        forms.setdefault(normalize_id(item.plot_id), {}).setdefault(item.time_s, item.local_time_s)
+    with suppress(OSError):  # An import from a read-only directory succeeds.
+        replace_file(path, msgspec.json.encode(forms))
+
+
+def _identify_row(item: Observation) -> tuple[str, bool, int]:
+    has_zone = item.local_time_s is None
+    return (
+        normalize_id(item.plot_id),
+        has_zone,
+        item.time_s if item.local_time_s is None else item.local_time_s,
+    )
 
 
 def import_label_key(store: FarmStore, path: Path) -> None:

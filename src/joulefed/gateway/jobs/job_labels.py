@@ -71,17 +71,23 @@ class JobLabels:
         return self.is_key_pending and self.farm.has_own_key
 
     def load_farm(self, store: FarmStore) -> Farm:
-        """Read `store`. An observation that nothing has used yet has the configured epsilon."""
+        """Read `store`. An observation that nothing has used yet has the configured epsilon.
+
+        It keeps a lower one of an earlier load: an old or full disk may lack the record of a use.
+        """
         sensors, retirements = store.list_sensors(), store.read_retirements()
         has_own_key = store.has_own_label_key()
         if not self._configured_policy.has_labels or (key_state := store.read_label_key()) is None:
             return Farm(sensors, retirements=retirements)
         store.respell_plot_ids()  # Release 0.3.0 stored those of earlier imports as they were written.
         key, epsilon, observations, unused = key_state.key, self._config.label_epsilon, {}, {}
+        unlimited_ids = []
         for plot_id in {sensor.plot_id for sensor in sensors}:
-            history, draw_times_s, epsilons = store.read_history(plot_id, key.start_unix_s)
+            history, draw_times_s, epsilons, max_epsilons = store.read_history(plot_id, key.start_unix_s)
             is_unused = np.isnan(epsilons)
-            epsilons[is_unused] = epsilon
+            epsilons[is_unused] = np.fmin(max_epsilons[is_unused], epsilon)
+            if not (max_epsilons[is_unused] <= epsilon).all():
+                unlimited_ids.append(plot_id)
             unused[plot_id] = dict(np.column_stack([history.times_s, draw_times_s])[is_unused].tolist())
             # Any other trainer gets here only if the farm has opted out.
             if accepts_randomized_labels(self._trainer):
@@ -89,6 +95,9 @@ class JobLabels:
                 labels = randomize_labels(drawn, normalize_id(plot_id), key.secret, epsilons, value_range)
                 history = history._replace(values=labels.values)
             observations[plot_id] = history
+        if unlimited_ids:
+            with suppress(StorageError):  # The next load repeats it.
+                store.limit_epsilons(epsilon, unlimited_ids)
         is_randomized = self._configured_policy is LabelPolicy.RANDOMIZED
         return Farm(
             sensors, observations, key_state if is_randomized else None, unused, retirements, has_own_key

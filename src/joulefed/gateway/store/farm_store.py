@@ -61,10 +61,11 @@ INSERT INTO scores (plot_id, time_s) SELECT plot_id, time_s FROM observations;
 ALTER TABLE observations RENAME TO former_observations;
 CREATE TABLE observations (
     id INTEGER PRIMARY KEY, plot_id TEXT NOT NULL, time_s INTEGER NOT NULL, value REAL NOT NULL, epsilon REAL,
-    local_time_s INTEGER, first_id INTEGER
+    local_time_s INTEGER, first_id INTEGER, max_epsilon REAL
 );
 INSERT INTO observations
-SELECT NULL, plot_id, time_s, value, CASE WHEN scores.plot_id NOT NULL THEN epsilon END, local_time_s, NULL
+SELECT NULL, plot_id, time_s, value, CASE WHEN scores.plot_id NOT NULL THEN epsilon END, local_time_s, NULL,
+    epsilon
 FROM former_observations LEFT JOIN scores USING (plot_id, time_s);
 DROP TABLE former_observations;
 CREATE INDEX observations_by_time ON observations (plot_id, time_s);
@@ -73,7 +74,9 @@ DELETE FROM scores
 WHERE NOT EXISTS (SELECT 1 FROM observations WHERE plot_id = scores.plot_id AND time_s = scores.time_s);
 """,
     build_copy_indexes("sensors", "sensor_id, key_id, record, may_have_plot_blocks")
-    + build_copy_indexes("observations", "id, plot_id, time_s, value, epsilon, local_time_s, first_id")
+    + build_copy_indexes(
+        "observations", "id, plot_id, time_s, value, epsilon, local_time_s, first_id, max_epsilon"
+    )
     + build_copy_indexes("label_key", "id, record, farm_key_id")
     + build_copy_indexes("scores", "plot_id, time_s, label, loss, untrained_loss, scored_unix_s"),
     """
@@ -130,6 +133,7 @@ class History(NamedTuple):
     observations: Observations
     draw_times_s: Times  # `local_time_s` if the observation has one, so that no draw depends on a time zone.
     epsilons: Floats  # NaN until a job or a score has used the observation.
+    max_epsilons: Floats  # The lowest epsilon under which a job could have used it; NaN if none could.
 
 
 class FarmStore:
@@ -232,7 +236,9 @@ class FarmStore:
                 raise InputError(f"plot_id={plot_id!r}: time_s={time_s} or value={value} is out of range")
             rows.append((plot_id, int(time_s), float(value), local_time_s))
         with self._database.begin_transaction() as connection:
-            connection.executemany("INSERT INTO observations VALUES (NULL, ?, ?, ?, NULL, ?, NULL)", rows)
+            connection.executemany(
+                "INSERT INTO observations VALUES (NULL, ?, ?, ?, NULL, ?, NULL, NULL)", rows
+            )
             _respell_plot_ids(connection)
             _merge_observations(connection)
 
@@ -272,16 +278,33 @@ class FarmStore:
             for time_s in draw_times_s:
                 for condition in ("local_time_s = ?", "time_s = ? AND +local_time_s IS NULL"):
                     connection.execute(
-                        "UPDATE observations SET epsilon = ? "
+                        "UPDATE observations SET epsilon = MIN(?, COALESCE(max_epsilon, ?)) "
                         f"WHERE epsilon IS NULL AND plot_id = ? AND {condition}",
-                        (epsilon, plot_id, time_s),
+                        (epsilon, epsilon, plot_id, time_s),
                     )
+
+    def limit_epsilons(self, epsilon: float, plot_ids: Iterable[str]) -> None:
+        """Keep the plots' present observations from ever getting more than `epsilon`."""
+        with self._database.begin_transaction() as connection:
+            connection.executemany(
+                "UPDATE observations SET max_epsilon = ? WHERE plot_id = ? AND IFNULL(max_epsilon > ?, 1)",
+                ((epsilon, plot_id, epsilon) for plot_id in plot_ids),
+            )
+
+    def list_first_forms(self) -> list[Observation]:
+        """Return the earliest stored row of each plot and time, which determines its draw."""
+        with self._database.begin_transaction() as connection:
+            rows = connection.execute(
+                "SELECT plot_id, time_s, value, local_time_s, MIN(COALESCE(first_id, id)) "
+                "FROM observations GROUP BY plot_id, time_s"
+            )
+            return [Observation(*row[:4]) for row in rows]
 
     def read_history(self, plot_id: str, start_s: int) -> History:
         """Return the plot's true observations from `start_s` on."""
         with self._database.begin_transaction() as connection:
             rows = connection.execute(
-                "SELECT time_s, value, COALESCE(local_time_s, time_s), epsilon, "
+                "SELECT time_s, value, COALESCE(local_time_s, time_s), epsilon, max_epsilon, "
                 "COALESCE(first_id, id), local_time_s "
                 "FROM observations WHERE plot_id = ? AND time_s >= ? ORDER BY time_s, id",
                 (plot_id, start_s),
@@ -291,10 +314,10 @@ class FarmStore:
             *others, newest = group
             # A row that has gained or lost its zone keeps the draw of its first form.
             forms = [newest, *(row for row in others if (row[-1] is None) != (newest[-1] is None))]
-            table.append(newest[:2] + min(forms, key=itemgetter(4))[2:4])
-        times_s, values, draw_times_s, epsilons = np.array(table, np.float64).reshape(-1, 4).T
+            table.append(newest[:2] + min(forms, key=itemgetter(5))[2:5])
+        times_s, values, draw_times_s, *epsilons = np.array(table, np.float64).reshape(-1, 5).T
         observations = Observations(times_s.astype(np.int64), values.astype(np.float32))
-        return History(observations, draw_times_s.astype(np.int64), epsilons)
+        return History(observations, draw_times_s.astype(np.int64), *epsilons)
 
     def read_label_key(self) -> LabelKeyState | None:
         """Return the key that randomizes the labels, which is created if there are observations but no key.
@@ -384,9 +407,12 @@ def _respell_plot_ids(connection: sqlite3.Connection) -> bool:
 def _merge_observations(connection: sqlite3.Connection) -> None:
     """Keep the newest row of each observation, with its earlier epsilon, and remove orphaned scores."""
     repeated = connection.execute(
-        f"SELECT MIN(epsilon), MIN(COALESCE(first_id, id)), MAX(id) {_BY_OBSERVATION} HAVING COUNT(*) > 1"
+        "SELECT MIN(epsilon), MIN(max_epsilon), MIN(COALESCE(first_id, id)), MAX(id) "
+        f"{_BY_OBSERVATION} HAVING COUNT(*) > 1"
     ).fetchall()
-    connection.executemany("UPDATE observations SET epsilon = ?, first_id = ? WHERE id = ?", repeated)
+    connection.executemany(
+        "UPDATE observations SET epsilon = ?, max_epsilon = ?, first_id = ? WHERE id = ?", repeated
+    )
     connection.execute(f"DELETE FROM observations WHERE id NOT IN (SELECT MAX(id) {_BY_OBSERVATION})")
     connection.execute(
         "DELETE FROM scores WHERE NOT EXISTS "
