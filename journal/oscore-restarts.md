@@ -45,8 +45,8 @@ decrementing `con_active`, and every later confirmable request waits behind it.
 The challenge needs a sequence number of the gateway's own under an old key, and a stored one is what an old disk repeats. So it is 39
 random bits, and a start draws at most three per sensor: otherwise replays could draw the 2^20 that make a collision likely. A context that
 lives through 100 restarts collides with a probability below 10^-7, and then only between two challenges. All other responses use the
-nonce of a request that is newer than the echoed one. Two copies of one gateway that run at once could both resume a context, and would
-then share nonces if one request reached both; B.2 alone excluded that. After the three challenges B.2 follows, so firmware that sends a bare
+nonce of a request that is newer than the echoed one. Two copies of one gateway that run at once can both resume a context, so each
+executes only [its own range of requests](bug-cloned-gateway-reuses-oscore-nonces.md). After the three challenges B.2 follows, so firmware that sends a bare
 context and lacks Echo recovers too, and libcoap firmware still needs the rule in the protocol page.
 
 ## What went wrong

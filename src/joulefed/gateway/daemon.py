@@ -202,7 +202,7 @@ class Gateway:
                 if (data_version := await asyncio.to_thread(store.read_data_version)) != loaded_version:
                     self.set_farm(await asyncio.to_thread(self._labels.load_farm, store))
                     loaded_version = data_version
-                if self.farm.retirements and await asyncio.to_thread(
+                if len(self.farm.retirements) > 0 and await asyncio.to_thread(
                     store.confirm_retirements, self.readings.wall_clock
                 ):
                     loaded_version = -1  # A commit of this connection leaves the version unchanged.

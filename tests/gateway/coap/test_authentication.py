@@ -123,9 +123,6 @@ async def test_echo_resumes_a_context_without_repeating_a_request_or_a_nonce(
     assert len(set(key_nonce_pairs)) == len(key_nonce_pairs)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-cloned-gateway-reuses-oscore-nonces.md"
-)
 @pytest.mark.parametrize("is_original_restarted", [False, True])
 async def test_two_copies_of_a_gateway_share_no_nonce_and_execute_no_request_twice(
     farm, executed_requests, key_nonce_pairs, monkeypatch, is_original_restarted

@@ -5,6 +5,9 @@ the request, but it cannot tell a fresh request from a replay. It normally start
 appendix B.2). libcoap accepts that only at the start of a session, and sends nothing more if it comes later.
 Such a client, which shows itself by a bare ID Context, is first asked to prove freshness with an Echo option
 (appendix B.1.2), and keeps its keys.
+
+So two running copies of a gateway can have the same keys. Each therefore executes only consecutive sequence
+numbers, starting at a request with its own nonce or Echo value. It cannot get past another copy's Echo value.
 """
 
 import math
@@ -34,8 +37,8 @@ from joulefed.protocol.sensor_security import (
 MAX_UNKNOWN_KEY_COUNT = 256
 FAULT_DURATION_S = 3600.0  # How long a refused request counts as a fault, and is not logged again.
 _NONCE_MODULUS = 1 << 8 * NONCE_BYTES
-# Per sensor and start. Each takes a random 39-bit sequence number under a key that earlier starts have used,
-# so replays must not be able to draw many (journal/oscore-restarts.md).
+# In a row. After a start, each takes a random 39-bit sequence number under a key that earlier starts have
+# used, so replays must not be able to draw many (journal/oscore-restarts.md).
 MAX_ECHO_CHALLENGES = 3
 # Outer blocks are unauthenticated until the last one, so they cannot evict the sensors' inner transfers.
 MAX_UNFRAGMENTED_BYTES = 2**20
@@ -68,6 +71,7 @@ class _Session:
         self.pending_nonces = _PendingNonces()
         self.echo = secrets.token_bytes(NONCE_BYTES)
         self.echo_challenge_count = 0
+        self.next_sequence_number = 0  # Of `context`.
 
     def derive_context(self, nonces: bytes, implicit_suffix: bytes = b"") -> SecurityContext:
         return SecurityContext(
@@ -92,18 +96,28 @@ class _Session:
             context.require_echo(self.echo)
         return context
 
-    def establish_context(self, verified: SecurityContext) -> bool:
-        """Adopt `verified` if its request was fresh. Return whether it is the established context."""
-        has_echoed = self.context is None and verified.echo_recovery is not None
-        if has_echoed or verified.nonces[:NONCE_BYTES] in self.pending_nonces:
-            self.pending_nonces = _PendingNonces()
-            self.context = verified
-        return verified is self.context
+    def admit_request(self, verified: SecurityContext, sequence_number: int, echo: bytes | None) -> bool:
+        """Return whether a request under `verified` is fresh and for this process alone. If so, record it."""
+        if verified is self.context:
+            if echo != self.echo and (echo is not None or sequence_number != self.next_sequence_number):
+                return False
+        else:
+            has_echoed = self.context is None and verified.echo_recovery is not None
+            if not has_echoed and verified.nonces[:NONCE_BYTES] not in self.pending_nonces:
+                return False
+            self.context, self.pending_nonces = verified, _PendingNonces()
+        self.next_sequence_number, self.echo_challenge_count = sequence_number + 1, 0
+        return True
 
-    def build_challenge(self, request_nonces: bytes, request_id: oscore.RequestIdentifiers) -> Message:
-        """Return response #1 of appendix B.2: a protected 4.01 with a new nonce as its 'kid context'."""
-        context = self.derive_context(self.pending_nonces.draw_nonce(), implicit_suffix=request_nonces)
+    def build_challenge(self, verified: SecurityContext, request_id: oscore.RequestIdentifiers) -> Message:
+        """Return a protected 4.01 with an Echo option, or with a new nonce as its 'kid context' (B.2)."""
         request_id.can_reuse_nonce = False
+        is_resumable = verified is self.context or verified.echo_recovery is not None
+        is_bare = verified.id_context == verified.nonces
+        if is_resumable and is_bare and self.echo_challenge_count < MAX_ECHO_CHALLENGES:
+            self.echo_challenge_count += 1
+            return verified.protect(Message(code=Code.UNAUTHORIZED, echo=self.echo), request_id)[0]
+        context = self.derive_context(self.pending_nonces.draw_nonce(), implicit_suffix=verified.nonces)
         response, _ = context.protect(Message(code=Code.UNAUTHORIZED), request_id)
         # aiocoap writes a 'kid context' only into requests. RFC 8613, section 6.1, gives the option's layout.
         flags, *partial_iv = response.opt.oscore
@@ -179,10 +193,7 @@ class ProtectedSite:
         try:
             request, request_id = context.unprotect(outer)
         except oscore.ReplayErrorWithEcho as challenge:
-            session.echo_challenge_count += 1
-            if session.echo_challenge_count <= MAX_ECHO_CHALLENGES:
-                return challenge.to_message()
-            return session.build_challenge(context.nonces, challenge.request_id)
+            return session.build_challenge(context, challenge.request_id)
         except oscore.ReplayError as failure:
             raise error.Unauthorized("Replay detected") from failure
         except (ValueError, error.UnparsableMessage):
@@ -191,8 +202,8 @@ class ProtectedSite:
             hint = KeyGenerationHint(session.sensor.key_generation)
             return Message(code=Code.BAD_REQUEST, payload=encode_payload(hint))
         self._refused_at_s.pop(session.sensor.sensor_id, None)
-        if not session.establish_context(context):
-            return session.build_challenge(context.nonces, request_id)
+        if not session.admit_request(context, int.from_bytes(request_id.partial_iv), request.opt.echo):
+            return session.build_challenge(context, request_id)
         request.remote = outer.remote
         response, _ = context.protect(self._resources.render_request(session.sensor, request), request_id)
         return response
