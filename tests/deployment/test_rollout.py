@@ -224,3 +224,24 @@ def test_enrolled_gateway_that_never_connected_needs_attention():
     gateways = list_gateways(Fleet([], []), Path("cluster/clients/operator/client.toml"))
     details = [problem.detail for _, gateway in gateways for problem in find_gateway_problems(gateway)]
     assert details == 4 * ["no contact in the last 12 h"]
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_bundle_changes_only_the_sensor_settings_that_have_changed_in_it(is_upgraded):
+    def import_settings(directory, columns, cells, *options):
+        Path("sensors.csv").write_text(f"sensor_id,{columns}\ns1,{cells}")
+        run_for_json("sensor", "import", "sensors.csv", "--config", Path(directory, "gateway.toml"), *options)
+        install_bundle("north/barn", "--replace-sensors")
+        with FarmStore(INSTALLED / "data") as store:
+            (sensor,) = store.list_sensors()
+        return sensor.energy.battery_capacity_j, sensor.energy.service_life_days, sensor.is_mqtt
+
+    import_sensors("farm_id,sensor_id\nnorth,s1")
+    install_bundle("north/barn")
+    if is_upgraded:
+        (INSTALLED / "bundle-sensors.json").unlink(missing_ok=True)
+    columns, bundle = "battery_capacity_j,service_life_days,installed_on", "cluster/gateways/north/barn"
+    assert import_settings(INSTALLED, columns, "9000,700,2025-05-01", "--mqtt") == (9000, 700, True)
+    assert import_settings(bundle, "battery_capacity_j", "8000", "--mqtt") == (8000, 700, True)
+    assert import_settings(INSTALLED, "battery_capacity_j", "7000") == (7000, 700, True)
+    assert import_settings(bundle, "battery_capacity_j", "8000", "--coap") == (7000, 700, False)

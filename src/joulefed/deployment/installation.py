@@ -6,18 +6,23 @@ import shutil
 import subprocess
 from pathlib import Path
 
+import msgspec
 from cryptography.exceptions import InvalidSignature
+from msgspec.structs import asdict, replace
 
 from joulefed.config import TlsFiles, load_config
+from joulefed.csv_files.energy import update_storage
 from joulefed.deployment.service_files import write_systemd_unit
-from joulefed.errors import InputError, JoulefedError
+from joulefed.errors import InputError, JoulefedError, translate_errors
 from joulefed.gateway.certificate import find_certificate_fault
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
 from joulefed.membership_cache import CACHE_FILE_NAME, MembershipCache
 from joulefed.protocol.identity import Role
+from joulefed.protocol.sensor_energy import EnergyStorage
 from joulefed.runtime.fsync import sync_path
 from joulefed.runtime.output_files import write_output_file
+from joulefed.runtime.state_files import read_state_file
 from joulefed.supervisor.certificate_files import load_certificates
 from joulefed.tls import create_client_context
 
@@ -26,6 +31,12 @@ USER_NAME = "joulefed"
 EXECUTABLE = Path("/opt/joulefed/bin/joulefed")
 UNIT_NAME = "joulefed-gateway.service"
 CONFIG_FILE_NAME = "gateway.toml"
+SETTINGS_FILE_NAME = "bundle-sensors.json"  # Tells a change in a bundle from a change on the gateway.
+
+
+class _SensorSettings(msgspec.Struct):
+    energy: EnergyStorage = EnergyStorage()
+    is_mqtt: bool = False
 
 
 def check_machine() -> None:
@@ -50,7 +61,7 @@ def install_bundle(bundle_directory: Path, root: Path, replace_sensors: bool, no
     # This also creates the file, which an import under sudo would otherwise own.
     with FarmStore(bundle.data_directory) as store:
         sensors = store.list_sensors()
-    if directory.exists():
+    if is_installed := directory.exists():
         _update_installation(bundle, sensors, directory / CONFIG_FILE_NAME, replace_sensors, notes)
         if (bundle_directory / CONFIG_FILE_NAME).read_bytes() != (directory / CONFIG_FILE_NAME).read_bytes():
             notes.append(f"kept {directory / CONFIG_FILE_NAME}, which differs from the bundle's")
@@ -58,6 +69,9 @@ def install_bundle(bundle_directory: Path, root: Path, replace_sensors: bool, no
         raise InputError(f"{directory} would be inside the bundle {bundle_directory}")
     else:
         _copy_directory(bundle_directory, directory)
+    if replace_sensors or not is_installed:
+        settings = {sensor.sensor_id: _SensorSettings(sensor.energy, sensor.is_mqtt) for sensor in sensors}
+        write_output_file(directory / SETTINGS_FILE_NAME, msgspec.json.encode(settings), True)
     (unit_directory := root / "etc/systemd/system").mkdir(parents=True, exist_ok=True)
     write_systemd_unit(unit_directory, Role.GATEWAY)
     return directory
@@ -101,7 +115,8 @@ def _update_installation(
         )
     with FarmStore(installed.data_directory) as target:
         if replace_sensors:
-            _replace_sensors(bundle, sensors, target)
+            merged = _merge_settings(sensors, target, config_path.with_name(SETTINGS_FILE_NAME), notes)
+            _replace_sensors(bundle, merged, target)
         elif sensors and sensors != target.list_sensors():
             notes.append("kept the enrolled sensors: --replace-sensors takes the bundle's, which differ")
     if _has_newer_credentials(installed.tls, bundle.tls):
@@ -139,6 +154,31 @@ def _has_newer_credentials(installed: TlsFiles, bundle: TlsFiles) -> bool:
     )
 
 
+def _merge_settings(
+    sensors: list[SensorRecord], target: FarmStore, settings_path: Path, notes: list[str]
+) -> list[SensorRecord]:
+    """Return `sensors` with the installed value of each setting that the bundle has not changed."""
+    earlier_settings = read_state_file(settings_path, dict[str, _SensorSettings]) or {}
+    installed_sensors = {sensor.sensor_id: sensor for sensor in target.list_sensors()}
+    merged = []
+    for sensor in sensors:
+        installed = installed_sensors.get(sensor.sensor_id, sensor)
+        earlier = earlier_settings.get(sensor.sensor_id, _SensorSettings())
+        changes = dict(asdict(sensor.energy).items() - asdict(earlier.energy).items())
+        with translate_errors(
+            msgspec.ValidationError, f"the bundle's and the gateway's sensor {sensor.sensor_id!r} conflict"
+        ):
+            energy = update_storage(installed.energy, changes)
+        is_mqtt = installed.is_mqtt if sensor.is_mqtt == earlier.is_mqtt else sensor.is_mqtt
+        merged.append(replace(sensor, energy=energy, is_mqtt=is_mqtt))
+    if kept_ids := [sensor.sensor_id for sensor in set(merged) - set(sensors)]:
+        notes.append(
+            f"kept the energy or MQTT settings of {len(kept_ids)} sensor(s), such as {min(kept_ids)!r}, "
+            "which the bundle lacks: change them with `joulefed sensor import` on the gateway"
+        )
+    return merged
+
+
 def _replace_sensors(bundle: GatewayConfig, sensors: list[SensorRecord], target: FarmStore) -> None:
     """Refuse a bundle that would bring back a retired key, or those of a replaced gateway."""
     if not sensors:
@@ -160,8 +200,8 @@ def _replace_sensors(bundle: GatewayConfig, sensors: list[SensorRecord], target:
     target.remove_sensors(
         sensor.sensor_id for sensor in installed_sensors if sensor.key_digest in retired_keys
     )
-    target.add_sensors(sensors)
     omitted_ids = {sensor.sensor_id for sensor in installed_sensors} - {
         sensor.sensor_id for sensor in sensors
     }
     target.remove_sensors(omitted_ids, retire_keys=False)
+    target.add_sensors(sensors)
