@@ -1,3 +1,4 @@
+import sqlite3
 from contextlib import closing
 
 import pytest
@@ -5,9 +6,9 @@ import pytest
 from joulefed.gateway.round import waiting_updates
 from joulefed.gateway.store.outbox import Outbox
 from joulefed.learning.block_sums import decode_block_sums
-from joulefed.protocol.messages import Batch
+from joulefed.protocol.messages import Batch, CheckIns, LostJob
 from joulefed.protocol.outcomes import Mode, RoundPhase
-from joulefed.protocol.sensor_messages import JobState, JobStatus
+from joulefed.protocol.sensor_messages import JobState, JobStatus, StatusRequest
 from joulefed.sensor.requests import send_request
 from tests.support.gateway_farm import MODEL, create_update, send_check_in, wait_for_final_state
 from tests.support.waiting import wait_until
@@ -81,3 +82,17 @@ async def test_updates_behind_a_large_upload_are_summed_and_not_sent_late(
     farm.coordinator.set_outage()
     assert [await wait_for_final_state(channel) for channel in channels] == [expected_state] * 2
     assert list_members(farm) == expected_members
+
+
+async def test_damaged_update_is_reported_as_lost(farm):
+    await farm.start_gateway()
+    channel = await run_job(farm, "a", hold_s=500.0)
+    with closing(
+        sqlite3.connect(farm.directory / "gateway/outbox.sqlite", isolation_level=None)
+    ) as connection:
+        await wait_until(lambda: connection.execute("UPDATE updates SET checksum = x'00'").rowcount)
+    assert await wait_for_final_state(await run_job(farm, "b")) is JobState.SAVED
+    assert (await send_request(channel, StatusRequest(1), JobStatus)).state is JobState.UNKNOWN
+    await wait_until(
+        lambda: any(LostJob(1, "a") in item.lost_jobs for item in farm.coordinator.list_requests(CheckIns))
+    )

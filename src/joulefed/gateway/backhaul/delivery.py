@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections.abc import Iterable
 
 import structlog
 
@@ -45,11 +46,7 @@ class UpdateDelivery:
         self._jobs = outbox.load_jobs()
         self._unanswered = {sealed.digest: sealed for sealed in outbox.load_batches()}
         self._withheld_digests = outbox.list_unrandomized_digests()
-        sealed_jobs = {
-            (batch.round_id, member.sensor_id)
-            for _, batch in self._unanswered.values()
-            for member in batch.members
-        }
+        sealed_jobs = _list_jobs(self._unanswered.values())
         for update in outbox.load_updates():
             self._recovered_round_id = max(self._recovered_round_id, update.round_id)
             self._recovered_jobs.add((update.round_id, update.sensor_id))
@@ -108,7 +105,12 @@ class UpdateDelivery:
         if self._get_seal_time() <= self._clock.get_time():
             self._request_seals()
         changes, self._changes = self._changes, OutboxChanges()
-        return await asyncio.to_thread(outbox.commit_changes, changes, self._layout)
+        batches = await asyncio.to_thread(outbox.commit_changes, changes, self._layout)
+        requested_jobs = {(item.round_id, key) for item in changes.seal_requests for key in item.sensor_ids}
+        for round_id, sensor_id in requested_jobs - _list_jobs(batches):  # Their rows were damaged.
+            self.set_job_status(sensor_id, JobStatus(round_id, JobState.UNKNOWN))
+            self._core.record_lost_job(round_id, sensor_id, self._clock.get_time())
+        return batches
 
     async def _deliver_batch(self, sealed: SealedBatch) -> None:
         async with self._request_slots:
@@ -151,3 +153,7 @@ class UpdateDelivery:
                 # The run that left an old disk may have sent this very update in another batch.
                 return JobState.UNKNOWN
         return JobState[refusal.reason.name]
+
+
+def _list_jobs(batches: Iterable[SealedBatch]) -> set[tuple[int, str]]:
+    return {(batch.round_id, member.sensor_id) for _, batch in batches for member in batch.members}
