@@ -44,6 +44,8 @@ class FailingTrainer(DiseaseTrainer):
     def fit_corrections(self, plots):
         if "failing" in plots and self.fault == "fit":
             raise ValueError("no rows")
+        if len(plots) > 2 and self.fault == "timeout":
+            raise TimeoutError
         return super().fit_corrections(plots)
 
 
@@ -98,6 +100,14 @@ def test_plot_whose_correction_failed_has_no_risk():
     assert working.risk < 0.4
     assert failed.risk is None
     assert "no rows" in failed.error
+
+
+def test_unscouted_plot_has_no_risk_if_the_fit_of_the_whole_farm_times_out():
+    fitted = fit_model(FailingTrainer("timeout"), create_model(1, 0.0), [FAILING, create_evidence()])
+    arguments = ([create_evidence("unscouted").sensor], {"s": READINGS}, 0, fitted.corrections)
+    (plot,) = compute_forecast(TRAINER, fitted.model, *arguments, fitted.correction_errors).plots
+    assert plot.risk is None
+    assert "TimeoutError" in plot.error
 
 
 async def test_offline_restart_without_the_newest_model_keeps_the_corrections(farm):

@@ -51,7 +51,7 @@ class FittedModel(NamedTuple):
     # Each by plot id. A plot with examples has either losses or a loss error.
     losses: Mapping[str, Losses]
     loss_errors: Mapping[str, str]
-    correction_errors: Mapping[str, str]  # Such a plot has no risk.
+    correction_errors: Mapping[str, str]  # Such a plot has no risk. UNSCOUTED_PLOT_ID covers every plot.
     version_error: str | None = None  # Why a newer version is not served, unless its loss is the reason.
 
 
@@ -124,7 +124,7 @@ def _fit_working_plots(
     try:
         return fit_plots(plot_id for plot_id in plots if plot_id not in failures.errors)
     except Exception as error:
-        failures.errors |= dict.fromkeys(plots, describe_failure(error))
+        failures.errors |= dict.fromkeys([*plots, UNSCOUTED_PLOT_ID], describe_failure(error))
         return {}
 
 

@@ -13,7 +13,7 @@ from joulefed.client.versions import CachedModel
 from joulefed.gateway.jobs.plot_failures import PlotFailures
 from joulefed.gateway.store.farm_store import SensorRecord
 from joulefed.learning.blocks import BLOCK_DTYPE
-from joulefed.learning.corrections import Corrections, apply_correction
+from joulefed.learning.corrections import UNSCOUTED_PLOT_ID, Corrections, apply_correction
 from joulefed.learning.plausibility import (
     compute_saturation_span,
     compute_screening_span,
@@ -99,6 +99,8 @@ def compute_forecast(
         by_plot[sensor.plot_id].append(sensor)
     failures = PlotFailures()
     failures.errors.update(correction_errors or {})
+    if farm_error := failures.errors.get(UNSCOUTED_PLOT_ID):
+        failures.errors = dict.fromkeys(by_plot, farm_error)
     plots = [
         failures.run_call(
             plot_id, _forecast_plot, trainer, model, corrections or {}, records, readings, now_s
