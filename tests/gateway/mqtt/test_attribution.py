@@ -1,6 +1,7 @@
 """Each uplink, and each reason to drop one, belongs to the right sensor. No broker takes part."""
 
 import json
+from contextlib import contextmanager
 from types import SimpleNamespace
 
 import pytest
@@ -17,13 +18,19 @@ OTHER_EUI = "a84041000000000c"
 FIELDS = ("temperature_c=temperature:celsius",)
 
 
-@pytest.fixture
-def subscriber(farm):
-    gateway = farm.create_gateway(mqtt=MqttSettings(fields=FIELDS))
+@contextmanager
+def open_subscriber(farm, **settings):
+    gateway = farm.create_gateway(mqtt=MqttSettings(fields=FIELDS, **settings))
     gateway._subscriber._loop = SimpleNamespace(call_soon_threadsafe=lambda _: None)
     gateway._subscriber.set_sensors([DEV_EUI, OTHER_EUI, "Ab", "aB"])
     with gateway.readings:
         yield gateway._subscriber
+
+
+@pytest.fixture
+def subscriber(farm):
+    with open_subscriber(farm) as subscriber:
+        yield subscriber
 
 
 def deliver_message(subscriber, topic, payload, **changes):
@@ -83,11 +90,38 @@ def test_unenrolled_devices_suppress_only_their_own_warnings(subscriber, events)
 @pytest.mark.parametrize("build", [build_chirpstack_uplink, build_things_stack_uplink])
 def test_frame_that_is_reported_with_two_times_is_stored_once(subscriber, build):
     topic, payload = build_uplink(0, build=build)
+    payload = payload.replace(b'nt": %d' % (START_S % 65536), b'nt": 1')
     for offset_s in (0, 3, 900):  # After a reset, a device uses its frame counter again.
         times = (format_time(START_S + item, "").encode() for item in (0, offset_s))
         deliver_message(subscriber, topic, payload.replace(*times))
         deliver_message(subscriber, *build_uplink(2, build=build))  # Another frame with the same values.
     assert list_offsets(subscriber) == [0, 2, 900]
+
+
+@pytest.mark.parametrize(("counter", "offset_s"), [(1, 3), (2000, 1200)])
+def test_frame_that_is_repeated_after_a_restart_is_stored_once(farm, counter, offset_s):
+    for time_s in (START_S, START_S + offset_s):
+        with open_subscriber(farm) as subscriber:
+            deliver_message(subscriber, *build_uplink(0), fCnt=counter, time=format_time(time_s, "Z"))
+            assert list_offsets(subscriber) == [0]
+
+
+def test_values_of_a_second_device_type_count_once_it_has_its_own_mapping(farm):
+    def deliver_value(dev_eui, device_type, offset_s, value):
+        uplink = build_chirpstack_uplink(dev_eui, START_S + offset_s, {"temperature": value}, device_type)
+        deliver_message(subscriber, *uplink)
+
+    with open_subscriber(farm) as subscriber:
+        deliver_value(OTHER_EUI, "Freezer", 0, 4)
+        deliver_value(DEV_EUI, "Hygrometer", 0, 50)
+        assert list_offsets(subscriber) == []
+    device_types = {"Hygrometer": ("temperature_c=temperature:fahrenheit",)}
+    for expected in ([10, 20], [20]):  # A deleted value does not return.
+        with open_subscriber(farm, device_types=device_types) as subscriber:
+            deliver_value(DEV_EUI, "Hygrometer", 900, 68)
+            rows = subscriber._store.read_range(DEV_EUI)
+            assert rows.values[:, 0].tolist() == expected
+            subscriber._store.delete_readings({DEV_EUI: rows})
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bug-first-device-type-binds-field.md")

@@ -1,5 +1,8 @@
 """The check-ins and jobs that a gateway performs for its MQTT sensors."""
 
+import asyncio
+from dataclasses import replace
+
 import pytest
 
 from joulefed.errors import UnavailableError
@@ -50,3 +53,19 @@ async def test_job_beyond_the_capacity_is_reported_as_lost(farm):
         lambda: any(LostJob(1, "s") in item.lost_jobs for item in farm.coordinator.list_requests(CheckIns))
     )
     assert not farm.coordinator.accepted_batches
+
+
+async def test_sensor_that_is_retired_after_its_check_in_runs_no_job(farm):
+    def retire_and_reply(request, build_reply=farm.coordinator._build_reply):
+        if isinstance(request, CheckIns) and any(item.sensor_id == "s" for item in request.check_ins):
+            gateway = farm.gateways["gateway"]
+            sensors = [sensor for sensor in gateway.farm.sensors if sensor.sensor_id != "s"]
+            gateway.set_farm(replace(gateway.farm, sensors=sensors))
+        return build_reply(request)
+
+    farm.coordinator._build_reply = retire_and_reply
+    farm.coordinator.assign_job("s", Mode.OFFLOAD)
+    await start_gateway(farm, {"s": 240})
+    await wait_until(farm.coordinator.list_check_ins)
+    await wait_until(lambda: all(task.get_coro().__name__ != "_run_sensor" for task in asyncio.all_tasks()))
+    assert farm.gateways["gateway"]._service.delivery.get_job_status("s").round_id == 0

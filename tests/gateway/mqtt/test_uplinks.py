@@ -162,3 +162,10 @@ def test_value_below_an_indexed_element_is_left_out_if_any_key_of_its_identity_c
     results = [extract_samples(mapper, {"items": [element | change]}) for change in ({}, {key: 4104}, {})]
     assert [len(samples.readings.times_s) for samples in results] == [1, 0, 1]
     assert f"is now in [{key}=4104]" in results[1].errors[0]
+
+
+@pytest.mark.parametrize("key", ["Freezer", "Fre*", "cellar", "cel*", DEV_EUI])
+def test_key_that_matches_every_device_comes_last(key):
+    mapper = create_mapper((), ("air_c",), device_types={"*": ("air_c=t:c",), key: ()})
+    assert mapper.extract_samples(Uplink(DEV_EUI, "cellar", "Freezer", TIME_S, {"t": 8})) is None
+    assert mapper.extract_samples(Uplink("", "row", "Hygrometer", TIME_S, {"t": 8})).readings.values == [8]

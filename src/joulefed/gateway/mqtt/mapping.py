@@ -12,7 +12,7 @@ which a mapping of the target `time` must then date.
 
 import math
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
 from fnmatch import fnmatchcase
@@ -58,6 +58,14 @@ class _Match(NamedTuple):
     indexed_elements: tuple[Mapping[str, Any], ...] = ()  # Objects at a fixed index, innermost first.
 
 
+class FieldValue(NamedTuple):
+    channel_name: str
+    source: FieldSource
+    time_s: int
+    value: Any  # As in the uplink.
+    is_ambiguous: bool  # If False, `mqtt.device_types` maps the field.
+
+
 class Samples(NamedTuple):
     readings: Readings
     errors: list[str]  # Why values were left out. Not empty if `readings` is.
@@ -80,8 +88,13 @@ class ChannelMapper:
         self._untyped = self._parse_mappings(settings.fields, "mqtt.fields")
         self._untyped += [_Mapping(name, FieldSource(name)) for name in channel_names]
 
-    def extract_samples(self, uplink: Uplink) -> Samples | None:
-        """Return the readings, with NaN for a missing value, or None if the device's type has no mapping."""
+    def extract_samples(
+        self, uplink: Uplink, record_value: Callable[[FieldValue], None] = lambda _: None
+    ) -> Samples | None:
+        """Return the readings, with NaN for a missing value, or None if the device's type has no mapping.
+
+        `record_value` gets each value that is left out for its device's type, or that `device_types` maps.
+        """
         if not (mappings := self._find_mappings(uplink)):
             return None
         matches = [
@@ -97,7 +110,7 @@ class ChannelMapper:
         for mapping, match in matches:
             if (
                 mapping.target == TIME_TARGET
-                or (number := _convert_value(match.value, mapping.source)) is None
+                or (number := convert_value(match.value, mapping.source)) is None
             ):
                 continue
             try:
@@ -105,7 +118,12 @@ class ChannelMapper:
                     time_s = _check_sample_time(times.get(key), uplink)
                 else:
                     time_s = _get_reception_time(mapping, match, uplink)
-                self._check_origin(mapping, match, uplink, is_untyped=mappings is self._untyped)
+                self._check_elements(mapping.source.name, match, uplink)
+                conflict = self._find_type_conflict(mapping, uplink) if mappings is self._untyped else None
+                if conflict or mappings is not self._untyped:
+                    record_value(FieldValue(*mapping, time_s, match.value, bool(conflict)))
+                if conflict:
+                    raise InputError(conflict)
                 rows.setdefault(time_s, {}).setdefault(mapping.target, number)
             except InputError as error:
                 errors.append(str(error))
@@ -143,20 +161,24 @@ class ChannelMapper:
             # A pattern keeps the prefix and the separators that `normalize_id` removes from a whole EUI.
             spellings = (normalize_id(name), name.casefold())
             for pattern, mappings in self._by_normalized_type.items():
-                if any(fnmatchcase(spelling, pattern) for spelling in spellings):
+                if pattern != "*" and any(fnmatchcase(spelling, pattern) for spelling in spellings):
                     return mappings
-        return self._untyped
+        return self._by_type.get("*", self._untyped)
 
-    def _check_origin(self, mapping: _Mapping, match: _Match, uplink: Uplink, is_untyped: bool) -> None:
-        """Raise InputError if the value may be another quantity than the mapping's earlier ones."""
+    def _find_type_conflict(self, mapping: _Mapping, uplink: Uplink) -> str | None:
+        """Return why this mapping of `mqtt.fields` may select another quantity on the uplink's device."""
         path = mapping.source.name
-        if is_untyped and path != mapping.target:
+        if path != mapping.target:
             fix = f"give {uplink.device_type or uplink.device_name!r} its own entry in mqtt.device_types"
             is_generic = path.lower() in _GENERIC_PATHS and not _SOIL_PROBE.search(mapping.target)
             if is_generic and any(map(_SOIL_PROBE.search, (uplink.device_type, *uplink.fields))):
-                raise InputError(f"it looks like a soil probe, so {path} may not be {mapping.target}: {fix}")
+                return f"it looks like a soil probe, so {path} may not be {mapping.target}: {fix}"
             if other := self._bind_path(path, uplink.device_type):
-                raise InputError(f"mqtt.fields maps {path} for the device type {other!r}: {fix}")
+                return f"mqtt.fields maps {path} for the device type {other!r}: {fix}"
+        return None
+
+    def _check_elements(self, path: str, match: _Match, uplink: Uplink) -> None:
+        """Raise InputError if an indexed element of `match` is of another kind than before."""
         kinds = [
             (depth, key, item[key])
             for depth, item in enumerate(match.indexed_elements)
@@ -211,7 +233,7 @@ def _follow_step(match: _Match, step: str) -> Iterator[_Match]:
             yield _Match(element, match.indexes, (*objects, *match.indexed_elements))
 
 
-def _convert_value(value: Any, source: FieldSource) -> float | None:
+def convert_value(value: Any, source: FieldSource) -> float | None:
     with suppress(TypeError, ValueError, OverflowError):
         number = float(value) * source.conversion.scale + source.conversion.offset  # Some codecs write text.
         if abs(number) <= MAX_QUANTITY and not isinstance(value, bool):

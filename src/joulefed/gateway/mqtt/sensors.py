@@ -7,6 +7,7 @@ from typing import cast
 import structlog
 
 from joulefed.errors import UnavailableError
+from joulefed.gateway.jobs.job_labels import Farm
 from joulefed.gateway.jobs.service import SensorService
 from joulefed.gateway.store.farm_store import SensorRecord
 from joulefed.protocol.messages import SensorProfile
@@ -45,6 +46,8 @@ class MqttSensors:
 
     def __init__(self, service: SensorService) -> None:
         self._service = service
+        self._farm = Farm()
+        self._sensors: dict[str, SensorRecord] = {}  # The MQTT sensors of `_farm`.
 
     async def run_rounds(self) -> None:
         """Check in for each sensor now, and whenever a round opens."""
@@ -62,13 +65,14 @@ class MqttSensors:
         async with asyncio.TaskGroup() as group:
             for sensor in self._service.labels.farm.sensors:
                 if sensor.is_mqtt:
-                    group.create_task(self._run_sensor(sensor, round_id, random.uniform(0, max(window_s, 0))))
+                    offset_s = random.uniform(0, max(window_s, 0))
+                    group.create_task(self._run_sensor(sensor.sensor_id, round_id, offset_s))
                     await asyncio.sleep(0)  # A check-in reads the store, which must not delay other sensors.
 
-    async def _run_sensor(self, sensor: SensorRecord, round_id: int, offset_s: float) -> None:
+    async def _run_sensor(self, sensor_id: str, round_id: int, offset_s: float) -> None:
         await self._service.clock.sleep(offset_s)
         profile = None
-        while True:
+        while sensor := self._find_sensor(sensor_id):
             try:
                 reply = self._check_in(sensor, round_id, profile)
                 decision = reply.decision
@@ -87,6 +91,12 @@ class MqttSensors:
                     logger.info("job_failed", sensor_id=sensor.sensor_id, error=str(error))
                     self._service.reports.report_lost_job(error.status.round_id, sensor.sensor_id)
                 return
+
+    def _find_sensor(self, sensor_id: str) -> SensorRecord | None:
+        """Return the present record, which a command may have changed or removed during the round."""
+        if (farm := self._service.labels.farm) is not self._farm:
+            self._farm, self._sensors = farm, {item.sensor_id: item for item in farm.sensors if item.is_mqtt}
+        return self._sensors.get(sensor_id)
 
     def _check_in(self, sensor: SensorRecord, round_id: int, profile: SensorProfile | None) -> CheckInReply:
         config = self._service.config

@@ -16,9 +16,10 @@ import re
 import secrets
 import sqlite3
 import time
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Iterable
 from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -33,7 +34,9 @@ from joulefed.gateway import wall_clock
 from joulefed.gateway.config import DEFAULT_TOPICS, GatewayConfig, MqttSettings
 from joulefed.gateway.connection_faults import ConnectionFault, FaultCause
 from joulefed.gateway.mqtt.client import BrokerClient
+from joulefed.gateway.mqtt.frames import record_frame
 from joulefed.gateway.mqtt.mapping import ChannelMapper
+from joulefed.gateway.mqtt.pending_values import PendingValues
 from joulefed.gateway.mqtt.uplinks import Uplink, identify_device, parse_uplink
 from joulefed.gateway.store import outbox
 from joulefed.gateway.store.database import read_format_version
@@ -55,9 +58,6 @@ MAX_DETAIL_LENGTH = 300
 # This many subscriptions in a row that the broker ends so soon mean that another client has the same id.
 TAKEOVER_COUNT = 3
 TAKEOVER_INTERVAL_S = 6.0
-# Later, an equal frame may be a new reading of a device whose reset has restarted its frame counter.
-RETRANSMISSION_WINDOW_S = 60
-RECENT_FRAME_COUNT = 8  # Per sensor.
 _SHARE_PREFIX = re.compile(r"^\$(?:share/[^/]+|queue)/")  # Of a filter. A message's topic lacks it.
 
 logger = structlog.get_logger()
@@ -149,10 +149,7 @@ class UplinkSubscriber:
         client.on_closed = self._handle_disconnection
         client.on_message = self._handle_message
         self._sensor_ids: dict[str, list[str]] = {}  # By normalize_id.
-        # By sensor: (hash of the frame counter and the fields, time of the first reception).
-        self._recent_frames: dict[str, deque[tuple[int, int]]] = defaultdict(
-            lambda: deque(maxlen=RECENT_FRAME_COUNT)
-        )
+        self._pending_values = PendingValues(store)
         # (message id, QoS) of the queued readings. A list belongs to one connection.
         self._unacknowledged: list[tuple[int, int]] = []
         self._has_changes = asyncio.Event()
@@ -308,22 +305,13 @@ class UplinkSubscriber:
                 return [name] if name in sensor_ids else sensor_ids
         return []
 
-    def _get_first_reception_time(self, sensor_id: str, uplink: Uplink) -> int:
-        """A network server reports a frame again if the device repeats it, or a radio gateway is late."""
-        if uplink.frame_counter is not None:
-            frame_hash = hash(msgspec.json.encode((uplink.frame_counter, uplink.fields), order="sorted"))
-            for other_hash, time_s in self._recent_frames[sensor_id]:
-                if other_hash == frame_hash and abs(uplink.time_s - time_s) < RETRANSMISSION_WINDOW_S:
-                    return time_s
-            self._recent_frames[sensor_id].append((frame_hash, uplink.time_s))
-        return uplink.time_s
-
     def _queue_uplink(self, sensor_id: str, uplink: Uplink) -> None:
         """Queue the usable values, and then raise InputError if there are none, or others."""
         # The network server may run on this machine, with its clock.
         uplink = uplink._replace(time_s=self._store.wall_clock.correct_past_time(uplink.time_s))
-        uplink = uplink._replace(time_s=self._get_first_reception_time(sensor_id, uplink))
-        if (samples := self._mapper.extract_samples(uplink)) is None:
+        uplink = uplink._replace(time_s=record_frame(self._store, sensor_id, uplink))
+        record_value = partial(self._pending_values.record_value, sensor_id, uplink.device_type)
+        if (samples := self._mapper.extract_samples(uplink, record_value)) is None:
             self._sensor_errors.pop(sensor_id, None)
             return
         if len(samples.readings.times_s):

@@ -11,7 +11,7 @@ import shutil
 import sqlite3
 import threading
 import zlib
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Literal, NamedTuple, Self, TypeVar
@@ -61,6 +61,7 @@ CREATE INDEX IF NOT EXISTS chunks_by_day ON chunks (day);
 """,
     # A third copy of each key, so that a salvage can tell which one is damaged.
     "CREATE INDEX series_copy ON series (channels, sensor_id)",
+    "CREATE TABLE frames (sensor_id TEXT PRIMARY KEY, content BLOB, checksum INTEGER) WITHOUT ROWID",
 ]
 # Both parameters are the last readable day, all of whose rows may still be ahead of the clock.
 _FIRST_AND_LAST_DAYS = """day IN (
@@ -73,6 +74,7 @@ _ARE_KEYS_INTACT = """
     (sensor_id, channels) = (SELECT sensor_id, channels FROM series AS t WHERE t.rowid = series.rowid)
     AND (series.series_id, day) = (SELECT series_id, day FROM chunks AS t WHERE t.rowid = chunks.rowid)
 """
+_FRAMES_CHECKSUM = "crc32(CAST(quote(sensor_id) || quote(content) AS BLOB))"
 _UNSALVAGED_NAME = "unsalvaged-{}-" + FILE_NAME
 _SALVAGE_BATCH_BYTES = 2**22
 
@@ -111,6 +113,7 @@ class ReadingsStore:
         self._channels = msgspec.json.encode(list(channel_names)).decode()
         self._quota_bytes = quota_bytes
         self._queued: dict[str, Readings] = {}
+        self._queued_frames: dict[str, bytes] = {}
         self._queue_lock = threading.Lock()
         self._flush_lock = threading.Lock()
         self._corruption: CorruptDatabaseError | None = None
@@ -139,15 +142,28 @@ class ReadingsStore:
             with self._queue_lock:
                 self._queued[sensor_id] = _merge_values(self._get_queued(sensor_id), readings)
 
+    def queue_frames(self, sensor_id: str, content: bytes) -> None:
+        """Replace the list of the sensor's recent radio frames. It is durable before any later reading."""
+        with self._queue_lock:
+            self._queued_frames[sensor_id] = content
+
+    def read_frames(self, sensor_id: str) -> bytes:
+        if content := self._queued_frames.get(sensor_id):
+            return content
+        query = f"SELECT content FROM frames WHERE sensor_id = ? AND checksum = {_FRAMES_CHECKSUM}"
+        with suppress(StorageError), self._reader.begin_transaction() as connection:
+            (content,) = connection.execute(query, (sensor_id,)).fetchone() or (None,)
+        return content or b""
+
     def flush_queue(self) -> bool:
         """Write the queued readings, evict the oldest days beyond the quota, and return True on success."""
         with self._flush_lock:
-            queued = self._queued.copy()
+            queued, frames = self._queued.copy(), self._queued_frames.copy().items()
             try:
                 if self._corruption:
                     self._replace_file(self._corruption)
                 if queued:
-                    self._write_readings(queued, may_refuse=False)
+                    self._write_readings(queued, may_refuse=False, frames=frames)
             except StorageError as error:
                 self._record_error("readings_not_stored", error)
                 self._truncate_queue()
@@ -156,6 +172,8 @@ class ReadingsStore:
                 self._queued = {
                     key: rows for key, rows in self._queued.items() if rows is not queued.get(key)
                 }
+                if queued:
+                    self._queued_frames = dict(self._queued_frames.items() - frames)
             return True
 
     async def flush_periodically(self) -> None:
@@ -270,8 +288,15 @@ class ReadingsStore:
             self._replace_file(error)
         return self._commit_changes(apply_changes, may_replace_file=False)
 
-    def _write_readings(self, by_sensor: Mapping[str, Readings], may_refuse: bool) -> None:
+    def _write_readings(
+        self, by_sensor: Mapping[str, Readings], may_refuse: bool, frames: Collection[tuple[str, bytes]] = ()
+    ) -> None:
         def write_chunks(connection: sqlite3.Connection) -> list[int]:
+            connection.executemany(
+                f"REPLACE INTO frames SELECT *, {_FRAMES_CHECKSUM} "
+                "FROM (SELECT ? AS sensor_id, ? AS content)",
+                frames,
+            )
             for key, rows in chunks.items():
                 _write_chunk(connection, *key, rows)
             return self._enforce_quota(connection, chunks, may_refuse)

@@ -60,7 +60,9 @@ def _open_file(path: Path) -> sqlite3.Connection:
 
 def _restore_first_page(path: Path, migrations: Sequence[str]) -> None:
     """Replace a damaged header or schema. Every file has the roots of its tables on the same pages."""
-    query = "SELECT name, rootpage, sql FROM sqlite_master WHERE name != 'series_copy' ORDER BY name"
+    query = (
+        "SELECT name, rootpage, sql FROM sqlite_master WHERE name NOT IN ('series_copy', 'frames') ORDER BY 1"
+    )
     with closing(sqlite3.connect(":memory:")) as intact:
         intact.executescript(migrations[0])
         with closing(_open_file(path)) as damaged:
