@@ -20,6 +20,7 @@ SHARED_LOSS_WEIGHT = 0.25
 MIN_OBSERVATION_COUNT = 8
 SUFFICIENT_OBSERVATION_COUNT = 48  # With fewer, the limit grows as the standard error does.
 SERVED_FILE_NAME = "model-forecast.bin"
+SERVED_COPY_FILE_NAME = "model-forecast-copy.bin"
 REFERENCE_FILE_NAME = "model-reference.bin"
 IDENTITY_FILE_NAME = "forecast.identity"
 
@@ -58,6 +59,8 @@ def choose_version(
 def load_versions(data_directory: Path, settings: ModelSettings) -> ForecastVersions | None:
     reference = load_cached_model(data_directory, settings, REFERENCE_FILE_NAME)
     served = load_cached_model(data_directory, settings, SERVED_FILE_NAME)
+    if served is None and (data_directory / SERVED_FILE_NAME).exists():  # Damage must not end the checks.
+        served = load_cached_model(data_directory, settings, SERVED_COPY_FILE_NAME)
     if served is None:
         return None
     return ForecastVersions(
@@ -67,7 +70,8 @@ def load_versions(data_directory: Path, settings: ModelSettings) -> ForecastVers
 
 def save_versions(data_directory: Path, settings: ModelSettings, versions: ForecastVersions) -> None:
     """Store `versions` durably, or raise OSError."""
-    save_cached_model(data_directory, settings, versions.served, SERVED_FILE_NAME)
+    for name in (SERVED_COPY_FILE_NAME, SERVED_FILE_NAME):
+        save_cached_model(data_directory, settings, versions.served, name)
     save_cached_model(data_directory, settings, versions.reference, REFERENCE_FILE_NAME)
 
 
