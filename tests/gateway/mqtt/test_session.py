@@ -20,6 +20,7 @@ from tests.gateway.mqtt.test_subscriber import (
 )
 from tests.gateway.mqtt.test_subscriber import events as events
 from tests.gateway.mqtt.test_subscriber import port as port
+from tests.gateway.store.test_readings import create_readings, list_offsets, open_store
 from tests.gateway.store.test_writes import raise_disk_full
 from tests.support.gateway_farm import START_S, GatewayFarm
 from tests.support.mqtt import Broker, build_things_stack_uplink
@@ -132,3 +133,12 @@ async def test_flipped_bit_of_the_session_file_changes_no_id_and_no_binding(farm
         state = SessionFile(config).state
         assert state.client_id == session.state.client_id
         assert state.bindings in ({}, session.state.bindings)
+
+
+def test_readings_of_a_clone_can_be_added_to_the_original(tmp_path):
+    for name, offset_s in (("clone", 0), ("original", 1)):
+        with open_store(tmp_path / name) as store:
+            store.queue_readings("s", create_readings([offset_s]))
+    shutil.copy(tmp_path / "clone/readings.sqlite", tmp_path / "original/unsalvaged-clone-readings.sqlite")
+    with open_store(tmp_path / "original") as store:
+        assert list_offsets(store.read_range("s")) == [0, 1]

@@ -6,6 +6,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from joulefed.deployment.sensors.readings_file import ReadingsFile
 from joulefed.errors import InputError
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.learning.wetness import CHANNEL_NAMES
@@ -110,3 +111,15 @@ def test_deletion_keeps_the_channel_of_another_file(import_text, run_command):
     import_text(HEADER + "station,1750000000,10,\nstation,1750007200,11,")
     assert run_command("gateway", "readings", "delete", "export.csv")["deleted_count"] == 2
     np.testing.assert_equal(read_stored(), ([1750000000, 1750003600], [[np.nan, 60], [np.nan, 61]]))
+
+
+def test_cumulative_export_is_still_imported_at_the_quota(farm, tmp_path):
+    config, path, notes = farm.create_gateway(readings_quota_bytes=2**16)._config, tmp_path / "a.csv", []
+    for day_count in (2, 30, 31):
+        times_s = range(1750000000, 1750000000 + day_count * 86400, 600)
+        path.write_text(HEADER + "".join(f"a,{time_s},10,50\n" for time_s in times_s))
+        imported = ReadingsFile(config, path, None, (), notes).import_rows()["a"]
+        with ReadingsStore(config.data_directory, CHANNEL_NAMES, 2**16) as store:
+            np.testing.assert_equal(store.read_range("a"), imported)
+        assert imported.times_s.tolist() == list(times_s[-len(imported.times_s) :])
+    assert f"skipped the {len(times_s) - len(imported.times_s)} oldest row(s)" in notes[-1]

@@ -51,17 +51,26 @@ class ReadingsFile:
                 is_usable = self._find_usable_values(readings.values)
                 changed_count += int((is_stored & is_usable & (stored != readings.values)).any(axis=1).sum())
                 readings.values[is_stored & ~is_usable] = np.nan
-            self._store.import_readings(by_sensor)
+            evicted_times_s = self._store.import_readings(by_sensor)
         if changed_count:
             self.notes.append(f"{self.path}: {changed_count} stored reading(s) now have other values")
-        return by_sensor
+        kept = {
+            key: rows.select_range(evicted_times_s.get(key, -1), MAX_TIME_S)
+            for key, rows in by_sensor.items()
+        }
+        if row_count := _count_rows(by_sensor) - _count_rows(kept):
+            self.notes.append(
+                f"{self.path}: skipped the {row_count} oldest row(s), which exceed "
+                f"readings_quota_bytes={self.gateway.readings_quota_bytes}"
+            )
+        return {key: rows for key, rows in kept.items() if len(rows.times_s)}
 
     def delete_rows(self) -> tuple[int, int]:
         """Delete the values of each row whose values all are stored. Return their count, and the file's."""
         by_sensor = self._load_rows(allow_skipped_times=True)
         with self._store:
             deleted_count = self._store.delete_readings(by_sensor)
-        return deleted_count, sum(len(rows.times_s) for rows in by_sensor.values())
+        return deleted_count, _count_rows(by_sensor)
 
     def _load_rows(self, allow_skipped_times: bool) -> dict[str, Readings]:
         (default_id,) = resolve_spellings([self.sensor_id or self.path.stem], self._known_ids).values()
@@ -110,3 +119,7 @@ class ReadingsFile:
     def _find_usable_values(self, values: Values) -> Mask:
         is_usable: Mask = ~(np.isnan(values) | find_implausible_values(self._trainer, values))
         return is_usable
+
+
+def _count_rows(by_sensor: dict[str, Readings]) -> int:
+    return sum(len(rows.times_s) for rows in by_sensor.values())

@@ -182,9 +182,18 @@ class ReadingsStore:
             if self._queued or self._corruption:
                 await asyncio.to_thread(self.flush_queue)
 
-    def import_readings(self, by_sensor: Mapping[str, Readings]) -> None:
-        """Store all of `by_sensor` durably. If the quota would evict a part, raise InputError instead."""
-        self._write_readings({key: merge_readings(rows) for key, rows in by_sensor.items()}, may_refuse=True)
+    def import_readings(self, by_sensor: Mapping[str, Readings]) -> dict[str, int]:
+        """Store `by_sensor` durably. Return the time up to which the quota has evicted each sensor's rows.
+
+        If that includes some of `by_sensor`, raise InputError instead, unless it repeats a stored day, as a
+        cumulative export does, and its newest day fits.
+        """
+        merged = {key: merge_readings(rows) for key, rows in by_sensor.items()}
+        return {
+            series.sensor_id: (day + 1) * CHUNK_S - 1
+            for series, day in self._write_readings(merged, may_refuse=True)
+            if series.channels == self._channels
+        }
 
     def delete_readings(self, by_sensor: Mapping[str, Readings]) -> int:
         """Delete the values of each row whose values all are stored, atomically. Return the count of rows."""
@@ -290,25 +299,29 @@ class ReadingsStore:
 
     def _write_readings(
         self, by_sensor: Mapping[str, Readings], may_refuse: bool, frames: Collection[tuple[str, bytes]] = ()
-    ) -> None:
-        def write_chunks(connection: sqlite3.Connection) -> list[int]:
+    ) -> list[tuple[_Series, int]]:
+        def write_chunks(connection: sqlite3.Connection) -> list[tuple[_Series, int]]:
             connection.executemany(
                 f"REPLACE INTO frames SELECT *, {_FRAMES_CHECKSUM} "
                 "FROM (SELECT ? AS sensor_id, ? AS content)",
                 frames,
             )
-            for key, rows in chunks.items():
-                _write_chunk(connection, *key, rows)
-            return self._enforce_quota(connection, chunks, may_refuse)
+            changed_count = sum(_write_chunk(connection, *key, rows) for key, rows in chunks.items())
+            required = chunks
+            if may_refuse and changed_count < len(chunks):
+                newest_day = max(day for _, day in chunks)
+                required = {key: rows for key, rows in chunks.items() if key[1] == newest_day}
+            return self._enforce_quota(connection, required, may_refuse)
 
         chunks = self._split_into_chunks(by_sensor)
-        if days := self._commit_changes(write_chunks):
+        if evicted := self._commit_changes(write_chunks):
             logger.info(
                 "readings_evicted",
-                newest_date=str(np.datetime64(days[-1], "D")),
-                sensor_day_count=len(days),
+                newest_date=str(np.datetime64(evicted[-1][1], "D")),
+                sensor_day_count=len(evicted),
                 readings_quota_bytes=self._quota_bytes,
             )
+        return evicted
 
     def _delete_values(
         self, connection: sqlite3.Connection, series: _Series, day: int, rows: Readings
@@ -329,9 +342,9 @@ class ReadingsStore:
         connection: sqlite3.Connection,
         written: Mapping[tuple[_Series, int], Readings],
         may_refuse: bool,
-    ) -> list[int]:
-        """Evict the oldest chunks beyond the quota, except for the rows `written`. Return the day of each."""
-        days, keys = [], _list_oldest_chunks(connection)
+    ) -> list[tuple[_Series, int]]:
+        """Evict the oldest chunks beyond the quota, except for the rows `written`. Return the key of each."""
+        evicted, keys = [], _list_oldest_chunks(connection)
         while _measure_used_bytes(connection) > self._quota_bytes and (key := next(keys, None)):
             if key in written and may_refuse:
                 raise InputError(
@@ -340,8 +353,8 @@ class ReadingsStore:
                     "raise that setting or leave out the oldest rows"
                 )
             _replace_chunk(connection, *key, encode_rows(*written[key]) if key in written else b"")
-            days.append(key[1])
-        return days
+            evicted.append(key)
+        return evicted
 
     def _truncate_queue(self) -> None:
         newest = slice(-MAX_UNWRITTEN_ROW_COUNT, None)
@@ -476,8 +489,8 @@ def _select_chunks(
 
 def _write_chunk(
     connection: sqlite3.Connection, series: _Series, day: int, rows: Readings, is_older: bool = False
-) -> None:
-    """Merge `rows` into the stored chunk, whose own values have priority if `is_older`."""
+) -> bool:
+    """Merge `rows` into the stored chunk, which has priority if `is_older`. Return True if it has changed."""
     stored = b"".join(_select_chunks(connection, series, "day = ?", day))
     content = encode_rows(*rows)
     if not content.startswith(stored):
@@ -486,6 +499,7 @@ def _write_chunk(
     if content != stored:
         connection.execute("INSERT OR IGNORE INTO series VALUES (NULL, ?, ?)", series)
         _replace_chunk(connection, series, day, content)
+    return content != stored
 
 
 def _replace_chunk(connection: sqlite3.Connection, series: _Series, day: int, content: bytes) -> None:
