@@ -16,7 +16,7 @@ LoRaWAN nodes cannot speak CoAP with OSCORE, but their network server publishes 
   already deleted. paho 2 has `manual_ack`. One commit covers all messages that arrived during the previous one.
 - **MQTT 3.1.1**, because The Things Stack documents only that version, and only QoS 0.
 - **Time and duplicates.** The key of a reading is the network server's time of reception, so redelivery and late delivery need no further logic. A frame counter would
-  reset at each join. A frame that the network server itself reports twice, with different times, is stored twice.
+  reset at each join. A frame that the network server itself reports twice, with different times, [needed more](bug-frame-stored-twice.md).
 
 The formats were checked against ChirpStack's "Event types" page and `UplinkEvent` in `chirpstack_api` 4, and The Things Stack's "Data Formats" and "MQTT Server" pages.
 The tests publish messages of those shapes to Mosquitto. Neither network server was run.
