@@ -55,7 +55,7 @@ Simulated: `python benchmarks/forecast_quality.py EXPERIMENT`, held-out log loss
 | the same without the [guard](model-quality.md) | | 0.591 / 0.536 / 0.681 |
 
 We had not expected the last rows. The debiased loss has no lower bound, so with only 96 labels the shared block drifts away for as long as rounds run. A decay of block 0 would
-stop that, but it changes the arithmetic that firmware implements. A pilot that trusts its operator should set `label_epsilon = inf`.
+stop that, but it changes the arithmetic that firmware implements. ([A limit on its norm](bug-shared-block-drifts-on-few-labels.md) came later.) A pilot that trusts its operator should set `label_epsilon = inf`.
 
 Real processes: `python benchmarks/label_inversion.py RELEASE/src`, 24 sensors of the release, 32-bit sums, a reader who knows the readings.
 On the release it recovered 264 of 264 labels. Over 1,013 rounds after the upgrade it recovered 514 of 576, or 89.2%, where randomized response gives 88.1 ± 1.4%.

@@ -43,6 +43,7 @@ def predict_risk(values, features):
 
 def train_slice(values, examples):
     """Train `values`, a list of blocks, in place on one or more (features, label) pairs."""
+    max_norm = max(16, math.hypot(*values[0][:4096]))
     for _ in range(8):
         gradient = [0.0] * len(examples[0][0])
         for features, label in examples:
@@ -53,12 +54,16 @@ def train_slice(values, examples):
             decay = 1 if position == 0 else 0.95
             for index, component in enumerate(gradient):
                 block[index] = decay * block[index] - compute_block_scale(position, len(values)) * component
+    norm = math.hypot(*values[0][:4096])
+    if norm > max_norm and any(not 0 <= label <= 1 for _, label in examples):
+        values[0][:4096] = [value * max_norm / norm for value in values[0][:4096]]
 
 
-def build_vector(name, block_count, block_size, rows, observations):
+def build_vector(name, block_count, block_size, rows, observations, scale=1 / 16):
     """Return one test vector. Every input must be exact in float32."""
     initial = [
-        [((7 * row + 3 * column) % 11 - 5) / 16 for column in range(block_size)] for row in range(block_count)
+        [((7 * row + 3 * column) % 11 - 5) * scale for column in range(block_size)]
+        for row in range(block_count)
     ]
     windows = [compute_features(rows, time_s, min(block_size, 4096)) for time_s, _ in observations]
     examples = [
@@ -106,6 +111,7 @@ def build_vectors():
         build_vector("edge_cases", 3, 7, edge_rows, labels),
         build_vector("no_readings", 2, 4, [], labels),
         build_vector("randomized_labels", 2, 9, rows, randomized_labels),
+        build_vector("large_shared_block", 2, 9, rows, randomized_labels[1:2], scale=2),
     ]
 
 

@@ -10,7 +10,6 @@ from joulefed.learning.series import Observations
 from tests.support.gateway_farm import LABEL_KEY, START_S, TRAINER, create_readings
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-shared-block-drifts-on-few-labels.md")
 def test_shared_block_converges_on_few_randomized_labels():
     observations = Observations(START_S + 86400 * np.arange(3, 8), np.ones(5, np.float32))
     labels, readings = randomize_labels(observations, "plot", LABEL_KEY, 2.0, (0, 1)), create_readings()

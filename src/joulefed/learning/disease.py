@@ -28,12 +28,13 @@ CHANNEL_RANGES = {
 STEP_COUNT = 8
 LEARNING_RATE = 1.0  # Stable for any data: the loss's curvature is below 2 / LEARNING_RATE.
 CORRECTION_DECAY = 0.95  # Per step: an L2 penalty, without which a block memorizes its few labels.
+MAX_SHARED_NORM = 16.0  # On a few labels outside 0 to 1, the loss has no minimum.
 MAX_FEATURE_COUNT = 4096  # Bounds a job's cost. Further parameters of a larger block are unused.
 # The priors of the gateway's corrections: sigmas of the constant term and of each other coefficient.
 FARM_SIGMAS = (1.0, 1.0)
 PLOT_SIGMAS = (0.7, 0.5)
-# Of the farm's and a plot's relative change to block 0. On few labels, training inflates that block without
-# bound (journal/label-privacy.md).
+# Of the farm's and a plot's relative change to block 0. On few labels, training inflates that block
+# (journal/label-privacy.md).
 SCALE_SIGMAS = (0.3, 0.01)
 MIN_CORRECTED_AMPLITUDE = 0.1  # Those priors leave the coefficient of a smaller feature near 0.
 
@@ -74,13 +75,15 @@ class DiseaseTrainer:
             return TrainedSlice(model_slice.values, 0)
         shared, initial_correction = self._compute_coefficients(model_slice)
         # Every correction block has the same gradient, so the steps need only their scaled sum.
-        correction = initial_correction
+        correction, max_norm = initial_correction, max(MAX_SHARED_NORM, math.sqrt(shared @ shared))
         for _ in range(STEP_COUNT):
             errors = compute_sigmoid(features @ (shared + correction)) - labels
             step = (errors * (LEARNING_RATE / len(labels))) @ features
             shared = shared - step
             if len(model_slice.blocks) > 1:
                 correction = CORRECTION_DECAY * correction - step
+        if (norm := math.sqrt(shared @ shared)) > max_norm and (labels != labels.clip(0, 1)).any():
+            shared *= max_norm / norm
         decay = CORRECTION_DECAY**STEP_COUNT
         change = _compute_correction_scale(model_slice) * (correction - decay * initial_correction)
         values = model_slice.values.copy()
