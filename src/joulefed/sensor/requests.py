@@ -47,8 +47,12 @@ async def post_payload(channel: SecureChannel, resource_name: str, payload: byte
     return await _download_blocks(channel, path, await _upload_blocks(channel, path, payload))
 
 
+def _is_stream(channel: SecureChannel) -> bool:
+    return channel.gateway.uri.startswith("coap+tcp:")
+
+
 async def _upload_blocks(channel: SecureChannel, path: tuple[str, str], payload: bytes) -> Message:
-    if channel.gateway.uri.startswith("coap+tcp:"):
+    if _is_stream(channel):
         block_bytes, exponent = STREAM_BLOCK_BYTES[channel.config.algorithm], BERT_SIZE_EXPONENT
     else:
         block_bytes, exponent = DATAGRAM_BLOCK_BYTES, BERT_SIZE_EXPONENT - 1
@@ -73,6 +77,8 @@ async def _download_blocks(channel: SecureChannel, path: tuple[str, str], respon
         if not block.more:
             response.payload = bytes(body)
             break
-        next_block = (len(body) // block.size, False, block.size_exponent)
+        may_use_bert = _is_stream(channel) and block.size == DATAGRAM_BLOCK_BYTES
+        exponent = BERT_SIZE_EXPONENT if may_use_bert else block.size_exponent
+        next_block = (len(body) // block.size, False, exponent)
         response = await channel.exchange_message(Message(code=Code.POST, uri_path=path, block2=next_block))
     return response

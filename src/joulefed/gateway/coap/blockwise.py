@@ -74,6 +74,8 @@ class TransferBuffers:
             number, start = block.block_number, block.start
             if block.size_exponent < exponent:
                 exponent, block_bytes = block.size_exponent, block.size
+        elif len(transfer.body) > block_bytes:  # The gateway announces no BERT, so a client must ask for it.
+            exponent, block_bytes = BERT_SIZE_EXPONENT - 1, DATAGRAM_BLOCK_BYTES
         if start >= len(transfer.body):
             raise error.BadOption(f"block {number} starts after the response's {len(transfer.body)} bytes")
         response = Message(payload=bytes(transfer.body[start : start + block_bytes]))
