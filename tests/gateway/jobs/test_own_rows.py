@@ -11,6 +11,7 @@ from joulefed.protocol.sensor_messages import ReadingsUpload
 from tests.gateway.jobs.test_scoring import (
     NEW,
     READINGS,
+    compute_loss_sum,
     import_observations,
     publish_version,
     start_trained_gateway,
@@ -104,3 +105,19 @@ async def test_replacement_gateway_scores_only_the_observations_after_its_start(
     await publish_version(farm, 501)
     await import_observations(farm, ([now_s + 600], [1]))
     assert await count_scores(gateway) == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-second-gateway-scores-trained-observations.md"
+)
+async def test_observation_that_another_gateway_had_earlier_is_not_scored_with_a_later_version(farm):
+    farm.enroll_sensors("a", gateway_id="other")
+    await farm.start_gateway("other")
+    gateway = await start_trained_gateway(farm)
+    gateway.readings.import_readings({"a": READINGS})
+    with FarmStore(farm.directory / "other") as store:
+        store.add_observations(("plot", *row) for row in zip(*NEW, strict=True))
+    await publish_version(farm, 900)
+    await import_observations(farm, NEW)
+    await count_scores(gateway)
+    assert gateway._scorer.scores.week.loss_sum != pytest.approx(compute_loss_sum(900, NEW))
