@@ -1,12 +1,13 @@
 # After two restores, a third without any high-water mark lowers the version
 
-Status: open
+Status: fixed
 
-- **Found by:** the independent test of the fixes to restores.
+- **Found by:** the independent test of the fixes to restores. No release had it.
 - **Symptom:** a pilot was restored twice. Its machine, which also had the cluster directory, was lost, and the same backup was restored with the copy of that directory from `cluster init`.
-  The exported versions were 1000069, 2000069 and 1000148, with right clocks. Under release 0.3.0 they rise.
-- **Cause:** each restore adds 1,000,000 to the [mark](restore-numbers.md), which the clock's two per second take 5.8 days to reach. Without a mark, only the clock counts.
-- **Fix:** neither option has been tried.
-  - Take the clock's number whenever it exceeds the marks, and skip only otherwise. A replica must then write its mark at every round. After a fast clock, a restore from an old mark could still fall among the rounds since that mark.
-  - Let the clock's term rise by 1,000,000 in the time that a restore takes. Round ids then soon exceed 32 bits, which firmware may assume.
-- **Test:** `tests/coordinator/log/test_restoration.py::test_versions_rise_if_the_mark_is_lost_after_two_restores`
+  The exported versions were 1000069, 2000069 and 1000148, with right clocks.
+- **Cause:** each restore added 1,000,000 to the [mark](restore-numbers.md), which the clock's two per second took 5.8 days to reach. Without a mark, only the clock counts.
+- **Fix:** the clock's term rises by 1,000,000 a second, so it overtakes a restore's skip before the next restore can end. If the replica's clock is behind the workstation's, the completion adds the difference.
+- **What failed first:** rejected on paper: keeping the low rate, and skipping only if the clock is below the mark. The design has the reasons.
+- **Cost:** after a restore, round ids and versions exceed 32 bits: 14 digits in a cluster that is a year old. Every release's protocol allows 53 bits. Each such field of a sensor's message takes 9 bytes instead of 5.
+- **Test:** `tests/coordinator/log/test_restoration.py::test_versions_rise_if_the_mark_is_lost_after_two_restores`, `tests/coordinator/log/test_restoration.py::test_versions_rise_under_right_clocks_with_any_earlier_mark_and_any_period`,
+  `tests/deployment/test_repeated_restores.py::test_version_rises_on_a_machine_without_a_mark_whose_clock_is_slow`

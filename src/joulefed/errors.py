@@ -18,7 +18,9 @@ class UnavailableError(JoulefedError):
 
 @contextmanager
 def translate_errors(
-    caught_type: type[Exception], prefix: object, raised_type: type[JoulefedError] = InputError
+    caught_type: type[Exception] | tuple[type[Exception], ...],
+    prefix: object,
+    raised_type: type[JoulefedError] = InputError,
 ) -> Iterator[None]:
     """Re-raise `caught_type` as `raised_type("prefix: cause")`. An OSError's cause omits errno and path."""
     try:

@@ -2,20 +2,26 @@
 
 import asyncio
 import contextlib
+import errno
 import shutil
+from pathlib import Path
 
 import pytest
 
+from joulefed.cli.commands import dashboard
 from joulefed.cli.connection import load_client_config
 from joulefed.client.operator import OperatorClient
 from joulefed.deployment.backup import read_manifest
 from joulefed.deployment.bundles import Deployment
+from joulefed.deployment.doctor import diagnose_config
 from joulefed.errors import InputError, JoulefedError
 from joulefed.runtime.http import create_session, send_http_request
+from joulefed.storage import blobs
 from joulefed.storage.peer_api import ROUNDS_PATH
 from joulefed.tls import create_client_context
 from tests.support.in_process_cli import run_for_json
 from tests.support.machines import Machines
+from tests.support.waiting import TIMEOUT_S
 
 NAME = "replica-1"
 FAST_CLOCK = "import time; time.time = lambda read_clock=time.time: read_clock() + 1e7"
@@ -72,7 +78,10 @@ async def test_versions_rise_after_a_restore_under_a_fast_clock(pilot, tmp_path,
 
     # Only the cluster directory knows of those two restores.
     await pilot.restore_backup(tmp_path / "backup", bundle_directory=tmp_path / "first-bundle")
+    assert (await pilot.run_operator("status"))["model_version"] > versions[1]
     assert await export_version() > versions[1]
+    async with OperatorClient(load_client_config(pilot.operator_path)) as operator:
+        assert [item.source_version for item in await operator.list_rounds()] == [0, None]
     assert (await pilot.run_operator("audit"))["violations"] == []
 
 
@@ -143,6 +152,20 @@ async def test_backup_repairs_a_damaged_manifest_only_of_its_own_cluster(pilot, 
     assert read_manifest(manifest_path.parent).round.version == 0
 
 
+async def test_backup_replaces_a_blob_on_a_bad_sector(pilot, tmp_path, monkeypatch):
+    (blob_path,) = tmp_path.glob("backup/blobs/0/0/model.*")
+    (bad_path := tmp_path / "bad-sector").hardlink_to(blob_path)
+
+    def open_file(path, mode):
+        if bad_path.samefile(path):
+            raise OSError(errno.EIO, "Input/output error")
+        return Path(path).open(mode)
+
+    monkeypatch.setattr(blobs, "open", open_file, raising=False)
+    await pilot.run_operator("cluster", "backup", tmp_path / "backup")
+    assert not blob_path.samefile(bad_path) and blob_path.read_bytes() == bad_path.read_bytes()
+
+
 async def test_backup_keeps_its_versions_after_a_prune(pilot, tmp_path):
     async def prune_after_rollbacks():
         for _ in range(2):
@@ -156,6 +179,10 @@ async def test_backup_keeps_its_versions_after_a_prune(pilot, tmp_path):
     assert (await pilot.run_operator("model", "export", tmp_path / "0.npz", "--version=0"))[
         "model_version"
     ] == 0
+    restored_version = (await pilot.run_operator("status"))["model_version"]
+    await pilot.run_operator("model", "prune", "--before", restored_version)
+    await pilot.run_operator("cluster", "backup", tmp_path / "backup")  # The skipped numbers are no gap.
+    await pilot.run_operator("model", "rollback", restored_version)  # No backup gets this version.
     await prune_after_rollbacks()
     with pytest.raises(InputError, match="choose another directory"):
         await pilot.run_operator("cluster", "backup", tmp_path / "backup")
@@ -168,3 +195,29 @@ async def test_backup_from_under_a_fast_clock_is_restored(pilot, tmp_path, monke
     monkeypatch.undo()
     await pilot.run_operator("cluster", "backup", tmp_path / "backup")
     assert (await pilot.restore_backup(tmp_path / "backup")).model_version > version
+
+
+async def test_version_rises_on_a_machine_without_a_mark_whose_clock_is_slow(pilot, tmp_path, monkeypatch):
+    await pilot.restore_backup(tmp_path / "backup")
+    version = (await pilot.run_operator("resume"))["model_version"]
+    (pilot.cluster_directory / "authority/high-water.json").unlink()
+    (tmp_path / "sitecustomize.py").write_text(FAST_CLOCK.replace("+ 1e7", "- 1800"))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    await pilot.restore_backup(tmp_path / "backup", bundle_directory=tmp_path / "first-bundle")
+    assert (await pilot.run_operator("resume"))["model_version"] > version
+
+
+async def test_doctor_and_dashboard_complete_a_restore(pilot, tmp_path):
+    async def list_fixes(path):
+        return [item.fix or "" for item in await asyncio.to_thread(diagnose_config, path)]
+
+    await pilot.restore_backup(tmp_path / "backup")
+    assert "certificate revoke" in (await list_fixes(pilot.copy_bundle("clients/operator/client.toml")))[-1]
+    assert not any(await list_fixes(pilot.operator_path))
+
+    assert (await pilot.restore_backup(tmp_path / "backup")).awaits_revocations
+    async with asyncio.timeout(TIMEOUT_S), asyncio.TaskGroup() as tasks:
+        task = tasks.create_task(dashboard._serve_forever(pilot.operator_path, 0, None))
+        while (await pilot.wait_until_ready()).awaits_revocations:
+            await asyncio.sleep(0.1)
+        task.cancel()

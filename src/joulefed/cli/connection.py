@@ -28,9 +28,7 @@ def call_cluster(
             except RevocationsPendingError:
                 from joulefed.deployment import access  # Slow to import, and needed only after a restore.
 
-                if (authority := access.find_authority(config_path)) is None:
-                    raise
-                await access.revoke_serials(authority, config, [])
+                await access.resend_revocations(config_path, config)
             return await operation(client)
 
     config = load_client_config(config_path)

@@ -4,6 +4,7 @@ The record on the workstation is the one that lasts. A restored backup may preda
 restored cluster serves only its status until `revoke_serials` has sent all of them again.
 """
 
+import time
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from datetime import datetime
@@ -18,8 +19,8 @@ from joulefed.config import ClientConfig
 from joulefed.coordinator.api.renewals import RenewalPage
 from joulefed.coordinator.log.high_water import HighWaterMark, raise_high_water_mark, read_high_water_mark
 from joulefed.coordinator.log.history import read_restored_key_ids
-from joulefed.coordinator.log.records import View, decode_stored
-from joulefed.coordinator.log.restoration import MIN_SKIPPED_COUNT
+from joulefed.coordinator.log.records import decode_stored
+from joulefed.coordinator.log.restoration import MIN_SKIPPED_COUNT, advance_number
 from joulefed.deployment.bundles import SPECIFICATION_FILE_NAME, Deployment
 from joulefed.deployment.certificates import Authority, get_identity, get_serial
 from joulefed.errors import InputError, UnavailableError
@@ -28,6 +29,7 @@ from joulefed.protocol.identity import Role, build_restore_statement
 from joulefed.protocol.operator import (
     MAX_RENEWALS_PER_PAGE,
     MAX_REPLACED_SERIALS,
+    Parameters,
     Renewal,
     Renewals,
     Revocation,
@@ -94,6 +96,13 @@ async def revoke_serials(
     return sorted(authority.list_revoked_serials())
 
 
+async def resend_revocations(config_path: Path, config: ClientConfig) -> None:
+    """Complete a restore. Raise RevocationsPendingError unless `config_path` is in the cluster directory."""
+    if (authority := find_authority(config_path)) is None:
+        raise RevocationsPendingError
+    await revoke_serials(authority, config, [])
+
+
 async def _revoke_unrecorded_certificates(
     authority: Authority, client: OperatorClient, gateway: tuple[str, str] | None
 ) -> None:
@@ -146,22 +155,27 @@ async def _complete_restore(authority: Authority, client: OperatorClient) -> Non
     for start in range(0, len(farm_ids), SERIALS_PER_REQUEST):
         page = Revocation([], unknown_key_farm_ids=tuple(farm_ids[start : start + SERIALS_PER_REQUEST]))
         await client.call_endpoint(endpoints.REVOKE, page)
-    round_id = _choose_round_id(view, read_high_water_mark(authority.directory))
+    round_id = await choose_final_round_id(authority, client, view.round.round_id, view.commands.count)
     _record_high_water_mark(authority, HighWaterMark(round_id, frozenset(authority.list_revoked_serials())))
     await _send_revocations(authority, client, round_id if round_id > view.round.round_id else 0)
 
 
-def _choose_round_id(view: View, mark: HighWaterMark) -> int:
-    """The bundle of the replica that numbered the restored round may have missed an earlier restore."""
-    if view.commands.count:
-        return max(view.round.round_id, mark.round_id + MIN_SKIPPED_COUNT)
+async def choose_final_round_id(
+    authority: Authority, client: OperatorClient, round_id: int, command_count: int
+) -> int:
+    """The replica that chose `round_id` may have a slow clock, or a bundle that missed an earlier restore."""
+    mark = read_high_water_mark(authority.directory)
+    if command_count:
+        sent_unix_s = time.time()
+        lag_s = sent_unix_s - (await client.call_endpoint(endpoints.HEALTH, Parameters())).unix_time_s
+        return max(advance_number(round_id, int(lag_s)), mark.round_id + MIN_SKIPPED_COUNT)
     # Release 0.3.0 has restored this cluster, and cannot renumber a round.
-    if view.round.round_id < mark.round_id:
+    if round_id < mark.round_id:
         raise InputError(
-            f"the restored version {view.round.version} is below version {mark.round_id} of an earlier "
+            f"the restored version {round_id} is below version {mark.round_id} of an earlier "
             "restore: upgrade the replicas, and restore again"
         )
-    return view.round.round_id
+    return round_id
 
 
 async def _send_revocations(authority: Authority, client: OperatorClient, min_round_id: int = 0) -> None:

@@ -9,7 +9,7 @@ from joulefed.audit.auditor import RemoteLog
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ReplicaConfig
 from joulefed.coordinator.log.formats import BlobReader, RoundRecord
-from joulefed.coordinator.log.history import read_restored_key_ids
+from joulefed.coordinator.log.history import find_record, read_restored_key_ids
 from joulefed.coordinator.log.records import BackupView, View, decode_stored, encode_stored
 from joulefed.coordinator.log.restoration import BACKUP_VIEW_FILE_NAME
 from joulefed.errors import InputError, translate_errors
@@ -30,7 +30,7 @@ async def write_backup(client: OperatorClient, directory: Path) -> View:
     manifest_path = directory / MANIFEST_FILE_NAME
     with lock_data_directory(directory, timeout_s=0):
         previous_refs = _list_previous_records(directory)
-        view = _keep_earlier_versions(await log.read_view(), directory)
+        view = await _keep_earlier_versions(log.read_blob, await log.read_view(), directory)
         record_refs = await _copy_history(log.read_blob, view, directory)
         if not record_refs.issuperset(previous_refs):
             raise InputError(f"{directory} holds rounds that this cluster lacks: choose another directory")
@@ -55,7 +55,7 @@ def restore_replica(config: ReplicaConfig, backup_directory: Path, is_alone: boo
     source = LocalBlobStore(backup_directory, 0)
 
     async def read_blob(ref: BlobRef) -> bytes:
-        with translate_errors(BlobNotFoundError, "the backup is damaged"):
+        with translate_errors((BlobNotFoundError, OSError), "the backup is damaged"):
             return source.read_blob(ref)
 
     with initialize_data_directory(config, view.round.record.digest, is_alone):
@@ -73,7 +73,7 @@ def read_manifest(directory: Path) -> BackupView:
     return decode_stored(data, BackupView)
 
 
-def _keep_earlier_versions(view: View, directory: Path) -> View:
+async def _keep_earlier_versions(read_blob: BlobReader, view: View, directory: Path) -> View:
     """Return `view` without any pruning since the last backup in `directory`, which has those versions."""
     try:
         previous = read_manifest(directory)
@@ -84,7 +84,13 @@ def _keep_earlier_versions(view: View, directory: Path) -> View:
         pruned_round_id=min(view.control.pruned_round_id, previous.control.pruned_round_id),
         oldest_version=min(view.control.oldest_version, previous.control.oldest_version),
     )
-    if control != view.control and view.control.oldest_version > previous.round.version + 1:
+    if control == view.control:
+        return view
+    # A restore skips numbers, so only the records show which version precedes the oldest one.
+    newest_pruned = await find_record(
+        read_blob, view.round.record, lambda summary: summary.version >= view.control.oldest_version
+    )
+    if newest_pruned and newest_pruned.summary.version > previous.round.version:
         raise InputError(
             f"{directory} ends at version {previous.round.version}, and the cluster has pruned the versions "
             f"before {view.control.oldest_version}: choose another directory"
@@ -117,8 +123,9 @@ async def _copy_history(read_blob: BlobReader, view: View, directory: Path) -> s
     async def copy_blob(ref: BlobRef) -> bytes:
         try:
             return store.read_blob(ref)
-        except BlobNotFoundError:
+        except (BlobNotFoundError, OSError):
             data = await read_blob(ref)
+        store.sync_intact_blobs(ref.round_id, [])  # Moves a damaged directory aside.
         store.write_blob(ref, data)
         return data
 

@@ -13,10 +13,10 @@ from pathlib import Path
 
 from cryptography import x509
 
-from joulefed.client.calls import call_endpoint
+from joulefed.client.calls import RevocationsPendingError, call_endpoint
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig, ConfigKind, ReplicaAddress, ReplicaConfig, load_config
-from joulefed.deployment.access import find_authority
+from joulefed.deployment.access import find_authority, resend_revocations
 from joulefed.deployment.certificates import RENEWAL_DAYS, get_identity, parse_host
 from joulefed.deployment.findings import Finding, Severity
 from joulefed.deployment.fleet_checks import check_fleet
@@ -48,6 +48,7 @@ MAX_FSYNC_S = 0.1
 MIN_FREE_BYTES = 2**30
 MIN_MAINTAINED_ETCD_VERSION = (3, 5)
 REQUEST_TIMEOUT_S = 3.0
+REVOCATION_FIX = "run `joulefed certificate revoke --cluster DIR`"
 
 
 def diagnose_config(path: Path) -> list[Finding]:
@@ -90,7 +91,12 @@ async def _find_removed_names(config: ClientConfig) -> set[str]:
 async def _check_cluster(config: ClientConfig, path: Path) -> list[Finding]:
     try:
         async with OperatorClient(config) as client:
+            if (await client.get_status(include_replicas=False)).awaits_revocations:
+                await resend_revocations(path, config)
             return [*await check_fleet(client, path), await check_partition_count(client)]
+    except (RevocationsPendingError, PermissionError):  # Only its owner can read the authority.
+        detail = "no gateway is served until the revocations have been resent"
+        return [Finding("restore", Severity.FAILED, detail, REVOCATION_FIX)]
     except JoulefedError as error:
         return [Finding("gateways", Severity.WARNING, f"not checked: {error}", "repeat the command")]
 
@@ -118,9 +124,7 @@ def _check_revocations(config_path: Path) -> Iterator[Finding]:
     with contextlib.suppress(OSError, InputError):  # Only its owner can read the authority.
         if (authority := find_authority(config_path)) and (serials := authority.list_pending_serials()):
             detail = f"the cluster has not confirmed {len(serials)} revocation(s)"
-            yield Finding(
-                "revocations", Severity.FAILED, detail, "run `joulefed certificate revoke --cluster DIR`"
-            )
+            yield Finding("revocations", Severity.FAILED, detail, REVOCATION_FIX)
 
 
 def _matches_config(certificate: x509.Certificate, config: ClientConfig) -> bool:

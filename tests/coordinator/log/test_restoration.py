@@ -48,9 +48,25 @@ async def test_versions_rise_without_a_mark_if_the_periods_differ(log, restore_b
     assert (await restore_backup(season, 9060.0)).round.version > first.round.version + 30
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-lost-mark-lowers-version-after-two-restores.md")
 async def test_versions_rise_if_the_mark_is_lost_after_two_restores(log, restore_backup):
     backup = BackupView(**asdict(log.view))
     first = await restore_backup(backup, 9000.0)
     second = await restore_backup(backup, 9030.0, first.round.round_id)
     assert (await restore_backup(backup, 9060.0)).round.version > second.round.version
+
+
+async def test_versions_rise_under_right_clocks_with_any_earlier_mark_and_any_period(log, restore_backup):
+    generator, backups = random.Random(0), [BackupView(**asdict(log.view))]
+    unix_s, used_round_id = 9000.0, 0
+    for _ in range(100):
+        mark = generator.choice((backups[-1], generator.choice(backups))).round.round_id
+        backups.append(await restore_backup(generator.choice(backups), unix_s, mark))
+        assert backups[-1].round.version > used_round_id
+        uptime_s = generator.choice((2.0, 2.0, 60.0, 1e7))
+        unix_s += uptime_s
+        used_round_id = backups[-1].round.round_id + uptime_s / 0.001  # The shortest `period_s`.
+
+
+async def test_clock_in_the_year_2262_leaves_half_of_the_numbers(log, restore_backup):
+    backup = BackupView(**asdict(log.view))
+    assert 7 < (await restore_backup(backup, 2**63 / 1e9, 7)).round.version < 2**52

@@ -2,7 +2,7 @@ from msgspec.structs import replace
 
 from joulefed.coordinator.log.records import CONTROL_KEY, Head, LogPosition
 from joulefed.coordinator.state.growth import build_grown_values
-from joulefed.coordinator.state.rounds import count_farms
+from joulefed.coordinator.state.rounds import count_farms, open_round
 from joulefed.planner.types import PartitionForecast
 from joulefed.protocol.membership import Membership
 from tests.support.memory_log import MemoryLog
@@ -21,3 +21,15 @@ def test_each_farm_counts_once_while_only_some_partitions_have_split():
         assert (
             count_farms(replace(view, control=control, heads=[build_head(*parent), build_head(*child)])) == 7
         )
+
+
+def test_forecast_of_only_the_unsplit_partitions_lowers_no_quorum():
+    forecast = PartitionForecast(
+        reachable_count=60, has_forecast=True, sustainable_count=60, arrived_count=80, sensor_count=80
+    )
+    view = MemoryLog(quorum=100).view
+    control = replace(view.control, settings=replace(view.control.settings, min_quorum=10))
+    view = replace(view, control=control, heads=[Head(forecast=forecast)] * 2)
+    control = build_grown_values(view, Membership(generation=1, partition_count=4, members=()))[CONTROL_KEY]
+    heads = [build_head(2, 1), view.heads[1], Head(), Head()]  # A split starts without estimates.
+    assert open_round(replace(view, control=control, heads=heads), 0.0, 0.0).quorum == 100

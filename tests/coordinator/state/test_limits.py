@@ -7,13 +7,21 @@ from msgspec.structs import replace
 from joulefed.audit.auditor import audit_log
 from joulefed.coordinator.log.history import read_model
 from joulefed.coordinator.log.replay import replay_log
+from joulefed.coordinator.state.batches import find_member_indexes, refuse_batch
 from joulefed.coordinator.state.partition import Partition
 from joulefed.learning.aggregation import Update, build_batch
 from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.messages import Accepted, Connected, Decisions, Declare
-from joulefed.protocol.outcomes import DecisionReason, ErrorCode, LabelPolicy, Mode
+from joulefed.protocol.outcomes import DecisionReason, ErrorCode, LabelPolicy, Mode, RefusalReason
 from tests.support.memory_log import GATEWAY, MemoryLog, start_round
-from tests.support.messages import CONNECT, GATEWAY_PROFILE, MODEL, SENSOR_PROFILE, build_check_ins
+from tests.support.messages import (
+    CONNECT,
+    GATEWAY_PROFILE,
+    MODEL,
+    SENSOR_PROFILE,
+    build_check_ins,
+    build_constant_batch,
+)
 
 MONTH_S = 31 * 86400.0
 
@@ -164,3 +172,25 @@ def test_gateway_that_withholds_labels_gets_no_job(mode, policy, key_id, expecte
         log.now_s += decision.wait_s
 
     assert (decision.mode, decision.gateway_id) == (mode, expected_gateway_id)
+
+
+async def test_silent_sensor_keeps_its_index_while_a_retained_receipt_names_it(monkeypatch):
+    monkeypatch.setattr("joulefed.planner.ledger.ledger.EXPIRY_ROUND_COUNT", 2)
+    log = start_round("abc")
+    log.send_request(build_constant_batch(1, 0, "c"))
+    partition, receipts = log.partition, dict(log.partition.receipts)
+    for _ in range(3):
+        await log.end_round()
+        log.open_round()
+    log.now_s += MONTH_S  # A pause, which deletes no round.
+    log.send_request(build_check_ins("ab", sequence=9, profile=None))
+    log.send_request(build_check_ins("d"))
+
+    batch = build_constant_batch(1, 0, "cd")
+    sensors = find_member_indexes(partition.registry, GATEWAY.farm_id, batch)
+    refusals = refuse_batch(batch, sensors, receipts, RefusalReason.LATE).refusals
+    assert [item.reason for item in refusals] == [RefusalReason.DUPLICATE, RefusalReason.LATE]
+
+    partition.position = replace(partition.position, retained_round_id=2)
+    log.send_request(build_check_ins("e"))
+    assert partition.registry.farms[GATEWAY.farm_id].sensors == {"a": 0, "b": 1, "d": 3, "e": 2}

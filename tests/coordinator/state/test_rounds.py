@@ -74,3 +74,11 @@ async def test_clock_jump_deletes_no_round():
     log.entry = replace(log.entry, next_open_at_s=30 * 86400.0)
     log.open_round()
     assert choose_retained_round(log.partition, {}, 7 * 86400.0, 1000) == 0
+
+
+async def test_orphans_of_a_round_that_never_opened_count_only_until_their_deletion():
+    log = await run_empty_rounds(5)
+    log.open_round()
+    del log.partition.retained_rounds[2]  # Every swap of that round failed.
+    round_sizes = dict.fromkeys(range(1, 7), 10) | {2: 100}
+    assert choose_retained_round(log.partition, round_sizes, 4500, 100) == 3

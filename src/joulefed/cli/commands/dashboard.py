@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -13,10 +14,10 @@ from joulefed.cli.model_source import load_model_source, wrap_weights
 from joulefed.cli.output import ConfigOption, print_notes
 from joulefed.cli.sensor_options import ColumnOption
 from joulefed.client.operator import OperatorClient
-from joulefed.config import ClientConfig
 from joulefed.dashboard.losses import track_losses
 from joulefed.dashboard.server import serve_dashboard
-from joulefed.errors import InputError
+from joulefed.deployment.access import resend_revocations
+from joulefed.errors import InputError, JoulefedError
 from joulefed.gateway.forecast.prediction import Predictor
 from joulefed.learning.blocks import Values
 from joulefed.protocol.membership import MAX_PORT
@@ -45,7 +46,7 @@ def run_command(
         compute_loss = _create_loss_function(gateway_config or config, readings, observations, mappings or ())
     elif readings or observations or gateway_config or mappings:
         raise InputError("the held-out loss requires both --readings and --observations")
-    run_until_signal(_serve_forever(load_client_config(config), port, compute_loss))
+    run_until_signal(_serve_forever(config, port, compute_loss))
 
 
 def _create_loss_function(
@@ -63,11 +64,15 @@ def _create_loss_function(
     return compute_loss
 
 
-async def _serve_forever(config: ClientConfig, port: int, compute_loss: LossFunction | None) -> None:
+async def _serve_forever(config_path: Path, port: int, compute_loss: LossFunction | None) -> None:
+    config = load_client_config(config_path)
     losses: dict[int, float] = {}
     async with (
         OperatorClient(config) as client,
         serve_dashboard(client, port, losses if compute_loss else None) as url,
     ):
         print(url, flush=True)
+        with suppress(JoulefedError, PermissionError):  # The page shows an outage and a pending restore.
+            if (await client.get_status(include_replicas=False)).awaits_revocations:
+                await resend_revocations(config_path, config)
         await (track_losses(client, compute_loss, losses) if compute_loss else asyncio.Event().wait())

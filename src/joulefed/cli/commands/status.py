@@ -1,18 +1,20 @@
 """`joulefed status`."""
 
 from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
 
-from joulefed.cli.connection import call_cluster
+from joulefed.cli.connection import call_cluster, load_client_config
 from joulefed.cli.output import ConfigOption, JsonOption, print_json, print_table
 from joulefed.client.operator import OperatorClient
-from joulefed.errors import UnavailableError
-from joulefed.protocol.operator import ReplicaStatus
+from joulefed.errors import JoulefedError, UnavailableError
+from joulefed.protocol.operator import ClusterStatus, ReplicaStatus
 
 
 def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
     """Show the leader, the newest round and version, and each replica's state."""
     try:
-        status = call_cluster(config, OperatorClient.get_status)
+        status = call_cluster(config, lambda client: _fetch_status(client, config))
     except UnavailableError:
         replicas = call_cluster(config, OperatorClient.get_replicas)
         if as_json:
@@ -28,7 +30,7 @@ def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
         return
     schedule = "paused" if status.is_paused else f"in {status.next_round_after_s:.0f} s"
     print(f"leader   {status.leader or '-'}")
-    print(f"version  {status.model_version}")
+    print(f"version  {status.model_version}{' (provisional)' * status.awaits_revocations}")
     progress = f", {status.update_count} of {status.quorum} updates" if status.quorum else " without training"
     state = (
         f"announced, opens in {-status.elapsed_s:.0f} s"
@@ -50,6 +52,21 @@ def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
         f"{status.tolerated_failure_count} more failure(s)\n"
     )
     _print_replicas(status.replicas)
+
+
+async def _fetch_status(client: OperatorClient, config_path: Path) -> ClusterStatus:
+    """Complete a restore first if the cluster directory shows that its provisional version is too low."""
+    status = await client.get_status()
+    if status.awaits_revocations:
+        from joulefed.deployment import access  # Slow to import.
+
+        with suppress(JoulefedError, PermissionError):  # The status itself shows the pending restore.
+            if (authority := access.find_authority(config_path)) and status.round_id < (
+                await access.choose_final_round_id(authority, client, status.round_id, status.command_count)
+            ):
+                await access.revoke_serials(authority, load_client_config(config_path), [])
+                return await client.get_status()
+    return status
 
 
 def _print_replicas(replicas: Sequence[ReplicaStatus]) -> None:

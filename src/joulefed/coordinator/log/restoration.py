@@ -5,7 +5,7 @@ import time
 
 from msgspec.structs import replace
 
-from joulefed.coordinator.log.history import build_record, find_record, read_model, read_restored_key_ids
+from joulefed.coordinator.log.history import build_record, find_record, read_model, read_record
 from joulefed.coordinator.log.records import (
     COMMANDS_KEY,
     CONTROL_KEY,
@@ -25,7 +25,15 @@ BACKUP_VIEW_FILE_NAME = "backup.msgpack"
 # Marks a replica that joined the others. It may have another backup or none, so it creates no first round.
 JOINED_FILE_NAME = "joined"
 MIN_SKIPPED_COUNT = 1_000_000  # As many rounds take 28 years at the default period.
-SKIPPED_COUNT_PER_S = 2.0
+# A restore takes over a second, so a right clock overtakes every earlier restore even if the marks are lost.
+SKIPPED_COUNT_PER_S = MIN_SKIPPED_COUNT
+MAX_CLOCK_NUMBER = 2**52  # Half of a `Counter`, or 142 years. A clock that exceeds it is wrong.
+
+
+def advance_number(number: int, elapsed_s: float) -> int:
+    """Return `number` plus the numbers that a restore skips for `elapsed_s`."""
+    advanced = number + math.ceil(SKIPPED_COUNT_PER_S * max(elapsed_s, 0.0))
+    return advanced if advanced < MAX_CLOCK_NUMBER else number
 
 
 def choose_restored_number(view: View, highest_round_id: int, created_unix_s: float, unix_s: float) -> int:
@@ -34,10 +42,10 @@ def choose_restored_number(view: View, highest_round_id: int, created_unix_s: fl
     Other backups may have been restored since, and this one knows nothing of that. `highest_round_id`, from
     a high-water mark, does. The clock can only raise the result, which covers restores that left no mark.
     """
-    by_cluster_age = MIN_SKIPPED_COUNT + SKIPPED_COUNT_PER_S * (unix_s - created_unix_s)
-    by_backup_age = view.round.round_id + SKIPPED_COUNT_PER_S * (unix_s - view.round.written_unix_s)
+    by_cluster_age = advance_number(MIN_SKIPPED_COUNT, unix_s - created_unix_s)
+    by_backup_age = advance_number(view.round.round_id, unix_s - view.round.written_unix_s)
     by_mark = max(view.round.round_id, highest_round_id) + MIN_SKIPPED_COUNT
-    return math.ceil(max(by_cluster_age, by_backup_age, by_mark))
+    return max(by_cluster_age, by_backup_age, by_mark)
 
 
 async def store_restored_round(
@@ -71,9 +79,14 @@ async def store_restored_round(
 
 
 async def renumber_restored_round(view: View, blobs: ReplicatedBlobStore, round_id: int) -> dict[str, Stored]:
-    """Return the values that republish the version of a cluster that awaits its revocations as `round_id`."""
-    key_ids = await read_restored_key_ids(blobs.read_blob, view.control)
-    return await _store_numbered_round(view, key_ids, blobs, round_id)
+    """Return the values that republish the version of a cluster that awaits its revocations as `round_id`.
+
+    The provisional round leaves the history, since an earlier restore may have used its number.
+    """
+    record = await read_record(blobs.read_blob, view.round.record)
+    assert record.previous is not None and record.summary.source_version is not None
+    entry = replace(view.round, record=record.previous, version=record.summary.source_version)
+    return await _store_numbered_round(replace(view, round=entry), record.label_key_ids, blobs, round_id)
 
 
 async def _store_numbered_round(

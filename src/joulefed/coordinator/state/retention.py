@@ -34,10 +34,16 @@ def choose_retained_round(
     newest, retained_round_id = partition.spec, partition.position.retained_round_id
     if newest is None:
         return retained_round_id
-    total_bytes = sum(size for round_id, size in round_sizes.items() if round_id >= retained_round_id)
-    for round_id in sorted(partition.retained_rounds)[:-1]:
+    round_sizes = {key: size for key, size in round_sizes.items() if key >= retained_round_id}
+    total_bytes, previous_round_id = sum(round_sizes.values()), max(partition.retained_rounds, default=0)
+    # A round that the partition never opened may have the segments of failed commits.
+    for round_id in sorted(
+        key for key in {*partition.retained_rounds, *round_sizes} if key < previous_round_id
+    ):
+        if (retained := partition.retained_rounds.get(round_id)) is None and total_bytes <= quota_bytes:
+            continue
         age_s = min(
-            newest.opened_at_s - partition.retained_rounds[round_id].opened_at_s,
+            newest.opened_at_s - (retained or newest).opened_at_s,
             (newest.round_id - round_id) * newest.settings.period_s,
         )
         if age_s <= retention_s and total_bytes <= quota_bytes:

@@ -88,11 +88,13 @@ def open_round(view: View, now_s: float, unix_s: float, time_scale: float = 1.0)
     settings = view.control.settings
     scheduled_at_s = view.round.next_open_at_s
     is_on_schedule = now_s - scheduled_at_s <= MAX_LATENESS_FRACTION * settings.period_s
+    # A split starts without estimates, so the other partitions' forecasts then cover only some farms.
+    is_splitting = len({head.position.split_count for head in view.heads}) > 1
     return replace(
         view.round,
         round_id=view.round.round_id + 1,
         phase=RoundPhase.OPEN,
-        quorum=choose_quorum(settings, [head.forecast for head in view.heads]),
+        quorum=choose_quorum(settings, [] if is_splitting else [head.forecast for head in view.heads]),
         settings=settings,
         opened_at_s=max(now_s, scheduled_at_s),
         opened_unix_s=unix_s + max(scheduled_at_s - now_s, 0.0) / time_scale,

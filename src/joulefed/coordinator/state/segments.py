@@ -32,8 +32,10 @@ def build_registration(
         for sender, request in requests
         if isinstance(request, CheckIns) and any(item.profile for item in request.check_ins)
     ]
-    forgotten = partition.ledger.find_silent_sensors(now_s - MAX_SILENCE_S).tolist() if declaring else []
-    position = partition.position
+    silent = partition.ledger.find_silent_sensors(now_s - MAX_SILENCE_S).tolist() if declaring else []
+    position, saved_round_ids = partition.position, partition.registry.saved_round_ids
+    # Receipts name sensors by index, so an index is reused only once its last receipt has expired.
+    forgotten = [sensor for sensor in silent if saved_round_ids[sensor] < position.retained_round_id]
     entries, disputed = declare_sensors(partition, declaring, set(forgotten), now_s)
     return Segment(
         round_id=position.round_id,

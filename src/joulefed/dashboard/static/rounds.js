@@ -28,7 +28,7 @@ export function renderStatus(status) {
     status.warning ? createLabel(", likely to be abandoned", "bad") : "",
     status.is_paused ? createLabel(" · the cluster is paused", "bad") : "",
   );
-  const restoreWarning = "After the restore, no gateway is served until the revocations have been resent.";
+  const restoreWarning = "After the restore, the version is provisional and no gateway is served until the revocations have been resent.";
   setContent("round-warning", status.awaits_revocations ? restoreWarning : (status.warning ?? ""));
   const indicators = [
     createProgress("Updates against the quorum", status.update_count, status.quorum, formatCount),
