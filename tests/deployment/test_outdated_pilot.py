@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+from functools import partial
 
 import numpy as np
 import pytest
@@ -10,9 +11,11 @@ from msgspec.structs import astuple
 
 from joulefed.cli.connection import load_client_config
 from joulefed.client.calls import call_endpoint
+from joulefed.client.gateway import GatewayClient
 from joulefed.client.operator import OperatorClient
 from joulefed.client.transport import GatewayTransport
-from joulefed.errors import UnavailableError
+from joulefed.deployment import members
+from joulefed.errors import InputError, UnavailableError
 from joulefed.learning.aggregation import Update, build_batch
 from joulefed.protocol.endpoints import ADD_REPLICA
 from joulefed.protocol.messages import Retry
@@ -20,8 +23,9 @@ from joulefed.protocol.operator import NewReplica
 from joulefed.runtime.http import create_session
 from joulefed.supervisor.start_gate.client import GateClient
 from joulefed.tls import create_client_context
-from tests.support.live_cluster import create_cluster
+from tests.support.live_cluster import create_cluster, declare_generation
 from tests.support.machines import Machines
+from tests.support.messages import MODEL
 from tests.support.waiting import TIMEOUT_S
 
 
@@ -69,7 +73,7 @@ async def test_supervisor_applies_a_change_only_to_the_list_that_its_client_knew
             True,
             id="block snapshot",
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="pilot-snapshot-acknowledges-lost-batch"
+                strict=True, raises=AssertionError, reason="pilot-snapshot-serves-old-client"
             ),
         ),
     ],
@@ -96,6 +100,47 @@ async def test_pilot_does_not_serve_from_an_earlier_state(tmp_path, keeps_inodes
             async with GateClient(config.tls) as client:
                 await client.vouch_for_disk(config.address)
             await operator.wait_until_ready()
+
+
+async def test_pilot_grows_only_once_no_gateway_would_trust_its_snapshot(tmp_path, monkeypatch):
+    async with contextlib.AsyncExitStack() as stack:
+        machines = Machines(tmp_path, stack)
+        await machines.start_pilot("--sensors=4", f"--parameter-count={MODEL.parameter_count}")
+        add_replica = partial(machines.run_command, "replica", "add", machines._reserve_address())
+        config = load_client_config(machines.copy_bundle("clients/operator/client.toml"))
+        operator = await stack.enter_async_context(OperatorClient(config, TIMEOUT_S))
+
+        async def install_gateway(name):
+            await machines.run_command("gateway", "enroll", "--farm=farm", f"--gateway={name}")
+            config = load_client_config(machines.copy_bundle(f"gateways/farm/{name}/gateway.toml"))
+            return await stack.enter_async_context(GatewayClient(config, "farm"))
+
+        await declare_generation(gateway := await install_gateway("online"))
+        await install_gateway("unused")
+        with pytest.raises(InputError, match=r"1 gateway.*'unused' of farm 'farm'.*revoke"):
+            await add_replica()
+        assert (await operator.get_membership()).generation == 0
+
+        await machines.run_command("gateway", "revoke", "--farm=farm", "--gateway=unused")
+        with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="'online' of farm 'farm'"):
+            patch.setattr(members, "GATEWAY_TIMEOUT_S", 0.0)
+            await add_replica()
+        assert not (machines.cluster_directory / "replicas/replica-2").exists()
+        addition = asyncio.create_task(add_replica())
+        while not addition.done():
+            await declare_generation(gateway)
+        assert addition.result()["state"] == "registered"
+        assert (await install_gateway("later")).member_generation > 0
+
+        # A snapshot from now on has a list that the gateways trust, and looks like this restart.
+        machines.kill_replica("replica-1")
+        machines.start_replica("replica-1")
+        async with asyncio.timeout(TIMEOUT_S):
+            while "waiting for replica-2" not in (replica := (await operator.get_replicas())[0]).detail:
+                assert replica.state != "serving"
+                await asyncio.sleep(0.1)
+        machines.start_replica("replica-2")
+        await operator.get_status()
 
 
 async def test_first_replica_of_a_grown_pilot_is_replaced_from_its_bundle(tmp_path):

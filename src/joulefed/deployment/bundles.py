@@ -104,12 +104,13 @@ class Deployment:
 
         An existing bundle keeps the fields that its row omits, and its certificate unless that is revoked.
         """
-        bundles = []
+        bundles, membership = [], self._read_membership()
         for path, config in [self._build_gateway_config(row) for row in rows]:
             needs_certificate = not self._has_unrevoked_certificate(path.parent)
             if needs_certificate:
                 name, farm_id = config.gateway_id, config.farm_id
                 self.authority.issue_certificate(path.parent, Role.GATEWAY, name, farm_id=farm_id)
+                MembershipCache(config).adopt_membership(membership)
             save_config(path, config)
             write_systemd_unit(path.parent, Role.GATEWAY)
             bundles.append(GatewayBundle(config.farm_id, config.gateway_id, path, needs_certificate))
@@ -148,10 +149,14 @@ class Deployment:
 
     def read_gateway_seeds(self, farm_id: str, gateway_id: str) -> tuple[str, ...]:
         """Return the replicas' names in the gateway's bundle; none if this directory lacks it."""
+        config = self.read_gateway_config(farm_id, gateway_id)
+        return tuple(item.name for item in config.replicas) if config else ()
+
+    def read_gateway_config(self, farm_id: str, gateway_id: str) -> AnyConfig | None:
         path = self.directory.joinpath(
             "gateways", *map(encode_file_name, (farm_id, gateway_id)), "gateway.toml"
         )
-        return tuple(item.name for item in load_config(path, AnyConfig).replicas) if path.exists() else ()
+        return load_config(path, AnyConfig) if path.exists() else None
 
     def record_membership(self, membership: Membership) -> None:
         """Make the bundles here, and those written later, work with the cluster's current replicas."""
@@ -187,6 +192,13 @@ class Deployment:
         write_systemd_unit(path.parent, Role.REPLICA)
         MembershipCache(config := ReplicaConfig(**fields)).adopt_membership(membership)
         save_config(path, config)
+
+    def _read_membership(self) -> Membership | None:
+        """Return the newest list in the bundle of a replica or a client."""
+        patterns = ("replicas/*/replica.toml", "clients/*/client.toml")
+        paths = (path for pattern in patterns for path in self.directory.glob(pattern))
+        memberships = (MembershipCache(load_config(path, AnyConfig)).membership for path in paths)
+        return max(memberships, key=lambda membership: membership.generation, default=None)
 
     def _write_replica_bundle(self, address: ReplicaAddress) -> None:
         path = self.get_replica_config_path(address.name)

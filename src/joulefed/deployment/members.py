@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import time
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -9,12 +10,15 @@ from msgspec.structs import replace
 from joulefed.client.operator import OperatorClient
 from joulefed.deployment.bundles import Deployment
 from joulefed.deployment.certificates import get_identity
-from joulefed.errors import InputError, JoulefedError
+from joulefed.deployment.fleet_checks import MAX_SILENCE_S, list_gateways
+from joulefed.errors import InputError, JoulefedError, UnavailableError
+from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.identity import Role
-from joulefed.protocol.membership import Membership, MemberState, ReplicaAddress
-from joulefed.protocol.operator import ReplicaStatus
+from joulefed.protocol.membership import Membership, MemberState, ReplicaAddress, count_required_witnesses
+from joulefed.protocol.operator import GatewayLoad, ReplicaStatus
 
 POLL_INTERVAL_S = 0.3
+GATEWAY_TIMEOUT_S = 60.0
 MAX_LISTED_GATEWAY_COUNT = 5
 STEP_DESCRIPTIONS = {
     MemberState.REGISTERED: "waiting for `joulefed coordinator run` on its machine",
@@ -30,8 +34,21 @@ async def add_replica(deployment: Deployment, client: OperatorClient, address: R
     """Register `address`, write its bundle, and return its name. An empty `address.name` selects one."""
     await client.get_status(include_replicas=False)  # Brings the client's member list up to date.
     address = replace(address, name=address.name or _choose_name(client.membership, address))
+    members = client.membership.members
+    names = {address.name, *(member.name for member in members)}
+    bundle_count = sum(
+        member.state is not MemberState.REGISTERED or deployment.get_replica_config_path(member.name).exists()
+        for member in members
+    )
+    needs_gateways = count_required_witnesses(len(names)) > count_required_witnesses(bundle_count)
+    if needs_gateways:
+        _require_contact(address.name, await _list_exposed_gateways(deployment, client, names))
     membership = await client.add_replica(address)
     deployment.record_membership(membership)
+    if needs_gateways:  # Without its bundle, the replica cannot join.
+        await _wait_for_gateways(deployment, client, address.name, membership)
+        for config in deployment.list_gateways():
+            MembershipCache(config).adopt_membership(membership)
     deployment.write_added_replica_bundle(address, membership)
     return address.name
 
@@ -87,6 +104,64 @@ def _choose_name(membership: Membership, address: ReplicaAddress) -> str:
     used_names = membership.removed_names | {member.name for member in membership.members}
     names = (f"replica-{number}" for number in itertools.count(len(used_names) + 1))
     return next(name for name in names if name not in used_names)
+
+
+async def _list_exposed_gateways(
+    deployment: Deployment, client: OperatorClient, names: set[str]
+) -> dict[str, GatewayLoad]:
+    """Return, by description, the gateways that know so few of `names` that all could be old machines.
+
+    Those would serve without the others. A gateway refuses them only if it has a newer member list.
+    """
+    gateways = list_gateways(await client.get_fleet(), deployment.get_client_config_path())
+    return {
+        f"{item.gateway_id!r} of farm {farm_id!r}": item
+        for farm_id, item in gateways
+        if not item.is_revoked
+        and len(names & _read_known_names(deployment, farm_id, item)) < count_required_witnesses(len(names))
+    }
+
+
+def _read_known_names(deployment: Deployment, farm_id: str, gateway: GatewayLoad) -> set[str]:
+    """Return the members that `gateway` has declared, or else those that had joined at its enrollment."""
+    if gateway.replica_names or not (config := deployment.read_gateway_config(farm_id, gateway.gateway_id)):
+        return set(gateway.replica_names)
+    return {item.name for item in MembershipCache(config).membership.addresses if item in config.replicas}
+
+
+def _require_contact(name: str, gateways: dict[str, GatewayLoad]) -> None:
+    if absent := [
+        description
+        for description, item in gateways.items()
+        if item.member_generation is None or (item.last_contact_s or 0.0) > MAX_SILENCE_S
+    ]:
+        raise InputError(f"cannot add {name}: {_describe_uninformed_gateways(absent)}")
+
+
+async def _wait_for_gateways(
+    deployment: Deployment, client: OperatorClient, name: str, membership: Membership
+) -> None:
+    names, deadline_s = {member.name for member in membership.members}, time.monotonic() + GATEWAY_TIMEOUT_S
+    while pending := [
+        description
+        for description, item in (await _list_exposed_gateways(deployment, client, names)).items()
+        if (item.member_generation or 0) < membership.generation
+    ]:
+        if time.monotonic() >= deadline_s:
+            raise UnavailableError(
+                f"{name} is registered, but gets no bundle yet: {_describe_uninformed_gateways(pending)}. "
+                f"Until {name} runs or is removed, a restart of the cluster needs `joulefed cluster vouch`"
+            )
+        await asyncio.sleep(POLL_INTERVAL_S)
+
+
+def _describe_uninformed_gateways(descriptions: list[str]) -> str:
+    return (
+        f"{len(descriptions)} gateway(s) must first store the new member list, or they would trust a "
+        f"snapshot from before the growth: {', '.join(descriptions[:MAX_LISTED_GATEWAY_COUNT])}. "
+        "Let each connect with release 0.4.0 or later, or revoke it and enroll it again after the growth. "
+        "Then repeat this command"
+    )
 
 
 async def _check_gateways(

@@ -102,14 +102,16 @@ class HealthMonitor:
         with suppress(OSError):
             free_disk_bytes = shutil.disk_usage(self._config.data_directory).free
         cpu_load = os.getloadavg()[2] / (os.cpu_count() or 1)
+        membership = MembershipCache(self._config).membership
         return GatewayHealth(
             __version__,
             self._wall_clock.get_offset(),
             free_disk_bytes,
             cpu_load,
             fault.cause if fault else None,
-            tuple(address.name for address in MembershipCache(self._config).membership.addresses),
+            tuple(address.name for address in membership.addresses),
             *(self.estimate_link() or (None, None)),
+            membership.generation,
         )
 
     def _is_declaration_due(self) -> bool:
@@ -122,10 +124,9 @@ class HealthMonitor:
         if declared.backhaul_rtt_s is None and health.backhaul_rtt_s is not None:
             self._refresh_at_s = now_s
         has_learned_time = declared.clock_offset_s is None and health.clock_offset_s is not None
-        has_learned_replica = not set(health.replica_names) <= set(declared.replica_names)
         return (
             has_learned_time
-            or has_learned_replica
+            or health.member_generation != declared.member_generation
             or (now_s >= self._refresh_at_s and self._rounds.is_open(self._rounds.status.round_id))
         )
 

@@ -112,6 +112,11 @@ class Membership(msgspec.Struct, frozen=True, kw_only=True, cache_hash=True):
         settled_states = (MemberState.REGISTERED, MemberState.ACTIVE)
         return next((member for member in self.members if member.state not in settled_states), None)
 
+    @property
+    def can_be_outgrown(self) -> bool:
+        """Whether all active members could have an old disk, once the others have joined."""
+        return len(self.owner_names) < count_required_witnesses(len(self.members))
+
     def select_names(self, *states: MemberState) -> frozenset[str]:
         return frozenset(member.name for member in self.members if member.state in states)
 
@@ -146,6 +151,11 @@ def check_addresses(replicas: Sequence[ReplicaAddress], partition_count: int) ->
                 f"replica {lower.name} uses ports {lower.port} to {last_ports[lower]} on {lower.host}, "
                 f"which include port={upper.port} of replica {upper.name}"
             )
+
+
+def count_required_witnesses(member_count: int) -> int:
+    """Return how many members must not all have an old disk: half of them, and both of two."""
+    return max(min(member_count, 2), (member_count + 1) // 2)
 
 
 def is_majority(names: Collection[str], all_names: Collection[str]) -> bool:

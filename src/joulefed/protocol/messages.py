@@ -57,7 +57,7 @@ class GatewayProfile(Row, frozen=True):
 
 
 class GatewayHealth(Row, frozen=True):
-    """For the operator. No decision depends on it."""
+    """For the operator. No decision of the coordinator depends on it."""
 
     release: Name
     clock_offset_s: Annotated[float, Meta(ge=-MAX_QUANTITY, le=MAX_QUANTITY)] | None  # Ahead of the cluster.
@@ -68,6 +68,7 @@ class GatewayHealth(Row, frozen=True):
     # As its reports and batches have shown them; None before the first batch.
     backhaul_bps: Positive | None = None
     backhaul_rtt_s: NonNegative | None = None
+    member_generation: Counter | None = None  # Of the list in its bundle. None before release 0.4.0.
 
 
 class LossSums(Row, frozen=True):

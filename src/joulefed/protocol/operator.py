@@ -313,6 +313,7 @@ class GatewayLoad(Result, frozen=True):
     replica_names: tuple[str, ...] = ()
     backhaul_bps: float | None = None
     backhaul_rtt_s: float | None = None
+    member_generation: int | None = None
 
 
 class FarmStatus(Result, frozen=True):

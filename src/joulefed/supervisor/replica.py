@@ -37,8 +37,10 @@ async def run_supervisor(config: ReplicaConfig, config_path: Path, stop_on_stdin
     with lock_data_directory(config.data_directory) as lock_descriptor:
         workers = WorkerGroup(config, config_path, lock_descriptor)
         member = EtcdMember(config, lock_descriptor)
+        has_current_members = False
         while not uses_etcd(config):
             async with _serve_api(pilot := SqliteGateDriver(config, workers)):
+                pilot.has_current_members = has_current_members
                 await wait_for_first(
                     pilot.run_until_stopped(stop_requested),
                     wait_for_other_voters(pilot),
@@ -48,8 +50,10 @@ async def run_supervisor(config: ReplicaConfig, config_path: Path, stop_on_stdin
                 return
             if pilot.peers:
                 break
+            has_current_members = pilot.has_current_members
             await convert_to_etcd(config, member)
         async with _serve_api(driver := EtcdGateDriver(config, config_path, workers, member)) as changes:
+            driver.has_current_members = has_current_members
             await wait_for_first(driver.run_until_stopped(stop_requested), changes.run_steps())
 
 

@@ -5,8 +5,8 @@ the workers, until that yields an event. A peer's request can change the state m
 then cancels the I/O, stops the workers, and begins again with the new state. Each event names the generation
 in which its cause began, so the gate ignores the late result of an earlier phase.
 
-A pilot has no peer to compare its disk with, so it permits its own start. `etcd_driver.py` is for a replica
-with peers.
+A pilot has no peer to compare its disk with, so it permits its own start, unless a replica is registered.
+`etcd_driver.py` is for a replica with peers.
 """
 
 import asyncio
@@ -27,7 +27,7 @@ from joulefed.errors import InputError, UnavailableError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.membership import Membership
 from joulefed.runtime.file_identity import is_file_copy, write_identity_file
-from joulefed.runtime.retries import Backoff
+from joulefed.runtime.retries import RETRY_INTERVAL_S, Backoff, retry_until_available
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.storage.factory import SQLITE_FILE_NAME
@@ -77,6 +77,7 @@ class GateDriver(ABC):
         self.detail = ""
         self._disk_error = ""
         self.is_store_available = False  # Whether the last read succeeded.
+        self.has_current_members = False  # This process has shown that its machine has missed no growth.
         self.is_round_active = False
         self.is_rebuilding = False  # From finding its metadata corrupt until it serves again.
         self.revoked_serials: frozenset[str] = frozenset()
@@ -209,6 +210,27 @@ class GateDriver(ABC):
             await self._workers.stop()
             await self.close()
 
+    async def _confirm_members(self) -> Signal:
+        """End a catch-up. Machines from before a growth permit each other's start, so ask the later ones."""
+        await retry_until_available(self.read_metadata)
+        while self.membership.can_be_outgrown and not (
+            self.has_current_members or self.state.is_disk_complete
+        ):
+            peers = [member.address for member in self.membership.members if member.name != self.config.name]
+            statuses, known = await self.poll_peers(peers), self.membership
+            if is_store_outdated(await retry_until_available(self.read_metadata), known):
+                return Signal.RESTART_NEEDED
+            silent_names = [peer.name for peer, phase in statuses.phases.items() if phase is None]
+            if not silent_names or statuses.select_replicas(Phase.SERVING):
+                break
+            self.set_detail(
+                f"waiting for {' and '.join(silent_names)}, because this machine could be a snapshot from "
+                "before a growth. Start them, or, if it was never rolled back, run `joulefed cluster vouch`"
+            )
+            await asyncio.sleep(RETRY_INTERVAL_S)
+        self.has_current_members = True
+        return Signal.CAUGHT_UP
+
     async def _supervise_workers(self) -> Signal:
         """Run the workers until one exits, or the partition count changes."""
         partition_count = self.membership.partition_count
@@ -300,8 +322,7 @@ class SqliteGateDriver(GateDriver):
             case Phase.STARTING | Phase.JOINING:
                 write_identity_file(self._identity_path)
                 await increment_epoch(self.store)
-                await self.read_metadata()
-                return Signal.CAUGHT_UP
+                return await self._confirm_members()
             case Phase.SERVING:
                 return await self._supervise_workers()
 

@@ -410,8 +410,7 @@ class EtcdGateDriver(GateDriver):
         if await retry_until_available(self._detect_corruption):
             return Signal.RESTART_NEEDED
         await retry_until_available(self._admin.add_checksums)
-        await retry_until_available(self.read_metadata)
-        return Signal.CAUGHT_UP
+        return await self._confirm_members()
 
     async def _watch_database(self) -> Signal:
         """Return when the member's database is corrupt, or belongs to no current etcd cluster."""
