@@ -20,6 +20,7 @@ from joulefed.protocol.operator import GatewayLoad, ReplicaStatus
 POLL_INTERVAL_S = 0.3
 GATEWAY_TIMEOUT_S = 60.0
 MAX_LISTED_GATEWAY_COUNT = 5
+CHECKED_REMOVAL_STATES = (MemberState.ADDING, MemberState.COPYING, MemberState.ACTIVE)
 STEP_DESCRIPTIONS = {
     MemberState.REGISTERED: "waiting for `joulefed coordinator run` on its machine",
     MemberState.ADDING: "joining etcd, and fetching the newest rounds",
@@ -34,13 +35,12 @@ async def add_replica(deployment: Deployment, client: OperatorClient, address: R
     """Register `address`, write its bundle, and return its name. An empty `address.name` selects one."""
     await client.get_status(include_replicas=False)  # Brings the client's member list up to date.
     address = replace(address, name=address.name or _choose_name(client.membership, address))
-    members = client.membership.members
-    names = {address.name, *(member.name for member in members)}
-    bundle_count = sum(
-        member.state is not MemberState.REGISTERED or deployment.get_replica_config_path(member.name).exists()
-        for member in members
+    names = {address.name, *(member.name for member in client.membership.members)}
+    bundle_names = {item.name for item in client.membership.addresses}
+    bundle_names.update(name for name in names if deployment.get_replica_config_path(name).exists())
+    needs_gateways = address.name not in bundle_names and needs_informed_gateways(
+        len(names), len(bundle_names), len(client.membership.owner_names)
     )
-    needs_gateways = count_required_witnesses(len(names)) > count_required_witnesses(bundle_count)
     if needs_gateways:
         _require_contact(address.name, await _list_exposed_gateways(deployment, client, names))
     membership = await client.add_replica(address)
@@ -53,6 +53,11 @@ async def add_replica(deployment: Deployment, client: OperatorClient, address: R
     return address.name
 
 
+def needs_informed_gateways(member_count: int, bundle_count: int, active_count: int) -> bool:
+    """Return whether one more bundle could let the cluster outgrow a list that a gateway accepts."""
+    return count_required_witnesses(member_count) > min(count_required_witnesses(bundle_count), active_count)
+
+
 async def remove_replica(
     deployment: Deployment, client: OperatorClient, name: str, report_progress: Callable[[str], None]
 ) -> None:
@@ -63,6 +68,8 @@ async def remove_replica(
         remaining_names = {item.name for item in replicas.values() if item.is_ready} - {name}
         if remaining_names:  # Otherwise the cluster has a better reason to refuse.
             await _check_gateways(deployment, client, name, remaining_names)
+    if name in replicas and replicas[name].member_state in CHECKED_REMOVAL_STATES:
+        await _require_known_members(deployment, client, name, replicas.keys() - {name})
     identities = map(get_identity, deployment.authority.list_certificates())
     serials = [item.serial for item in identities if (item.role, item.name) == (Role.REPLICA, name)]
     await client.remove_replica(name, serials)
@@ -155,11 +162,18 @@ async def _wait_for_gateways(
         await asyncio.sleep(POLL_INTERVAL_S)
 
 
+async def _require_known_members(
+    deployment: Deployment, client: OperatorClient, name: str, remaining_names: set[str]
+) -> None:
+    if exposed := await _list_exposed_gateways(deployment, client, remaining_names):
+        raise InputError(f"cannot remove {name}: {_describe_uninformed_gateways(list(exposed))}")
+
+
 def _describe_uninformed_gateways(descriptions: list[str]) -> str:
     return (
         f"{len(descriptions)} gateway(s) must first store the new member list, or they would trust a "
-        f"snapshot from before the growth: {', '.join(descriptions[:MAX_LISTED_GATEWAY_COUNT])}. "
-        "Let each connect with release 0.4.0 or later, or revoke it and enroll it again after the growth. "
+        f"snapshot of earlier members: {', '.join(descriptions[:MAX_LISTED_GATEWAY_COUNT])}. "
+        "Let each connect with release 0.4.0 or later, or revoke it and enroll it again after the change. "
         "Then repeat this command"
     )
 
