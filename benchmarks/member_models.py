@@ -10,6 +10,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).absolute().parents[1]))
 
 from tests.supervisor.start_gate.gate_model import GateModel, LostWriteError
+from tests.supervisor.start_gate.growth_model import GrowthModel
 from tests.supervisor.start_gate.test_cluster_lives import run_schedules
 
 
@@ -37,8 +38,9 @@ def main() -> None:
     seeds = range(options.first_seed, options.first_seed + options.schedules)
     with ProcessPoolExecutor(options.parallel) as executor:
         gate = executor.submit(explore_gate)
+        growth = executor.submit(GrowthModel(name_count=6).explore_states)
         outcomes = Counter(executor.map(run_seed, seeds, chunksize=20))
-    print(json.dumps({"gate": gate.result(), "schedules": outcomes}))
+    print(json.dumps({"gate": gate.result(), "growth_state_count": growth.result(), "schedules": outcomes}))
     sys.exit(bool(gate.result()["unrecoverable_count"] or outcomes["lost_write"] or outcomes["stalled"]))
 
 
