@@ -367,12 +367,11 @@ async def test_unlistable_directory_holds_up_no_catch_up_and_is_rebuilt(replicas
             assert replica.has_blob(ref)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="denied-blob-directory-blocks-all-replicas")
-async def test_directory_that_a_peer_may_not_read_holds_up_no_catch_up(replicas, monkeypatch):
-    ref = BlobRef(0, BlobKind.SEGMENT, 1, compute_digest(b"segment"))
-    for replica in replicas:
-        replica.disk.write_blob(ref, b"segment")
-    denied_directory, list_directory = replicas[2].config.data_directory / "blobs/0/1", blobs.os.listdir
+@pytest.mark.parametrize("denied_path", ["blobs/0/1", "blobs/0"])
+async def test_directory_that_a_peer_may_not_read_holds_up_no_catch_up(replicas, monkeypatch, denied_path):
+    store_blob(replicas, 1, b"segment")
+    denied_ref, later_ref = store_blob(replicas[2:], 1, b"denied"), store_blob(replicas[2:], 2, b"later")
+    denied_directory, list_directory = replicas[2].config.data_directory / denied_path, blobs.os.listdir
 
     def list_permitted_directory(directory):
         if directory == denied_directory:
@@ -380,4 +379,12 @@ async def test_directory_that_a_peer_may_not_read_holds_up_no_catch_up(replicas,
         return list_directory(directory)
 
     monkeypatch.setattr(blobs.os, "listdir", list_permitted_directory)
-    await asyncio.wait_for(replicas[0].store.catch_up(False), 2.0)
+    own_catch_up = asyncio.create_task(replicas[2].store.catch_up(False))
+    await asyncio.wait_for(replicas[0].store.catch_up(False), 30.0)
+    assert replicas[0].has_blob(later_ref) == (denied_path != "blobs/0")
+    copying = asyncio.create_task(replicas[0].store.copy_for_new_list())
+    assert not (await asyncio.wait([own_catch_up, copying], timeout=0.2))[0]
+
+    monkeypatch.setattr(blobs.os, "listdir", list_directory)
+    await asyncio.wait_for(asyncio.gather(own_catch_up, copying), 30.0)
+    assert replicas[0].has_blob(denied_ref)

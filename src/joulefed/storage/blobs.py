@@ -33,6 +33,10 @@ class BlobNotFoundError(UnavailableError):
     """Every replica that was asked answered that it has no intact copy."""
 
 
+class BlobPermissionError(UnavailableError):
+    """A replica may not read one of its own files or directories, which may be intact."""
+
+
 def compute_digest(data: bytes) -> str:
     return blake3(data).hexdigest()
 

@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection, Sequence
 from typing import TypeVar
 
 from joulefed.errors import UnavailableError
-from joulefed.storage.blobs import BlobNotFoundError
+from joulefed.storage.blobs import BlobNotFoundError, BlobPermissionError
 from joulefed.storage.local_replica import LocalReplica
 from joulefed.storage.peer_replica import PeerReplica
 from joulefed.storage.refs import BlobRef
@@ -35,9 +35,7 @@ async def collect_results(
     is_slow = False
     while not can_succeed():
         if not can_succeed(*requests.values(), *remaining):
-            is_absent = all(isinstance(error, BlobNotFoundError) for error in errors)
-            error_type = BlobNotFoundError if is_absent else UnavailableError
-            raise error_type(f"{failure_message}: {'; '.join(map(str, errors))}")
+            raise _choose_error_type(errors)(f"{failure_message}: {'; '.join(map(str, errors))}")
         while remaining and (is_slow or not hedge_delay_s or not can_succeed(*requests.values())):
             replica, is_slow = remaining.pop(0), False
             requests[start_request(replica)] = replica
@@ -52,6 +50,12 @@ async def collect_results(
             else:
                 results[replica] = request.result()
     return results
+
+
+def _choose_error_type(errors: Collection[BaseException]) -> type[UnavailableError]:
+    if not (error_types := set(map(type, errors)) - {BlobNotFoundError}):
+        return BlobNotFoundError
+    return BlobPermissionError if error_types == {BlobPermissionError} else UnavailableError
 
 
 async def read_with_hedging(replicas: Sequence[Replica], ref: BlobRef) -> tuple[Replica, bytes]:

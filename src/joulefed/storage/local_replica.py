@@ -8,7 +8,7 @@ from typing import TypeVar
 from joulefed.errors import UnavailableError
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.storage.backlog import Backlog
-from joulefed.storage.blobs import LocalBlobStore, compute_digest
+from joulefed.storage.blobs import BlobPermissionError, LocalBlobStore, compute_digest
 from joulefed.storage.refs import LOG_KINDS, BlobKind, BlobRef
 
 THREAD_COUNT = 4
@@ -103,4 +103,5 @@ async def _run_in_thread(executor: ThreadPoolExecutor, operation: Callable[[], R
     try:
         return await asyncio.get_running_loop().run_in_executor(executor, operation)
     except OSError as error:
-        raise UnavailableError(f"the local disk failed: {error}") from error
+        error_type = BlobPermissionError if isinstance(error, PermissionError) else UnavailableError
+        raise error_type(f"the local disk failed: {error}") from error

@@ -11,7 +11,7 @@ from joulefed.errors import UnavailableError
 from joulefed.protocol.fields import Counter
 from joulefed.protocol.membership import MAX_PARTITION_COUNT
 from joulefed.runtime.http import ChunkedBody
-from joulefed.storage.blobs import BlobNotFoundError, compute_digest, parse_file_name
+from joulefed.storage.blobs import BlobNotFoundError, BlobPermissionError, compute_digest, parse_file_name
 from joulefed.storage.local_replica import LocalReplica
 from joulefed.storage.refs import FILE_NAME_PATTERN, BlobRef
 
@@ -111,6 +111,8 @@ def _create_route(method: str, path: str, handler: Callable[[web.Request], Await
             return web.Response(status=400, text=str(error))
         except BlobNotFoundError as error:
             return web.Response(status=410, text=str(error))  # 404 would also match an unknown route.
+        except (BlobPermissionError, PermissionError) as error:
+            return web.Response(status=423, text=str(error))  # 403 would also match a revoked peer.
         except UnavailableError as error:
             return web.Response(status=503, text=str(error))
 

@@ -12,7 +12,7 @@ from joulefed.protocol.codec import rank_replicas
 from joulefed.protocol.membership import Membership
 from joulefed.runtime.http import send_http_request
 from joulefed.storage.backlog import Backlog
-from joulefed.storage.blobs import BlobNotFoundError
+from joulefed.storage.blobs import BlobNotFoundError, BlobPermissionError
 from joulefed.storage.local_replica import compute_digest_async
 from joulefed.storage.peer_api import (
     BLOBS_PATH,
@@ -25,6 +25,10 @@ from joulefed.storage.refs import BlobRef
 
 RESPONSE_TIMEOUT_S = 3.0
 MIN_TRANSFER_BYTES_PER_S = 4e6
+ERROR_TYPES: dict[int, type[UnavailableError]] = {
+    HTTPStatus.GONE: BlobNotFoundError,
+    HTTPStatus.LOCKED: BlobPermissionError,
+}
 
 
 class PeerReplica:
@@ -86,7 +90,7 @@ class PeerReplica:
         )
         if status == HTTPStatus.OK:
             return content
-        error_type = BlobNotFoundError if status == HTTPStatus.GONE else UnavailableError
+        error_type = ERROR_TYPES.get(status, UnavailableError)
         raise error_type(f"{self.name} answered {status}: {content.decode(errors='replace')}")
 
 

@@ -15,7 +15,7 @@ import structlog
 from joulefed.errors import UnavailableError
 from joulefed.protocol.membership import is_majority
 from joulefed.runtime.retries import retry_until_available
-from joulefed.storage.blobs import BlobNotFoundError, parse_file_name
+from joulefed.storage.blobs import BlobNotFoundError, BlobPermissionError, parse_file_name
 from joulefed.storage.hedging import read_with_hedging
 from joulefed.storage.local_replica import LocalReplica
 from joulefed.storage.peer_api import MAX_ROUNDS_PER_LISTING, RoundListing
@@ -48,14 +48,19 @@ class Repairer:
         self._has_differences = True  # Whether a peer may have blobs that this replica lacks.
         self._throttled_until_s = 0.0
         self._scrub_delay_s = 0.0
+        self._skipped_errors: tuple[type[UnavailableError], ...] = ()  # Of peers, during the catch-up.
 
     async def catch_up(self, is_disk_complete: bool) -> None:
         """Retry until the live rounds' blobs, and all that lack a majority of the peers, are durable here.
 
-        A complete disk waits for no peer, and only its live rounds are verified.
+        A complete disk waits for no peer, and only its live rounds are verified. What a peer may not read is
+        left to anti-entropy: that peer keeps it, and counts as failed, because its own catch-up waits for it.
         """
-        self._local.is_complete = is_disk_complete
-        await self._copy_needed_blobs(needs_every_name=not is_disk_complete)
+        self._local.is_complete, self._skipped_errors = is_disk_complete, (BlobPermissionError,)
+        try:
+            await self._copy_needed_blobs(needs_every_name=not is_disk_complete)
+        finally:
+            self._skipped_errors = ()
         self._local.is_complete = True
 
     async def copy_for_new_list(self) -> None:
@@ -106,6 +111,7 @@ class Repairer:
         membership, listings = self._peer_set.get_membership(), await self._list_peer_rounds(needs_every_name)
         round_ids = {round_id for listing in listings.values() for round_id in listing.round_ids}
         live_round_ids, peers = sorted(round_ids)[-LIVE_ROUND_COUNT:], list(listings)
+        round_ids.update(await self._local.list_round_ids())
         async for round_id, local_names, holders in self._compare_rounds(
             peers, round_ids - completed_round_ids
         ):
@@ -136,7 +142,8 @@ class Repairer:
         async def add_listing(peer: PeerReplica) -> None:
             for source in (peer, peer.get_supervisor()) if needs_every_name else (peer,):
                 try:
-                    listings[source] = await self._list_rounds(source)
+                    with suppress(*self._skipped_errors):
+                        listings[source] = await self._list_rounds(source)
                 except UnavailableError as error:
                     errors.setdefault(peer.name, error)
                 else:
@@ -190,13 +197,24 @@ class Repairer:
         ordered_ids = sorted(round_ids, reverse=True)
         for start in range(0, len(ordered_ids), MAX_ROUNDS_PER_LISTING):
             listings = await self._local.list_file_names(ordered_ids[start : start + MAX_ROUNDS_PER_LISTING])
-            peer_listings = [await peer.list_file_names(listings) for peer in peers]
+            peer_listings = [await self._list_file_names(peer, listings) for peer in peers]
             for round_id, local_names in listings.items():
                 holders = defaultdict(list)
                 for peer, listing in zip(peers, peer_listings, strict=True):
                     for name in listing[round_id]:
                         holders[name].append(peer.name)
                 yield round_id, local_names, holders
+
+    async def _list_file_names(
+        self, peer: PeerReplica, local_listings: dict[int, list[str]]
+    ) -> dict[int, list[str]]:
+        with suppress(*self._skipped_errors):
+            return await peer.list_file_names(local_listings)
+        listings: dict[int, list[str]] = defaultdict(list)
+        for round_id, local_names in local_listings.items():
+            with suppress(*self._skipped_errors):
+                listings |= await peer.list_file_names({round_id: local_names})
+        return listings
 
     def _select_retained(self, round_id: int, file_names: Iterable[str]) -> set[BlobRef]:
         refs = (parse_file_name(self._local.partition, round_id, name) for name in file_names)
@@ -221,9 +239,10 @@ class Repairer:
     async def _copy_blob(self, peers: Sequence[PeerReplica], ref: BlobRef) -> None:
         if not self._local.is_retained(ref):
             return
+        final_errors = (BlobNotFoundError, *self._skipped_errors)
         try:
             _, data = await read_with_hedging(peers, ref)
-        except BlobNotFoundError as error:
+        except final_errors as error:
             # Deleted by retention since the listing, or corrupt: a retry would not find it either.
             logger.warning("blob_not_copied", cause=str(error))
         else:
