@@ -3,15 +3,13 @@
 import resource
 import struct
 
-import pytest
 from msgspec.structs import replace
 
 from joulefed.supervisor.etcd import data as etcd_data
-from joulefed.supervisor.etcd.data import EtcdData, UnknownPositionError
+from joulefed.supervisor.etcd.data import EtcdData
 from tests.support.live_cluster import create_cluster
 
 
-@pytest.mark.xfail(strict=True, raises=UnknownPositionError, reason="etcd-boot-loop-blocks-all-replicas")
 def test_database_on_which_etcd_loops_counts_as_lost(tmp_path, monkeypatch):
     with create_cluster(tmp_path / "cluster") as cluster:
         config = replace(cluster.replica_configs["replica-1"], data_directory=tmp_path / "data")

@@ -80,3 +80,20 @@ def test_signal_or_lack_of_a_resource_leaves_the_position_unknown(config, tmp_pa
     executable.chmod(0o700)
     with pytest.raises(UnknownPositionError):
         data.read_position()
+
+
+@pytest.mark.parametrize(
+    ("has_record", "message"),
+    [(True, "unsupported storage version"), (False, "invalid downgrade; server version is lower")],
+)
+def test_crash_of_another_release_of_etcd_leaves_the_position_unknown(config, tmp_path, has_record, message):
+    executable, data = tmp_path / "etcd", EtcdData(replace(config, etcd_executable=tmp_path / "etcd"))
+    script = f'if [ "$2" = --data-dir={data.directory} ]; then echo "panic: {message}" >&2; exit 2; fi'
+    executable.write_text(
+        f'#!/bin/sh\necho "etcd Version: 3.4.0"\n{script}\nexec "{find_etcd().path}" "$@"\n'
+    )
+    executable.chmod(0o700)
+    if not has_record:
+        (data.directory / "etcd-version").unlink()
+    with pytest.raises(UnknownPositionError, match=rf"etcd 3\.4\.0 did not read .*{message}"):
+        data.read_position()

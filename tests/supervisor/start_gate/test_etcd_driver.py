@@ -9,8 +9,9 @@ from msgspec.structs import replace
 
 from joulefed.errors import UnavailableError
 from joulefed.storage.etcd_records import Header, KeyRange, Record
+from joulefed.supervisor.etcd.data import UnknownPositionError
 from joulefed.supervisor.start_gate import etcd_driver
-from joulefed.supervisor.start_gate.gate import GateState, Phase, Signal
+from joulefed.supervisor.start_gate.gate import GateState, Phase, Signal, apply_event
 from tests.supervisor.start_gate.gate_model import MEMBERSHIP
 
 
@@ -24,3 +25,22 @@ async def test_only_a_cluster_with_the_known_member_list_permits_a_rebuild(monke
     with pytest.raises(UnavailableError, match="generation=9") if stored_generation < 9 else nullcontext():
         signal = await etcd_driver.EtcdGateDriver._commit_epoch(driver, state, MEMBERSHIP.addresses[:1])
         assert signal is Signal.REBUILD_PERMITTED
+
+
+def test_unknown_position_permits_a_rebuild_only_after_consecutive_inspections():
+    driver, phases = Mock(_unknown_count=0, _member=Mock(crash_count=0)), []
+    killed = UnknownPositionError("signal 9")
+    driver._member.data.read_position.side_effect = outcomes = [killed, killed, None, killed, killed, killed]
+    for outcome in outcomes:
+        disk = etcd_driver.EtcdGateDriver._read_disk(driver, GateState(0))
+        if outcome is killed:
+            phases.append(apply_event(apply_event(GateState(0), disk, 0), Signal.REBUILD_PERMITTED, 1).phase)
+    assert phases == [*[Phase.UNREADABLE] * 4, Phase.JOINING]
+
+
+@pytest.mark.parametrize("has_other_version", [False, True])
+def test_crashes_of_a_running_member_prove_corruption_only_with_its_usual_etcd(has_other_version):
+    driver = Mock(_member=Mock(crash_count=2))
+    driver._member.data.has_other_version.return_value = has_other_version
+    etcd_driver.EtcdGateDriver._read_disk(driver, GateState(0))
+    assert driver._member.data.mark_corrupt.called != has_other_version

@@ -2,7 +2,8 @@
 
 No message of etcd is taken to mean damage, because each series has others. Instead, `check_machine` starts
 etcd on new data. If that works, and the member's own data does not, the data is at fault. A signal, a
-timeout or a lack of resources proves nothing, because its cause can end before that experiment.
+timeout or a lack of resources proves nothing, because its cause can end before that experiment. Nor
+does a crash of another release of etcd than the one that last served on the data.
 """
 
 import errno
@@ -14,7 +15,9 @@ import shutil
 import socket
 import subprocess
 import tempfile
+import zlib
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -30,7 +33,8 @@ from joulefed.supervisor.etcd.command import (
     get_etcd_directory,
     resolve_bind_address,
 )
-from joulefed.supervisor.etcd.executable import EtcdExecutable, find_etcd
+from joulefed.supervisor.etcd.executable import EtcdExecutable, find_etcd, format_version
+from joulefed.supervisor.etcd.pages import find_page_error
 from joulefed.supervisor.processes import set_parent_death_signal
 from joulefed.supervisor.start_gate.gate import MAX_FAILURE_COUNT, Disk, RaftPosition
 from joulefed.tls import create_client_context
@@ -57,12 +61,13 @@ MACHINE_ERROR_MESSAGES = (
     "newosproc",
     "file already locked",
     "listen tcp",
+    "downgrade",  # For data of release 0.3.0 or earlier, which has no record of its etcd.
 )
 logger = structlog.get_logger()
 
 
 class UnknownPositionError(UnavailableError):
-    """etcd runs on new data, but was killed, hung or lacked a resource on the member's own."""
+    """etcd runs on new data, and fails on the member's own in a way that proves no corruption."""
 
 
 class StopProof(msgspec.Struct, frozen=True):
@@ -84,6 +89,7 @@ class EtcdData:
         self._upgrade_path = self.directory / "upgraded"
         self._origin_id_path = config.data_directory / f"{ORIGIN_FILE_NAME}-id"
         self._founders_path = self.directory / "founders"
+        self._version_path = self.directory / "etcd-version"
 
     def get_executable(self) -> EtcdExecutable:
         """Return the etcd that the last inspection found. Raise InputError if there is none."""
@@ -105,12 +111,23 @@ class EtcdData:
 
     def record_start(self) -> None:
         """Call this before the member first connects to its peers."""
+        if not self._has_log():
+            self.record_version()
+        elif self.has_other_version():  # It may write what the recorded one cannot read.
+            self._write_version("unknown")
         if not self._upgrade_path.exists():
             replace_file(self._upgrade_path, b"")
         if self._origin_path.exists():
             self._origin_path.unlink()
             sync_path(self._config.data_directory)
             self._origin_id_path.unlink(missing_ok=True)
+
+    def record_version(self) -> None:
+        """Record that this release of etcd can run on the data."""
+        self._write_version(format_version(self.get_executable().version))
+
+    def has_other_version(self) -> bool:
+        return self._read_version() not in (None, format_version(self.get_executable().version))
 
     def create_first_entries(
         self, token: str, replicas: Sequence[ReplicaAddress], founder_ids: Iterable[str] = ()
@@ -119,6 +136,7 @@ class EtcdData:
         self.erase_data()
         replace_file(self._founders_path, " ".join(founder_ids).encode())
         self._upgrade_path.touch()
+        self.record_version()
         command = build_isolated_command(self._config, self.get_executable(), token, replicas)
         if not CAMPAIGN_PATTERN.search(log := self._boot_isolated(command)[0]):
             self.erase_data()
@@ -127,7 +145,7 @@ class EtcdData:
         sync_path(self.directory.parent)
 
     def read_position(self) -> RaftPosition | None:
-        """Return the end of the log, or None if the data is absent, marked corrupt, or crashes etcd twice.
+        """Return the end of the log, or None if the data is absent, proven corrupt, or crashes etcd twice.
 
         No etcd API reports it, so this boots the member in isolation and parses its log. If etcd fails for
         another cause than the data, this raises the error of `check_machine`, or UnknownPositionError.
@@ -136,6 +154,10 @@ class EtcdData:
         # Without a write-ahead log, etcd would start empty under its old member id.
         if not self._has_log() or self._corruption_path.exists():
             return None
+        with suppress(OSError):  # The boot shows whether the machine is at fault.
+            if cause := find_page_error((self.directory / "member/snap/db").read_bytes()):
+                logger.error("etcd_data_unusable", cause=cause)
+                return None
         command, crash_count = build_isolated_command(self._config, self.get_executable()), 0
         for _ in range(MAX_FAILURE_COUNT):
             log, exit_code = self._boot_isolated(command)
@@ -143,8 +165,11 @@ class EtcdData:
                 return position
             self.check_machine()
             crash_count += is_crash(exit_code, log)
-        if crash_count < MAX_FAILURE_COUNT:
-            raise UnknownPositionError(f"etcd did not read {self.directory}: {describe_exit(exit_code, log)}")
+        if crash_count < MAX_FAILURE_COUNT or self.has_other_version():
+            raise UnknownPositionError(
+                f"etcd {format_version(self.get_executable().version)} did not read {self.directory}, "
+                f"whose last etcd is {self._read_version() or 'unknown'}: {describe_exit(exit_code, log)}"
+            )
         logger.error("etcd_data_unusable", cause=find_exit_cause(log))
         return None
 
@@ -205,6 +230,15 @@ class EtcdData:
         except (OSError, msgspec.DecodeError):
             return None
         return proof if position is not None and proof.position == position else None
+
+    def _write_version(self, version: str) -> None:
+        if self._read_version() != version:
+            replace_file(self._version_path, f"{version} {zlib.crc32(version.encode())}".encode())
+
+    def _read_version(self) -> str | None:
+        """Return None if the file is absent or corrupt."""
+        version, _, checksum = _read_text(self._version_path).partition(" ")
+        return version if checksum == str(zlib.crc32(version.encode())) else None
 
     def _build_position(self, log: str) -> RaftPosition | None:
         position = _parse_position(log)

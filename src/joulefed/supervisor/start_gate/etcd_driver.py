@@ -71,6 +71,7 @@ STARTING_STOP_POLL_COUNT = 6  # With fewer etcd voters than replicas, a minority
 REINSPECT_INTERVAL_S = 20.0
 UNREADABLE_INTERVAL_S = 5.0
 UNREADABLE_AFTER_S = 10.0
+MAX_UNKNOWN_COUNT = 3  # Consecutive inspections without a result after which rule 1 rebuilds the member.
 MEMBERSHIP_TIMEOUT_S = 30.0
 DEFRAGMENT_INTERVAL_S = 60.0
 COMPARISON_INTERVAL_S = 2.0
@@ -94,7 +95,7 @@ class EtcdGateDriver(GateDriver):
         self._member = member
         super().__init__(config, workers, self._admin.own_store)
         self.revoked_serials = member.read_revoked_serials()  # Until etcd has a quorum.
-        self._failed_grant_count = 0
+        self._failed_grant_count = self._unknown_count = 0
         self._inspected_at_s = 0.0
         self._failing_since_s = math.inf
         self._inspected_disk = Disk()
@@ -104,7 +105,7 @@ class EtcdGateDriver(GateDriver):
 
     async def run_phase(self, state: GateState) -> Event:
         if state.phase in (Phase.STARTING, Phase.JOINING):
-            self._known_position = None
+            self._known_position, self._unknown_count = None, 0
         if state.phase is not Phase.INSPECTING:  # It may still run until the inspection has stopped it.
             self._member.isolate_from(state.isolated_serials)
         match state.phase:
@@ -130,6 +131,8 @@ class EtcdGateDriver(GateDriver):
                 return await self._run_with_member(self._promote_learner)
             case Phase.SERVING:
                 self.is_rebuilding = False
+                with contextlib.suppress(OSError):
+                    self._member.data.record_version()
                 self._failed_grant_count, self._member.crash_count, self._member.exit_cause = 0, 0, ""
                 return await self._run_with_member(
                     self._supervise_workers, self._run_defragmentation, self._watch_etcd_leader
@@ -222,7 +225,7 @@ class EtcdGateDriver(GateDriver):
         try:
             disk = await asyncio.to_thread(self._read_disk, state)
         except (OSError, JoulefedError) as error:
-            self._member.exit_cause, self._member.crash_count = str(error), 0
+            self._member.exit_cause, self._member.crash_count, self._unknown_count = str(error), 0, 0
             self._failing_since_s = min(self._failing_since_s, time.monotonic())
             if time.monotonic() - self._failing_since_s < UNREADABLE_AFTER_S:
                 raise UnavailableError(str(error)) from error
@@ -241,13 +244,16 @@ class EtcdGateDriver(GateDriver):
         elif self._member.exit_cause:
             data.check_machine()
         if self._member.crash_count >= gate.MAX_FAILURE_COUNT:
-            data.mark_corrupt(self._member.exit_cause)
+            if not data.has_other_version():
+                data.mark_corrupt(self._member.exit_cause)
             self._member.crash_count = 0
         try:
             self._known_position = data.read_position()
         except UnknownPositionError as error:
             self._member.exit_cause = str(error)
-            return Disk(is_unknown=True)
+            self._unknown_count += 1
+            return Disk(is_unknown=True, can_start=self._unknown_count >= MAX_UNKNOWN_COUNT)
+        self._unknown_count = 0
         data.get_executable()
         return data.describe_disk(self._known_position)
 

@@ -36,7 +36,7 @@ MAX_FAILURE_COUNT = 2  # Consecutive failures of etcd after which rule 1 rebuild
 class Phase(StrEnum):
     INSPECTING = "inspecting"  # Stopping etcd and the workers, then reading the log position.
     WAITING = "waiting"  # etcd is stopped until a rule holds.
-    UNREADABLE = "unreadable"  # etcd does not run on this machine, even on new data. The data is kept.
+    UNREADABLE = "unreadable"  # etcd does not run, and the data may be intact. It is kept.
     STARTING = "starting"  # etcd runs on its own data and catches up.
     JOINING = "joining"  # The member is removed, erased, added as a learner and promoted.
     SERVING = "serving"  # The workers run.
@@ -66,7 +66,7 @@ class Disk(msgspec.Struct, frozen=True):
     position: RaftPosition | None = None  # None if the data is absent or proven corrupt, or `is_unknown`.
     origin: str | None = None  # From `cluster bootstrap` or `cluster restore`, until the first start.
     is_unknown: bool = False  # The data could not be read, and may have the newest log.
-    can_start: bool = True  # False if etcd fails on this machine whatever its data.
+    can_start: bool = True  # False if etcd fails, and the machine may be the cause.
     origin_id: str = ""  # Random, from the command that wrote `origin`.
     founder_ids: frozenset[str] = frozenset()  # The `origin_id` of each disk that formed its etcd cluster.
 
