@@ -239,7 +239,7 @@ class Repairer:
     async def _copy_blob(self, peers: Sequence[PeerReplica], ref: BlobRef) -> None:
         if not self._local.is_retained(ref):
             return
-        final_errors = (BlobNotFoundError, *self._skipped_errors)
+        final_errors: tuple[type[UnavailableError], ...] = (BlobNotFoundError, *self._skipped_errors)
         try:
             _, data = await read_with_hedging(peers, ref)
         except final_errors as error:
