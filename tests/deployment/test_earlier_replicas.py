@@ -6,12 +6,15 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from joulefed.client import calls
 from joulefed.client.operator import OperatorClient
 from joulefed.coordinator.log.high_water import HighWaterMark, raise_high_water_mark
 from joulefed.coordinator.state.rounds import build_cluster_status
 from joulefed.deployment import access
 from joulefed.deployment.certificates import Authority
 from joulefed.errors import InputError
+from joulefed.protocol import endpoints
+from joulefed.protocol.identity import Role
 from tests.support.memory_log import MemoryLog
 
 
@@ -61,3 +64,24 @@ async def test_rollback_names_its_version_if_the_reply_does_not(client):
     client._wait_for_gap.return_value = replace(status, model_version=3)
     client.call_endpoint.return_value = replace(status, model_version=5)
     assert (await OperatorClient.roll_back_model(client, 1)).rollback_version == 4
+
+
+async def test_restore_with_a_renewed_gateway_needs_only_the_requests_of_0_2_0(authority, client, tmp_path):
+    async def call_endpoint(endpoint, parameters):
+        if endpoint is endpoints.RENEW:
+            raise calls.UnknownEndpointError("404: Not Found")
+        assert msgspec.to_builtins(parameters).keys() == {"serials", "is_complete"}
+
+    authority.issue_certificate(tmp_path / "gateway", Role.GATEWAY, "shed", farm_id="north")
+    authority.extend_certificate(*authority.list_certificates(), 800)
+    client.call_endpoint.side_effect = call_endpoint
+    await access._complete_restore(authority, client)
+    assert [call.args[0] for call in client.call_endpoint.await_args_list] == [
+        endpoints.RENEW,
+        endpoints.REVOKE,
+    ]
+
+
+async def test_revocation_without_a_restore_has_only_the_field_of_0_1_0(authority, client):
+    await access._send_revocations(authority, client)
+    assert msgspec.to_builtins(client.call_endpoint.await_args.args[1]).keys() == {"serials"}

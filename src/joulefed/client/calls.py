@@ -37,6 +37,10 @@ class OutdatedCommandError(JoulefedError):
     """The worker did nothing, because another command has been applied since the client's last status."""
 
 
+class UnknownEndpointError(JoulefedError):
+    """The replica runs a release without this endpoint."""
+
+
 class RevocationsPendingError(InputError):
     """A restored cluster did nothing, because it cannot tell whether the client's certificate is revoked."""
 
@@ -79,6 +83,8 @@ async def call_endpoint(
         raise OutdatedCommandError(cause)
     if status == HTTPStatus.LOCKED:
         raise RevocationsPendingError
+    if status == HTTPStatus.NOT_FOUND:
+        raise UnknownEndpointError(f"{url}: {cause}")
     if status >= 500:
         raise UnavailableError(f"{url}: {cause}")
     raise InputError(cause) if status == 400 else JoulefedError(f"{url}: {cause}")

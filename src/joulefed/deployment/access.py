@@ -13,13 +13,13 @@ from pathlib import Path
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from joulefed.audit.auditor import MissingBlobError, RemoteLog
-from joulefed.client.calls import RevocationsPendingError
+from joulefed.client.calls import RevocationsPendingError, UnknownEndpointError
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig
 from joulefed.coordinator.api.renewals import RenewalPage
 from joulefed.coordinator.log.high_water import HighWaterMark, raise_high_water_mark, read_high_water_mark
 from joulefed.coordinator.log.history import read_restored_key_ids
-from joulefed.coordinator.log.records import decode_stored
+from joulefed.coordinator.log.records import Control, decode_stored
 from joulefed.coordinator.log.restoration import MIN_SKIPPED_COUNT, advance_number
 from joulefed.deployment.bundles import SPECIFICATION_FILE_NAME, Deployment
 from joulefed.deployment.certificates import Authority, get_identity, get_serial
@@ -149,15 +149,21 @@ async def _complete_restore(authority: Authority, client: OperatorClient) -> Non
     if view.membership and (authority.directory.parent / SPECIFICATION_FILE_NAME).exists():
         Deployment(authority.directory.parent).record_membership(view.membership)
     await QuarantineRecord(authority).resend_farms(client, view.control.backup_command_count)
-    await send_renewals(authority, client)
-    key_ids = await read_restored_key_ids(RemoteLog(client).read_blob, view.control)
+    with suppress(UnknownEndpointError):  # Release 0.2.0 delivers no renewals.
+        await send_renewals(authority, client)
+    if view.commands.count:  # Earlier releases count no commands, and refuse this request.
+        await _send_unknown_key_farms(authority, client, view.control)
+    round_id = await choose_final_round_id(authority, client, view.round.round_id, view.commands.count)
+    _record_high_water_mark(authority, HighWaterMark(round_id, frozenset(authority.list_revoked_serials())))
+    await _send_revocations(authority, client, True, round_id if round_id > view.round.round_id else 0)
+
+
+async def _send_unknown_key_farms(authority: Authority, client: OperatorClient, control: Control) -> None:
+    key_ids = await read_restored_key_ids(RemoteLog(client).read_blob, control)
     farm_ids = sorted({get_identity(item).farm_id for item in authority.list_certificates()} - {"", *key_ids})
     for start in range(0, len(farm_ids), SERIALS_PER_REQUEST):
         page = Revocation([], unknown_key_farm_ids=tuple(farm_ids[start : start + SERIALS_PER_REQUEST]))
         await client.call_endpoint(endpoints.REVOKE, page)
-    round_id = await choose_final_round_id(authority, client, view.round.round_id, view.commands.count)
-    _record_high_water_mark(authority, HighWaterMark(round_id, frozenset(authority.list_revoked_serials())))
-    await _send_revocations(authority, client, round_id if round_id > view.round.round_id else 0)
 
 
 async def choose_final_round_id(
@@ -178,11 +184,13 @@ async def choose_final_round_id(
     return round_id
 
 
-async def _send_revocations(authority: Authority, client: OperatorClient, min_round_id: int = 0) -> None:
+async def _send_revocations(
+    authority: Authority, client: OperatorClient, completes_restore: bool = False, min_round_id: int = 0
+) -> None:
     revoked = sorted(authority.list_revoked_serials())
     for start in range(0, max(len(revoked), 1), SERIALS_PER_REQUEST):
         end = start + SERIALS_PER_REQUEST
-        page = Revocation(revoked[start:end], is_complete=end >= len(revoked), min_round_id=min_round_id)
+        page = Revocation(revoked[start:end], completes_restore and end >= len(revoked), min_round_id)
         await client.call_endpoint(endpoints.REVOKE, page)
         authority.confirm_revocations(page.serials)
 
