@@ -108,7 +108,13 @@ def abandon_round_with_idle_sensors(history):
     history.rounds.insert(0, RoundOutcome(2, RoundPhase.ABANDONED, version=1, quorum=1, update_count=0))
 
 
-def exceed_share_beside_idle_sensors(history):
+def exceed_share_beside_idle_sensors(history, third_connected_at_s=0.0):
+    connection = (
+        messages.Connect(history.layout),
+        messages.Connected(1, create_status(0, RoundPhase.PUBLISHED)),
+    )
+    for farm_id, time_s in (("farm", 0.0), ("other", 0.0), ("third", third_connected_at_s)):
+        history.exchanges.append(Exchange(farm_id, farm_id, "a", connection[0], time_s, connection[1]))
     for exchange in history.exchanges:
         exchange.received_at_s = exchange.sent_at_s + 0.1
     add_idle_sensors(history, 1, "other")
@@ -257,6 +263,12 @@ BREACHES = [
     ("farm.leaked_readings", lambda history: add_acceptance(history, sums=READING_MARKER)),
     ("farm.leaked_readings", lambda history: history.sync_times_s.update(c={READING_MARKER: 0.0})),
 ]
+
+
+@pytest.mark.parametrize(("connected_at_s", "is_exceeded"), [(9.0, True), (12.0, False)])
+def test_new_farm_lowers_the_share_only_for_later_jobs(history, connected_at_s, is_exceeded):
+    exceed_share_beside_idle_sensors(history, connected_at_s)
+    assert ("share.jobs_exceeded" in {violation.rule for violation in check_history(history)}) == is_exceeded
 
 
 def test_correct_history_has_no_violation(history):

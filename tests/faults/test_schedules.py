@@ -74,9 +74,6 @@ SCHEDULES = {
 def test_promises_hold_and_rounds_resume(name, tmp_path):
     schedule = Schedule(*SCHEDULES[name], recovers_without_operator=False)
     result = uvloop.run(run_schedule(schedule, tmp_path))
-    is_known_bug = name == "one_replica_and_real_devices" and not result.errors
-    if is_known_bug and {violation.rule for violation in result.violations} == {"share.jobs_exceeded"}:
-        pytest.xfail("journal/bug-farm-limit-rises-beside-eligible-sensors.md")
     assert result.has_passed, f"{result.format_report()}\nThe logs are in {tmp_path}"
     assert result.counts["rounds.published"] >= 2
     assert result.counts["updates.duplicate"] > 0

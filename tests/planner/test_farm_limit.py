@@ -77,3 +77,23 @@ def test_batch_replaces_the_jobs_of_a_farm_that_withholds_its_updates(result):
         [build_fast_farm(result=result), *(Farm(60) for _ in range(6))], 100, PolicyName.BATCH
     )
     assert all(fleet.run_round() for _ in range(3))
+
+
+@pytest.mark.parametrize(("capacity", "train_s"), [(0, 2), (60, 100)], ids=["local", "offload"])
+def test_offers_above_the_limit_are_cancelled_when_a_new_farm_lowers_it(capacity, train_s):
+    """With a quorum of 40, the limit is 16 for five farms and 13 for six."""
+    planner, farms, gateways = VirtualPartition(), np.arange(5).repeat(30), np.arange(5)
+    sensors = np.arange(len(farms))
+    planner.declare_gateways(build_gateways(gateways, farm=gateways, capacity=capacity))
+    planner.declare_sensors(
+        build_sensors(sensors, farm=farms, train_s=train_s, train_j=np.where(farms, 1, 0.1))
+    )
+    run_round(planner, 1, 40, build_reports(sensors, gateway=farms))
+    open_round(planner, 40, "incremental", round_id=2, opened_at_s=900.0)
+    report = build_reports(sensors[:0])._replace(senders=gateways[:1], takes_offers=np.ones(1, bool))
+    offered = commit_reports(planner, report, 890.0).offers["sensor"]
+    assert len(offered) == 16
+
+    planner.declare_gateways(build_gateways([5], farm=5))
+    plan = commit_reports(planner, report, 891.0)
+    assert len(np.union1d(np.setdiff1d(offered, plan.cancelled), plan.offers["sensor"])) == 13

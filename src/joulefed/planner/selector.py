@@ -12,7 +12,7 @@ from collections.abc import Callable, Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from joulefed.planner.arrays import build_records, match_keys, overwrite_records
+from joulefed.planner.arrays import build_records, match_keys, overwrite_records, rank_within_groups
 from joulefed.planner.estimates.contacts import record_relays
 from joulefed.planner.estimates.history import CYCLE_ROUND_COUNT, History
 from joulefed.planner.estimates.round_state import RoundState
@@ -233,6 +233,12 @@ def _add_offers(snapshot: Snapshot, admission: Admission, plan: Plan, holders: I
         if (is_conflicting := find_conflicting_offers(state.ledger, offers)).any():
             cancelled = np.union1d(cancelled, np.intersect1d(held, offers["sensor"][is_conflicting]))
             offers = offers.compress(~is_conflicting)
+        # The farms' limit falls within a round if a new farm connects.
+        farms = state.ledger.sensors.farm[held]
+        if ((excess_counts := -admission.farm_allowances[farms]) > 0).any():
+            ranks = rank_within_groups(farms, np.where(np.isin(held, cancelled), 0.0, 1.0))
+            cancelled = np.union1d(cancelled, excess := held[ranks < excess_counts])
+            offers = offers.compress(~np.isin(offers["sensor"], excess))
     records = terms.build_terms(holders, now_s)
     records["finish_by_s"] *= has_quota
     state.contacts.table.write_records(holders, records)

@@ -1,9 +1,10 @@
 """The bounds on one farm's share of a round. `check_versions` applies the bound on its weight."""
 
+import math
 from collections import Counter
 from collections.abc import Iterator
 
-from joulefed.protocol.messages import Declare, Declared
+from joulefed.protocol.messages import Connect, Connected, Declare, Declared
 from joulefed.protocol.outcomes import RoundPhase
 from tests.faults.checker.evidence import Evidence, Violation
 from tests.faults.checker.liveness import find_served_gateways, list_eligible_reports
@@ -36,9 +37,10 @@ def check_job_shares(evidence: Evidence) -> Iterator[Violation]:
         counts[upload.batch.round_id, upload.attempts[0].farm_id] += len(upload.batch.members)
     for (round_id, farm_id), update_count in counts.items():
         outcome = evidence.rounds.get(round_id)
-        if outcome is None or outcome.farm_count < 3:
+        if outcome is None or update_count <= outcome.quorum / 3:
             continue
-        if update_count <= max(1 / 3, 2 / outcome.farm_count) * outcome.quorum:
+        farm_count = min(outcome.farm_count, _count_farms_at_last_assignment(evidence, round_id, farm_id))
+        if farm_count < 3 or update_count <= 2 / farm_count * outcome.quorum:
             continue
         exchanges = [reports[0].exchange for reports in evidence.open_round_reports[round_id].values()]
         start_s = min(exchange.sent_at_s for exchange in exchanges)
@@ -58,3 +60,20 @@ def check_job_shares(evidence: Evidence) -> Iterator[Violation]:
                 f"{farm_id} has {update_count} updates in {outcome}, beside {other_count} eligible sensors"
             )
             yield Violation("share.jobs_exceeded", detail)
+
+
+def _count_farms_at_last_assignment(evidence: Evidence, round_id: int, farm_id: str) -> int:
+    """Count the farms that had connected when `farm_id` asked for the last job that yielded an update.
+
+    A job cannot be undone, so a farm that first connects after that does not lower the share.
+    """
+    times_s = []
+    for upload in evidence.acknowledged:
+        if (upload.batch.round_id, upload.attempts[0].farm_id) == (round_id, farm_id):
+            for member in upload.batch.members:
+                offers = evidence.offers[member.sensor_id].get(round_id, ())
+                replies = [held for held in offers if held.released_at_s == math.inf]
+                replies += evidence.job_replies[member.sensor_id].get(round_id, ())
+                times_s.append(min((item.exchange.sent_at_s for item in replies), default=math.inf))
+    connections = evidence.history.select_exchanges(Connect, Connected)
+    return len({exchange.farm_id for exchange in connections if exchange.received_at_s < max(times_s)})
