@@ -123,9 +123,6 @@ def test_plan_prices_jobs_with_the_cost_scale():
     assert assignments[2].mode == "sit_out"
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the first sensors to wake fill the channels before the fleet is known"
-)
 def test_first_round_waits_for_better_links_than_those_of_its_first_sensors():
     results = simulate_rounds(replace_quorum(draw_small_fleet(60), 5), PolicyName.INCREMENTAL, 1)
     assert count_abandoned_rounds(results) == 0

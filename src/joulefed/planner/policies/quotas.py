@@ -63,7 +63,14 @@ def fill_forecast_quota(
         if not forecast.is_limited_by_farms:
             poll_at_s[~is_scheduled] = np.inf
         if len(ranked := rows[~is_scheduled[rows]]):
-            turns_s = admit_ranked_jobs(snapshot, forecast, admission, options.select_rows(ranked))
+            asking = options.select_rows(ranked)
+            if snapshot.expects_unknown_sensors and elapsed_s < window_s:
+                # The first check-ins are a poor sample of the links, so a long transfer awaits the others.
+                max_airtime_s = min(window_s, state.floor_start_s)
+                is_short = asking.offload_airtime_s <= max_airtime_s, asking.local_airtime_s <= max_airtime_s
+                asking = asking.restrict_options(*is_short)
+                poll_at_s[ranked[~(is_short[0].any(axis=1) | is_short[1])]] = state.opened_at_s + window_s
+            turns_s = admit_ranked_jobs(snapshot, forecast, admission, asking)
             poll_at_s[ranked] = np.fmin(poll_at_s[ranked], turns_s)
     if is_scheduled.any():
         poll_at_s = np.fmin(poll_at_s, _admit_scheduled_jobs(snapshot, admission, options, asked_at_s))
