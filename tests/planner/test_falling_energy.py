@@ -1,7 +1,5 @@
 """`min_quorum` keeps rounds publishing while the fleet's energy falls."""
 
-import pytest
-
 from joulefed.protocol.outcomes import PolicyName
 from tests.support.worlds import build_world, run_rounds
 
@@ -17,7 +15,6 @@ model.parameter_count = 16384
 """
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-min-quorum-loses-rounds-while-energy-falls.md")
 def test_rounds_publish_at_a_lower_quorum_while_energy_falls():
     measures, _ = run_rounds(build_world(SCENARIO), PolicyName.INCREMENTAL, 8)
     assert measures.published_count >= 7

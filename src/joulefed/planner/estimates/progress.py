@@ -97,14 +97,15 @@ class Progress:
     def learn_round(self, is_published: bool, now_s: float) -> None:
         """Keep the success rates, the latencies and the gateways that are down for the next round."""
         state, statistics, table = self._state, self._state.statistics, self._state.history.gateways
-        # Without new evidence, each rate tends to the best other estimate. A rate that failed must not give
-        # every sensor a job in the next round.
+        # Without new evidence, each rate tends to the best other estimate. An outage, in which most jobs
+        # failed, must not give every sensor a job in the next round.
         offload_rate = (
             self.offload_rate + self.is_local.all() * (DEFAULT_SUCCESS_RATE - self.offload_rate) / 2
         )
         local_rate = self.local_rate if self.is_local.any() else (self.local_rate + self.offload_rate) / 2
-        statistics.offload_success_rate = float(offload_rate) if is_published else DEFAULT_SUCCESS_RATE
-        statistics.local_success_rate = local_rate if is_published else DEFAULT_SUCCESS_RATE
+        is_kept = is_published or 2 * np.count_nonzero(self.is_accepted) > len(self.is_accepted)
+        statistics.offload_success_rate = float(offload_rate) if is_kept else DEFAULT_SUCCESS_RATE
+        statistics.local_success_rate = local_rate if is_kept else DEFAULT_SUCCESS_RATE
         table.failed_at_s[~self.is_live & (state.ledger.gateways.contact_at_s < now_s)] = now_s
 
         # The latency follows the mean lateness of the offloads that were not held. Without a sample it tends

@@ -28,6 +28,7 @@ PEER_TIMEOUT_S = 5.0  # An older forecast is that of a stalled partition.
 # Of a round. Raising a farm's limit cannot be undone, so for it a job or a poll is lost only this long
 # overdue.
 LIMIT_TIMEOUT_FRACTION = 0.05
+MIN_LIMIT_SUCCESS_RATE = 0.5  # A lower rate raises a farm's limit no further.
 UNKNOWN_PEER_S = 2.0  # From the first check-in; see `has_unknown_peers`.
 
 
@@ -60,6 +61,7 @@ class Tally:
         self.pending_count = float(pending_counts @ (self.farm_success_rates / DEFAULT_SUCCESS_RATE) ** 2)
         self.live_job_count = int(np.count_nonzero(is_running | progress.is_accepted))
         self.success_rate = self._measure_success_rate(farms)
+        self._common_success_rate = _measure_common_rate(update_counts, trial_counts)
 
         is_waiting, is_healthy = options.is_feasible[arrived], ~options.is_last_resort[arrived]
         missing = options.sensors[:0] if self.has_window_ended else arrivals.find_missing_sensors()
@@ -73,6 +75,8 @@ class Tally:
         self.lossless_count = self.live_job_count + possible_count  # The updates if no further job is lost.
         healthy_count = int(self.possible_counts.sum()) + len(healthy_missing)
         self.last_resort_count = possible_count + len(missing) - healthy_count
+        missing_counts = np.bincount(ledger.sensors.farm.take(missing), minlength=ledger.farms.row_count)
+        self._farm_totals = self.farm_job_counts + self.possible_counts + missing_counts
         # Only losses take `offload_rate` below its default, and they show there first.
         has_losses = progress.offload_rate < DEFAULT_SUCCESS_RATE - 1e-9
         rate = min(self.success_rate, progress.offload_rate if has_losses else 1.0)
@@ -127,8 +131,8 @@ class Tally:
         is_new = self.expects_unknown_sensors and 4 * arrivals.unknown_count > arrivals.arrived_count
         return is_new or self.state.predictor.has_fleet_lost_energy or self.compute_last_resort_quota() > 0
 
-    def compute_limit_increase(self) -> float:
-        """Return by how many jobs the farms' limit must rise for the quorum to be within reach."""
+    def compute_limit_increase(self, success_rate: float) -> float:
+        """Return by how many jobs the farms' limit must rise to reach the quorum at `success_rate`."""
         state, count, gains = self.state, self.capped_update_count, [self.raised_update_counts]
         elapsed_s = state.get_elapsed_time(self.now_s)
         for peer in (peer for peer in self.peers if peer.farm_count):
@@ -139,7 +143,10 @@ class Tally:
                 gains.append(peer.raised_update_counts)
             else:  # It has long been stalled.
                 count += peer.accepted_count
-        margin_count = math.sqrt(max(self.missing_update_count, 0))  # Three standard deviations of the loss.
+        # The margin covers three standard deviations, and the losses beyond the default rate of `count`.
+        missing_count, rate = max(self.missing_update_count, 0), max(success_rate, MIN_LIMIT_SUCCESS_RATE)
+        margin_count = math.sqrt(missing_count * (1 - rate) / (1 - DEFAULT_SUCCESS_RATE))
+        margin_count += (missing_count + margin_count) * (DEFAULT_SUCCESS_RATE / rate - 1)
         if (lacking_count := state.spec.quorum - count) + margin_count <= 0:
             return 0.0
         lacking_counts = np.array([lacking_count, lacking_count + margin_count])
@@ -154,7 +161,18 @@ class Tally:
 
     def compute_farm_allowances(self) -> Floats:
         """Return how many more jobs each farm may have."""
-        limit = self.farm_limit + self.compute_limit_increase()
+        # A farm must not raise its limit by losing jobs, unless the round cannot publish without that farm.
+        rate = DEFAULT_SUCCESS_RATE - self._late_fraction * (DEFAULT_SUCCESS_RATE - self._common_success_rate)
+        measured_rate = min(rate, self.progress.offload_rate, self.progress.local_rate)
+        other_counts = self._farm_totals.sum() - self._farm_totals
+        for peer in self.peers:
+            is_current = peer.round_id == self.state.spec.round_id
+            other_counts += peer.tallied_counts[1] if is_current else peer.sensor_count
+        limit = self.farm_limit + np.where(
+            other_counts < self.state.spec.quorum,
+            self.compute_limit_increase(measured_rate),
+            self.compute_limit_increase(rate),
+        )
         allowances: Floats = np.maximum(limit - self.farm_job_counts, 0.0)
         return allowances
 
@@ -272,3 +290,9 @@ class Tally:
         gains = DEFAULT_SUCCESS_RATE * np.minimum(increases, excess_counts).sum(axis=1)
         gains += (increases - excess_counts).clip(0, further_counts) @ self.farm_success_rates
         return self.accepted_count + DEFAULT_SUCCESS_RATE * float(job_count), tuple(gains.tolist())
+
+
+def _measure_common_rate(update_counts: Floats, trial_counts: Floats) -> float:
+    """Return the success rate, up to the default, without the farm that lowers it most."""
+    rates = (update_counts.sum() - update_counts + 1) / (trial_counts.sum() - trial_counts + 1)
+    return min(float(rates.max(initial=0.0)), DEFAULT_SUCCESS_RATE)
