@@ -188,7 +188,13 @@ def _answer_check_ins(snapshot: Snapshot, admission: Admission, decisions: Recor
     state, ledger, now_s = snapshot.state, snapshot.state.ledger, admission.now_s
     jobless = (ledger.jobs.phase[decisions["sensor"]] <= JobPhase.OFFERED.value).nonzero()[0]
     balances = ledger.get_balances(decisions["sensor"][jobless], now_s)
-    is_bound = ledger.find_bound_sensors(balances.sensors)
+    is_bound = ledger.find_bound_sensors(balances.sensors, now_s)
+    # A sensor leaves a gateway that does not answer, so its offer there waits until that gateway is heard.
+    bound = balances.sensors[rows := is_bound.nonzero()[0]]
+    holders = ledger.jobs.holder[bound]
+    has_left = (holders != balances.relays[rows]) & (ledger.jobs.phase[bound] == JobPhase.OFFERED.value)
+    has_left &= ledger.gateways.contact_at_s[holders] < ledger.reports.woke_at_s[bound]
+    balances.goodput_bps[rows[has_left], ledger.gateways.slot[holders[has_left]]] = 0.0
     options = Options(state, balances._replace(is_bound=is_bound), now_s)
     reasons, poll_at_s = options.find_reasons(), np.full(len(jobless), np.inf)
     # A sensor whose poll time the gateway has chosen gets its decision only then.
@@ -230,7 +236,7 @@ def _add_offers(snapshot: Snapshot, admission: Admission, plan: Plan, holders: I
         queues = admission.queues.copy(admission.queues.free_slot_counts)  # Most offers never run.
         admission = Admission(queues, admission.farm_allowances, now_s)
         offers, cancelled = terms.offers.renew_offers(admission, holders, held, plan.decisions["sensor"])
-        if (is_conflicting := find_conflicting_offers(state.ledger, offers)).any():
+        if (is_conflicting := find_conflicting_offers(state.ledger, offers, now_s)).any():
             cancelled = np.union1d(cancelled, np.intersect1d(held, offers["sensor"][is_conflicting]))
             offers = offers.compress(~is_conflicting)
         # The farms' limit falls within a round if a new farm connects.

@@ -200,7 +200,24 @@ def test_affordable_job_is_delivered_although_the_link_fades_slowly_at_every_pol
     assert cost_j <= decision.estimated_j * (1 + 1e-9) <= farm.get_charge() * (1 + 1e-6)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-dead-gateway-offers-lose-round.md")
 async def test_sensor_gets_a_job_at_a_sibling_if_the_holder_of_its_offer_has_died():
     farm = await start_with_offer(LOCAL_PROFILE)
     assert farm.request_decision("sibling", goodput_bps={"sibling": 1e6}).gateway_id == "sibling"
+
+
+@pytest.mark.parametrize("moved_count", [1, 2])
+async def test_sensors_with_a_link_to_a_silent_holder_get_other_jobs_only_if_several_have_left_it(
+    moved_count,
+):
+    farm = MemoryFarm(LOCAL_PROFILE, goodput_bps={"g": 1e6, "sibling": 5e5})
+    for sensor_id in "ab":
+        farm.send_check_in(sensor_id=sensor_id)
+    farm.wait_for_assignment()
+    await farm.start_next_round()
+    assert list(farm.log.partition.ledger.jobs.phase) == [JobPhase.OFFERED] * 2
+
+    for sensor_id in "ab"[:moved_count]:
+        farm.send_check_in("sibling", sensor_id=sensor_id)
+    assert (farm.request_decision("sibling").gateway_id == "sibling") == (moved_count == 2)
+    await farm.log.end_round()
+    assert not (await audit_log(farm.log.read_blob, farm.log.view)).violations
