@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 
-from joulefed.protocol.outcomes import PolicyName
+from joulefed.protocol.outcomes import Mode, PolicyName
 from joulefed.simulation.experiment import replace_quorum
 from joulefed.simulation.single_plan import plan_round
 from joulefed.simulation.world.imported_fleet import ImportedFleet
 from tests.support.planner_fleet import build_reports
-from tests.support.planner_rounds import create_planner, run_round
+from tests.support.planner_rounds import create_planner, open_round, run_round
 from tests.support.small_fleets import (
     FULL_J,
     LOW_J,
@@ -126,3 +126,16 @@ def test_plan_prices_jobs_with_the_cost_scale():
 def test_first_round_waits_for_better_links_than_those_of_its_first_sensors():
     results = simulate_rounds(replace_quorum(draw_small_fleet(60), 5), PolicyName.INCREMENTAL, 1)
     assert count_abandoned_rounds(results) == 0
+
+
+@pytest.mark.parametrize("first_quorum", [4, 6])
+def test_offers_leave_the_slots_to_last_resorts_if_the_expected_sensors_are_too_few(first_quorum):
+    """Sensor 3 is no last resort, but affords no job until a report settles that of the first round."""
+    sensors, gateways = np.arange(6), np.arange(1)
+    planner = create_planner(6, capacity=3, train_s=300.0, storage_j=np.where(sensors == 3, LOW_J, FULL_J))
+    energy_j = [FULL_J] * 3 + [LOW_J] * 3
+    reports = build_reports(sensors, np.where(sensors < 3, 1e6, 5e5)[:, None], energy_j=energy_j)
+    run_round(planner, 1, first_quorum, reports, close_s=10.0)
+    open_round(planner, 4, "incremental", round_id=2, opened_at_s=900.0)
+    report = build_reports(sensors[:0])._replace(senders=gateways, takes_offers=np.ones(1, bool))
+    assert np.count_nonzero(planner.commit_reports(report, 890.0).offers["mode"] == Mode.OFFLOAD) < 3

@@ -81,14 +81,18 @@ class Forecast:
         """By farm: whether its jobs follow the schedule, because the fastest ones may not fill the quorum."""
         tally, state = self.tally, self.state
         now_s = max(tally.now_s, state.opened_at_s)
+        is_scheduled = np.zeros(state.ledger.farms.row_count, bool)
         # A late target means nothing while a part of the fleet is unknown.
         curve_count = sum(bool(peer.supply_curve) or not peer.farm_count for peer in tally.current_peers)
         is_known = tally.has_window_ended or (
             curve_count == len(tally.peers) and not tally.expects_unknown_sensors
         )
         if is_known and self.target.limit_at_s > now_s + MAX_TARGET_FRACTION * (state.limit_at_s - now_s):
-            return tally.get_expected_schedule().is_contended
-        return np.zeros(state.ledger.farms.row_count, bool)
+            is_scheduled |= tally.get_expected_schedule().is_contended
+        if tally.may_need_last_resorts():  # Those that have yet to wake may need the slots.
+            missing = state.arrivals.find_missing_sensors()
+            is_scheduled[state.ledger.sensors.farm[missing[state.ledger.find_last_resorts(missing)]]] = True
+        return is_scheduled
 
     def choose_jobs(
         self,

@@ -117,8 +117,18 @@ class Tally:
     def get_expected_schedule(self) -> Schedule:
         """Return the schedule of the known sensors that are expected to ask for a job."""
         is_expected, options = self.candidates.probabilities > 0, self.candidates.options
-        is_expected |= options.is_last_resort & (self.compute_last_resort_quota() > 0)
+        is_expected |= options.is_last_resort & (
+            self.may_need_last_resorts() or self.compute_last_resort_quota() > 0
+        )
         return self.get_schedule(is_expected[: self.candidates.known_count])
+
+    def may_need_last_resorts(self) -> bool:
+        """Unlike their quota, this does not count on missing sensors that are expected to afford no job."""
+        peers = self.current_peers
+        if not (self.last_resort_count and self.missing_count and len(peers) == len(self.peers)):
+            return False
+        count = self.live_job_count + int(np.count_nonzero(self.candidates.probabilities))
+        return count + sum(peer.healthy_update_count for peer in peers) < self.state.spec.quorum
 
     def has_unknown_peers(self, now_s: float) -> bool:
         """For a moment, a peer without a curve is assumed to have as many updates per sensor; then, none."""
