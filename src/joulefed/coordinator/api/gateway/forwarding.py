@@ -32,6 +32,7 @@ RETRY_AFTER_S = 0.2
 UNAVAILABLE_REPLY = Retry(RetryCause.UNAVAILABLE, RETRY_AFTER_S)
 _RELEASED_MESSAGE = encode_message(RELEASED_REPLY)
 FORWARDING_TIMEOUT_S = 12.0  # Above a takeover plus any wait in the owner's queue.
+PROBE_RETRY_S = 1.0  # A worker that is still starting drops a probe.
 ISOLATION_FACTOR = 2.0  # Of the failover timeout. No etcd election makes the store fail for this long.
 
 
@@ -79,7 +80,7 @@ class Forwarder:
         self._requests: dict[int, _HeldRequest] = {}  # Oldest first.
         self._returned_ids: list[int] = []  # Requests that the presumed owner did not take.
         self._size_bytes = 0
-        self._probed_at_s = 0.0
+        self._probed_at_s = self._reprobed_at_s = 0.0
         self._timer: asyncio.TimerHandle | None = None
 
     def forward_request(self, sender: Identity, request: Request, send_reply: ReplyCallback) -> None:
@@ -156,6 +157,12 @@ class Forwarder:
         self._close_outdated_stream()
         if self._stream is None or self._stream.is_closed:
             self._open_stream()
+        elif (
+            self._notifier.probe_times_s
+            and (time_s := time.monotonic()) > max(self._probed_at_s, self._reprobed_at_s) + PROBE_RETRY_S
+        ):
+            self._reprobed_at_s = time_s
+            self._stream.send_probe()
         returned_ids, self._returned_ids = self._returned_ids, []
         for request_id in filter(self._requests.__contains__, returned_ids):
             self._send_frame(request_id, self._requests[request_id].message)
