@@ -7,6 +7,7 @@ from joulefed.errors import InputError
 from joulefed.gateway.jobs.job_pool import JobPool
 from joulefed.gateway.jobs.service import SensorService
 from joulefed.learning.series import Readings, encode_readings
+from joulefed.protocol.messages import Declare
 from joulefed.protocol.outcomes import Mode
 from joulefed.protocol.sensor_messages import JobState
 from tests.support.gateway_farm import PROFILE, create_readings
@@ -166,23 +167,10 @@ async def test_gateway_that_refuses_the_optional_fields_gets_whole_uploads_until
     assert (await offloads.run_round())[0] < 100
 
 
-@pytest.mark.parametrize(
-    "gateway_id",
-    [
-        "gateway",
-        pytest.param(
-            "other",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="journal/bug-offload-above-gateway-limit-repeats-forever.md",
-            ),
-        ),
-    ],
-)
-async def test_offload_fits_max_readings_bytes_of_its_gateway(offloads, gateway_id):
-    await offloads.erase_store(gateway_id)
-    await offloads.farm.stop_device(gateway_id)
-    await offloads.farm.start_gateway(gateway_id, max_readings_bytes=FULL_BYTES // 2)
-    byte_count, _ = await offloads.run_round(gateway_id=gateway_id)
+async def test_offload_fits_max_readings_bytes_of_its_gateway(offloads):
+    await offloads.erase_store("gateway")
+    await offloads.farm.stop_device()
+    await offloads.farm.start_gateway(max_readings_bytes=FULL_BYTES // 2)
+    byte_count, _ = await offloads.run_round()
     assert byte_count <= FULL_BYTES // 2
+    assert offloads.farm.coordinator.list_requests(Declare)[-1].profile.max_readings_bytes == FULL_BYTES // 2

@@ -31,7 +31,7 @@ from joulefed.planner.ledger.energy import compute_full_level
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.ledger.tables import JobPhase
 from joulefed.planner.types import Floats, Indexes
-from joulefed.protocol.messages import GatewayProfile, SensorProfile
+from joulefed.protocol.messages import SensorProfile
 from joulefed.protocol.operator import ArchivedRound
 from joulefed.protocol.sensor_energy import DAY_S
 from joulefed.runtime.output_files import stage_output_file
@@ -250,7 +250,7 @@ def _list_gateways(partition: Partition) -> Columns:
         "farm_id": [entry.farm_id for entry in entries],
         **{
             name: [_format_number(row.get(name)) for row in rows]
-            for name in (*GatewayProfile.__struct_fields__, "backhaul_bps", "backhaul_rtt_s")
+            for name in ("capacity", "core_count", "job_cpu_s", "backhaul_bps", "backhaul_rtt_s")
         },
     }
 

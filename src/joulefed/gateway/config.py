@@ -88,7 +88,7 @@ class GatewayConfig(ClientConfig, frozen=True, kw_only=True):
 
     @property
     def profile(self) -> GatewayProfile:
-        return GatewayProfile(self.capacity, self.core_count, self.job_cpu_s)
+        return GatewayProfile(self.capacity, self.core_count, self.job_cpu_s, self.max_readings_bytes)
 
 
 def format_coap_uri(transport: Transport, host: str, port: int) -> str:

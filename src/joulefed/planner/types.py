@@ -29,6 +29,7 @@ GATEWAY_DTYPE = np.dtype(
         ("capacity", "<i8"),
         ("core_count", "<i8"),
         ("job_cpu_s", "<f8"),
+        ("max_readings_bytes", "<i8"),
     ]
 )
 # The log stores reports and decisions. A field that a stored row lacks reads as 0.

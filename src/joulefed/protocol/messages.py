@@ -54,6 +54,7 @@ class GatewayProfile(Row, frozen=True):
     capacity: Count
     core_count: PositiveCount
     job_cpu_s: NonNegative
+    max_readings_bytes: Count = 0  # Of an offload. 0 if unknown, as until release 0.3.0.
 
 
 class GatewayHealth(Row, frozen=True):

@@ -59,6 +59,7 @@ class SensorResources:
         else:
             if request.opt.block1 is not None:
                 self._service.upload_timeouts.record_block(sensor.sensor_id)
+                self._service.airtime.record_transfer(sensor.sensor_id)
             size_limit = self._service.get_size_limit(sensor, request_type)
             body = self._buffers.assemble_request(sensor.sensor_id, request, size_limit)
             reply = self._service.handle_request(sensor, decode_payload(body, request_type))

@@ -150,6 +150,8 @@ class SensorService:
         if not self.rounds.is_open(round_id):
             raise JobRefusedError(round_id, JobState.LATE, f"round {round_id} is not open")
         status = self.rounds.status
+        if not isinstance(request, AirtimeRequest):
+            self.airtime.record_transfer(sensor.sensor_id)
         match request:
             case AirtimeRequest():
                 if request.transfer is Transfer.SLICE:
@@ -174,7 +176,9 @@ class SensorService:
             if is_offload:
                 self._check_capacity(request.round_id)
             deadline_s = now_s + self.rounds.get_time_to_deadline()
-            wait_s = self.airtime.reserve_airtime(sensor.sensor_id, request, now_s, deadline_s) - now_s
+            is_known = self.rounds.core.is_job_known(sensor.sensor_id)
+            start_s = self.airtime.reserve_airtime(sensor.sensor_id, request, now_s, deadline_s, is_known)
+            wait_s = start_s - now_s
         except JobRefusedError:
             if is_offload:
                 self._report_missing_upload(request.round_id, sensor.sensor_id)

@@ -151,6 +151,10 @@ class RoundCore:
             return self._answer_first_request(report, now_s)
         return self._answer_poll(exchange, report, now_s)
 
+    def is_job_known(self, sensor_id: str) -> bool:
+        """Return whether the sensor's job in the open round came through this gateway."""
+        return sensor_id in self._plan.assigned_ids
+
     def is_backhaul_down(self, now_s: float) -> bool:
         factor = OFFER_TIMEOUT_FACTOR if self._plan.terms else 1
         return now_s > self._silent_since_s + factor * self._timeout_s
@@ -290,7 +294,10 @@ class RoundCore:
         plan.needs_repair |= plan.unaffordable_count == MAX_UNAFFORDABLE_COUNT
         # A sibling's queues are unknown here. The coordinator's repair corrects for them.
         queues = plan.queues if offer.gateway_id == self._gateway_id else JobQueues(self.profile)
-        is_full = queues is plan.queues and queues.offload_count >= self.profile.capacity
+        is_full = queues is plan.queues and (
+            queues.offload_count >= self.profile.capacity
+            or 0 < self.profile.max_readings_bytes < price.upload_bytes
+        )
         start_s = max(now_s, self.view.opens_at_s)
         if (
             not is_affordable

@@ -22,6 +22,7 @@ class GatewayTable(Table):
     capacity: Indexes = add_column("i8", 0)
     core_count: Indexes = add_column("i8", 1)
     job_cpu_s: Floats = add_column("f8", 0.0)
+    max_readings_bytes: Indexes = add_column("i8", 0)  # 0 for no limit.
     is_disabled: Mask = add_column("?", False)  # Revoked or without labels, so no link to it counts.
     job_count: Indexes = add_column("i8", 0)  # Offloads of the newest round, offered ones included.
     previous_job_count: Indexes = add_column("i8", 0)

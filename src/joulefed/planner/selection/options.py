@@ -75,7 +75,9 @@ class Options:
 
         unqueued_s = costs.offload_airtime_s + table.job_cpu_s.take(costs.gateways)
         unqueued_s[~(costs.offload_j <= spendable_j[:, None])] = np.inf
-        offload_s = np.where((state.slot_counts > 0).take(costs.gateways), unqueued_s, np.inf)
+        max_bytes = np.where(table.max_readings_bytes > 0, table.max_readings_bytes, np.inf)
+        max_bytes = np.where(state.slot_counts > 0, max_bytes, -1.0)
+        offload_s = np.where(costs.offload_bytes <= max_bytes.take(costs.gateways), unqueued_s, np.inf)
         self.offload_airtime_s = np.where(offload_s <= remaining_s, costs.offload_airtime_s, np.inf)
         self.duration_s = np.minimum(find_row_minimums(offload_s), local_s)  # The shortest, without queues.
         self.is_feasible: Mask = self.duration_s <= remaining_s
