@@ -296,6 +296,7 @@ class Release(Row, frozen=True):
 
     round_id: Counter
     sensor_id: Name
+    is_of_decision: bool = False  # Instead, the round closed before the sensor heard of a decision's job.
 
 
 class CheckIns(Message, frozen=True):

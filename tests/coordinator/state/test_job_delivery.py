@@ -221,3 +221,18 @@ async def test_sensors_with_a_link_to_a_silent_holder_get_other_jobs_only_if_sev
     assert (farm.request_decision("sibling").gateway_id == "sibling") == (moved_count == 2)
     await farm.log.end_round()
     assert not (await audit_log(farm.log.read_blob, farm.log.view)).violations
+
+
+@EACH_MODE
+@pytest.mark.parametrize(
+    ("is_delivered", "age_s", "is_settled"), [(False, 0.0, True), (False, 1e5, False), (True, 0.0, False)]
+)
+async def test_undelivered_job_is_settled_by_a_measurement_after_the_deadline(
+    profile, is_delivered, age_s, is_settled
+):
+    farm = MemoryFarm(profile, energy_j=2.7 if profile is OFFLOAD_PROFILE else 5.0)
+    farm.request_decision() if is_delivered else farm.wait_for_assignment()
+    for _ in range(2):
+        await farm.log.end_round()
+        farm.open_round()
+    assert (farm.request_decision(age_s=age_s).mode is not Mode.SIT_OUT) == is_settled

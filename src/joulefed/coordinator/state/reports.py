@@ -111,6 +111,7 @@ class ResolvedCheckIns(msgspec.Struct, frozen=True, gc=False):
     goodputs_bps: list["array[float]"]  # By gateway of `farm`, and then by check-in.
     hand_overs: bytes
     releases: bytes
+    undelivered_jobs: bytes
     lost_jobs: bytes
 
 
@@ -165,7 +166,8 @@ def resolve_check_ins(registry: Registry, sender: Identity, request: CheckIns) -
         _pack_check_ins(check_ins, sensors),
         [array("d", [item.goodput_bps.get(name, 0.0) for item in check_ins]) for name in farm.gateways],
         b"".join(hand_overs),
-        pack_claims(request.releases),
+        pack_claims(item for item in request.releases if not item.is_of_decision),
+        pack_claims(item for item in request.releases if item.is_of_decision),
         pack_claims(request.lost_jobs),
     )
 
@@ -328,4 +330,9 @@ def _build_hand_overs(ledger: Ledger, requests: Sequence[ResolvedCheckIns], now_
 
 def _find_releases(ledger: Ledger, requests: Sequence[ResolvedCheckIns]) -> Indexes:
     columns = _JOB_CLAIM.unpack_rows(request.releases for request in requests).view("<i8").reshape(-1, 4).T
-    return np.unique(columns[0].compress(ledger.find_releasable_offers(*columns)), return_index=True)[0]
+    jobs = _JOB_CLAIM.unpack_rows(request.undelivered_jobs for request in requests)
+    is_valid = ledger.find_releasable_jobs(jobs["sensor"], jobs["round_id"], jobs["gateway"])
+    sensors = np.append(
+        columns[0].compress(ledger.find_releasable_offers(*columns)), jobs["sensor"][is_valid]
+    )
+    return np.unique(sensors, return_index=True)[0]

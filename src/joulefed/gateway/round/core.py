@@ -100,6 +100,7 @@ class RoundCore:
         self._updates = WaitingUpdates()
         self._sealed_at_s = -math.inf
         self._reserve_j = 0.0
+        self._delivered_round_ids: dict[str, int] = {}  # By sensor: of the last job that it was told to run.
         # The events for the next report, as ordered sets.
         self._hand_overs: dict[HandOver, None] = {}
         self._releases: dict[Release, None] = {}
@@ -126,6 +127,7 @@ class RoundCore:
         if (status.round_id, is_open) == (previous.round_id, previous.phase is RoundPhase.OPEN):
             return
         self._releases |= {Release(previous.round_id, sensor_id): None for sensor_id in self._plan.offers}
+        self._release_undelivered_jobs(previous.round_id, sorted(self._plan.assigned_ids))
         self._plan = _RoundPlan(JobQueues(self.profile))
         self._report_at_s = -math.inf if is_open else now_s + IDLE_REPORT_INTERVAL_S
         self._report_by_s = now_s if is_open else math.inf
@@ -206,7 +208,9 @@ class RoundCore:
         assigned_ids = self._relay.record_decisions(reply, self._sent_at_s, now_s)
         if self.view.is_open(reply.status.round_id, now_s):
             self._record_repair(reply, assigned_ids)
-        elif not self._is_round_open(now_s):
+            return
+        self._release_undelivered_jobs(reply.status.round_id, assigned_ids)
+        if not self._is_round_open(now_s):
             self._report_at_s = now_s + IDLE_REPORT_INTERVAL_S
 
     def record_failure(self, error: str, is_rejected: bool) -> None:
@@ -283,6 +287,11 @@ class RoundCore:
         if self._plan.offers.pop(sensor_id, None):
             self._releases[Release(self.view.status.round_id, sensor_id)] = None
 
+    def _release_undelivered_jobs(self, round_id: int, sensor_ids: list[str]) -> None:
+        for sensor_id in sensor_ids:
+            if self._delivered_round_ids.get(sensor_id, 0) < round_id:
+                self._releases[Release(round_id, sensor_id, is_of_decision=True)] = None
+
     def _use_offer(self, offer: Offer, report: CheckIn, now_s: float) -> Decision | None:
         """Hand `offer` over and return its job, or else release it."""
         plan, known = self._plan, self._relay.profiles[report.sensor_id]
@@ -319,6 +328,7 @@ class RoundCore:
     def _record_hand_over(self, job: Decision, upload_bytes: int, report: CheckIn, now_s: float) -> None:
         offer, status = self._plan.offers.pop(report.sensor_id), self.view.status
         self._plan.assigned_ids.add(report.sensor_id)
+        self._delivered_round_ids[report.sensor_id] = status.round_id
         start_s = now_s + (job.wait_s or 0.0)  # `take_report` makes it a duration.
         row = HandOver(
             status.round_id,
@@ -414,6 +424,7 @@ class RoundCore:
         if not exchange.is_job_started and job.gateway_id == self._gateway_id:
             self._plan.queues.book_job(poll.sensor_id, job.mode, airtime_s, now_s)
         exchange.is_job_started = True
+        self._delivered_round_ids[poll.sensor_id] = self.view.status.round_id
         self._relay.keep_exchange(exchange)
         return job
 

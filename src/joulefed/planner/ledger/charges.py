@@ -9,6 +9,7 @@ An offer is charged at its limit, as if it ran. Most are then resolved by their 
 charge to the job's cost, and a release removes it. That is safe only while a single connection of a single
 gateway has received offers for the sensor. An offer that stays unresolved is settled by a measurement that
 certainly follows its round's deadline, or the crash of a gateway would lock its sensors' budgets for hours.
+So is a job whose gateway reports that the round closed before it was delivered.
 """
 
 import numpy as np

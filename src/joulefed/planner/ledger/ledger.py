@@ -283,7 +283,7 @@ class Ledger:
         if (is_outdated := steps < 0).any():
             expired_round_ids = self.expiries.find_expired_rounds(now_s, rows["age_s"])
             is_outdated &= self.reports.recorded_round_id[sensors] >= expired_round_ids
-            is_mqtt = (rows["boot_count"] == 0) & (rows["energy_j"] == MQTT_BUDGET_J)
+            is_mqtt = _find_mqtt_reports(rows["boot_count"], rows["energy_j"])
             is_outdated &= ~(is_mqtt & (rows["sequence"] == self.round_id))
         return steps, is_outdated
 
@@ -438,6 +438,8 @@ class Ledger:
         moved_counts = np.bincount(jobs.holder[has_moved], minlength=table.row_count)
         is_down = moved_counts[holders] >= MIN_MOVED_SENSOR_COUNT
         is_down |= reports.goodput_bps[sensors, table.slot[holders]] == 0
+        # Every gateway checks in for an MQTT sensor, and the holder runs its offer without any reply.
+        is_down &= ~_find_mqtt_reports(reports.boot_count[sensors], reports.energy_j[sensors])
         silence_s = now_s - np.maximum(table.contact_at_s[holders], reports.woke_at_s[sensors])
         is_silent: Mask = silence_s >= min(HOLDER_TIMEOUT_S, self.expiries.deadline_s[-1] / 3)
         return is_silent & is_down & has_moved[sensors]
@@ -464,6 +466,11 @@ class Ledger:
         is_valid &= (charges.resolver[sensors] == senders) | (self.jobs.holder[sensors] == senders)
         is_valid &= offer_numbers >> SEQUENCE_BITS == report_numbers >> SEQUENCE_BITS
         return np.asarray(is_valid & (offer_numbers < report_numbers))
+
+    def find_releasable_jobs(self, sensors: Indexes, round_ids: Indexes, senders: Indexes) -> Mask:
+        """Return whose newest charge is a job of `round_ids`, and has not left `senders` for a sibling."""
+        is_valid = ~self.charges.find_offers(sensors) & (self.charges.job_round_ids[sensors, -1] == round_ids)
+        return np.asarray(is_valid & (self.reports.relay[sensors] == senders))
 
     def find_held_offers(self, holders: Indexes) -> Indexes:
         """Return the sensors, in order, with an offer at one of `holders`. It reads only their farms."""
@@ -566,8 +573,13 @@ class Ledger:
         self._start_jobs(sensors)
 
     def _release_offers(self, sensors: Indexes) -> None:
-        """Release the offer behind the newest charge of `sensors`, which may be of an earlier round."""
-        jobs, sensors = self.jobs, sensors[self.charges.find_offers(sensors)]
+        """Release the offer behind the newest charge of `sensors`, which may be of an earlier round.
+
+        A sibling may have delivered a decision's job, so that stays charged, like an unresolved offer.
+        """
+        undelivered = sensors[~(is_offer := self.charges.find_offers(sensors))]
+        self.charges.write_rows(undelivered, offer_bits=self.charges.offer_bits[undelivered] | 1, resolver=-1)
+        jobs, sensors = self.jobs, sensors[is_offer & (self.jobs.phase[sensors] < _RUNNING)]
         jobs.write_rows(sensors, phase=JobPhase.NONE.value)
         sensors = sensors[self.charges.resolver[sensors] >= 0]
         self._change_charges(sensors, np.zeros(len(sensors)))
@@ -588,3 +600,7 @@ class Ledger:
             self._start_jobs(offered)
         jobs.write_rows(sensors, phase=phase.value, ended_at_s=now_s)
         return len(sensors)
+
+
+def _find_mqtt_reports(boot_counts: Indexes, energy_j: Floats) -> Mask:
+    return np.asarray((boot_counts == 0) & (energy_j == MQTT_BUDGET_J))

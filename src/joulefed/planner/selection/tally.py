@@ -127,7 +127,7 @@ class Tally:
         peers = self.current_peers
         if not (self.last_resort_count and self.missing_count and len(peers) == len(self.peers)):
             return False
-        count = self.live_job_count + int(np.count_nonzero(self.candidates.probabilities))
+        count = self.live_job_count + float(self.candidates.probabilities.sum())
         return count + sum(peer.healthy_update_count for peer in peers) < self.state.spec.quorum
 
     def has_unknown_peers(self, now_s: float) -> bool:
