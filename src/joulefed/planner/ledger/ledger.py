@@ -442,7 +442,7 @@ class Ledger:
         is_down &= ~_find_mqtt_reports(reports.boot_count[sensors], reports.energy_j[sensors])
         silence_s = now_s - np.maximum(table.contact_at_s[holders], reports.woke_at_s[sensors])
         is_silent: Mask = silence_s >= min(HOLDER_TIMEOUT_S, self.expiries.deadline_s[-1] / 3)
-        return is_silent & is_down & has_moved[sensors]
+        return np.asarray(is_silent & is_down & has_moved[sensors])
 
     def find_obsolete_offers(self, sensors: Indexes) -> Mask:
         """Return whose offers a new profile, a lower capacity or a disabled gateway has overtaken."""

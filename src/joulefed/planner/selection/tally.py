@@ -302,7 +302,7 @@ class Tally:
         return self.accepted_count + DEFAULT_SUCCESS_RATE * float(job_count), tuple(gains.tolist())
 
 
-def _measure_common_rate(update_counts: Floats, trial_counts: Floats) -> float:
+def _measure_common_rate(update_counts: Indexes, trial_counts: Indexes) -> float:
     """Return the success rate, up to the default, without the farm that lowers it most."""
     rates = (update_counts.sum() - update_counts + 1) / (trial_counts.sum() - trial_counts + 1)
     return min(float(rates.max(initial=0.0)), DEFAULT_SUCCESS_RATE)
