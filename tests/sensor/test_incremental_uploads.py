@@ -174,3 +174,7 @@ async def test_offload_fits_max_readings_bytes_of_its_gateway(offloads):
     byte_count, _ = await offloads.run_round()
     assert byte_count <= FULL_BYTES // 2
     assert offloads.farm.coordinator.list_requests(Declare)[-1].profile.max_readings_bytes == FULL_BYTES // 2
+    for _ in range(2):
+        await offloads.run_round()
+    assert [(await offloads.run_round())[0] for _ in range(3)] == [HEADER_BYTES + ROW_BYTES] * 3
+    assert offloads.job_readings.pop() == offloads.hardware.read_readings(FULL_BYTES // 2)

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 import numpy as np
 import structlog
 
+from joulefed.gateway.config import MAX_READINGS_BYTES
 from joulefed.gateway.jobs.screening import mask_faulty_values, read_newest_rows, read_screened_windows
 from joulefed.gateway.store.farm_store import Retirement, SensorRecord
 from joulefed.gateway.store.placements import Placement, find_current_placement
@@ -136,7 +137,7 @@ class JobReadings:
 
     def _find_rows(self, sensor_id: str, expected: StoredReadings) -> Readings | None:
         span_s = (expected.oldest_unix_s - 1, expected.newest_unix_s)
-        rows = self.store.read_range(sensor_id, *span_s, self.max_bytes)
+        rows = self.store.read_range(sensor_id, *span_s, MAX_READINGS_BYTES)  # Of several uploads.
         if sensor_id in self.omitted_times_s:
             is_sent = ~np.isin(rows.times_s, self.omitted_times_s[sensor_id])
             rows = Readings(rows.times_s[is_sent], rows.values[is_sent])
