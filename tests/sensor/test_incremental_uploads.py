@@ -176,5 +176,6 @@ async def test_offload_fits_max_readings_bytes_of_its_gateway(offloads):
     assert offloads.farm.coordinator.list_requests(Declare)[-1].profile.max_readings_bytes == FULL_BYTES // 2
     for _ in range(2):
         await offloads.run_round()
+    assert offloads.farm.gateways["gateway"]._service.readings.flush_queue()
     assert [(await offloads.run_round())[0] for _ in range(3)] == [HEADER_BYTES + ROW_BYTES] * 3
     assert offloads.job_readings.pop() == offloads.hardware.read_readings(FULL_BYTES // 2)
