@@ -49,6 +49,8 @@ REPORT_DTYPE = np.dtype(
         ("capacity_j", "<f4"),  # 0 stands for `storage_j`.
         ("gauge_step_j", "<f4"),
         ("remaining_life_s", "<f4"),  # Of a cell's service life; otherwise 0.
+        ("service_end_unix_s", "<f8"),  # These two are a cell's declaration; 0 if unknown.
+        ("service_life_s", "<f8"),
         ("elapsed_life_fraction", "<f8"),  # Of a cell within its service life; otherwise 0.
         ("max_elapsed_s", "<f8"),  # Since the previous report, if the clock has stepped since; otherwise 0.
         ("waited_s", "<f8"),  # Since the sensor's request.

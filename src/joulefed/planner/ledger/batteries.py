@@ -54,6 +54,8 @@ class BatteryTable(Table):
     daily_recovery_j: Floats = add_column("f4", 0.0)
     # Only for cells.
     remaining_life_s: Floats = add_column("f4", 0.0)
+    service_end_unix_s: Floats = add_column("f8", 0.0)
+    counted_life_s: Floats = add_column("f8", 0.0)  # The remaining life by the elapsed times, not by a date.
     allowance_j: Floats = add_column("f8", 0.0)
     lowest_reading_j: Floats = add_column("f8", 0.0)
     counted_j: Floats = add_column("f8", 0.0)  # Used of `lowest_reading_j`.
@@ -95,6 +97,7 @@ class BatteryTable(Table):
             "gauge_step_j": reports["gauge_step_j"].copy(),
             "reading_j": reading_j.copy(),
             "remaining_life_s": reports["remaining_life_s"].copy(),
+            "service_end_unix_s": reports["service_end_unix_s"].copy(),
         }
         # A gateway that states no battery reports a cell's allowance by its own rule, not the charge.
         if len(rows := (self.is_cell[sensors] & (kinds == BatteryKind.UNSTATED.value)).nonzero()[0]):
@@ -148,6 +151,19 @@ class BatteryTable(Table):
                 values[~is_same_battery] = 0.0
         return columns
 
+    def _count_remaining_life(
+        self, sensors: Indexes, new: Columns, elapsed_s: Floats, life_s: Floats
+    ) -> tuple[Mask, Floats]:
+        """Return which cells are new, and their `counted_life_s`. The leader's date may be wrong."""
+        end_s, former_end_s = new["service_end_unix_s"], self.service_end_unix_s[sensors]
+        has_dates = (end_s > 0) & (former_end_s > 0)  # The logs of release 0.3.0 have none.
+        stated_s = new["remaining_life_s"]
+        extension_s = np.where(has_dates, end_s - former_end_s, stated_s - self.remaining_life_s[sensors])
+        is_new_cell = ~self.is_cell[sensors] | (extension_s > DAY_S)
+        initial_s = np.where(life_s > 0, np.minimum(stated_s, life_s), stated_s)
+        counted_s = self.counted_life_s[sensors] + extension_s - elapsed_s
+        return is_new_cell, np.where(has_dates & ~is_new_cell, counted_s, initial_s)
+
     def _compute_allowances(
         self,
         sensors: Indexes,
@@ -158,8 +174,10 @@ class BatteryTable(Table):
         reports: Records,
     ) -> tuple[dict[str, Floats], Floats]:
         """Return the columns of cells, and the joules that each may use."""
-        reading_j, step_j, remaining_s = new["reading_j"], new["gauge_step_j"], new["remaining_life_s"]
-        is_new_cell = ~self.is_cell[sensors] | (remaining_s > self.remaining_life_s[sensors] + DAY_S)
+        reading_j, step_j, max_elapsed_s = new["reading_j"], new["gauge_step_j"], reports["max_elapsed_s"]
+        released_s = np.where(max_elapsed_s > 0, np.minimum(elapsed_s, max_elapsed_s), elapsed_s)
+        is_new_cell, life_s = self._count_remaining_life(sensors, new, released_s, reports["service_life_s"])
+        remaining_s = np.maximum(new["remaining_life_s"], life_s)
         # A gauge that alternates between two values must not restart the count.
         lowest_j, tolerance_j = (
             self.lowest_reading_j[sensors],
@@ -170,7 +188,7 @@ class BatteryTable(Table):
         total_j = np.maximum(self.total_counted_j[sensors], self.counted_j[sensors])
         used_j = standing_w * elapsed_s + job_j
         total_j = np.where(is_new_cell, 0.0, total_j + used_j)
-        elapsed_fraction, max_elapsed_s = reports["elapsed_life_fraction"], reports["max_elapsed_s"]
+        elapsed_fraction = reports["elapsed_life_fraction"]
         is_uncounted = (is_new_cell | (reading_j > highest_j + tolerance_j)) & (elapsed_fraction > 0)
         even_charge_j = new["capacity_j"] * (1 - elapsed_fraction)
         np.maximum(total_j, reading_j - even_charge_j, out=total_j, where=is_uncounted)
@@ -183,10 +201,11 @@ class BatteryTable(Table):
             bound_cell_charges(lowest_j, step_j, counted_j) - standing_w * remaining_s, 0.0
         )
         allowance_j = np.where(is_new_cell, 0.0, self.allowance_j[sensors] - job_j)
-        released_s = np.where(max_elapsed_s > 0, np.minimum(elapsed_s, max_elapsed_s), elapsed_s)
         released_fraction = np.where(is_new_cell, DAY_S, released_s) / np.maximum(remaining_s, 1.0)
         allowance_j += np.maximum(surplus_j - allowance_j, 0.0) * np.minimum(released_fraction, 1.0)
         columns = {
+            "remaining_life_s": remaining_s,
+            "counted_life_s": life_s,
             "allowance_j": allowance_j,
             "lowest_reading_j": lowest_j,
             "counted_j": counted_j,

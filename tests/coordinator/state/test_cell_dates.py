@@ -1,0 +1,27 @@
+"""The date is the wall clock of the leader, and may change at each failover."""
+
+import pytest
+from msgspec.structs import replace
+
+from joulefed.protocol.messages import Battery, CheckIns
+from joulefed.protocol.sensor_energy import DAY_S
+from tests.coordinator.state.test_measurement_times import CHECK_IN
+from tests.support.memory_farm import LOCAL_PROFILE
+from tests.support.memory_log import MemoryLog
+
+START_UNIX_S = 1.8e9
+
+
+@pytest.mark.parametrize("error_days", [(0, 2, 0, 2, 0), (0, 4000, 0), (0, -20_000, 0), (-20_000, 0, 0)])
+def test_wrong_date_neither_restarts_the_count_of_a_cell_nor_changes_its_life(error_days):
+    log = MemoryLog(quorum=1)
+    log.connect_gateway()
+    profile = replace(LOCAL_PROFILE, train_j=1e5, message_j=0.0)
+    battery = Battery(30_000, 0, START_UNIX_S + 1000 * DAY_S, 1000 * DAY_S)
+    for day, error_day_count in enumerate(error_days):
+        log.entry = replace(log.entry, written_unix_s=START_UNIX_S + (day + error_day_count) * DAY_S)
+        item = replace(CHECK_IN, sequence=day, energy_j=30_000.0, profile=profile, battery=battery)
+        (decision,) = log.send_request(CheckIns(0, [item])).decisions
+        log.now_s += DAY_S
+    # Hardly anything is released on a day whose date is decades early.
+    assert decision.budget_j == pytest.approx(30 * sum(count >= 0 for count in error_days), rel=0.05)
