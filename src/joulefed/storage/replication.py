@@ -68,7 +68,9 @@ class ReplicatedBlobStore:
         except TimeoutError as error:
             raise UnavailableError(f"no majority stored the {kind} within {timeout_s:.1f} s") from error
         finally:
-            self._last_write_duration_s = time.monotonic() - started_at_s
+            # An empty blob does not show that a link has become faster.
+            min_duration_s = 0.0 if data else self._last_write_duration_s
+            self._last_write_duration_s = max(time.monotonic() - started_at_s, min_duration_s)
         return ref
 
     async def read_blob(self, ref: BlobRef) -> bytes:

@@ -59,3 +59,29 @@ async def test_owner_is_busy_only_while_a_request_waits_for_a_swap(running):
     assert owner.busy_since_s < math.inf
     await reply
     await wait_until(lambda: owner.busy_since_s == math.inf)
+
+
+@pytest.mark.parametrize("has_standbys", [False, True])
+async def test_owner_that_can_store_only_empty_blobs_yields_to_a_standby(running, monkeypatch, has_standbys):
+    worker, _, _ = running
+    write_to_majority, sleep, delays_s = worker.blobs.write_to_majority, asyncio.sleep, []
+
+    async def write_empty_blob(kind, round_id, data, *arguments):
+        if data:
+            raise UnavailableError("no majority stored the segment")
+        return await write_to_majority(kind, round_id, data, *arguments)
+
+    async def record_delay(delay_s, *arguments):
+        if asyncio.current_task() is running[1]:
+            delays_s.append(delay_s)
+            delay_s = 0
+        await sleep(delay_s, *arguments)
+
+    if has_standbys:
+        monkeypatch.setattr(type(worker.membership), "owner_names", [worker.config.name, "standby"])
+    monkeypatch.setattr(worker.blobs, "write_to_majority", write_empty_blob)
+    monkeypatch.setattr(asyncio, "sleep", record_delay)
+    for _ in range(2):
+        (owner := worker.owner).submit_request(GATEWAY, CONNECT, lambda _: None)
+        await wait_until(lambda owner=owner: worker.owner not in (None, owner))
+    assert [delay_s > worker.config.failover_timeout_s for delay_s in delays_s] == [False, has_standbys]

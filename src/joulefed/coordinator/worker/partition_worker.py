@@ -51,6 +51,8 @@ from joulefed.storage.replication import ReplicatedBlobStore
 
 CLAIM_ATTEMPT_COUNT = 5
 FIGURES_TIMEOUT_S = 2.0
+REPEATED_FAILURE_WINDOW_S = 120.0
+BACKOFF_FACTOR = 3.0  # Failover timeouts: enough for a heartbeat request and a standby's takeover.
 PROBE_TICK_COUNT = (
     30  # A handshake and a request need fewer iterations of the event loop, however busy it is.
 )
@@ -80,6 +82,7 @@ class Worker:
         self._head_key = get_head_key(index)
         self._takeover = TakeoverPolicy(config.name, index, config.failover_timeout_s, config.time_scale)
         self._probed_at_s = self._probe_failed_at_s = -math.inf
+        self._failed_at_s = self._backoff_until_s = -math.inf
         self._seed_membership = config.seed_membership
         self._ready_since_s = time.monotonic()  # Since then, this standby has been able to own the partition.
 
@@ -104,8 +107,8 @@ class Worker:
                 logger.info("ownership_lost", owner=self.tracker.view.heads[self.index].owner)
             except* UnavailableError as group:
                 logger.warning("store_unavailable", cause=str(group.exceptions[0]))
-            self._ready_since_s = time.monotonic()
-            await asyncio.sleep(RETRY_INTERVAL_S)
+            self._ready_since_s = max(time.monotonic(), self._backoff_until_s)
+            await asyncio.sleep(max(RETRY_INTERVAL_S, self._backoff_until_s - time.monotonic()))
 
     async def run_retention(self) -> None:
         while True:
@@ -259,10 +262,20 @@ class Worker:
                     await asyncio.create_task(self._run_owner(owner))
                 except* MetadataUnavailableError as group:
                     logger.warning("commits_interrupted", cause=str(group.exceptions[0]))
+                except* UnavailableError:
+                    self._record_blob_failure()
+                    raise
                 owner.log = await self._reopen_log()
         finally:
             self.owner = None
             owner.release_requests()
+
+    def _record_blob_failure(self) -> None:
+        """After a repeated failure, leave the partition to a standby. A bad link passes the empty blob."""
+        time_s = time.monotonic()
+        if time_s - self._failed_at_s < REPEATED_FAILURE_WINDOW_S and len(self.membership.owner_names) > 1:
+            self._backoff_until_s = time_s + BACKOFF_FACTOR * self.config.failover_timeout_s
+        self._failed_at_s = time_s
 
     async def _run_owner(self, owner: PartitionOwner) -> None:
         async with asyncio.TaskGroup() as group:
