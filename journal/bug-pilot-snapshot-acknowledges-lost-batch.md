@@ -5,20 +5,25 @@ Status: fixed
 - **Found by:** the independent test of durability.
 - **Symptom:** a pilot grew to three while a gateway was offline. Its machine returned first from a snapshot, accepted that gateway's batch and published it. The rebuild from its peers then lost both.
 - **Cause:** a pilot permits its own start, and neither it nor that gateway had heard of the growth. Both see the same as after a power cut of a pilot that never grew.
-- **Fix:** no such gateway exists any more, in two steps.
-  1. `replica add` registers the replica, and writes its bundle only when every unrevoked gateway has declared that it has stored that list. The gateways are those of the authority and of the cluster, so one that was never installed counts too.
-     One that is enrolled later has the list in its bundle. Each then refuses a snapshot from before the registration.
-  2. A snapshot from after it has a list that the gateways accept. So a pilot with a registered member serves after a restart only once every such member has answered, which tells it of the growth.
+- **Fix:** three waits.
+  1. `replica add` registers the replica, and writes its bundle only when every gateway that has relayed a check-in has stated that it has stored that list. Each then refuses a snapshot from before the registration.
+     The bundles in the cluster directory get the list too, also those that are enrolled later.
+  2. Any other gateway may have an older bundle. So a restarted pilot admits it only after a request of one of those gateways, or of an operator, whose list is not newer than its own.
+  3. A snapshot from after the registration has a list that all accept. So a pilot with registered members serves after a restart only once they have all answered, which tells it of the growth.
 
-  Both steps apply to every growth after which the earlier members are fewer than half, such as from two to five. [A bundle that missed the list](bug-pilot-snapshot-serves-old-client.md) is another case.
-- **What failed first:** a file that contains its own inode's number tells only a copy of the files from the original, not a snapshot of the disk; it stays, for pilots that never grow. On paper:
+  The first and third apply to every change after which the earlier members are fewer than half, such as from two to five. [What no pilot can tell](bug-pilot-snapshot-serves-old-client.md) has its own entry.
+- **What failed first:**
 
-  | option | why not |
+  | option | result |
   | --- | --- |
-  | Retire the pilot's certificate and address | The snapshot has both, and the offline gateway trusts them. |
-  | Wait at each start | It helps only if a peer returns within the wait. |
-  | No pilot restarts without its operator | Every power cut would stop the rounds until then. |
-  | Wait only for the gateways that have connected, and let a restarted pilot admit a new one only after a known one has connected | A snapshot can know gateways that the cluster has forgotten, by expiry or a restore. A pilot that restarts before its first gateway would need an operator. |
-- **Cost:** a gateway that is offline, not installed or older than 0.4.0 holds up the growth until it connects or is revoked. A pilot that restarts before its registered replicas have started needs them, or `cluster vouch`.
-  `GatewayHealth` has one more field, and a gateway declares again after each change of the list. `OperatorClient.add_replica` writes no bundle, and checks no gateway.
-- **Test:** `tests/deployment/test_outdated_pilot.py::test_pilot_grows_only_once_no_gateway_would_trust_its_snapshot`
+  | A file that contains its own inode's number | It tells only a copy of the files, not a snapshot of the disk. It stays, for pilots that never grow. |
+  | Retire the pilot's certificate and address (on paper) | The snapshot has both, and the offline gateway trusts them. |
+  | No pilot restarts without its operator (on paper) | Every power cut would stop the rounds until then. |
+  | Wait for every enrolled gateway to declare the list, without the second wait (cddf042) | Safe, but no pilot could grow with a gateway that was not installed yet, or that ran release 0.3.0. |
+  | Hold back only a new gateway's reports | The snapshot answered its `Connect` and `Declare`, which were then lost. |
+  | Check the gateways only for the second replica | `growth_model.py` lost a write: the third joins instead, and the second answers the snapshot without knowing of it. |
+  | No check at a removal | The model lost a write with the snapshots of the pilot and of a removed replica. |
+- **Cost:** a gateway that has trained and is offline, or runs release 0.2.0, holds up the growth until it connects or is revoked. So does one that has missed two replacements, for the second removal. One of 0.3.0 reconnects during the growth.
+  A pilot that restarts before any gateway has relayed a check-in needs one command of its operator, such as `status`. One that restarts before its registered replicas have started needs them, or `cluster vouch`.
+  The protocols have three more fields and one more endpoint. `OperatorClient.add_replica` writes no bundle, and checks no gateway.
+- **Test:** `tests/deployment/test_outdated_pilot.py::test_pilot_grows_only_once_no_gateway_would_trust_its_snapshot`, `tests/deployment/test_outdated_pilot.py::test_restarted_pilot_admits_a_new_gateway_only_after_a_witness`

@@ -34,7 +34,6 @@ from tests.support.live_cluster import (
     SENSOR_IDS,
     connect_gateway,
     create_cluster,
-    declare_generation,
     prepare_batch,
     publish_round,
 )
@@ -70,11 +69,7 @@ async def test_pilot_grows_to_three_and_its_first_machine_is_removed_for_good(tm
         unfinished_writes = shutil.ignore_patterns("*.partial")  # The running pilot may rename one meanwhile.
         shutil.copytree(pilot.data_directory, tmp_path / "pilot-disk", ignore=unfinished_writes)
 
-        await declare_generation(gateway)
-        assert await asyncio.gather(machines.add_replica(), declare_generation(gateway, 1)) == [
-            "replica-2",
-            None,
-        ]
+        assert await machines.add_replica() == "replica-2"
         with pytest.raises(InputError, match="fewer than two"):
             await machines.run_command("replica", "remove", "replica-2")
         assert await machines.add_replica() == "replica-3"

@@ -15,18 +15,19 @@ from joulefed.client.gateway import GatewayClient
 from joulefed.client.operator import OperatorClient
 from joulefed.client.transport import GatewayTransport
 from joulefed.deployment import members
-from joulefed.errors import InputError, UnavailableError
+from joulefed.errors import UnavailableError
 from joulefed.learning.aggregation import Update, build_batch
 from joulefed.protocol.endpoints import ADD_REPLICA
-from joulefed.protocol.messages import Retry
+from joulefed.protocol.messages import Declare, Retry, WatchRound
 from joulefed.protocol.operator import NewReplica
+from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.runtime.http import create_session
 from joulefed.supervisor.start_gate.client import GateClient
 from joulefed.tls import create_client_context
-from tests.support.live_cluster import create_cluster, declare_generation
+from tests.support.live_cluster import SENSOR_IDS, connect_gateway, create_cluster, publish_round
 from tests.support.machines import Machines
-from tests.support.messages import MODEL
-from tests.support.waiting import TIMEOUT_S
+from tests.support.messages import CONNECT, GATEWAY_PROFILE, MODEL, build_check_ins
+from tests.support.waiting import TIMEOUT_S, wait_until
 
 
 async def test_large_batch_is_not_answered_by_a_replica_with_an_older_member_list(tmp_path):
@@ -110,27 +111,32 @@ async def test_pilot_grows_only_once_no_gateway_would_trust_its_snapshot(tmp_pat
         config = load_client_config(machines.copy_bundle("clients/operator/client.toml"))
         operator = await stack.enter_async_context(OperatorClient(config, TIMEOUT_S))
 
-        async def install_gateway(name):
-            await machines.run_command("gateway", "enroll", "--farm=farm", f"--gateway={name}")
-            config = load_client_config(machines.copy_bundle(f"gateways/farm/{name}/gateway.toml"))
-            return await stack.enter_async_context(GatewayClient(config, "farm"))
-
-        await declare_generation(gateway := await install_gateway("online"))
-        await install_gateway("unused")
-        with pytest.raises(InputError, match=r"1 gateway.*'unused' of farm 'farm'.*revoke"):
-            await add_replica()
-        assert (await operator.get_membership()).generation == 0
-
-        await machines.run_command("gateway", "revoke", "--farm=farm", "--gateway=unused")
-        with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="'online' of farm 'farm'"):
+        await machines.run_command("gateway", "enroll", "--farm=farm", "--gateway=g")
+        gateway_config = load_client_config(machines.copy_bundle("gateways/farm/g/gateway.toml"))
+        gateway = await stack.enter_async_context(GatewayClient(gateway_config, "farm"))
+        number = (await gateway.send_request(CONNECT)).connection_number
+        await gateway.send_request(Declare(number, 0, GATEWAY_PROFILE, LabelPolicy.RANDOMIZED))
+        await gateway.send_request(build_check_ins(SENSOR_IDS))
+        await gateway.close()
+        await machines.run_command("gateway", "enroll", "--farm=farm", "--gateway=unused")
+        with (
+            monkeypatch.context() as patch,
+            pytest.raises(UnavailableError, match=r"1 gateway.*'g' of farm 'farm'.*revoke"),
+        ):
             patch.setattr(members, "GATEWAY_TIMEOUT_S", 0.0)
             await add_replica()
         assert not (machines.cluster_directory / "replicas/replica-2").exists()
+
+        # Like one of release 0.3.0, this client states its generation only on a new stream.
+        monkeypatch.setattr(GatewayTransport, "send_generations", lambda _: None)
+        gateway = await stack.enter_async_context(GatewayClient(gateway_config, "farm"))
         addition = asyncio.create_task(add_replica())
-        while not addition.done():
-            await declare_generation(gateway)
+        while not (await asyncio.wait([addition], timeout=0.2))[0]:
+            await gateway.send_request(WatchRound(0))
         assert addition.result()["state"] == "registered"
-        assert (await install_gateway("later")).member_generation > 0
+        await machines.run_command("gateway", "enroll", "--farm=farm", "--gateway=later")
+        for name in ("unused", "later"):
+            assert (machines.cluster_directory / "gateways/farm" / name / "members.json").exists()
 
         # A snapshot from now on has a list that the gateways trust, and looks like this restart.
         machines.kill_replica("replica-1")
@@ -141,6 +147,32 @@ async def test_pilot_grows_only_once_no_gateway_would_trust_its_snapshot(tmp_pat
                 await asyncio.sleep(0.1)
         machines.start_replica("replica-2")
         await operator.get_status()
+
+
+async def test_restarted_pilot_admits_a_new_gateway_only_after_a_witness(tmp_path):
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+
+        async def restart_beside_new_gateway(farm_id):
+            cluster.kill_replica("replica-1")
+            cluster.start()
+            connection = asyncio.create_task(connect_gateway(cluster, farm_id))
+            await wait_until(
+                lambda: connection.done() or farm_id in cluster.get_log_path("replica-1").read_text()
+            )
+            assert not connection.done()
+            return asyncio.wait_for(connection, TIMEOUT_S)
+
+        cluster.start()
+        async with await connect_gateway(cluster) as known, OperatorClient(cluster.client_config) as operator:
+            await publish_round(operator, known)
+        async with (
+            GatewayClient(cluster.issue_gateway_config("farm", "g"), "farm") as known,
+            OperatorClient(cluster.client_config) as operator,
+        ):
+            for index, send_request in enumerate((partial(known.send_request, CONNECT), operator.get_status)):
+                connection = await restart_beside_new_gateway(f"new-farm-{index}")
+                await send_request()
+                await (await connection).close()
 
 
 async def test_first_replica_of_a_grown_pilot_is_replaced_from_its_bundle(tmp_path):

@@ -2,14 +2,12 @@
 
 import asyncio
 
-from joulefed import __version__
 from joulefed.client.gateway import GatewayClient
 from joulefed.deployment.local import LocalCluster
-from joulefed.protocol.messages import Declare, GatewayHealth, WatchRound
+from joulefed.protocol.messages import Declare, WatchRound
 from joulefed.protocol.outcomes import LabelPolicy, Mode, RoundPhase
 from joulefed.protocol.settings import RoundSettings
 from tests.support.messages import CONNECT, GATEWAY_PROFILE, MODEL, build_check_ins, build_constant_batch
-from tests.support.waiting import wait_until
 
 SENSOR_IDS = ["s0", "s1", "s2", "s3"]
 
@@ -25,14 +23,6 @@ async def connect_gateway(cluster, farm_id="farm", label_policy=LabelPolicy.RAND
     await gateway.send_request(Declare(connected.connection_number, 0, GATEWAY_PROFILE, label_policy))
     await gateway.send_request(build_check_ins(SENSOR_IDS))
     return gateway
-
-
-async def declare_generation(gateway, min_generation=0):
-    """Declare the stored member list once it has `min_generation`, as a gateway's daemon does."""
-    await wait_until(lambda: gateway.member_generation >= min_generation)
-    health = GatewayHealth(__version__, None, 0, 0.0, member_generation=gateway.member_generation)
-    number = (await gateway.send_request(CONNECT)).connection_number
-    await gateway.send_request(Declare(number, 0, GATEWAY_PROFILE, LabelPolicy.RANDOMIZED, health=health))
 
 
 async def wait_for_phase(gateway, phase):

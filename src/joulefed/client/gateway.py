@@ -55,7 +55,7 @@ class GatewayClient(AsyncClosable, StreamObserver):
         self.last_error: str | None = None  # Why the last attempt failed; None after a final reply.
         self.renewals: asyncio.Queue[bytes] = asyncio.Queue(MAX_QUEUED_RENEWALS)  # Unchecked certificates.
         self._cache, self._farm_id = MembershipCache(config), farm_id
-        self.member_generation = self._cache.membership.generation
+        self.member_generation = self.stored_generation = self._cache.membership.generation
         self._urls = rank_worker_urls(self._cache.membership, farm_id)
         self._replicas = {url: name for name, url in self._urls.items()}
         self._router = Router(list(self._urls), random.Random())
@@ -107,7 +107,8 @@ class GatewayClient(AsyncClosable, StreamObserver):
             return
         previous_urls, self._urls = self._urls, rank_worker_urls(membership, self._farm_id)
         self._replicas = {url: name for name, url in self._urls.items()}
-        self.member_generation = membership.generation
+        self.member_generation, self.stored_generation = membership.generation, self._cache.stored_generation
+        self._transport.send_generations()
         moved_urls = {name: url for name, url in previous_urls.items() if self._urls.get(name) != url}
         self._router.set_ranking(list(self._urls), list(moved_urls), time.monotonic())
         for url in moved_urls.values():

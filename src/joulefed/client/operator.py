@@ -232,6 +232,29 @@ class OperatorClient(AsyncClosable):
     async def get_fleet(self) -> operator.Fleet:
         return await self.call_endpoint(endpoints.FLEET, Parameters())
 
+    async def fetch_gateway_generations(self) -> dict[tuple[str, str], int]:
+        """Return, by farm and gateway, the newest stored member generation that a reachable worker knows."""
+        calls = (
+            call_endpoint(
+                self._session,
+                address.get_worker_url(partition),
+                endpoints.GATEWAY_GENERATIONS,
+                Parameters(),
+                FIRST_ATTEMPT_TIMEOUT_S,
+            )
+            for address in self.membership.addresses
+            for partition in range(self.membership.partition_count)
+        )
+        return dict(
+            sorted(
+                ((farm_id, gateway_id), generation)
+                for reply in await asyncio.gather(*calls, return_exceptions=True)
+                if isinstance(reply, operator.GatewayGenerations)
+                for farm_id, generations in reply.farms.items()
+                for gateway_id, generation in generations.items()
+            )
+        )
+
     async def list_sensors(self, farm_id: str, limit: int = 1000) -> list[operator.SensorExplanation]:
         query = operator.SensorQuery(farm_id=farm_id, limit=limit)
         return (await self.call_endpoint(endpoints.SENSORS, query)).sensors

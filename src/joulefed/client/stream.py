@@ -103,7 +103,7 @@ class OutgoingStream(FrameProtocol):
 class StreamObserver:
     """Receives the events of a gateway's streams. This base class ignores them."""
 
-    member_generation = 0
+    member_generation = stored_generation = 0
 
     def record_membership(self, membership: Membership) -> None:
         pass
@@ -132,8 +132,14 @@ class Stream(OutgoingStream):
         self._cause = ""
         self._subscription_id: int | None = None  # None after a reply for which no caller was waiting.
         self._pushed_revision: int | None = None  # Of its last reply; None while a caller waits.
-        if generation := self._observer.member_generation:
-            self.send_frame(MEMBERS_ID, generation.to_bytes(8, "little"))
+        if self._observer.member_generation:
+            self.send_generations()
+
+    def send_generations(self) -> None:
+        observer = self._observer
+        self.send_frame(
+            MEMBERS_ID, struct.pack("<QQ", observer.member_generation, observer.stored_generation)
+        )
 
     async def exchange(self, request: bytes, timeout_s: float | None = None) -> memoryview:
         """Return the reply to `request`. Without `timeout_s`, wait for as long as the stream is open."""

@@ -55,6 +55,11 @@ class GatewayTransport:
             stream = self._streams[worker_url] = Stream(self._stream_context, worker_url, self.observer)
         return stream
 
+    def send_generations(self) -> None:
+        for stream in self._streams.values():
+            if not stream.is_closed:
+                stream.send_generations()
+
     def close_stream(self, worker_url: str, cause: str) -> None:
         if stream := self._streams.get(worker_url):
             stream.close(cause)

@@ -119,14 +119,27 @@ async def _list_exposed_gateways(
     """Return, by description, the gateways that know so few of `names` that all could be old machines.
 
     Those would serve without the others. A gateway refuses them only if it has a newer member list.
+    `storage/pilot_marker.py` protects the gateways that have never relayed a check-in.
     """
-    gateways = list_gateways(await client.get_fleet(), deployment.get_client_config_path())
-    return {
-        f"{item.gateway_id!r} of farm {farm_id!r}": item
-        for farm_id, item in gateways
-        if not item.is_revoked
-        and len(names & _read_known_names(deployment, farm_id, item)) < count_required_witnesses(len(names))
+    fleet, generations = await client.get_fleet(), await client.fetch_gateway_generations()
+    keys = {
+        (farm.farm_id, item.gateway_id)
+        for farm in fleet.farms
+        for item in farm.gateways
+        if item.has_relayed_check_in
     }
+    exposed = {}
+    for farm_id, item in list_gateways(fleet, deployment.get_client_config_path()):
+        if (key := (farm_id, item.gateway_id)) in keys and not item.is_revoked:
+            generation = max(item.member_generation or 0, generations.get(key, 0))
+            known_names = _read_known_names(deployment, farm_id, item)
+            if generation == client.membership.generation:
+                known_names = {address.name for address in client.membership.addresses}
+            if len(names & known_names) < count_required_witnesses(len(names)):
+                exposed[f"{item.gateway_id!r} of farm {farm_id!r}"] = replace(
+                    item, member_generation=generation
+                )
+    return exposed
 
 
 def _read_known_names(deployment: Deployment, farm_id: str, gateway: GatewayLoad) -> set[str]:
@@ -138,9 +151,7 @@ def _read_known_names(deployment: Deployment, farm_id: str, gateway: GatewayLoad
 
 def _require_contact(name: str, gateways: dict[str, GatewayLoad]) -> None:
     if absent := [
-        description
-        for description, item in gateways.items()
-        if item.member_generation is None or (item.last_contact_s or 0.0) > MAX_SILENCE_S
+        description for description, item in gateways.items() if (item.last_contact_s or 0.0) > MAX_SILENCE_S
     ]:
         raise InputError(f"cannot add {name}: {_describe_uninformed_gateways(absent)}")
 
@@ -173,7 +184,7 @@ def _describe_uninformed_gateways(descriptions: list[str]) -> str:
     return (
         f"{len(descriptions)} gateway(s) must first store the new member list, or they would trust a "
         f"snapshot of earlier members: {', '.join(descriptions[:MAX_LISTED_GATEWAY_COUNT])}. "
-        "Let each connect with release 0.4.0 or later, or revoke it and enroll it again after the change. "
+        "Let each connect with release 0.3.0 or later, or revoke it and enroll it again after the change. "
         "Then repeat this command"
     )
 

@@ -39,6 +39,9 @@ STATUS = Endpoint("GET", "/v1/status", operator.Parameters, operator.ClusterStat
 ROUNDS = Endpoint("GET", "/v1/rounds", operator.RoundsQuery, operator.RoundHistory)
 MODEL = Endpoint("GET", "/v1/model", operator.ModelQuery, bytes)
 FLEET = Endpoint("GET", "/v1/fleet", operator.Parameters, operator.Fleet)
+GATEWAY_GENERATIONS = Endpoint(
+    "GET", "/v1/fleet/generations", operator.Parameters, operator.GatewayGenerations
+)
 SENSORS = Endpoint("GET", "/v1/sensors", operator.SensorQuery, operator.SensorList)
 BATTERIES = Endpoint("GET", "/v1/batteries", operator.BatteryQuery, operator.BatteryList)
 METADATA = Endpoint("GET", "/v1/log/metadata", operator.Parameters, bytes)

@@ -314,6 +314,11 @@ class GatewayLoad(Result, frozen=True):
     backhaul_bps: float | None = None
     backhaul_rtt_s: float | None = None
     member_generation: int | None = None
+    has_relayed_check_in: bool = False
+
+
+class GatewayGenerations(Result, frozen=True):
+    farms: dict[str, dict[str, int]]  # By farm id, then gateway id.
 
 
 class FarmStatus(Result, frozen=True):

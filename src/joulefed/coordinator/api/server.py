@@ -1,11 +1,12 @@
 """A worker's TLS server. It serves its peers from the start, and clients once it has caught up."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Sequence
 from functools import partial
 from http import HTTPStatus
 from typing import Any
-from weakref import WeakSet
+from weakref import WeakKeyDictionary
 
 import msgspec
 from aiohttp import web
@@ -31,6 +32,7 @@ from joulefed.protocol.endpoints import GATEWAY_PATH, STREAM_PROTOCOL_NAME, Endp
 from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.membership import Membership
 from joulefed.protocol.messages import Rejected
+from joulefed.protocol.operator import GatewayGenerations
 from joulefed.protocol.outcomes import ErrorCode
 from joulefed.protocol.streams import HANDSHAKE_TIMEOUT_S, PEER_PROTOCOL_NAME
 from joulefed.runtime.tls_server import TlsAcceptor, TlsTransport
@@ -39,6 +41,7 @@ from joulefed.tls import VERIFY_NO_CHECK_TIME, create_server_context, has_expire
 
 LISTEN_BACKLOG = 4096
 EXPIRED_STREAM_TIMEOUT_S = 60.0
+CONFIRMATION_TIMEOUT_S = 3.0  # It doubles with each reconnection of a gateway, whose link may be slow.
 MAX_JSON_BYTES = 2**20
 STREAM_ROLES = {STREAM_PROTOCOL_NAME: Role.GATEWAY, PEER_PROTOCOL_NAME: Role.REPLICA}  # By ALPN protocol.
 
@@ -48,7 +51,9 @@ class Server:
         self._access = access
         self._renewals = RenewalSender()
         self._pacer = LinkPacer()
-        self._gateway_streams: WeakSet[GatewayStream] = WeakSet()
+        self._gateway_streams: WeakKeyDictionary[GatewayStream, Identity] = WeakKeyDictionary()
+        self._gateway_generations = GatewayGenerations({})
+        self._reconnection_counts: Counter[str] = Counter()  # By serial number.
         self._membership: Membership | None = None
         self._apis: tuple[GatewayApi, OperatorApi] | None = None
 
@@ -88,7 +93,7 @@ class Server:
     async def serve_clients(self, worker: Worker) -> None:
         """Answer gateways and operators, and follow revocations and ownership, until cancelled."""
         service, self._membership = GatewayService(worker), worker.membership
-        self._apis = (GatewayApi(service, self._pacer), OperatorApi(worker))
+        self._apis = (GatewayApi(service, self._pacer), OperatorApi(worker, self._gateway_generations))
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._renewals.send_renewals(worker.tracker, worker.blobs.read_blob))
             await self._follow_view(worker, service)
@@ -101,8 +106,9 @@ class Server:
                 self._access.set_revoked_serials(view.control.revoked_serials, worker.membership)
                 self._renewals.has_changes.set()
                 self._membership = worker.membership
+                self._reconnection_counts.clear()
                 for stream in list(self._gateway_streams):
-                    stream.send_newer_membership(worker.membership)
+                    self._send_membership(stream, worker.membership)
             service.forwarder.follow_owner()
             await worker.tracker.wait_for_change(
                 worker.tracker.view, ROUND_KEY, CONTROL_KEY, MEMBERS_KEY, get_head_key(worker.index)
@@ -132,8 +138,27 @@ class Server:
         )
         self._renewals.add_stream(stream, sender.serial)
         if role is Role.GATEWAY:
-            self._gateway_streams.add(stream)
+            self._gateway_streams[stream] = sender
+            stream.record_stored_generation = partial(self._record_generation, sender)
         return stream
+
+    def _record_generation(self, sender: Identity, generation: int) -> None:
+        self._gateway_generations.farms.setdefault(sender.farm_id, {})[sender.name] = generation
+
+    def _send_membership(self, stream: GatewayStream, membership: Membership) -> None:
+        """A gateway of release 0.3.0 states its generation only on a new stream, so a growth ends it."""
+        sender = self._gateway_streams[stream]
+
+        def end_unconfirmed_stream() -> None:
+            generation = self._gateway_generations.farms.get(sender.farm_id, {}).get(sender.name, 0)
+            if generation < membership.generation and stream.transport is not None:
+                self._reconnection_counts[sender.serial] += 1
+                stream.abort_connection()
+
+        if membership.can_be_outgrown and stream.member_generation < membership.generation:
+            timeout_s = CONFIRMATION_TIMEOUT_S * 2 ** self._reconnection_counts[sender.serial]
+            asyncio.get_running_loop().call_later(timeout_s, end_unconfirmed_stream)
+        stream.send_newer_membership(membership)
 
     def _handle_expired_connection(
         self, transport: TlsTransport, role: Role | None
@@ -151,7 +176,7 @@ class Server:
 
     def _handle_probe(self, stream: GatewayStream) -> None:
         if self._membership is not None and stream in self._gateway_streams:
-            stream.send_newer_membership(self._membership)
+            self._send_membership(stream, self._membership)
         if self._apis is not None and not self._is_behind(stream.member_generation):
             self._apis[0].service.forwarder.handle_probe(stream)
 

@@ -40,6 +40,7 @@ from joulefed.storage.metadata import (
     increment_epoch,
     parse_membership,
 )
+from joulefed.storage.pilot_marker import get_pilot_marker_path
 from joulefed.storage.sqlite_store import SqliteStore
 from joulefed.supervisor.disk_probe import find_disk_error
 from joulefed.supervisor.start_gate.client import GateClient, GateStatus, PeerStatuses
@@ -212,10 +213,11 @@ class GateDriver(ABC):
 
     async def _confirm_members(self) -> Signal:
         """End a catch-up. Machines from before a growth permit each other's start, so ask the later ones."""
-        await retry_until_available(self.read_metadata)
-        while self.membership.can_be_outgrown and not (
-            self.has_current_members or self.state.is_disk_complete
-        ):
+        is_restart = ROUND_KEY in await retry_until_available(self.read_metadata)
+        is_current = self.has_current_members or self.state.is_disk_complete
+        if is_restart and not is_current and len(self.membership.members) == 1:
+            get_pilot_marker_path(self.config).touch()
+        while self.membership.can_be_outgrown and not is_current:
             peers = [member.address for member in self.membership.members if member.name != self.config.name]
             statuses, known = await self.poll_peers(peers), self.membership
             if is_store_outdated(await retry_until_available(self.read_metadata), known):

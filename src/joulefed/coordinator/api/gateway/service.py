@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import Counter
 from collections.abc import Awaitable
+from contextlib import suppress
 from functools import cache, partial
 
 import msgspec
@@ -47,6 +48,7 @@ from joulefed.protocol.outcomes import ErrorCode, RefusalReason
 from joulefed.protocol.streams import decode_forwarded_request
 from joulefed.runtime.frames import FrameProtocol
 from joulefed.runtime.tasks import BackgroundTasks
+from joulefed.storage.pilot_marker import get_pilot_marker_path
 from joulefed.storage.refs import BlobRef
 
 MAX_REQUESTS_PER_GATEWAY = 64  # Unanswered at one time.
@@ -63,6 +65,9 @@ class GatewayService:
         self._receipts = BlobCache(partial(_read_receipts, worker.blobs.read_blob), capacity=4)
         self._registries = BlobCache(partial(_read_registry, worker.blobs.read_blob), capacity=1)
         self._request_counts: Counter[str] = Counter()
+        self._marker_path = get_pilot_marker_path(worker.config)
+        self._is_confirmed = len(worker.membership.members) > 1
+        self._waiting_serials: set[str] = set()
         self._watches = RoundWatches(worker.tracker, self._find_denial)
         self.forwarder = Forwarder(worker, self._route_request)
         self._get_forwarder = cache(partial(Forwarder, worker, self._route_request))  # By other partition.
@@ -148,6 +153,8 @@ class GatewayService:
         owner, view = self._worker.owner, self._tracker.view
         if denial := self._find_denial(sender):
             send_reply(denial)
+        elif owner is not None and self._must_wait_for_witness(owner.partition.registry, sender, request):
+            send_reply(UNAVAILABLE_REPLY)
         elif isinstance(request, FetchModel):
             self._fetches.add_fetch(request, send_reply)
         elif isinstance(request, WatchRound):
@@ -168,6 +175,27 @@ class GatewayService:
             owner.submit_request(
                 sender, compact, partial(self._reroute_if_released, sender, compact, send_reply)
             )
+
+    def _must_wait_for_witness(self, registry: Registry, sender: Identity, request: Request) -> bool:
+        """Return whether `request` is a new gateway's write to a pilot that may be an old snapshot."""
+        if self._is_confirmed:
+            return False
+        gateway = registry.find_gateway(sender.farm_id, sender.name)
+        if gateway is not None and registry.last_check_in_at_s[gateway.index] is not None:
+            with suppress(OSError):
+                self._marker_path.unlink()
+        self._is_confirmed = not self._marker_path.exists()
+        must_wait = not self._is_confirmed and not isinstance(request, WatchRound | FetchModel)
+        if must_wait and sender.serial not in self._waiting_serials:
+            self._waiting_serials.add(sender.serial)
+            structlog.get_logger().warning(
+                "new_gateway_waits",
+                farm_id=sender.farm_id,
+                gateway_id=sender.name,
+                error="this pilot has restarted, and could be a snapshot from before a growth",
+                fix="run `joulefed status` with the operator's bundle, or let an earlier gateway connect",
+            )
+        return must_wait
 
     def _reroute_if_released(
         self, sender: Identity, request: CompactRequest, send_reply: ReplyCallback, reply: ServiceReply

@@ -35,6 +35,7 @@ class GatewayStream(FrameProtocol):
     ) -> None:
         super().__init__(self.max_request_bytes)
         self.member_generation = 0  # The newest that the other end has stated, or was sent.
+        self.record_stored_generation: Callable[[int], None] = lambda _: None
         self._handle_probe = handle_probe
         self._submit_message = submit_message
         self._add_transfer = add_transfer
@@ -61,6 +62,7 @@ class GatewayStream(FrameProtocol):
             self._handle_probe(self)
         elif request_id == MEMBERS_ID:
             self.member_generation = int.from_bytes(message[:8], "little")
+            self.record_stored_generation(int.from_bytes(message[8:16] or message[:8], "little"))
         else:
             self._submit_message(message, partial(self._send_reply, request_id), self)
 

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from typing import Any
 
 import msgspec
@@ -21,8 +22,9 @@ from joulefed.errors import InputError, UnavailableError
 from joulefed.protocol import endpoints
 from joulefed.protocol.endpoints import MIN_VERSION_HEADER, Endpoint
 from joulefed.protocol.fields import Counter
-from joulefed.protocol.identity import Identity, build_restore_statement
-from joulefed.protocol.operator import Command
+from joulefed.protocol.identity import Identity, Role, build_restore_statement
+from joulefed.protocol.operator import Command, GatewayGenerations
+from joulefed.storage.pilot_marker import get_pilot_marker_path
 
 Operation = Callable[[Any, Any], Awaitable[Any]]
 
@@ -33,6 +35,7 @@ PUBLIC_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
     endpoints.ROUNDS: Queries.list_rounds,
     endpoints.MODEL: Queries.get_model,
     endpoints.FLEET: Queries.get_fleet,
+    endpoints.GATEWAY_GENERATIONS: Queries.get_gateway_generations,
     endpoints.SENSORS: Queries.explain_sensors,
     endpoints.BATTERIES: Queries.list_batteries,
     endpoints.METADATA: Queries.get_metadata,
@@ -78,10 +81,10 @@ def _build_metrics_response(body: bytes) -> web.Response:
 
 
 class OperatorApi:
-    def __init__(self, worker: Worker) -> None:
+    def __init__(self, worker: Worker, gateway_generations: GatewayGenerations | None = None) -> None:
         self._tracker = worker.tracker
         self._worker = worker
-        self._queries = Queries(worker)
+        self._queries = Queries(worker, gateway_generations)
 
     async def handle_request(
         self, endpoint: Endpoint[Any, Any], request: web.Request, sender: Identity
@@ -115,6 +118,9 @@ class OperatorApi:
         require_unrevoked(sender, self._tracker.view.control.revoked_serials)
         if outdated_reply := check_generation(generation, self._worker.membership):
             return outdated_reply
+        if sender.role is Role.OPERATOR and generation >= 0:
+            with suppress(OSError):
+                get_pilot_marker_path(self._worker.config).unlink()
         if self._tracker.view.control.awaits_revocations and endpoint not in _RESTORE_ENDPOINTS:
             self._require_authority(request, sender)
         is_query = endpoint.method == "GET" or endpoint in PEER_OPERATIONS

@@ -32,7 +32,10 @@ MAX_SKIPPED_ROUND_COUNT = 3
 class Queries:
     """The server refreshes the view before it calls any operation but `get_health` and `get_metrics`."""
 
-    def __init__(self, worker: Worker) -> None:
+    def __init__(
+        self, worker: Worker, gateway_generations: operator.GatewayGenerations | None = None
+    ) -> None:
+        self._gateway_generations = gateway_generations or operator.GatewayGenerations({})
         self._worker = worker
         self._tracker = worker.tracker
         self._read_blob = worker.blobs.read_blob
@@ -69,6 +72,10 @@ class Queries:
             if record.summary.quality or newest.index - record.index >= MAX_SKIPPED_ROUND_COUNT:
                 break
         return record.summary.quality or Quality()
+
+    async def get_gateway_generations(self, _: operator.Parameters) -> operator.GatewayGenerations:
+        """Return the generation of the member list that each gateway last stated to this worker."""
+        return self._gateway_generations
 
     async def get_status(self, _: operator.Parameters) -> operator.ClusterStatus:
         """Return the newest round, version and settings."""
