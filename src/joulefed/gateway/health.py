@@ -103,6 +103,7 @@ class HealthMonitor:
             free_disk_bytes = shutil.disk_usage(self._config.data_directory).free
         cpu_load = os.getloadavg()[2] / (os.cpu_count() or 1)
         membership = MembershipCache(self._config).membership
+        backhaul_bps, backhaul_rtt_s = self.estimate_link() or (None, None)
         return GatewayHealth(
             __version__,
             self._wall_clock.get_offset(),
@@ -110,8 +111,9 @@ class HealthMonitor:
             cpu_load,
             fault.cause if fault else None,
             tuple(address.name for address in membership.addresses),
-            *(self.estimate_link() or (None, None)),
-            membership.generation,
+            backhaul_bps,
+            backhaul_rtt_s,
+            member_generation=membership.generation,
         )
 
     def _is_declaration_due(self) -> bool:
