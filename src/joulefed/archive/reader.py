@@ -72,6 +72,11 @@ async def load_round(client: OperatorClient, round_id: int | None = None) -> Loa
     for partition in partitions:
         if retained := partition.retained_rounds.get(summary.round_id):
             return LoadedRound(archived, partitions, retained.opened_at_s, is_final)
+    if not summary.check_in_count and summary.publish_delay_s is None:  # No owner ran while it was open.
+        times_s = [
+            item.opened_at_s for partition in partitions for item in partition.retained_rounds.values()
+        ]
+        return LoadedRound(archived, partitions, max(times_s, default=0.0), is_final)
     raise InputError(f"no partition has a log of round {summary.round_id}, as after a restore or an upgrade")
 
 
