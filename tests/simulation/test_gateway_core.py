@@ -104,8 +104,19 @@ class Replay:
 
         self.events.append((self.corrected_s + STEP_S, correct_queues))
 
-    def record_requests(self, answer_requests, requests, *arguments):
-        """Within a group, the array form answers first requests before polls."""
+    def record_requests(self, answer_requests, requests, is_new, closed_s):
+        """Within a group, the array form answers first requests, polls with an offer, and then the others."""
+        is_open = requests.asked_s < closed_s[requests.gateways]
+        is_first = is_new.copy()
+        is_first[self.forwarder.holders.find_offered_rows(requests, is_open)] = True
+        self.queue_requests(requests.filter_rows(is_first))
+        self.queue_requests(requests.filter_rows(~is_first))
+        for jobs in answer_requests(requests, is_new, closed_s):
+            for sensor, asked_s, start_s in zip(*jobs[:3], strict=True):
+                self.answers[sensor, asked_s] = ("job", start_s)
+            yield jobs
+
+    def queue_requests(self, requests):
         answered_s = self.answered_s.copy()
         for sensor, gateway, asked_s in zip(
             *requests.select_rows(requests.asked_s.argsort(stable=True)), strict=True
@@ -116,10 +127,6 @@ class Replay:
                 time_s = min(time_s, received_s - STEP_S)
             self.events.append((time_s, lambda _, call=check_answer: call()))
             self.answered_s[gateway] = max(asked_s, self.answered_s[gateway])
-        for jobs in answer_requests(requests, *arguments):
-            for sensor, asked_s, start_s in zip(*jobs[:3], strict=True):
-                self.answers[sensor, asked_s] = ("job", start_s)
-            yield jobs
 
     def record_polls(self, polls_s, requests, _):
         for sensor, asked_s, poll_s in zip(requests.sensors, requests.asked_s, polls_s, strict=True):
@@ -273,9 +280,8 @@ def test_core_answers_and_reports_as_the_simulated_gateways_do(variant, round_in
     assert statistics.mean(replay.report_delays_s) <= 2 * simulation.settings.batch_interval_s
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-tests-fail-now-and-then.md")
 def test_core_and_simulated_gateways_agree_for_other_reply_step_counts(monkeypatch):
-    for step_count in (2.0, 1.5, 3.0):
+    for step_count in (2.0, 1.5, 3.0, 1.0):
         monkeypatch.setattr("joulefed.planner.selection.terms.REPLY_STEP_COUNT", step_count)
         for variant in ("slow_backhaul", "scarce_energy"):
             test_core_answers_and_reports_as_the_simulated_gateways_do(variant, 0)

@@ -148,7 +148,9 @@ class CheckInRelay:
         return received_s
 
     def _update_poll_effects(self, sensors: Indexes) -> None:
+        # With terms, a job is booked at its poll, and so delays the hand-overs that follow it.
         lookahead_s = self._job_lookahead_s * (self._modes[sensors] != Mode.SIT_OUT.value)
+        lookahead_s *= not self._holders.has_terms
         self._poll_effect_s[sensors] = (
             np.maximum(self._wake_s[sensors], self._request_s[sensors]) + lookahead_s
         )
@@ -168,7 +170,10 @@ class CheckInRelay:
                 reported_s = np.maximum(self._request_s[sensors], report_at_s[holders.gateways[sensors]])
                 effect_s = reported_s.min(initial=effect_s)
         first = first.select_rows(slice(first.asked_s.searchsorted(effect_s)))
-        return float(np.maximum(first.asked_s, report_at_s[first.gateways]).min(initial=effect_s))
+        due_s = report_at_s[first.gateways]
+        if is_open:  # A check-in after its time to poll is urgent, and does not wait for `report_at_s`.
+            due_s = np.minimum(due_s, holders.get_earliest_poll_times(first))
+        return float(np.maximum(first.asked_s, due_s).min(initial=effect_s))
 
     def _answer_requests(self, requests: Requests, is_new: Mask, closed_s: Floats) -> Iterator[StartedJobs]:
         """`is_new` is false where the gateway has the sensor's earlier check-in."""

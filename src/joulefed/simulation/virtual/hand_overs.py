@@ -246,6 +246,11 @@ class OfferHolders:
         if self.has_terms:
             self.queues.record_uploads(now_s, self.newest_terms["success_rate"])
 
+    def get_earliest_poll_times(self, requests: Requests) -> Floats:
+        """Return the time at which the terms that hold at each of `requests` have the fastest sensor poll."""
+        poll_s: Floats = self._terms["poll_at_s"][self._find_term_rows(requests), 0]
+        return poll_s
+
     def choose_first_poll_times(self, requests: Requests) -> Floats:
         """See `TimedTerms.choose_first_poll_time`."""
         airtime_s, rows = self._compute_airtimes(requests, requests.gateways), self._find_term_rows(requests)
