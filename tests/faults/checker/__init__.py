@@ -1,5 +1,7 @@
 """Checks a history against the promises. Of joulefed it imports only the message and settings types."""
 
+import msgspec
+
 from tests.faults.checker.access import (
     check_pauses,
     check_quarantined_offers,
@@ -89,3 +91,7 @@ _CHECKS = (
 def check_history(history: History) -> list[Violation]:
     evidence = Evidence(history)
     return [violation for check in _CHECKS for violation in check(evidence)]
+
+
+def find_violated_rules(encoded_history: bytes) -> set[str]:
+    return {item.rule for item in check_history(msgspec.msgpack.decode(encoded_history, type=History))}

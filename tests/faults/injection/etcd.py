@@ -1,17 +1,31 @@
-"""Control of which replica leads etcd."""
+"""Calls to the replicas' etcd members."""
+
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 
 from joulefed.deployment.local import LocalCluster
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.tls import create_client_context
 
 
-async def _call_etcd(cluster: LocalCluster, name: str, path: str, body: dict) -> dict:
+@asynccontextmanager
+async def _open_store(cluster: LocalCluster, name: str) -> AsyncIterator[EtcdStore]:
     config = cluster.replica_configs[name]
     store = EtcdStore([config.address.etcd_client_url], create_client_context(config.tls))
     try:
-        return await store.call_api(f"/v3/maintenance/{path}", body, timeout_s=10.0)
+        yield store
     finally:
         await store.close()
+
+
+async def _call_etcd(cluster: LocalCluster, name: str, path: str, body: dict) -> dict:
+    async with _open_store(cluster, name) as store:
+        return await store.call_api(f"/v3/maintenance/{path}", body, timeout_s=10.0)
+
+
+async def wait_until_current(cluster: LocalCluster, name: str) -> None:
+    async with _open_store(cluster, name) as store:
+        await store.wait_until_current()
 
 
 async def move_etcd_leader(cluster: LocalCluster, target: str) -> None:
