@@ -28,3 +28,4 @@
 Retention deletes whole rounds, and a pause opens none. Deleting segments within a round would break the chain that the audit follows, and
 repair would copy them back. No job is assigned during a pause, so we store only a group that has a sensor's first report. The owner notes
 the other check-ins in memory, so that farms do not look silent; after a takeover they do, until their sensors next wake.
+Since [a later fix](bug-offer-ignores-check-in-during-pause.md), that applies only after the first four periods of a pause.

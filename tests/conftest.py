@@ -12,6 +12,7 @@ LONG_FILES = [
     "tests/supervisor/test_untrusted_members.py",
     "tests/deployment/test_guides.py",
     "tests/end_to_end/test_rounds.py",
+    "tests/faults/test_restore_schedule.py",
     "tests/end_to_end/test_lifecycle.py",
     "tests/end_to_end/test_grower_guides.py",
     "tests/deployment/test_members.py",

@@ -94,6 +94,7 @@ async def test_state_of_a_paused_cluster_does_not_grow_with_check_ins():
     log, counts = start_round(), []
     await log.end_round()
     log.control = replace(log.control, is_paused=True)
+    log.now_s += 5 * log.control.settings.period_s
     for sequence in range(2, 40):
         log.now_s += log.control.settings.period_s
         log.send_request(build_check_ins("abc", sequence=sequence, profile=None))
@@ -105,6 +106,7 @@ async def test_log_of_a_paused_cluster_grows_only_with_new_sensors():
     log = start_round()
     await log.end_round()
     log.control = replace(log.control, is_paused=True)
+    log.now_s += 5 * log.control.settings.period_s
     log.send_request(build_check_ins("z"))
     position = log.partition.position
     for sequence in range(2, 6):

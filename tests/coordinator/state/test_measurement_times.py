@@ -75,6 +75,20 @@ def test_sensor_polls_again_if_the_first_report_cannot_date_its_measurement():
     assert decision.reason is not DecisionReason.STALE_REPORT
 
 
+def test_sensor_with_a_measurement_from_before_the_restore_polls_ever_less_often_until_it_has_a_new_one():
+    log, waits_s = start_restored_log(), []
+    log.now_s = 30.0
+    for sequence in range(2, 7):
+        item = replace(CHECK_IN, sequence=sequence, age_s=1000.0)
+        (decision,) = log.send_request(CheckIns(RESTORED_VERSION, [item], (), 1, sequence)).decisions
+        assert (decision.mode, decision.reason) == (Mode.SIT_OUT, DecisionReason.STALE_REPORT)
+        waits_s.append(decision.wait_s)
+        log.now_s += decision.wait_s or 0.0
+    assert waits_s == [2.0, 2.0, 4.0, 8.0, 16.0]
+    request = CheckIns(RESTORED_VERSION, [replace(CHECK_IN, sequence=7)], (), 1, 7)
+    assert log.send_request(request).decisions[0].mode is Mode.LOCAL
+
+
 @pytest.mark.parametrize(("since_step_s", "is_settled"), [(30.0, False), (600.0, False), (700.0, True)])
 async def test_unresolved_offer_stays_charged_for_a_deadline_after_a_clock_step(since_step_s, is_settled):
     farm = MemoryFarm(LOCAL_PROFILE, energy_j=7.6)

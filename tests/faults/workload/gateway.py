@@ -292,3 +292,5 @@ class WorkloadGateway(ScriptedGateway):
             elif decision.wait_s is None or status.phase != RoundPhase.OPEN:
                 return decision, status
             await context.clock.sleep(min(decision.wait_s or 0.0, WAKE_WINDOW_S))
+            if decision.reason == DecisionReason.STALE_REPORT:
+                sensor.measure_again(context.clock.get_time())

@@ -85,6 +85,14 @@ class ScriptedSensor:
             Measurement(self._boot_count, self._sequence, self._measurement[0], self._profile)
         )
 
+    def measure_again(self, now_s: float) -> None:
+        """The reference sensor does this before every poll."""
+        self._sequence += 1
+        self._woke_at_s, self._measurement = now_s, (self._energy_j, now_s, self.last_job_round_id)
+        self._measurements.append(
+            Measurement(self._boot_count, self._sequence, self._energy_j, self._profile)
+        )
+
     def create_check_in(self, now_s: float) -> CheckIn:
         energy_j, measured_at_s, last_job_round_id = self._measurement
         return CheckIn(

@@ -21,6 +21,7 @@ from joulefed.coordinator.log.formats import PlanEntry
 from joulefed.coordinator.log.records import Control, View
 from joulefed.coordinator.state.measurement_times import (
     bound_elapsed_times,
+    choose_stale_poll_times,
     find_stale_reports,
     invalidate_delay_bounds,
 )
@@ -29,10 +30,13 @@ from joulefed.coordinator.state.reports import ResolvedCheckIns, build_reports, 
 from joulefed.coordinator.state.rounds import OVERDUE_POLL_S, build_round_status, is_opening_overdue
 from joulefed.planner.arrays import build_records
 from joulefed.planner.ledger.guard import RELATIVE_TOLERANCE
+from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.types import OFFER_DTYPE, Indexes, Mask, Plan, Records, Reports
 from joulefed.protocol.decision_reasons import UNREGISTERED_DECISION
 from joulefed.protocol.messages import NO_POLL_S, Decision, Decisions, Offer, OfferTerms
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
+
+LOGGED_PERIOD_COUNT = 4  # For so many periods after a round's deadline, a pause logs every check-in.
 
 _MODES = {mode.value: mode for mode in Mode}
 _REASONS = {reason.value: reason for reason in DecisionReason}
@@ -63,6 +67,8 @@ def plan_check_ins(
     ledger = partition.ledger
     reports, received, report_rows = build_reports(ledger, view, requests, now_s)
     sensors = reports.rows["sensor"]
+    if ledger.spec and ledger.round_number > 1 and _is_pause_long(ledger, ledger.spec.opened_at_s, -2):
+        reports.takes_offers[:] = False  # An offer rests on the recorded report, which may not be the newest.
     invalidate_delay_bounds(ledger, reports.rows, now_s, clock_stepped_at_s)
     bound_elapsed_times(ledger, reports.rows, now_s, clock_stepped_at_s, view.round.settings.period_s)
     is_stale, needs_poll = find_stale_reports(ledger, view, requests, reports.rows, report_rows, now_s)
@@ -84,16 +90,16 @@ def plan_check_ins(
         reasons = plan.decisions["reason"]
         np.copyto(reasons, exclusions, where=(exclusions >= 0) & (reasons == DecisionReason.NO_LABELS.value))
         needs_poll &= reasons == DecisionReason.STALE_REPORT.value
-        plan.decisions["wake_at_s"][needs_poll] = now_s + OVERDUE_POLL_S
+        plan.decisions["wake_at_s"][needs_poll] = choose_stale_poll_times(ledger, sensors[needs_poll], now_s)
         # While a failover delays the opening, sensors poll instead of sleeping through the round.
         default_wait_s = OVERDUE_POLL_S if is_opening_overdue(view, now_s) else None
         decisions = _prepare_decisions(
             partition, plan.decisions, received, report_rows, now_s, default_wait_s
         )
         replies = _build_replies(partition, view, requests, reports, plan, decisions, now_s)
-    is_logged = not (view.control.is_paused and view.round.has_ended) or first_check_in_count > 0
     # Retention deletes whole rounds, so repeated check-ins would grow a paused cluster's log without bound.
-    is_logged |= len(reports.releases) + len(reports.hand_overs) > 0
+    is_logged = not (view.control.is_paused and view.round.has_ended and _is_pause_long(ledger, now_s))
+    is_logged |= first_check_in_count + len(reports.releases) + len(reports.hand_overs) > 0
     is_logged |= any(request.has_profile for request in requests)
     return PlannedCheckIns(
         replies,
@@ -103,6 +109,12 @@ def plan_check_ins(
         tuple(lost_sensors.tolist()),
         planner_error,
     )
+
+
+def _is_pause_long(ledger: Ledger, time_s: float, round_index: int = -1) -> bool:
+    """Return whether `time_s` is past the logged periods after the round at `round_index` of `expiries`."""
+    elapsed_s = time_s - ledger.expiries.ends_at_s.item(round_index)
+    return elapsed_s >= LOGGED_PERIOD_COUNT * ledger.expiries.period_s.item(round_index)
 
 
 def _find_exclusions(

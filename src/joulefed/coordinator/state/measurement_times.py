@@ -11,10 +11,10 @@ import numpy as np
 
 from joulefed.coordinator.log.records import View
 from joulefed.coordinator.state.reports import ResolvedCheckIns
-from joulefed.coordinator.state.rounds import ANNOUNCEMENT_LEAD_S
+from joulefed.coordinator.state.rounds import ANNOUNCEMENT_LEAD_S, OVERDUE_POLL_S
 from joulefed.planner.ledger.charges import EXPIRY_ROUND_COUNT
 from joulefed.planner.ledger.ledger import Ledger
-from joulefed.planner.types import Indexes, Mask, Records
+from joulefed.planner.types import Floats, Indexes, Mask, Records
 
 
 def invalidate_delay_bounds(ledger: Ledger, rows: Records, now_s: float, clock_stepped_at_s: float) -> None:
@@ -47,8 +47,9 @@ def find_stale_reports(
     report_rows: Indexes,
     now_s: float,
 ) -> tuple[Mask, Mask]:
-    """Return which `rows` may have been measured before the restore, and which of those a poll can decide.
+    """Return which `rows` may have been measured before the restore, and which of those sensors should poll.
 
+    A poll can bring a new measurement, and the gateway's current report bounds the time of its next.
     `report_rows` has the index in `rows` for each check-in of `requests`, or -1.
     """
     restored_at_s = view.control.restored_at_s
@@ -61,9 +62,17 @@ def find_stale_reports(
     bounds_s = [_bound_send_time(ledger, view, request) for request in requests]
     sent_after_s = np.full(len(rows) + 1, now_s)  # The last entry is for index -1.
     np.minimum.at(sent_after_s, report_rows, np.repeat(bounds_s, [item.check_in_count for item in requests]))
-    is_uncertain = ~is_stale & (sent_after_s[:-1] - rows["age_s"] < restored_at_s)
-    # Only the restore itself bounds a gateway's first report. That report then bounds the next.
-    return is_stale | is_uncertain, is_uncertain & (sent_after_s[:-1] <= restored_at_s)
+    is_stale |= sent_after_s[:-1] - rows["age_s"] < restored_at_s
+    return is_stale, is_stale.copy()
+
+
+def choose_stale_poll_times(ledger: Ledger, sensors: Indexes, now_s: float) -> Floats:
+    """Return when `sensors` poll after a stale report. The interval doubles if they never measure again."""
+    woke_at_s = np.maximum(
+        ledger.reports.woke_at_s[sensors], ledger.spec.opened_at_s if ledger.spec else now_s
+    )
+    poll_at_s: Floats = now_s + np.maximum(now_s - woke_at_s, OVERDUE_POLL_S)
+    return poll_at_s
 
 
 def _bound_send_time(ledger: Ledger, view: View, request: ResolvedCheckIns) -> float:
