@@ -32,6 +32,8 @@ async def run_rounds(cluster):
         cluster.stop()
         cluster.start()
         await operator.wait_until_ready()
+        options = (cluster.directory / "export", "--config", cluster.directory / "client.toml")
+        assert (await asyncio.to_thread(run_for_json, "fleet", "export", *options))["round_id"] == 2
         async with await connect_gateway(cluster) as gateway:
             await prepare_batch(operator, gateway)
 

@@ -113,8 +113,8 @@ def test_busy_owner_keeps_its_requests():
     scenario = Scenario().connect()
     scenario.latency_s = 5.0
     scenario.send_request()
-    closed_names = {name for action, name in scenario.advance_time(25.0) if action is Close}
-    assert closed_names <= {"c"}  # A gateway keeps only one backup stream.
+    actions = [item for item in scenario.advance_time(25.0) if item[0] is not Probe]
+    assert actions == [(Close, "c")]  # A gateway keeps only one backup stream.
     assert scenario.router.primary == "a"
 
 

@@ -140,6 +140,11 @@ BREACHES = [
     ("budget.lost_assignment", lambda history: repeat_job(history, WITHHELD)),
     ("budget.second_job", lambda history: repeat_job_on_a_new_link(history, replace(JOB, estimated_j=1.25))),
     ("budget.lost_assignment", lambda history: repeat_job_on_a_new_link(history, WITHHELD)),
+    ("budget.lost_assignment", lambda history: repeat_job(history, WITHHELD, goodput_bps={"gateway": 9e5})),
+    (
+        "budget.second_job",
+        lambda history: repeat_job(history, replace(JOB, estimated_j=1.4), goodput_bps={"gateway": 9e5}),
+    ),
     ("budget.job_before_opening", hand_over_before_opening),
     (
         "whole.false_refusal",

@@ -153,7 +153,7 @@ async def test_staged_batch_gets_its_third_copy_from_repair(replicas):
     repair_task.cancel()
 
 
-@pytest.mark.parametrize("index", [0, 1], ids=["own", "peer"])
+@pytest.mark.parametrize("index", [0, 2], ids=["own", "peer"])
 @pytest.mark.parametrize("fault", ["full", "stalled"])
 async def test_staged_batch_goes_to_the_spare_peer_after_a_disk_fault(replicas, index, fault):
     hedge_delay_s = 3600.0 if fault == "full" else 0.01
@@ -166,10 +166,10 @@ async def test_staged_batch_goes_to_the_spare_peer_after_a_disk_fault(replicas, 
 
 
 async def test_paused_peer_delays_only_one_staged_batch(replicas):
-    replicas[1].server_running.clear()
+    replicas[2].server_running.clear()
     for round_id, hedge_delay_s in enumerate([0.01, 3600.0]):
         ref = await replicas[0].store.write_to_majority(BlobKind.BATCH, round_id, b"data", hedge_delay_s)
-        assert replicas[2].has_blob(ref)
+        assert replicas[1].has_blob(ref)
 
 
 @pytest.mark.parametrize("hedge_delay_s", [0.0, 3600.0])

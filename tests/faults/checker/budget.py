@@ -27,6 +27,7 @@ from tests.faults.checker.evidence import (
 from tests.faults.history import Exchange
 
 _WITHHOLDING_REASONS = (DecisionReason.LOW_ENERGY, DecisionReason.NO_LINK)
+_MIN_REPRICING_FACTOR = 1.1  # A raised price can exceed the cost by this factor.
 
 
 class Claim(NamedTuple):
@@ -58,7 +59,9 @@ def check_single_jobs(evidence: Evidence) -> Iterator[Violation]:
             detail = f"{sensor_id} in round {status.round_id} got {job.decision}, then {decision}"
             if decision.mode != Mode.SIT_OUT:
                 is_same_work = get_job_terms(decision)[:2] == get_job_terms(job.decision)[:2]
-                if not (is_same_work and _has_cost_changed(evidence, report, job)):
+                low_j, high_j = sorted((decision.estimated_j, job.decision.estimated_j))
+                factor = _bound_price_factor(evidence, report, job)
+                if not is_same_work or factor == 1 or high_j > factor * low_j + TOLERANCE_J:
                     yield Violation("budget.second_job", detail)
             elif (
                 _is_unassigned(report)
@@ -216,19 +219,12 @@ def check_cell_allowances(evidence: Evidence) -> Iterator[Violation]:
         if not (battery and battery.service_end_unix_s):
             continue
         costs_j = defaultdict(dict)
+        start_s = end_s = min(report.exchange.sent_at_s for report in reports)
         for claim in sorted(_list_claims(evidence, sensor_id), key=lambda item: item.cost_j):
             if isinstance(claim.job, Decision):
                 costs_j[evidence.find_restore(claim.round_id)][claim.round_id] = claim.cost_j
-        times_s = [report.exchange.sent_at_s for report in reports]
-        # A measurement seems later by its message's delay, which the next interval can count again.
-        delays_s = defaultdict(float)
-        for check_in, _, exchange in (item for item in reports if item.decision):
-            counters = get_counters(check_in)
-            delays_s[counters] = max(delays_s[counters], exchange.received_at_s - exchange.sent_at_s)
-        delay_s = sum(delays_s.values())
-        released_s = (
-            86400 + (max(times_s) - min(times_s) + delay_s) * history.time_scale + history.clock_jump_s
-        )
+                end_s = max(end_s, claim.start_s)
+        released_s = 86400 + (end_s - start_s) * history.time_scale + history.clock_jump_s
         surplus_j = max(report.check_in.energy_j for report in reports) - battery.gauge_step_j
         allowance_j = surplus_j * released_s / (battery.service_end_unix_s - history.started_unix_s)
         for spent_j in (sum(costs.values()) for costs in costs_j.values()):
@@ -256,20 +252,30 @@ def _asks_for_profile_after_reboot(report: Report, job: Report) -> bool:
     )
 
 
-def _has_cost_changed(evidence: Evidence, report: Report, job: Report) -> bool:
-    """Whether the reports on which the two replies can be based differ in what `job` costs."""
-    sensor_id, gateway_id = job.check_in.sensor_id, job.decision.gateway_id
-    is_recorded = partial(precedes_assignment, round_id=job.exchange.reply.status.round_id)
+def _bound_price_factor(evidence: Evidence, report: Report, job: Report) -> float:
+    """Return the largest ratio of two prices of `job` on the reports behind the two replies; 1 if equal."""
+    sensor_id, round_id = job.check_in.sensor_id, job.exchange.reply.status.round_id
+    is_recorded = partial(precedes_assignment, round_id=round_id)
     last = max(report.exchange, job.exchange, key=lambda exchange: exchange.received_at_s)
     # Links fade between rounds, so a report that both check-ins supersede would excuse every change.
     min_order = min(evidence.get_true_order(item.check_in) for item in (report, job))
     min_counters = min(get_counters(item.check_in) for item in (report, job))
-    inputs = {
-        (item.goodput_bps.get(gateway_id), item.missing_bytes > 0, item.boot_count)
+    check_ins = [
+        item
         for item, _, _ in _list_possible_reports(evidence, sensor_id, last, is_recorded)
         if evidence.get_true_order(item) >= min_order or get_counters(item) >= min_counters
+    ]
+    if len({(item.missing_bytes > 0, item.boot_count) for item in check_ins}) > 1:
+        return float("inf")  # The upload limit or the learned `cost_scale` may have changed.
+    costs_j = {
+        compute_cost(evidence, replace(job.check_in, goodput_bps=item.goodput_bps), job.decision)
+        for item in check_ins
     }
-    return len(inputs) > 1
+    if len(costs_j) < 2:
+        return 1.0
+    if any(item.last_job_round_id >= round_id for item in check_ins):
+        return float("inf")  # A settled charge cannot be raised, so any higher cost withholds the job.
+    return _MIN_REPRICING_FACTOR * max(costs_j) / min(costs_j) if min(costs_j) else float("inf")
 
 
 def _may_be_unaffordable(evidence: Evidence, report: Report, job: Report) -> bool:
@@ -278,10 +284,10 @@ def _may_be_unaffordable(evidence: Evidence, report: Report, job: Report) -> boo
     if decision.reason not in _WITHHOLDING_REASONS:
         return False
     reserve_j = find_reserve(evidence, exchange.reply.status.round_id, exchange.received_at_s)
-    return (
-        job.decision.estimated_j > decision.budget_j - (exchange.reply.reserve_j or reserve_j) - TOLERANCE_J
-        or _has_cost_changed(evidence, report, job)
-        or any(item.gateway_id == job.decision.gateway_id for item in evidence.history.revoked_exchanges)
+    # An MQTT sensor's job is free, but still needs its link.
+    max_price_j = (job.decision.estimated_j or TOLERANCE_J) * _bound_price_factor(evidence, report, job)
+    return max_price_j > decision.budget_j - (exchange.reply.reserve_j or reserve_j) - TOLERANCE_J or any(
+        item.gateway_id == job.decision.gateway_id for item in evidence.history.revoked_exchanges
     )
 
 

@@ -59,8 +59,9 @@ async def change_label_epsilon(fault: Fault) -> None:
     """Run with another value until a replacement. The observations in use must keep their labels."""
     gateway = _choose_gateway(fault)
     async with gateway.enrollment_lock, gateway.keep_stopped():
-        gateway.record_other_label_uses()
-        gateway.set_label_epsilon(fault.generator.choice((0.5, 4.0, math.inf)))
+        if (label_epsilon := fault.generator.choice((0.5, 4.0, math.inf))) < gateway.config.label_epsilon:
+            gateway.record_other_label_uses()
+        gateway.set_label_epsilon(label_epsilon)
 
 
 async def corrupt_gateway_files(fault: Fault) -> None:

@@ -55,8 +55,9 @@ async def fail_over_before_opening(fault: Fault) -> None:
         fault.target = fault.harness.find_leader()
         async with fault.target.lock:
             with fault.generator.choice((fault.target.keep_stopped, fault.target.keep_paused))():
-                # They can register only after the healing, if another fault has taken the majority.
-                group.create_task(restart_offer_holders(fault))
+                restart = group.create_task(restart_offer_holders(fault))
+                if fault.is_alone:  # Another fault may take the majority, without which they cannot register.
+                    await restart
                 await asyncio.sleep(_LONG_LEAD_S)
 
 

@@ -134,6 +134,8 @@ class Partition:
                 ledger.record_reports(reports, self.now_s)
                 plan = self.planner.selector.build_plan(reports, self.now_s, peers, is_open=is_open)
                 check_plan(ledger, plan, self.now_s)
+        if self.random.random() < 0.15:  # The commit fails, and its reports are never sent again.
+            return
         self.mutate_ledger("record_reports", reports, self.now_s)
         self.mutate_ledger("record_plan", plan, self.now_s)
         for row in reports.rows:

@@ -29,6 +29,11 @@ def test_no_interleaving_loses_a_write_or_prevents_recovery():
     assert exploration.unrecoverable_states[:1] == []
 
 
+def test_unreadable_disk_of_the_collector_loses_no_write_and_prevents_no_recovery():
+    model = GateModel(has_clean_stops=False, unreadable_indexes=(0,), may_know_unreadable_position=False)
+    assert model.explore_states().unrecoverable_states[:1] == []
+
+
 def start_without_permission(state, event, generation):
     state = apply_event(state, event, generation)
     return apply_event(state, Signal.VOUCHED, state.generation) if isinstance(event, Disk) else state
