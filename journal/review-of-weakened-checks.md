@@ -48,7 +48,7 @@ These were reviewed independently of their changes too.
 | the round core's unit tests | stricter, by reading | The boundary is 0.04 J wide instead of 0.1 J. The replaced cases asserted an undercharge and an outdated profile. |
 | the fixture of `test_reader.py` | weaker, now restored | With a round open, nothing exported a fleet whose newest round is a rollback. The fixture now does that first. |
 | the dashboard's test of the loss | stricter, by reading | It starts paused only so that it can roll back, and expects a second loss. |
-| the connection check of `test_members.py` | MEMBERS |
+| the connection check of `test_members.py` | stricter, by reading | It only adds an assertion, on connections that the client keeps for 60 s. With the closing of connections removed from the product, the test fails, though earlier: it times out after the removal. |
 | the scenario of [a lowered key generation](bug-install-lowers-key-generation.md) | right, by reading | It accepts only the refusal that it had named as correct, and still requires the sensor to check in afterwards. |
 
 ## `disk_from_before_restore`

@@ -48,3 +48,11 @@ Both cores were busy whenever they were sampled. A run still leaves about 2.4 GB
 - Ruff and mypy still run before the tests. Beside them, they would only fill one idle core for as long as mypy takes.
 - Directories on tmpfs would change the timing of the fault tests.
 - The fault schedules, planted bugs and supervisor tests take 680 CPU-seconds. They kill and restart real replicas, so they cannot share more clusters.
+
+## The planted bugs, after 0.3.0
+
+Their tests ran the checker almost without pause, and relayed all traffic through proxies that only one of them needs
+([the stall that this caused](bug-overloaded-replicas-lose-etcd-leader.md)). Both are gone, and the two tests with the longest tails have directed triggers.
+The machine's speed varied too much to measure the gain. The restored schedule with two restores took 80 and 95 s.
+
+Turning the garbage collector off shortened the start gate's exploration from 53 to 49 CPU-seconds, which was not worth a setting.
