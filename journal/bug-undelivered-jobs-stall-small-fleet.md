@@ -9,5 +9,5 @@ Status: fixed
 - **Fix:** at the close, a gateway reports each decided job that it has not delivered. The job is then charged like an unresolved offer, until a measurement that certainly follows the deadline. That seed now loses one round.
   Without such a report, as after a reply that the radio lost, the job may have run, and its charge stays as the budget promise demands.
 - **What failed first:** our guess that estimates from slow jobs were to blame. Dropping the charge at once was rejected by reasoning: a sibling, or the gateway before a restart, may have delivered the job.
-- **Cost:** one more field in `Release`.
+- **Cost:** one more field in `CheckIns`.
 - **Test:** `tests/coordinator/state/test_job_delivery.py::test_undelivered_job_is_settled_by_a_measurement_after_the_deadline`

@@ -296,7 +296,6 @@ class Release(Row, frozen=True):
 
     round_id: Counter
     sensor_id: Name
-    is_of_decision: bool = False  # Instead, the round closed before the sensor heard of a decision's job.
 
 
 class CheckIns(Message, frozen=True):
@@ -313,6 +312,8 @@ class CheckIns(Message, frozen=True):
     sequence: Counter = 0
     hand_overs: Annotated[tuple[HandOver, ...], Meta(max_length=MAX_ITEMS_PER_REQUEST)] = ()
     releases: Annotated[tuple[Release, ...], Meta(max_length=MAX_ITEMS_PER_REQUEST)] = ()
+    # The jobs of decisions whose round closed before their sensors heard of them.
+    undelivered_jobs: Annotated[tuple[LostJob, ...], Meta(max_length=MAX_ITEMS_PER_REQUEST)] = ()
 
 
 class Decisions(Message, frozen=True):

@@ -274,8 +274,7 @@ class Evidence:
 def _index_offers(history: History) -> dict[str, dict[int, list[HeldOffer]]]:
     releases, hand_overs = defaultdict(list), defaultdict(list)
     for exchange in history.select_exchanges(CheckIns):
-        offer_releases = [row for row in exchange.request.releases if not row.is_of_decision]
-        for index, rows in ((releases, offer_releases), (hand_overs, exchange.request.hand_overs)):
+        for index, rows in ((releases, exchange.request.releases), (hand_overs, exchange.request.hand_overs)):
             for row in rows:
                 index[exchange.gateway_id, row.round_id, row.sensor_id].append(exchange)
     offers = defaultdict(dict)

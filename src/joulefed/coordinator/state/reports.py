@@ -166,8 +166,8 @@ def resolve_check_ins(registry: Registry, sender: Identity, request: CheckIns) -
         _pack_check_ins(check_ins, sensors),
         [array("d", [item.goodput_bps.get(name, 0.0) for item in check_ins]) for name in farm.gateways],
         b"".join(hand_overs),
-        pack_claims(item for item in request.releases if not item.is_of_decision),
-        pack_claims(item for item in request.releases if item.is_of_decision),
+        pack_claims(request.releases),
+        pack_claims(request.undelivered_jobs),
         pack_claims(request.lost_jobs),
     )
 

@@ -48,6 +48,7 @@ def compact_request(request: LoggedRequest) -> CompactRequest:
     if not isinstance(request, CheckIns):
         return request
     item_count = len(request.check_ins) + len(request.lost_jobs) + len(request.releases)
+    item_count += len(request.undelivered_jobs)
     has_profile = any(map(attrgetter("profile"), request.check_ins))
     return EncodedReport(msgspec.msgpack.encode(request), item_count, has_profile)
 

@@ -105,6 +105,7 @@ class RoundCore:
         self._hand_overs: dict[HandOver, None] = {}
         self._releases: dict[Release, None] = {}
         self._lost_jobs: dict[LostJob, None] = {}
+        self._undelivered_jobs: dict[LostJob, None] = {}
         self._connection_number = 0
         self._sequence = 1
         self._is_report_in_flight = False
@@ -174,7 +175,8 @@ class RoundCore:
         if self._is_report_in_flight or not self._connection_number:
             return math.inf
         due_s = -math.inf if self._plan.needs_repair else min(self._report_by_s, self._relay.get_due_time())
-        if self._relay.has_deferred_check_ins() or self._hand_overs or self._releases or self._lost_jobs:
+        events = self._hand_overs, self._releases, self._lost_jobs, self._undelivered_jobs
+        if self._relay.has_deferred_check_ins() or any(events):
             due_s = min(due_s, self._report_at_s)
         return max(due_s, self._sent_at_s + self.view.status.batch_interval_s)
 
@@ -198,6 +200,7 @@ class RoundCore:
                 replace(row, start_after_s=row.start_after_s - now_s) for row in _take_rows(self._hand_overs)
             ),
             releases=_take_rows(self._releases),
+            undelivered_jobs=_take_rows(self._undelivered_jobs),
         )
 
     def record_reply(self, reply: Decisions, now_s: float) -> None:
@@ -290,7 +293,7 @@ class RoundCore:
     def _release_undelivered_jobs(self, round_id: int, sensor_ids: list[str]) -> None:
         for sensor_id in sensor_ids:
             if self._delivered_round_ids.get(sensor_id, 0) < round_id:
-                self._releases[Release(round_id, sensor_id, is_of_decision=True)] = None
+                self._undelivered_jobs[LostJob(round_id, sensor_id)] = None
 
     def _use_offer(self, offer: Offer, report: CheckIn, now_s: float) -> Decision | None:
         """Hand `offer` over and return its job, or else release it."""

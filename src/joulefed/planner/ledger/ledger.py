@@ -577,7 +577,8 @@ class Ledger:
 
         A sibling may have delivered a decision's job, so that stays charged, like an unresolved offer.
         """
-        undelivered = sensors[~(is_offer := self.charges.find_offers(sensors))]
+        is_offer = self.charges.find_offers(sensors)
+        undelivered = sensors[~is_offer & (self.charges.resolver[sensors] < 0)]
         self.charges.write_rows(undelivered, offer_bits=self.charges.offer_bits[undelivered] | 1, resolver=-1)
         jobs, sensors = self.jobs, sensors[is_offer & (self.jobs.phase[sensors] < _RUNNING)]
         jobs.write_rows(sensors, phase=JobPhase.NONE.value)
