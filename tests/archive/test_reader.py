@@ -93,3 +93,7 @@ def test_read_only_client_sees_energy_reports_and_takes_a_backup(config, tmp_pat
     assert run_for_json("fleet", "batteries", *config)["sensor_count"] == 9
     run_for_json("cluster", "backup", tmp_path / "backup", *config)
     assert (tmp_path / "backup/manifest").exists()
+
+
+def test_json_names_a_path_that_is_not_utf_8(config, tmp_path):
+    assert "caf\\udce9" in run_for_json("fleet", "export", tmp_path / "caf\udce9", *config)["files"][0]

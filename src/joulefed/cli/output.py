@@ -51,7 +51,7 @@ def print_outcome(value: object, as_json: bool, message: str) -> None:
 def _encode_path(value: object) -> str:
     if not isinstance(value, Path):
         raise NotImplementedError(f"cannot encode {type(value).__name__} as JSON")
-    return str(value)
+    return str(value).encode(errors="backslashreplace").decode()  # As in the text output.
 
 
 def print_progress(line: str) -> None:
