@@ -5,13 +5,15 @@ import time
 import numpy as np
 import pytest
 
+from joulefed.csv_files.observations import Observation
+from joulefed.deployment.sensors.scouting_files import store_observations
 from joulefed.gateway.store.farm_store import FarmStore
+from joulefed.gateway.store.model_cache import load_cached_model
 from joulefed.learning.series import MAX_TIME_S, Readings, decode_readings, encode_readings
 from joulefed.protocol.sensor_messages import ReadingsUpload
 from tests.gateway.jobs.test_scoring import (
     NEW,
     READINGS,
-    compute_loss_sum,
     import_observations,
     publish_version,
     start_trained_gateway,
@@ -107,17 +109,18 @@ async def test_replacement_gateway_scores_only_the_observations_after_its_start(
     assert await count_scores(gateway) == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-second-gateway-scores-trained-observations.md"
-)
 async def test_observation_that_another_gateway_had_earlier_is_not_scored_with_a_later_version(farm):
-    farm.enroll_sensors("a", gateway_id="other")
-    await farm.start_gateway("other")
+    def import_rows(name, row_count):
+        rows = [Observation("plot", int(time_s), 1) for time_s in NEW.times_s[:row_count]]
+        with FarmStore(farm.directory / name) as store:
+            store_observations(gateway._config, store, rows, farm.directory / "farm.labels.key")
+
     gateway = await start_trained_gateway(farm)
     gateway.readings.import_readings({"a": READINGS})
-    with FarmStore(farm.directory / "other") as store:
-        store.add_observations(("plot", *row) for row in zip(*NEW, strict=True))
+    import_rows("other", 2)
     await publish_version(farm, 900)
-    await import_observations(farm, NEW)
-    await count_scores(gateway)
-    assert gateway._scorer.scores.week.loss_sum != pytest.approx(compute_loss_sum(900, NEW))
+    model_path = (gateway._config.data_directory, gateway._config.model)
+    await wait_until(lambda: (model := load_cached_model(*model_path)) and model.version == 900)
+    import_rows("other", 5)
+    import_rows("gateway", 6)
+    assert await count_scores(gateway) == 4

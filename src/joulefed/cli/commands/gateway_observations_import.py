@@ -36,7 +36,7 @@ def run_command(
         scouting_files.import_label_key(store, key_path)  # First, or a running gateway would create its own.
         if is_key_lost:
             scouting_files.replace_lost_key(store, WallClock(gateway.data_directory))
-        scouting_files.store_observations(store, observations, key_path)
+        scouting_files.store_observations(gateway, store, observations, key_path)
         notes += scouting_files.export_label_key(store, key_path)
         without_observations = sorted(
             plot_id for plot_id in known_ids if not len(store.read_observations(plot_id).times_s)

@@ -6,6 +6,7 @@ The key is kept beside the scouting files, whose readers know the true labels an
 import secrets
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -15,6 +16,7 @@ from joulefed.csv_files.observations import MAX_FUTURE_S, Observation, load_obse
 from joulefed.errors import InputError, translate_errors
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore
+from joulefed.gateway.store.model_cache import load_cached_model
 from joulefed.gateway.wall_clock import WallClock
 from joulefed.isolation.loading import load_trainer
 from joulefed.learning.labels import LABEL_KEY_BYTES, POLICY_FIXES, LabelKey
@@ -25,8 +27,12 @@ from joulefed.runtime.fsync import replace_file
 MAX_ZONE_ERROR_S = 86400  # How much earlier a gateway with another time zone may have placed an observation.
 
 
-# By normalized plot id and time: the `local_time_s` of the first import, which determines the draw.
-TimeForms = dict[str, dict[int, int | None]]
+class FirstImport(NamedTuple):
+    local_time_s: int | None  # It determines the draw.
+    version: int  # The gateway's. Any later one may have been trained on the observation.
+
+
+FirstImports = dict[str, dict[int, FirstImport]]  # By normalized plot id and time.
 
 
 def read_scouting_file(
@@ -41,28 +47,36 @@ def get_key_path(observations_path: Path, farm_id: str) -> Path:
     return observations_path.with_name(f"{encode_file_name(farm_id)}.labels.key")
 
 
-def store_observations(store: FarmStore, observations: list[Observation], key_path: Path) -> None:
-    """Store `observations`. One that has gained or lost its zone keeps the draw of another gateway's import.
+def store_observations(
+    gateway: GatewayConfig, store: FarmStore, observations: list[Observation], key_path: Path
+) -> None:
+    """Store `observations`, and list them beside the key for the farm's other gateways.
 
-    The forms of the farm's times are kept beside its key. A store keeps the draw of a row's first form, so
-    it gets that form first.
+    One that has gained or lost its zone keeps its draw, because the store gets its first form first. One that
+    another gateway had at an earlier version is not scored.
     """
-    path, forms = key_path.with_suffix(".json"), TimeForms()
+    path, imports = key_path.with_suffix(".json"), FirstImports()
     if path.exists():
         with translate_errors(msgspec.DecodeError, f"{path} is damaged, so restore or remove it"):
-            forms = msgspec.json.decode(path.read_bytes(), type=TimeForms)
+            imports = msgspec.json.decode(path.read_bytes(), type=FirstImports)
+    version = model.version if (model := load_cached_model(gateway.data_directory, gateway.model)) else 0
     known = {_identify_row(item) for item in (*store.list_first_forms(), *observations)}
-    earlier = []
+    earlier, trained = [], []
     for item in observations:
-        local_time_s = forms.get(normalize_id(item.plot_id), {}).get(item.time_s, item.local_time_s)
-        first = item._replace(local_time_s=local_time_s)
-        if (local_time_s is None) != (item.local_time_s is None) and _identify_row(first) not in known:
-            earlier.append(first)
-    store.add_observations([*earlier, *observations])
+        if first := imports.get(normalize_id(item.plot_id), {}).get(item.time_s):
+            form = item._replace(local_time_s=first.local_time_s)
+            if (form.local_time_s is None) != (item.local_time_s is None) and _identify_row(
+                form
+            ) not in known:
+                earlier.append(form)
+            if first.version < version:
+                trained.append(item)
+    store.add_observations([*earlier, *observations], trained)
     for item in store.list_first_forms():
-        forms.setdefault(normalize_id(item.plot_id), {}).setdefault(item.time_s, item.local_time_s)
+        by_time = imports.setdefault(normalize_id(item.plot_id), {})
+        by_time.setdefault(item.time_s, FirstImport(item.local_time_s, version))
     with suppress(OSError):  # An import from a read-only directory succeeds.
-        replace_file(path, msgspec.json.encode(forms))
+        replace_file(path, msgspec.json.encode(imports))
 
 
 def _identify_row(item: Observation) -> tuple[str, bool, int]:

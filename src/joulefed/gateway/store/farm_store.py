@@ -225,10 +225,14 @@ class FarmStore:
             if _respell_plot_ids(connection):
                 _merge_observations(connection)
 
-    def add_observations(self, observations: Iterable[Observation | tuple[str, int, float]]) -> None:
+    def add_observations(
+        self,
+        observations: Iterable[Observation | tuple[str, int, float]],
+        trained: Collection[Observation] = (),
+    ) -> None:
         """Store `observations`. Each replaces the one of its plot with the same local time, or else time.
 
-        A replaced observation keeps its epsilon and its draw.
+        A replaced observation keeps its epsilon and its draw. Those of `trained` that are new get no score.
         """
         rows = []
         for plot_id, time_s, value, local_time_s in itertools.starmap(Observation, observations):
@@ -240,6 +244,11 @@ class FarmStore:
                 "INSERT INTO observations VALUES (NULL, ?, ?, ?, NULL, ?, NULL, NULL)", rows
             )
             _respell_plot_ids(connection)
+            spellings = resolve_spellings((item.plot_id for item in trained), _list_observed_ids(connection))
+            connection.executemany(
+                "INSERT OR IGNORE INTO scores (plot_id, time_s) VALUES (?, ?)",
+                [(spellings[item.plot_id], item.time_s) for item in trained],
+            )
             _merge_observations(connection)
 
     def remove_observations(self, observations: Collection[Observation]) -> int:

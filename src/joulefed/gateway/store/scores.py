@@ -48,7 +48,7 @@ class ScoreStore:
                 connection.executemany(
                     "INSERT OR REPLACE INTO scores (time_s, plot_id, label) VALUES (?, ?, ?)", changed
                 )
-                # A stored label of NULL marks an observation on which release 0.1.0 has trained.
+                # A stored label of NULL marks an observation that release 0.1.0 or another gateway has had.
                 labels += [label for label in changed if known.get(label.time_s, 0.0) is not None]
         return [label for label in labels if label.time_s >= start_s]
 
