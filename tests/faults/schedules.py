@@ -121,7 +121,8 @@ def _choose_member_changes(setup: Setup, generator: random.Random) -> tuple[Setu
         )
     )
     kinds.insert(generator.randint(0, len(kinds)), "grow_partitions")
-    return replace(setup, replica_count=replica_count), [*kinds, "return_former_members"]
+    kinds += ["return_former_members", *["return_to_pilot"] * (replica_count == 1)]
+    return replace(setup, replica_count=replica_count), kinds
 
 
 def _add_staging(schedule: Schedule, allowed_kinds: list[str]) -> Schedule:

@@ -8,6 +8,7 @@ import contextlib
 import time
 
 from joulefed.errors import InputError
+from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.membership import MemberState
 from joulefed.protocol.outcomes import RoundPhase
 from tests.faults.harness import retry_until_available
@@ -88,6 +89,22 @@ async def return_former_members(fault: Fault) -> None:
         await processes.start_in_random_order(fault, fault.shuffle_peers())
 
 
+async def return_to_pilot(fault: Fault) -> None:
+    """The first machine boots alone from a snapshot of its time as a pilot, which includes its bundle."""
+    harness = fault.harness
+    pilot = next(iter(harness.machines.values()))
+    harness.fleet.state_generation(1)  # The least that `joulefed replica add` waits for.
+    await harness.wait_until_ready(*harness.replicas)
+    async with fault.lock_all_replicas() as members:
+        processes.kill_at_once([*members, pilot])
+        await asyncio.to_thread(pilot.disk.restore_copy, pilot.disk.copies[0])
+        (pilot.disk.directory / "metadata.sqlite.identity").unlink()  # In a snapshot, no file is a copy.
+        MembershipCache(harness.cluster.replica_configs[pilot.name]).path.unlink()
+        pilot.start()
+        await asyncio.sleep(2 * disks.STALE_MAJORITY_S + fault.duration_s)
+        await processes.start_in_random_order(fault, [item for item in members if item is not pilot])
+
+
 async def _interrupt_each_step(fault: Fault, replica: Replica, last_state: MemberState | None) -> None:
     """Inject a fault whenever `replica` is seen in a new state, until that is `last_state`."""
     harness, seen_states = fault.harness, set()
@@ -118,4 +135,11 @@ async def _interrupt_change(fault: Fault, step: str, *candidates: Replica) -> No
     await kind(Fault(harness, target, generator.uniform(0.1, 4.0), generator))
 
 
-FAULT_KINDS = (add_replica, remove_replica, replace_replica, grow_partitions, return_former_members)
+FAULT_KINDS = (
+    add_replica,
+    remove_replica,
+    replace_replica,
+    grow_partitions,
+    return_former_members,
+    return_to_pilot,
+)

@@ -108,6 +108,10 @@ class ProbingClient:
                 check_ins = [replace(item, age_s=item.age_s + delay_s) for item in request.check_ins]
                 request = replace(request, check_ins=check_ins)
 
+    def state_generation(self, generation: int) -> None:
+        self._transport.observer.member_generation = generation
+        self.close_streams()
+
     def close_streams(self) -> None:
         for url in self._used_urls:
             self._transport.close_stream(url, "the stream is silent")

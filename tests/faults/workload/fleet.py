@@ -85,6 +85,12 @@ class ScriptedFleet:
         await self.stop()
         await asyncio.gather(*(client.close() for client in self._clients.values()))
 
+    def state_generation(self, generation: int) -> None:
+        """Make the clients that store no member list act as if they had stored `generation`."""
+        for client in self._clients.values():
+            if isinstance(client, ProbingClient):
+                client.state_generation(generation)
+
     async def resend_batches(self) -> None:
         """Send every batch again, which resolves unknown outcomes and shows whether others have changed."""
         uploads = {
