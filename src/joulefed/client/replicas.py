@@ -24,6 +24,7 @@ class _GateReply(msgspec.Struct):
     membership: Membership | None = None
     pending_serials: frozenset[str] = frozenset()
     disk_error: str = ""
+    etcd_error: str = ""
 
 
 async def inspect_replicas(session: aiohttp.ClientSession, cache: MembershipCache) -> list[ReplicaStatus]:
@@ -67,7 +68,7 @@ async def _inspect_replica(
         return ReplicaStatus(address.name, False, "unreachable", str(error), (), member.state)
     cache.adopt_membership(gate.membership)
     results = await fetch_worker_health(session, address, cache.membership.partition_count)
-    errors = [gate.disk_error] if gate.disk_error else []
+    errors = [error for error in (gate.disk_error, gate.etcd_error) if error]
     errors += [str(result) for result in results if not isinstance(result, Health)]
     owned = tuple(result.partition for result in results if isinstance(result, Health) and result.is_owner)
     return ReplicaStatus(

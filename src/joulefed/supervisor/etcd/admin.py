@@ -110,6 +110,20 @@ async def remove_etcd_member(store: EtcdStore, replica: ReplicaAddress) -> None:
         await store.call_api("/v3/cluster/member/remove", {"ID": str(member.member_id)})
 
 
+async def require_current_majority(replicas: Sequence[ReplicaAddress], ssl_context: ssl.SSLContext) -> None:
+    """Raise UnavailableError unless the members of a majority of `replicas` apply a new entry."""
+    stores = [EtcdStore([replica.etcd_client_url], ssl_context) for replica in replicas]
+    try:
+        results = await asyncio.gather(
+            *(store.wait_until_current() for store in stores), return_exceptions=True
+        )
+    finally:
+        for store in stores:
+            await store.close()
+    if 2 * results.count(None) <= len(replicas):
+        raise UnavailableError("; ".join(str(error) for error in results if error))
+
+
 async def take_leadership_from(
     store: EtcdStore, replica: ReplicaAddress, ssl_context: ssl.SSLContext
 ) -> None:

@@ -27,7 +27,7 @@ from joulefed.protocol.membership import Membership, ReplicaAddress
 from joulefed.protocol.operator import NewReplica, ReplicaRemoval
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.storage.metadata import Snapshot, parse_membership, swap_membership
-from joulefed.supervisor.etcd.admin import remove_etcd_member, take_leadership_from
+from joulefed.supervisor.etcd.admin import remove_etcd_member, require_current_majority, take_leadership_from
 from joulefed.supervisor.etcd.executable import find_etcd
 from joulefed.supervisor.members import steps
 from joulefed.supervisor.start_gate.api import GateApi
@@ -65,7 +65,9 @@ class MemberChanges:
         if following := steps.choose_next_step(membership, await self._collect_reports(membership)):
             for address in membership.addresses:
                 if address.name in following.removed_names:
-                    await take_leadership_from(store, address, create_client_context(self._driver.config.tls))
+                    context = create_client_context(self._driver.config.tls)
+                    await require_current_majority(following.addresses, context)  # Reports lag by seconds.
+                    await take_leadership_from(store, address, context)
                     await remove_etcd_member(store, address)
             await self._commit_membership(snapshot, following)
 

@@ -43,6 +43,7 @@ class GateStatus(msgspec.Struct, frozen=True):
     is_rebuilding: bool = False
     disk_error: str = ""  # Why it cannot store blobs.
     disk: Disk = Disk()  # At its last inspection.
+    etcd_error: str = ""  # Why its running etcd member counts in no majority.
 
 
 class PositionReport(msgspec.Struct, frozen=True):
@@ -78,7 +79,7 @@ class PeerStatuses(msgspec.Struct):
             replica.name: MemberReport(
                 reply.state is Phase.WAITING,
                 reply.stored_generation,
-                -1 if reply.disk_error else reply.copied_generation,
+                -1 if reply.disk_error or reply.etcd_error else reply.copied_generation,
             )
             for replica, reply in self.replies.items()
         }

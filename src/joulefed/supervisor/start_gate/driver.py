@@ -63,6 +63,7 @@ BACKOFF_RESET_S = 20.0
 METADATA_POLL_INTERVAL_S = 1.0
 METADATA_WATCH_TIMEOUT_S = 20.0
 DISK_PROBE_INTERVAL_S = 2.0
+MAX_FAILED_PROBE_COUNT = 2  # Of etcd, in a row. An election causes no more.
 FAILURE_SIGNALS = (Signal.RESTART_NEEDED, Signal.ETCD_FAILED, Signal.WORKER_EXITED)
 logger = structlog.get_logger()
 
@@ -76,7 +77,7 @@ class GateDriver(ABC):
         self.client = GateClient(config.tls)
         self.state = GateState(generation=secrets.randbits(52))
         self.detail = ""
-        self._disk_error = ""
+        self._disk_error = self._etcd_error = ""
         self.is_store_available = False  # Whether the last read succeeded.
         self.has_current_members = False  # This process has shown that its machine has missed no growth.
         self.is_round_active = False
@@ -135,6 +136,7 @@ class GateDriver(ABC):
             self.pending_serials,
             self.is_rebuilding,
             self._disk_error if self.state.phase is Phase.SERVING else "",
+            etcd_error=self._etcd_error if self.state.phase is Phase.SERVING else "",
         )
 
     def adopt_membership(self, membership: Membership | None) -> None:
@@ -241,12 +243,25 @@ class GateDriver(ABC):
             self._workers.wait_for_exit(self._record_complete_disk),
             self._follow_metadata(partition_count),
             self._probe_disk(),
+            *([self._probe_etcd(self.store)] if isinstance(self.store, EtcdStore) else []),
         )
 
     async def _probe_disk(self) -> NoReturn:
         while True:
             self._disk_error = await asyncio.to_thread(find_disk_error, self.config.data_directory)
             await asyncio.sleep(DISK_PROBE_INTERVAL_S)
+
+    async def _probe_etcd(self, store: EtcdStore) -> NoReturn:
+        """The workers' health does not show a stalled member, because they move on to a peer's."""
+        failure_count, self._etcd_error = 0, ""
+        while True:
+            await asyncio.sleep(DISK_PROBE_INTERVAL_S)
+            try:
+                await store.read_range()
+                failure_count, self._etcd_error = 0, ""
+            except UnavailableError as error:
+                if (failure_count := failure_count + 1) > MAX_FAILED_PROBE_COUNT:
+                    self._etcd_error = f"its etcd member fails: {error}"
 
     def _record_complete_disk(self) -> None:
         if self.state.phase is Phase.SERVING:

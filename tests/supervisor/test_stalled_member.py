@@ -1,0 +1,29 @@
+"""A replica whose etcd member is paused, while its workers use the peers' members."""
+
+import asyncio
+
+import psutil
+import pytest
+
+from joulefed.errors import InputError, UnavailableError
+from joulefed.supervisor.etcd.admin import require_current_majority
+from joulefed.tls import create_client_context
+from tests.support.waiting import TIMEOUT_S
+
+
+async def test_replica_with_a_paused_etcd_member_counts_in_no_majority(cluster, operator):
+    config = cluster.replica_configs["replica-1"]
+    children = psutil.Process(cluster.processes["replica-2"].pid).children()
+    (etcd := next(child for child in children if child.name() == "etcd")).suspend()
+    try:
+        with pytest.raises(UnavailableError):
+            await require_current_majority(config.replicas[:2], create_client_context(config.tls))
+        async with asyncio.timeout(TIMEOUT_S):
+            while "its etcd member" not in (status := await operator.get_status()).replicas[1].detail:
+                await asyncio.sleep(0.5)
+        assert (status.replicas[1].is_ready, status.tolerated_failure_count) == (False, 0)
+        with pytest.raises(InputError, match="would lose the majority"):
+            await operator.remove_replica("replica-3")
+    finally:
+        etcd.resume()
+    assert (await operator.wait_until_ready()).tolerated_failure_count == 1
