@@ -115,6 +115,7 @@ async def test_pilot_grows_to_three_and_its_first_machine_is_removed_for_good(tm
         async with GateClient(pilot.tls) as client:
             assert await fetch_member_versions(client.session, operator.membership.addresses) == {}
         machines.kill_replica("replica-1")
+        assert "etcd_data_unusable" not in (tmp_path / "replica-1/replica.log").read_text()
         async with GatewayClient(gateway_config, "farm") as restarted_gateway:
             await check_receipt(restarted_gateway, *saved)
         report = await audit_cluster(operator_config)
