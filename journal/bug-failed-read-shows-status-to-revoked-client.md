@@ -7,5 +7,5 @@ Status: fixed
 - **Cause:** Inferred by reading: the supervisor took one failed read of the metadata for an outage, during which it answers from its last list.
 - **Fix:** It repeats the read for a second.
 - **What failed first:** Nothing.
-- **Cost:** Without a quorum, the status takes that second. A supervisor that cannot read for longer still shows its state and the member list to a client whose revocation it has missed.
+- **Cost:** Without a quorum, the status takes that second. A supervisor that cannot read for longer [asks its peers](bug-waiting-supervisor-shows-status-to-revoked-client.md).
 - **Test:** `tests/supervisor/start_gate/test_status_access.py::test_one_failed_read_does_not_let_a_revoked_client_see_the_status`

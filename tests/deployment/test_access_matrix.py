@@ -5,10 +5,14 @@ import contextlib
 import secrets
 import shutil
 import time
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
+from aiohttp import web
 
 from joulefed.client.operator import OperatorClient
+from joulefed.coordinator.log.high_water import HighWaterMark, raise_high_water_mark
 from joulefed.deployment.access import revoke_serials
 from joulefed.deployment.backup import restore_replica, write_backup
 from joulefed.deployment.certificates import get_identity
@@ -21,6 +25,8 @@ from joulefed.protocol.messages import Rejected, WatchRound
 from joulefed.runtime.frames import FRAME_HEADER
 from joulefed.storage.peer_api import ROUNDS_PATH
 from joulefed.supervisor.certificate_files import load_certificates
+from joulefed.supervisor.start_gate import api
+from joulefed.supervisor.start_gate.gate import Phase
 from joulefed.tls import create_client_context
 from tests.support.waiting import TIMEOUT_S
 
@@ -133,6 +139,42 @@ async def test_etcd_connection_ends_when_its_certificate_expires(cluster, operat
     connections = await open_connections(cluster, {Role.REPLICA: certificates[Role.REPLICA]})
     await wait_for_expiry(certificates)
     assert await list_served(connections) == set()
+
+
+async def ask_waiting_supervisor(config, peers, identity, monkeypatch):
+    """Return the HTTP status from a supervisor that has missed every revocation, and cannot run etcd."""
+    state = SimpleNamespace(phase=Phase.UNREADABLE)
+    driver = SimpleNamespace(
+        config=config, peers=peers, state=state, revoked_serials=set(), build_status=dict
+    )
+    monkeypatch.setattr(api, "parse_identity", lambda _: identity)
+    try:
+        return (await api.GateApi(driver)._handle_status(Mock())).status
+    except web.HTTPException as error:
+        return error.status
+
+
+ISOLATED = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bug-isolated-supervisor-shows-status-to-revoked-client.md",
+)
+
+
+@pytest.mark.parametrize("source", ["peers", "mark", pytest.param("nothing", marks=ISOLATED)])
+async def test_supervisor_without_etcd_refuses_a_revoked_client(
+    cluster, operator, tmp_path, monkeypatch, source
+):
+    certificates = issue_certificates(cluster, tmp_path)
+    revoked, valid = (read_identity(certificates[role]) for role in (Role.OPERATOR, Role.READ_ONLY))
+    await operator.revoke_certificates([revoked.serial])
+    config = SimpleNamespace(tls=certificates[Role.REPLICA])
+    if source == "mark":
+        raise_high_water_mark(config.tls.certificate.parent, HighWaterMark(0, frozenset([revoked.serial])))
+    peers = operator.membership.addresses if source == "peers" else []
+    monkeypatch.setattr(api, "REVOCATION_READ_TIMEOUT_S", TIMEOUT_S)
+    assert await ask_waiting_supervisor(config, peers, valid, monkeypatch) == 200
+    assert await ask_waiting_supervisor(config, peers, revoked, monkeypatch) == 403
 
 
 async def test_only_valid_certificates_are_served_before_and_after_a_restore(cluster, operator, tmp_path):

@@ -15,6 +15,7 @@ from joulefed.errors import UnavailableError
 from joulefed.protocol.endpoints import GATE_STATUS_PATH
 from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.membership import Membership
+from joulefed.runtime.tasks import wait_for_first
 from joulefed.storage.blobs import LocalBlobStore
 from joulefed.storage.local_replica import LocalReplica
 from joulefed.storage.peer_api import ReadApi
@@ -33,6 +34,7 @@ from joulefed.supervisor.start_gate.client import (
 from joulefed.supervisor.start_gate.driver import GateDriver
 from joulefed.supervisor.start_gate.etcd_driver import EtcdGateDriver, build_position_report
 from joulefed.supervisor.start_gate.gate import Event, Phase, Signal, store_stop_token, take_stop_token
+from joulefed.supervisor.start_gate.revocations import collect_revoked_serials
 from joulefed.tls import parse_identity
 
 MAX_REQUEST_BYTES = 2**16
@@ -43,6 +45,7 @@ BodyT = TypeVar("BodyT")
 class GateApi:
     def __init__(self, driver: GateDriver) -> None:
         self._driver = driver
+        self._collected_serials: set[str] = set()  # Revoked, perhaps without the driver's knowledge.
 
     def build_application(self) -> web.Application:
         application = web.Application(client_max_size=MAX_REQUEST_BYTES)
@@ -74,11 +77,22 @@ class GateApi:
         roles = (Role.REPLICA, Role.OPERATOR, Role.READ_ONLY)
         # A replica's probe must not wait for etcd. `replica remove` waits until each supervisor knows of it.
         is_client = self.authorize_request(request, *roles).role is not Role.REPLICA
-        if is_client and self._driver.state.phase is Phase.SERVING:
-            with contextlib.suppress(TimeoutError):  # The status explains an outage.
-                await asyncio.wait_for(self._read_revocations(), REVOCATION_READ_TIMEOUT_S)
+        if is_client:
+            if self._driver.state.phase is Phase.SERVING:
+                await wait_for_first(self._read_revocations(), self._ask_peers(REVOCATION_READ_TIMEOUT_S / 2))
+            else:
+                await self._ask_peers(0.0)
             self.authorize_request(request, *roles)
         return _build_response(self._driver.build_status())
+
+    async def _ask_peers(self, delay_s: float) -> None:
+        """Return even if none answers, because the status must explain an outage."""
+        await asyncio.sleep(delay_s)
+        self._collected_serials.update(
+            await collect_revoked_serials(
+                self._driver.config, self._driver.peers, REVOCATION_READ_TIMEOUT_S / 2
+            )
+        )
 
     async def _read_revocations(self) -> None:
         while True:
@@ -135,7 +149,7 @@ class GateApi:
         if identity.role is Role.REPLICA and identity.name in self._driver.membership.removed_names:
             if request.path != GATE_STATUS_PATH:  # The status tells it of its removal.
                 raise web.HTTPForbidden(text=f"{identity.name} was removed from the cluster")
-        elif identity.serial in self._driver.revoked_serials:
+        elif identity.serial in self._driver.revoked_serials or identity.serial in self._collected_serials:
             raise web.HTTPForbidden(text=f"the certificate with serial={identity.serial} is revoked")
         if identity.role not in roles:
             raise web.HTTPForbidden(text=f"role={identity.role} cannot call {request.path}")
