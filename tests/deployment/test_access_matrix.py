@@ -13,7 +13,7 @@ from aiohttp import web
 
 from joulefed.client.operator import OperatorClient
 from joulefed.coordinator.log.high_water import HighWaterMark, raise_high_water_mark
-from joulefed.deployment.access import revoke_serials
+from joulefed.deployment.access import revoke_serials, send_replica_expiries
 from joulefed.deployment.backup import restore_replica, write_backup
 from joulefed.deployment.certificates import get_identity
 from joulefed.deployment.ports import reserve_ports
@@ -40,7 +40,6 @@ ALLOWED_PORTS = {
     Role.READ_ONLY: {"supervisor", "worker"},
 }
 ALLOWED = {(role, port) for role, ports in ALLOWED_PORTS.items() for port in ports}
-ETCD_ACCESS = {(Role.REPLICA, "etcd client"), (Role.REPLICA, "etcd peer")}
 
 
 def issue_certificates(cluster, directory, validity_s=86400):
@@ -124,21 +123,22 @@ async def check_each_state(cluster, operator, directory):
 
     expired = issue_certificates(cluster, directory, VALIDITY_S)
     connections = await open_connections(cluster, expired)
+    await revoke_serials(cluster.authority, cluster.client_config, [])  # It sends the replicas' expiries.
     await wait_for_expiry(expired)
-    assert await list_served(connections) <= ETCD_ACCESS  # The expected failure below.
+    assert await list_served(connections) == set()
+    await operator.wait_until_ready(90.0)
     for certificates in (revoked, expired):
         assert await list_served(await open_connections(cluster, certificates)) == set()
     return revoked, expired
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-expired-replica-keeps-etcd-connection.md"
-)
 async def test_etcd_connection_ends_when_its_certificate_expires(cluster, operator, tmp_path):
     certificates = issue_certificates(cluster, tmp_path, 2 * VALIDITY_S)
+    await send_replica_expiries(cluster.authority, operator)  # As each command does that issues one.
     connections = await open_connections(cluster, {Role.REPLICA: certificates[Role.REPLICA]})
     await wait_for_expiry(certificates)
     assert await list_served(connections) == set()
+    await operator.wait_until_ready(90.0)
 
 
 async def ask_waiting_supervisor(config, peers, identity, monkeypatch):

@@ -91,6 +91,7 @@ async def revoke_serials(
             else:
                 raise RevocationsPendingError
             await _revoke_unrecorded_certificates(authority, client, gateway)
+            await send_replica_expiries(authority, client)
     except UnavailableError as error:
         raise UnavailableError(f"{error}. The revocation is pending: repeat the command") from error
     return sorted(authority.list_revoked_serials())
@@ -201,6 +202,19 @@ def _record_high_water_mark(authority: Authority, mark: HighWaterMark) -> None:
     bundles = (path.parent for path in authority.directory.parent.glob("replicas/*/replica.toml"))
     for directory in (authority.directory, *bundles):
         raise_high_water_mark(directory, mark)
+
+
+async def send_replica_expiries(authority: Authority, client: OperatorClient) -> None:
+    """Tell the supervisors when to close etcd's connections, whose certificates they cannot see."""
+    identities = map(get_identity, authority.list_certificates())
+    expiries = sorted({int(item.expiry_unix_s) for item in identities if item.role is Role.REPLICA})
+    page = Revocation([], replica_expiries_unix_s=tuple(expiries[-SERIALS_PER_REQUEST:]))
+    try:
+        await client.call_endpoint(endpoints.REVOKE, page)
+    except RevocationsPendingError:
+        raise
+    except InputError:  # Replicas of release 0.3.0 refuse the field. The upgrade's steps send it again.
+        pass
 
 
 async def renew_keys_in_use(

@@ -101,6 +101,8 @@ class Revocation(Parameters, frozen=True):
     min_round_id: Counter = 0  # With `is_complete`, a restored round with a lower id is first renumbered.
     # After a restore: enrolled farms whose label key the backup lacks.
     unknown_key_farm_ids: Annotated[tuple[Name, ...], Meta(max_length=1000)] = ()
+    # Of the replicas' certificates, including those that a renewal has replaced.
+    replica_expiries_unix_s: Annotated[tuple[Counter, ...], Meta(max_length=1000)] = ()
 
 
 Serial = Annotated[str, Meta(pattern="^[1-9a-f][0-9a-f]{0,39}$")]

@@ -9,7 +9,7 @@ from joulefed.cli.connection import call_cluster
 from joulefed.cli.deployment_options import ClusterOption, OperatorConfigOption
 from joulefed.cli.output import JsonOption, print_json, print_notes
 from joulefed.client.operator import OperatorClient
-from joulefed.deployment.access import renew_keys_in_use, send_renewals
+from joulefed.deployment.access import renew_keys_in_use, send_renewals, send_replica_expiries
 from joulefed.deployment.bundles import Deployment
 from joulefed.deployment.certificates import DEFAULT_VALIDITY_DAYS, RENEWAL_DAYS, ROOT_VALIDITY_DAYS
 from joulefed.errors import UnavailableError
@@ -37,6 +37,7 @@ def run_command(
     async def update_cluster(client: OperatorClient) -> None:
         await renew_keys_in_use(deployment.authority, client, threshold, validity_days)
         await send_renewals(deployment.authority, client)
+        await send_replica_expiries(deployment.authority, client)
 
     if gateway_directory.exists():
         try:

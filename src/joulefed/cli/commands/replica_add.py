@@ -8,6 +8,7 @@ from joulefed.cli.connection import call_cluster
 from joulefed.cli.deployment_options import CHANGE_TIMEOUT_S, ClusterOption, OperatorConfigOption
 from joulefed.cli.output import JsonOption, print_outcome, print_progress
 from joulefed.client.operator import OperatorClient
+from joulefed.deployment.access import send_replica_expiries
 from joulefed.deployment.bundles import Deployment
 from joulefed.deployment.members import add_replica, follow_change
 from joulefed.deployment.specification import parse_replica_address
@@ -27,6 +28,7 @@ def run_command(
 
     async def run_addition(client: OperatorClient) -> Member:
         name = await add_replica(deployment, client, address)
+        await send_replica_expiries(deployment.authority, client)
         if waits or name not in client.membership.select_names(MemberState.REGISTERED):
             print_progress(f"{name} has the bundle {deployment.get_replica_config_path(name).parent}")
             await follow_change(client, name, print_progress)

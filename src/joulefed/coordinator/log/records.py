@@ -117,6 +117,7 @@ class Control(Stored, frozen=True, kw_only=True):
     settings: RoundSettings
     is_paused: bool
     revoked_serials: frozenset[str] = frozenset()
+    replica_expiries_unix_s: frozenset[int] = frozenset()  # At each, etcd's connections are closed.
     pruned_round_id: int = 0  # Models of earlier rounds are deleted.
     oldest_version: int = 0  # Earlier ones are pruned, although this one may need their steps.
     restored_round_id: int = 0  # A restore may have dropped receipts of earlier rounds.

@@ -2,14 +2,19 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Mapping
+from typing import NoReturn
 
 import structlog
 
 from joulefed.config import ReplicaConfig
+from joulefed.errors import InputError
 from joulefed.runtime.fsync import replace_file
+from joulefed.runtime.tasks import wait_for_first
 from joulefed.supervisor.certificate_files import (
     encode_revocation_list,
+    load_certificates,
     read_replica_root,
     read_revocation_list,
 )
@@ -25,6 +30,8 @@ LOG_TAIL_BYTES = 65536
 # Each timer or message wakes Go's monitor thread, which then polls every 20 µs until the process is idle
 # again: 40% of an idle member's CPU time (journal/quiet-cluster.md). Go itself tolerates polls 10 ms apart.
 TIMER_SLACK_S = 0.005
+EXPIRY_POLL_INTERVAL_S = 2.0  # The wall clock can step.
+MAX_ISSUING_S = 60  # `cluster init` issues every replica's certificate within this time.
 
 logger = structlog.get_logger()
 
@@ -39,6 +46,8 @@ class EtcdMember:
         self.data = EtcdData(config)
         self.exit_cause = ""  # Of the last unrequested exit.
         self.crash_count = 0  # Of the consecutive exits that the data may have caused.
+        self.expiries_unix_s: set[int] = set()  # Of the certificates with which replicas can connect.
+        self._started_unix_s = 0.0
         self._config = config
         self._lock_descriptor = lock_descriptor
         self._process: asyncio.subprocess.Process | None = None
@@ -73,11 +82,23 @@ class EtcdMember:
         etcd checks a certificate only at the handshake, and has no request that closes a connection. So
         `wait_for_exit` restarts it. That needs no permission of the gate: the disk has stayed mounted.
         """
-        if self._process is not None and not self._is_restarting and not serials <= self.refused_serials:
+        if not serials <= self.refused_serials:
+            self._request_restart("restarting_etcd_for_revocation")
+
+    def _request_restart(self, event: str) -> None:
+        if self._process is not None and not self._is_restarting:
             with contextlib.suppress(ProcessLookupError):
                 self._process.kill()
                 self._is_restarting = True
-                logger.info("restarting_etcd_for_revocation")
+                logger.info(event)
+
+    async def _close_expired_connections(self) -> NoReturn:
+        while True:
+            unix_s = time.time()
+            delays_s = [item - unix_s for item in self.expiries_unix_s if item >= self._started_unix_s]
+            if (delay_s := min([*delays_s, EXPIRY_POLL_INTERVAL_S])) < 0:
+                self._request_restart("restarting_etcd_for_expiry")
+            await asyncio.sleep(EXPIRY_POLL_INTERVAL_S if delay_s < 0 else delay_s)
 
     async def start(self, peer_urls: Mapping[str, str] | None = None) -> None:
         """Start the member, unless it was started and not stopped since."""
@@ -95,7 +116,12 @@ class EtcdMember:
         self.revoke_certificates(serials := self.read_revoked_serials())
         trusted_root = self.data.directory / "replica-root.pem"
         trusted_root.write_bytes(read_replica_root(self._config.tls))
-        self._log_tail = b""
+        with contextlib.suppress(InputError):  # etcd's own failure reports an unreadable certificate.
+            expiry_unix_s = int(
+                load_certificates(self._config.tls.certificate)[0].not_valid_after_utc.timestamp()
+            )
+            self.expiries_unix_s |= {expiry_unix_s, expiry_unix_s + MAX_ISSUING_S}
+        self._log_tail, self._started_unix_s = b"", time.time()
         self._process = await asyncio.create_subprocess_exec(
             *build_member_command(
                 self._config,
@@ -120,10 +146,11 @@ class EtcdMember:
 
     async def wait_for_exit(self) -> Signal:
         """Read the running member's log until it exits, and return what the exit means for the gate."""
-        exit_code = await self._read_log()
-        while self._is_restarting:
+        while True:
+            exit_code = await wait_for_first(self._read_log(), self._close_expired_connections())
+            if not self._is_restarting:
+                break
             await self._start_process(self._peer_urls)
-            exit_code = await self._read_log()
         log = self._log_tail.decode(errors="replace")
         self.exit_cause = describe_exit(exit_code, log)
         self.crash_count = self.crash_count + 1 if is_crash(exit_code, log) else 0

@@ -25,6 +25,7 @@ import structlog
 from msgspec.structs import replace
 
 from joulefed.config import ReplicaAddress, ReplicaConfig
+from joulefed.coordinator.log.records import CONTROL_KEY, Control, decode_stored
 from joulefed.errors import JoulefedError, UnavailableError
 from joulefed.protocol.membership import Membership, MemberState
 from joulefed.runtime.retries import RETRY_INTERVAL_S, retry_until_available
@@ -183,6 +184,8 @@ class EtcdGateDriver(GateDriver):
     async def read_metadata(self, store: MetadataStore | None = None) -> Snapshot:
         snapshot = await super().read_metadata(store)
         self._enforce_revocations()
+        if entry := snapshot.get(CONTROL_KEY):
+            self._member.expiries_unix_s |= decode_stored(entry.value, Control).replica_expiries_unix_s
         return snapshot
 
     async def close(self) -> None:

@@ -60,7 +60,7 @@ class Controls:
         self._tracker = worker.tracker
 
     async def pause_rounds(self, _: operator.Parameters) -> ClusterStatus:
-        """Open no further round. A round in progress runs to its end."""
+        """Announce no further round. One that is announced or open runs to its end."""
         return await self._update_control(lambda control: replace(control, is_paused=True))
 
     async def resume_rounds(self, resumption: operator.Resumption) -> ClusterStatus:
@@ -90,7 +90,7 @@ class Controls:
         )
 
     async def update_settings(self, change: operator.SettingsChange) -> ClusterStatus:
-        """Change round settings, from the next round on."""
+        """Change round settings, from the next announced round on."""
 
         def apply_change(control: Control) -> Control:
             try:
@@ -148,6 +148,9 @@ class Controls:
             control = replace(
                 control,
                 revoked_serials=control.revoked_serials | serials,
+                replica_expiries_unix_s=control.replica_expiries_unix_s.union(
+                    revocation.replica_expiries_unix_s
+                ),
                 unknown_key_farm_ids=control.unknown_key_farm_ids.union(revocation.unknown_key_farm_ids),
                 awaits_revocations=control.awaits_revocations and not revocation.is_complete,
             )
