@@ -12,15 +12,17 @@ from joulefed.client.routing import Probe
 from joulefed.config import ClientConfig, ReplicaAddress
 from joulefed.coordinator.api.gateway.stream import GatewayStream
 from joulefed.deployment.certificates import Authority
+from joulefed.deployment.ports import reserve_ports
 from joulefed.protocol.codec import decode_request
 from joulefed.protocol.endpoints import STREAM_PROTOCOL_NAME
 from joulefed.protocol.identity import Role
+from joulefed.protocol.membership import Member, Membership
 from joulefed.protocol.messages import Expired, Rejected, Retry, RoundChanged, RoundStatus, WatchRound
 from joulefed.protocol.outcomes import ErrorCode, RetryCause, RoundPhase
 from joulefed.protocol.streams import OwnerNotice
 from joulefed.tls import create_server_context
 from tests.support.messages import build_check_ins
-from tests.support.waiting import wait_until
+from tests.support.waiting import TIMEOUT_S, wait_until
 
 HOST = "127.0.0.1"
 WORKER_PORT_OFFSET = ReplicaAddress("a", HOST, 0).get_worker_port(0)
@@ -152,3 +154,26 @@ async def test_report_is_not_overdue_while_the_owner_gathers_reports(connected, 
     await wait_until(lambda: owner.requests)
     assert client._router.choose_next_action(time.monotonic() + 10.0) != Probe("a")
     report.cancel()
+
+
+async def test_gateway_of_a_closed_partition_gets_the_list_from_partition_0(tmp_path, monkeypatch):
+    def send_membership(stream):
+        stream.send_newer_membership(Membership(generation=9, partition_count=1, members=(Member(address),)))
+        ScriptedReplica._handle_probe(replica, stream)
+
+    monkeypatch.setattr(gateway, "LIST_REQUEST_INTERVAL_S", 0.5)
+    files = Authority.create(tmp_path / "authority").issue_certificate(tmp_path, Role.REPLICA, "r", host=HOST)
+    context, replica = create_server_context(files, [STREAM_PROTOCOL_NAME]), ScriptedReplica()
+    replica._handle_probe = send_membership
+    with reserve_ports(HOST) as port:
+        address = ReplicaAddress("a", HOST, port)
+        server = await asyncio.get_running_loop().create_server(
+            replica.create_stream, HOST, address.get_worker_port(0), ssl=context
+        )
+        config = ClientConfig(partition_count=3, replicas=(address,), tls=files)
+        async with GatewayClient(config, "east") as client:  # Its farm is in partition 2.
+            assert await asyncio.wait_for(client.send_request(CHECK_INS), TIMEOUT_S) == FINAL_REPLY
+            assert client.member_generation == 9
+        server.close()
+        for stream in replica.streams:
+            stream.abort_connection()

@@ -132,6 +132,23 @@ async def test_restore_alone_revokes_the_other_replicas(pilot, tmp_path):
     assert (await pilot.run_command("certificate", "revoke"))["revoked_serials"] == [serial]
 
 
+async def test_restore_alone_follows_the_changes_that_the_replica_missed(pilot, tmp_path):
+    await pilot.run_command("cluster", "grow", "--sensors=300000")
+    await pilot.run_operator("cluster", "backup", tmp_path / "backup")
+    await pilot.run_command("replica", "add", pilot._reserve_address())
+    unknown = load_client_config(pilot.get_replica_path("replica-2"))
+    status = await pilot.restore_backup(
+        tmp_path / "backup", "--alone", bundle_directory=tmp_path / "first-bundle"
+    )
+    assert len(status.owners) == 2
+    for _ in ("before the revocations are resent", "after"):
+        async with create_session(create_client_context(unknown.tls)) as session:
+            url = unknown.replicas[0].get_worker_url(0) + ROUNDS_PATH
+            assert (await send_http_request(session, url, 60.0))[0] == 403
+        await pilot.run_command("certificate", "revoke")
+    assert (await pilot.run_command("replica", "add", pilot._reserve_address()))["name"] == "replica-3"
+
+
 async def test_only_quarantines_from_after_the_backup_are_resent(pilot, tmp_path):
     await pilot.run_operator("farm", "quarantine", "released", "--force")
     laptop_path = pilot.copy_bundle("clients/operator/client.toml")

@@ -29,6 +29,7 @@ MAX_BACKOFF_S = 15.0
 BACKOFF_FRACTION = 0.1  # Of the time since the first failure.
 MAX_QUEUED_RENEWALS = 8
 BACKOFF_RESET_S = 5.0  # A request that was held for this long has not been failing meanwhile.
+LIST_REQUEST_INTERVAL_S = 20.0  # While no replica answers.
 HEADER_BYTES = 100  # Of the frame, the TLS record and the packet.
 TLS_RECORD_BYTES = 2**14  # Nothing of a large reply is readable before this much has arrived.
 
@@ -65,6 +66,8 @@ class GatewayClient(AsyncClosable, StreamObserver):
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at_s = math.inf
         self._gathering_until_s = -math.inf
+        self._list_requested_at_s = -math.inf
+        self._list_urls: set[str] = set()  # Of the streams that only ask for a newer member list.
         self._is_closed = False
 
     async def close(self) -> None:
@@ -93,10 +96,29 @@ class GatewayClient(AsyncClosable, StreamObserver):
             is_overloaded = reply is not None and reply.cause is RetryCause.OVERLOADED
             await backoff.wait_after_failure(reply.retry_after_s if reply else MIN_BACKOFF_S, is_overloaded)
             attempt = _add_report_age(request, time.monotonic() - started_at_s)
+            if (
+                reply is None
+                and time.monotonic() > max(started_at_s, self._list_requested_at_s) + LIST_REQUEST_INTERVAL_S
+            ):
+                self._request_member_list()
+        self._close_list_streams()
         self.last_error = None
         if isinstance(reply, messages.Rejected):
             raise RequestRejectedError(reply.code, reply.detail)
         return reply
+
+    def _request_member_list(self) -> None:
+        """Ask partition 0: a restore may have lowered the partition count, and closed this farm's port."""
+        self._close_list_streams()
+        self._list_requested_at_s = time.monotonic()
+        self._list_urls = {item.get_worker_url(0) for item in self._cache.membership.addresses}
+        for url in self._list_urls - self._replicas.keys():
+            self._transport.open_stream(url).send_probe()
+
+    def _close_list_streams(self) -> None:
+        while self._list_urls:
+            if (url := self._list_urls.pop()) not in self._replicas:
+                self._transport.close_stream(url, "it only asked for the member list")
 
     def record_membership(self, membership: Membership) -> None:
         # Switching may close the stream that is still delivering this frame.
@@ -116,11 +138,13 @@ class GatewayClient(AsyncClosable, StreamObserver):
         self._run_actions()
 
     def record_data(self, url: str) -> None:
-        self._router.record_data(self._replicas[url], time.monotonic())
+        if url in self._replicas:
+            self._router.record_data(self._replicas[url], time.monotonic())
 
     def record_notice(self, url: str, notice: OwnerNotice) -> None:
-        self._router.record_notice(self._replicas[url], notice, time.monotonic())
-        self._run_actions()
+        if url in self._replicas:
+            self._router.record_notice(self._replicas[url], notice, time.monotonic())
+            self._run_actions()
 
     def record_renewal(self, certificate: bytes) -> None:
         if not self.renewals.full():

@@ -272,7 +272,7 @@ class OperatorClient(AsyncClosable):
         return select_sensor(sensor_id, matches)
 
     async def pause(self) -> ClusterStatus:
-        """Open no further round, and return when none is in progress."""
+        """Announce no further round, and return when none is announced or open."""
         await self.call_endpoint(endpoints.PAUSE, Parameters())
         return await self._wait_for_round_end()
 

@@ -143,9 +143,13 @@ async def _fetch_renewed_serials(authority: Authority, client: OperatorClient) -
 
 async def _complete_restore(authority: Authority, client: OperatorClient) -> None:
     view = await RemoteLog(client).read_view()
-    removed_names = view.membership.removed_names if view.membership else frozenset()
     for identity in map(get_identity, authority.list_certificates()):
-        if identity.role is Role.REPLICA and identity.name in removed_names:  # As by `restore --alone`.
+        # After `restore --alone`, that includes a replica of which the survivor has never heard.
+        if (
+            identity.role is Role.REPLICA
+            and view.membership
+            and not view.membership.find_member(identity.name)
+        ):
             authority.record_revocation(identity.serial)
     if view.membership and (authority.directory.parent / SPECIFICATION_FILE_NAME).exists():
         Deployment(authority.directory.parent).record_membership(view.membership)

@@ -13,11 +13,10 @@ from joulefed.coordinator.log.history import find_record, read_restored_key_ids
 from joulefed.coordinator.log.records import BackupView, View, decode_stored, encode_stored
 from joulefed.coordinator.log.restoration import BACKUP_VIEW_FILE_NAME
 from joulefed.errors import InputError, translate_errors
-from joulefed.membership_cache import MembershipCache
 from joulefed.runtime.fsync import replace_file
 from joulefed.storage.blobs import BlobNotFoundError, LocalBlobStore, compute_digest, parse_file_name
 from joulefed.storage.refs import BlobKind, BlobRef
-from joulefed.supervisor.bootstrap import initialize_data_directory
+from joulefed.supervisor.bootstrap import initialize_data_directory, list_known_memberships
 from joulefed.supervisor.directory_lock import lock_data_directory
 
 # The hexadecimal digest of the encoded `BackupView`, a newline, and that encoding.
@@ -50,7 +49,8 @@ def restore_replica(config: ReplicaConfig, backup_directory: Path, is_alone: boo
     view = read_manifest(backup_directory)
     if differences := config.model.list_differences(view.control.model):
         raise InputError(f"the replica's {' and '.join(differences)} in the backup")
-    partition_count = MembershipCache(config).membership.partition_count
+    lists = list_known_memberships(config, view.membership if is_alone else None)
+    partition_count = lists[-1].partition_count
     view = replace(view, control=replace(view.control, partition_count=partition_count))
     source = LocalBlobStore(backup_directory, 0)
 
@@ -58,7 +58,7 @@ def restore_replica(config: ReplicaConfig, backup_directory: Path, is_alone: boo
         with translate_errors((BlobNotFoundError, OSError), "the backup is damaged"):
             return source.read_blob(ref)
 
-    with initialize_data_directory(config, view.round.record.digest, is_alone):
+    with initialize_data_directory(config, view.round.record.digest, is_alone, view.membership):
         asyncio.run(_copy_history(read_blob, view, config.data_directory))
         replace_file(config.data_directory / BACKUP_VIEW_FILE_NAME, encode_stored(view))
     return view

@@ -34,7 +34,14 @@ STEP_DESCRIPTIONS = {
 async def add_replica(deployment: Deployment, client: OperatorClient, address: ReplicaAddress) -> str:
     """Register `address`, write its bundle, and return its name. An empty `address.name` selects one."""
     await client.get_status(include_replicas=False)  # Brings the client's member list up to date.
-    address = replace(address, name=address.name or _choose_name(client.membership, address))
+    revoked_serials = deployment.authority.list_revoked_serials()
+    identities = map(get_identity, deployment.authority.list_certificates())
+    revoked_names = {
+        item.name for item in identities if item.role is Role.REPLICA and item.serial in revoked_serials
+    }
+    if address.name in revoked_names - client.membership.removed_names:  # A restore has forgotten it.
+        raise InputError(f"{address.name} was removed from the cluster: choose another name")
+    address = replace(address, name=address.name or _choose_name(client.membership, address, revoked_names))
     names = {address.name, *(member.name for member in client.membership.members)}
     bundle_names = {item.name for item in client.membership.addresses}
     bundle_names.update(name for name in names if deployment.get_replica_config_path(name).exists())
@@ -104,11 +111,11 @@ async def follow_change(
     return replica
 
 
-def _choose_name(membership: Membership, address: ReplicaAddress) -> str:
+def _choose_name(membership: Membership, address: ReplicaAddress, revoked_names: set[str]) -> str:
     for member in membership.members:
         if (member.address.host, member.address.port) == (address.host, address.port):
             return member.name
-    used_names = membership.removed_names | {member.name for member in membership.members}
+    used_names = membership.removed_names | revoked_names | {member.name for member in membership.members}
     names = (f"replica-{number}" for number in itertools.count(len(used_names) + 1))
     return next(name for name in names if name not in used_names)
 

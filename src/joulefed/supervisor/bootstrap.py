@@ -11,7 +11,7 @@ from joulefed.config import ReplicaConfig
 from joulefed.coordinator.log.restoration import JOINED_FILE_NAME
 from joulefed.errors import InputError
 from joulefed.membership_cache import MembershipCache
-from joulefed.protocol.membership import Member
+from joulefed.protocol.membership import Member, Membership
 from joulefed.runtime.fsync import sync_path
 from joulefed.storage.factory import SQLITE_FILE_NAME
 from joulefed.storage.metadata import increment_epoch
@@ -34,10 +34,12 @@ def bootstrap_replica(config: ReplicaConfig) -> None:
 
 
 @contextlib.contextmanager
-def initialize_data_directory(config: ReplicaConfig, origin: str, is_alone: bool = False) -> Iterator[None]:
+def initialize_data_directory(
+    config: ReplicaConfig, origin: str, is_alone: bool = False, backed_up: Membership | None = None
+) -> Iterator[None]:
     """Let the caller add files, then create the metadata store. A failure leaves the directory empty.
 
-    Only replicas with the same `origin` form an etcd cluster.
+    Only replicas with the same `origin` form an etcd cluster. `backed_up` is a restored backup's member list.
     """
     directory = config.data_directory
     cache = MembershipCache(config)
@@ -54,7 +56,7 @@ def initialize_data_directory(config: ReplicaConfig, origin: str, is_alone: bool
             else:
                 EtcdData(config).write_origin(origin)
             if is_alone:
-                _remove_peers(config, cache)
+                _remove_peers(config, cache, backed_up)
         except BaseException:
             _delete_data_files(directory)
             raise
@@ -83,13 +85,23 @@ def list_data_files(data_directory: Path) -> list[Path]:
     return sorted(path for path in data_directory.glob("*") if path.name not in IGNORED_FILE_NAMES)
 
 
-def _remove_peers(config: ReplicaConfig, cache: MembershipCache) -> None:
-    known = cache.membership
-    removed_names = (known.removed_names | {member.name for member in known.members}) - {config.name}
+def list_known_memberships(config: ReplicaConfig, backed_up: Membership | None) -> list[Membership]:
+    """Return the bundle's list, and `backed_up` if it has this replica. The newer one is last."""
+    lists = [MembershipCache(config).membership]
+    if backed_up and config.address in backed_up.addresses:
+        lists.append(backed_up)
+    return sorted(lists, key=lambda item: item.generation)
+
+
+def _remove_peers(config: ReplicaConfig, cache: MembershipCache, backed_up: Membership | None) -> None:
+    lists = list_known_memberships(config, backed_up)
+    known = lists[-1]
+    names = (item.removed_names | {member.name for member in item.members} for item in lists)
+    removed_names = frozenset().union(*names) - {config.name}
     cache.adopt_membership(
         known.build_successor(members=(Member(config.address),), removed_names=removed_names)
     )
-    if cache.stored_generation == known.generation:
+    if cache.stored_generation <= known.generation:
         raise InputError(f"cannot write {cache.path}")
 
 

@@ -62,6 +62,9 @@ class AccessControl:
 
     def __init__(self) -> None:
         self._removed_names: frozenset[str] = frozenset()  # `restore --alone` knows no serial numbers.
+        # After a restore, until the revocations are back: the list may never have had a former replica.
+        self.is_restricted_to_members = False
+        self._member_names: set[str] = set()
         self._identities: dict[asyncio.Transport, Identity] = {}
         self._revoked_serials: frozenset[str] = frozenset()
         self._sweep_size = MIN_SWEEP_SIZE
@@ -88,7 +91,10 @@ class AccessControl:
 
     def _get_valid_identity(self, transport: asyncio.Transport | None) -> Identity:
         identity = require_unrevoked(self.get_identity(transport), self._revoked_serials)
-        if identity.role is Role.REPLICA and identity.name in self._removed_names:
+        if identity.role is Role.REPLICA and (
+            identity.name in self._removed_names
+            or (self.is_restricted_to_members and identity.name not in self._member_names)
+        ):
             raise AccessDeniedError(f"{identity.name} was removed from the cluster")
         return identity
 
@@ -111,6 +117,7 @@ class AccessControl:
         """Refuse `serials`, and the replicas that `membership` has removed."""
         self._revoked_serials = serials | membership.revoked_serials
         self._removed_names = membership.removed_names
+        self._member_names = {member.name for member in membership.members}
         for transport, identity in self._identities.items():
             if identity.serial in self._revoked_serials and not transport.is_closing():
                 transport.abort()

@@ -104,6 +104,7 @@ class Server:
             view = worker.tracker.view
             if revisions != (revisions := view.select_revisions(CONTROL_KEY, MEMBERS_KEY)):
                 self._access.set_revoked_serials(view.control.revoked_serials, worker.membership)
+                self._access.is_restricted_to_members = view.control.awaits_revocations
                 self._renewals.has_changes.set()
                 self._membership = worker.membership
                 self._reconnection_counts.clear()
