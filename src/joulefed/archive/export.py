@@ -6,7 +6,7 @@ lost jobs and the real cost of a job, is measured over the last SAMPLED_ROUND_CO
 
 import math
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from contextlib import ExitStack, suppress
 from datetime import UTC, datetime
 from pathlib import Path
@@ -65,16 +65,19 @@ class RoundSample(NamedTuple):
 
 async def export_fleet(client: OperatorClient, directory: Path) -> FleetExport:
     """Write FILE_NAMES into `directory`."""
-    loaded = await load_round(client)
+    loaded = await _load_unrevoked_farms(client)
     archived, paths = loaded.archived, [directory / name for name in FILE_NAMES]
     if not sum(_count_sensors(loaded)):
-        raise InputError(f"no sensor had checked in by the end of round {archived.summary.round_id}")
+        raise InputError(
+            f"no sensor had checked in by the end of round {archived.summary.round_id}, or all are revoked"
+        )
     samples = [_sample_round(loaded)]
     with suppress(InputError):  # The older rounds have no log either.
         for summary in await client.list_rounds(SAMPLED_ROUND_COUNT - 1, archived.summary.round_id):
             if summary.update_count:
-                earlier = await load_round(client, summary.round_id)
-                if len(earlier.partitions) == len(loaded.partitions):  # A split renumbers the sensors.
+                earlier = await _load_unrevoked_farms(client, summary.round_id)
+                # A split renumbers the sensors.
+                if len(earlier.partitions) == len(loaded.partitions) and sum(_count_sensors(earlier)):
                     samples.insert(0, _sample_round(earlier))
     scenario, cost_scale, id_counts = (
         _build_scenario(loaded, samples),
@@ -90,11 +93,23 @@ async def export_fleet(client: OperatorClient, directory: Path) -> FleetExport:
         sensor_count = _write_parts(
             sensors_path, (_list_sensors(item, archived, cost_scale, id_counts) for item in loaded.partitions)
         )
-        gateway_parts = list(map(_list_gateways, loaded.partitions))
+        gateway_parts = [_list_gateways(item, archived.revocation_round_ids) for item in loaded.partitions]
         gateway_count = _write_parts(gateways_path, gateway_parts)
         scenario_path.write_bytes(msgspec.toml.encode(scenario))
     unmeasured_count = sum(part["backhaul_bps"].count("") for part in gateway_parts)
     return FleetExport(archived.summary.round_id, sensor_count, gateway_count, paths, unmeasured_count)
+
+
+async def _load_unrevoked_farms(client: OperatorClient, round_id: int | None = None) -> LoadedRound:
+    """Return the round without the reports of each farm whose gateways are now all revoked."""
+    loaded = await load_round(client, round_id)
+    for partition in loaded.partitions:
+        reports, revoked = partition.ledger.reports, loaded.archived.revocation_round_ids
+        for farm in partition.registry.farms.values():
+            if all(item.entry.serial in revoked for item in farm.gateways.values()):
+                sensors = list(farm.sensors.values())
+                reports.measured_at_s[sensors], reports.relay[sensors] = np.nan, -1
+    return loaded
 
 
 def _count_sensors(loaded: LoadedRound) -> list[int]:
@@ -232,12 +247,13 @@ def _format_number(value: float | None) -> str:
     return f"{value:.0f}" if value >= 1e5 else f"{value:.6g}"
 
 
-def _list_gateways(partition: Partition) -> Columns:
+def _list_gateways(partition: Partition, revoked_serials: Container[str] = ()) -> Columns:
     """Leave out a gateway that was not heard within a day of its farm's last contact, as a replaced one."""
     contact_at_s, entries = partition.ledger.gateways.contact_at_s, []
     for farm in partition.registry.farms.values():
         since_s = max(contact_at_s[item.index] for item in farm.gateways.values()) - DAY_S
         entries += [item.entry for item in farm.gateways.values() if contact_at_s[item.index] >= since_s]
+    entries = [entry for entry in entries if entry.serial not in revoked_serials]
     rows = [
         asdict(entry.profile or UNDECLARED_PROFILE) | (asdict(entry.health) if entry.health else {})
         for entry in entries

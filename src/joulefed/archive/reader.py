@@ -42,7 +42,9 @@ class LoadedRound(NamedTuple):
     is_final: bool = True
 
     def collect_facts(self) -> RoundFacts:
-        return collect_facts(self.partitions, self.archived.summary, self.opened_at_s)
+        summary, round_ids = self.archived.summary, self.archived.revocation_round_ids
+        serials = {serial for serial, round_id in round_ids.items() if round_id < summary.round_id}
+        return collect_facts(self.partitions, summary, self.opened_at_s, serials)
 
 
 async def load_round(client: OperatorClient, round_id: int | None = None) -> LoadedRound:

@@ -12,7 +12,7 @@ links have slowed or whose capacity has shrunk.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -64,7 +64,7 @@ _CLAUSES = {
     RoundLimit.AIRTIME: "radio airtime was the limit on {farms} ({sensors})",
     RoundLimit.LOSSES: "jobs were lost on {farms} ({sensors})",
     RoundLimit.LABELS: "there was nothing to train on at {farms} ({sensors})",
-    RoundLimit.EXCLUDED: "a quarantine or stale reports excluded {farms} ({sensors})",
+    RoundLimit.EXCLUDED: "a revocation, a quarantine or stale reports excluded {farms} ({sensors})",
     RoundLimit.CAPACITY: "gateway capacity was full on {farms} ({sensors} without a slot)",
     RoundLimit.CORES: "jobs waited for the gateway cores of {farms} ({sensors})",
     RoundLimit.TRAINING: "local training was too slow on {farms} ({sensors})",
@@ -104,6 +104,7 @@ class GatewayFacts(NamedTuple):
     is_full: bool
     is_served: bool  # Its partition took part in the round.
     is_recently_heard: bool
+    is_revoked: bool
 
 
 class RoundFacts(NamedTuple):
@@ -143,7 +144,12 @@ def find_expected_sensors(ledger: Ledger) -> Indexes:
     return np.flatnonzero((measured_at_s >= newest_s[farms] - DAY_S) | has_checked_in)
 
 
-def collect_facts(partitions: Sequence[Partition], summary: RoundSummary, opened_at_s: float) -> RoundFacts:
+def collect_facts(
+    partitions: Sequence[Partition],
+    summary: RoundSummary,
+    opened_at_s: float,
+    revoked_serials: Container[str] = (),
+) -> RoundFacts:
     gateways: list[GatewayFacts] = []
     parts = [np.empty(0, _SENSOR_DTYPE)]
     for partition in partitions:
@@ -159,6 +165,7 @@ def collect_facts(partitions: Sequence[Partition], summary: RoundSummary, opened
                 is_full=table.job_count.item(item.index) >= FULL_FRACTION * table.capacity.item(item.index),
                 is_served=ledger.round_id == summary.round_id,
                 is_recently_heard=table.contact_at_s.item(item.index) > opened_at_s - MAX_REPORT_DELAY_S,
+                is_revoked=item.entry.serial in revoked_serials,
             )
             for item in sorted(registered, key=lambda item: item.index)
         ]
@@ -282,6 +289,7 @@ def _count_limits(facts: RoundFacts, due_s: float) -> Floats:
     rows, gateways = facts.sensors, facts.sensors["gateway"]
     is_full = np.array([gateway.is_full for gateway in facts.gateways], bool)[gateways]
     is_served = np.array([gateway.is_served for gateway in facts.gateways], bool)[gateways]
+    is_revoked = np.array([gateway.is_revoked for gateway in facts.gateways], bool)[gateways]
     is_running, is_accepted = rows["phase"] == JobPhase.RUNNING, rows["phase"] == JobPhase.ACCEPTED
     is_slow = is_running | (is_accepted & (np.minimum(rows["finished_s"], rows["arrived_s"]) > due_s))
     is_overdue = is_running & (facts.summary.close_delay_s > rows["overdue_s"])
@@ -293,6 +301,7 @@ def _count_limits(facts: RoundFacts, due_s: float) -> Floats:
     is_held_up = is_delayed[gateways] & ~(is_accepted & (rows["arrived_s"] <= due_s))
     # The first condition that holds gives a sensor its limit.
     conditions = [
+        (RoundLimit.EXCLUDED, is_revoked),
         (RoundLimit.COORDINATOR, ~is_served),
         *((limit, rows["reason"] == reason) for reason, limit in _REASON_LIMITS.items()),
         (RoundLimit.ENERGY, is_silent & is_drained),

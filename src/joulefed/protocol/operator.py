@@ -196,6 +196,7 @@ class ArchivedRound(Result, frozen=True):
     settings: RoundSettings
     model: ModelSettings
     partition_count: int
+    revocation_round_ids: dict[str, int] = msgspec.field(default_factory=dict)  # By serial number.
 
 
 class RoundLimit(StrEnum):

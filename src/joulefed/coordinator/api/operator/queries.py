@@ -156,7 +156,12 @@ class Queries:
         )
         if record is None or record.summary.round_id != round_id:
             raise InputError(f"no round with round_id={round_id} has ended")
-        return operator.ArchivedRound(record.summary, record.settings, view.control.model, len(view.heads))
+        revocations = {
+            serial: item.start.round_id for item in view.control.exclusions for serial in item.serials
+        }
+        return operator.ArchivedRound(
+            record.summary, record.settings, view.control.model, len(view.heads), revocations
+        )
 
     async def _find_last_training_round(self, view: View) -> int:
         """Return the id of the newest ended round that a partition has opened."""
