@@ -77,7 +77,7 @@ async def export_fleet(client: OperatorClient, directory: Path) -> FleetExport:
             if summary.update_count:
                 earlier = await _load_unrevoked_farms(client, summary.round_id)
                 # A split renumbers the sensors.
-                if len(earlier.partitions) == len(loaded.partitions) and sum(_count_sensors(earlier)):
+                if len(earlier.partitions) == len(loaded.partitions) and any(_count_sensors(earlier)):
                     samples.insert(0, _sample_round(earlier))
     scenario, cost_scale, id_counts = (
         _build_scenario(loaded, samples),
