@@ -5,14 +5,18 @@ import contextlib
 import errno
 import shutil
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 
 from joulefed.cli.commands import dashboard
 from joulefed.cli.connection import load_client_config
 from joulefed.client.operator import OperatorClient
-from joulefed.deployment.backup import read_manifest
+from joulefed.coordinator.log.high_water import HighWaterMark, raise_high_water_mark
+from joulefed.deployment.access import QuarantineRecord
+from joulefed.deployment.backup import read_manifest, write_backup
 from joulefed.deployment.bundles import Deployment
+from joulefed.deployment.certificates import Authority
 from joulefed.deployment.doctor import diagnose_config
 from joulefed.errors import InputError, JoulefedError
 from joulefed.runtime.http import create_session, send_http_request
@@ -203,6 +207,29 @@ async def test_backup_keeps_its_versions_after_a_prune(pilot, tmp_path):
     await prune_after_rollbacks()
     with pytest.raises(InputError, match="choose another directory"):
         await pilot.run_operator("cluster", "backup", tmp_path / "backup")
+
+
+async def test_backup_drops_only_the_pruned_versions_up_to_a_damaged_one(pilot, tmp_path):
+    for _ in range(2):
+        await pilot.run_operator("model", "rollback", 0)
+    await pilot.run_operator("cluster", "backup", tmp_path / "backup")
+    await pilot.run_operator("model", "prune", "--before", 2)
+    next(tmp_path.glob("backup/blobs/0/0/model.*")).write_bytes(b"damaged")
+    async with OperatorClient(load_client_config(pilot.operator_path)) as operator:
+        await write_backup(operator, tmp_path / "backup")
+    control = read_manifest(tmp_path / "backup").control
+    assert (control.oldest_version, control.pruned_round_id) == (1, 1)
+
+
+async def test_high_water_mark_takes_the_quarantines_to_a_new_authority(tmp_path):
+    former, new = (Authority.create(tmp_path / name) for name in ("former", "new"))
+    for farm_id, command_count in (("in the backup", 3), ("later", 4), ("released", 5)):
+        QuarantineRecord(former).add_farm(farm_id, command_count)
+    QuarantineRecord(former).remove_farm("released")
+    raise_high_water_mark(former.directory, HighWaterMark(7))
+    shutil.copy(former.directory / "high-water.json", new.directory)
+    await QuarantineRecord(new).resend_farms(client := AsyncMock(), 3)
+    client.quarantine_farm.assert_awaited_once_with("later", force=True)
 
 
 async def test_backup_from_under_a_fast_clock_is_restored(pilot, tmp_path, monkeypatch):

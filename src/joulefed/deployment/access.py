@@ -11,13 +11,19 @@ from datetime import datetime
 from pathlib import Path
 
 from cryptography.hazmat.primitives.serialization import Encoding
+from msgspec.structs import replace
 
 from joulefed.audit.auditor import MissingBlobError, RemoteLog
 from joulefed.client.calls import RevocationsPendingError, UnknownEndpointError
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig
 from joulefed.coordinator.api.renewals import RenewalPage
-from joulefed.coordinator.log.high_water import HighWaterMark, raise_high_water_mark, read_high_water_mark
+from joulefed.coordinator.log.high_water import (
+    HighWaterMark,
+    raise_high_water_mark,
+    read_high_water_mark,
+    write_high_water_mark,
+)
 from joulefed.coordinator.log.history import read_restored_key_ids
 from joulefed.coordinator.log.records import Control, decode_stored
 from joulefed.coordinator.log.restoration import MIN_SKIPPED_COUNT, advance_number
@@ -252,7 +258,10 @@ async def send_renewals(authority: Authority, client: OperatorClient) -> None:
 
 
 class QuarantineRecord:
-    """Two files per farm: its id, which release 0.3.0 also reads, and the quarantine's `command_count`."""
+    """Two files per farm: its id, which release 0.3.0 also reads, and the quarantine's `command_count`.
+
+    The high-water mark has a copy, because only that file moves to a new authority.
+    """
 
     def __init__(self, authority: Authority) -> None:
         self._directory = authority.directory / "quarantined"
@@ -264,8 +273,10 @@ class QuarantineRecord:
             write_output_file(directory / encode_file_name(farm_id), content.encode())
             for path in (directory / encode_file_name(farm_id), directory, directory.parent):
                 sync_path(path)
+        self._update_mark(farm_id, command_count)
 
     def remove_farm(self, farm_id: str) -> None:
+        self._update_mark(farm_id, None)
         for directory in (self._directory, self._count_directory):
             with suppress(FileNotFoundError):
                 (directory / encode_file_name(farm_id)).unlink()
@@ -273,9 +284,19 @@ class QuarantineRecord:
 
     async def resend_farms(self, client: OperatorClient, backup_command_count: int) -> None:
         """Resend the quarantines from after the backup. It holds each earlier one, or else its release."""
+        command_counts = dict(read_high_water_mark(self._directory.parent).quarantines)
         for path in self._directory.glob("[!.]*"):
-            command_count = 1  # Release 0.3.0 counted no commands.
+            command_counts.setdefault(farm_id := path.read_bytes().decode(), 0)
             with suppress(FileNotFoundError, ValueError):
-                command_count = max(command_count, int((self._count_directory / path.name).read_bytes()))
-            if command_count > backup_command_count:
-                await client.quarantine_farm(path.read_bytes().decode(), force=True)
+                command_counts[farm_id] = int((self._count_directory / path.name).read_bytes())
+        for farm_id, command_count in command_counts.items():
+            if max(command_count, 1) > backup_command_count:  # Release 0.3.0 counted no commands.
+                await client.quarantine_farm(farm_id, force=True)
+
+    def _update_mark(self, farm_id: str, command_count: int | None) -> None:
+        with suppress(InputError):  # A restore reports a damaged mark.
+            mark = read_high_water_mark(self._directory.parent)
+            quarantines = frozenset(item for item in mark.quarantines if item[0] != farm_id)
+            if command_count is not None:
+                quarantines |= {(farm_id, command_count)}
+            write_high_water_mark(self._directory.parent, replace(mark, quarantines=quarantines))

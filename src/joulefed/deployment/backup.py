@@ -1,6 +1,7 @@
 """Backups: the settings, the round records and the model versions, laid out like a data directory."""
 
 import asyncio
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import asdict, replace
@@ -8,9 +9,9 @@ from msgspec.structs import asdict, replace
 from joulefed.audit.auditor import RemoteLog
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ReplicaConfig
-from joulefed.coordinator.log.formats import BlobReader, RoundRecord
-from joulefed.coordinator.log.history import find_record, read_restored_key_ids
-from joulefed.coordinator.log.records import BackupView, View, decode_stored, encode_stored
+from joulefed.coordinator.log.formats import BlobReader, Model, RoundRecord
+from joulefed.coordinator.log.history import find_record, iterate_records, read_record, read_restored_key_ids
+from joulefed.coordinator.log.records import BackupView, Control, View, decode_stored, encode_stored
 from joulefed.coordinator.log.restoration import BACKUP_VIEW_FILE_NAME
 from joulefed.errors import InputError, translate_errors
 from joulefed.runtime.fsync import replace_file
@@ -27,9 +28,16 @@ async def write_backup(client: OperatorClient, directory: Path) -> View:
     """Create or update the backup in `directory`. It stays valid if this is interrupted."""
     log = RemoteLog(client)
     manifest_path = directory / MANIFEST_FILE_NAME
+
+    async def read_nearest_blob(ref: BlobRef) -> bytes:
+        with suppress(BlobNotFoundError, OSError):
+            return store.read_blob(ref)
+        return await log.read_blob(ref)
+
     with lock_data_directory(directory, timeout_s=0):
+        store = LocalBlobStore(directory, 0)
         previous_refs = _list_previous_records(directory)
-        view = await _keep_earlier_versions(log.read_blob, await log.read_view(), directory)
+        view = await _keep_earlier_versions(read_nearest_blob, await log.read_view(), directory)
         record_refs = await _copy_history(log.read_blob, view, directory)
         if not record_refs.issuperset(previous_refs):
             raise InputError(f"{directory} holds rounds that this cluster lacks: choose another directory")
@@ -95,7 +103,24 @@ async def _keep_earlier_versions(read_blob: BlobReader, view: View, directory: P
             f"{directory} ends at version {previous.round.version}, and the cluster has pruned the versions "
             f"before {view.control.oldest_version}: choose another directory"
         )
-    return replace(view, control=control)
+    return replace(view, control=await _omit_lost_versions(read_blob, view, control, directory))
+
+
+async def _omit_lost_versions(read_blob: BlobReader, view: View, kept: Control, directory: Path) -> Control:
+    """Return `kept`, pruned to the first full copy after any model that the cluster and `directory` lack."""
+    store, intact = LocalBlobStore(directory, 0), view.control
+    async for record in iterate_records(read_blob, await read_record(read_blob, view.round.record)):
+        if record.model.round_id < kept.pruned_round_id:
+            break
+        if record.model.round_id < view.control.pruned_round_id:
+            try:
+                model = decode_stored(store.read_blob(record.model), Model)
+            except (BlobNotFoundError, OSError):
+                return intact
+            if model.values:
+                oldest_version = max(model.version, kept.oldest_version)
+                intact = replace(kept, pruned_round_id=model.round_id, oldest_version=oldest_version)
+    return kept
 
 
 def _list_previous_records(directory: Path) -> list[BlobRef]:

@@ -19,9 +19,13 @@ HIGH_WATER_FILE_NAME = "high-water.json"
 class HighWaterMark(msgspec.Struct, frozen=True):
     round_id: Counter = 0  # No version exceeds the id of its round.
     revoked_serials: frozenset[str] = frozenset()
+    # Only in the authority's directory, for a new authority: each farm's id and `command_count`.
+    quarantines: frozenset[tuple[str, int]] = frozenset()
 
     def __or__(self, other: "HighWaterMark") -> "HighWaterMark":
-        return HighWaterMark(max(self.round_id, other.round_id), self.revoked_serials | other.revoked_serials)
+        return HighWaterMark(
+            max(self.round_id, other.round_id), self.revoked_serials | other.revoked_serials, self.quarantines
+        )
 
 
 class _MarkFile(msgspec.Struct):
@@ -52,11 +56,16 @@ def read_intact_mark(directory: Path) -> HighWaterMark:
 
 
 def raise_high_water_mark(directory: Path, mark: HighWaterMark) -> None:
-    stored, path = read_intact_mark(directory), directory / HIGH_WATER_FILE_NAME
+    stored = read_intact_mark(directory)
     if stored | mark != stored:
-        write_output_file(path, msgspec.json.format(msgspec.json.encode(_build_file(stored | mark))))
-        sync_path(path)
-        sync_path(directory)
+        write_high_water_mark(directory, stored | mark)
+
+
+def write_high_water_mark(directory: Path, mark: HighWaterMark) -> None:
+    path = directory / HIGH_WATER_FILE_NAME
+    write_output_file(path, msgspec.json.format(msgspec.json.encode(_build_file(mark))))
+    sync_path(path)
+    sync_path(directory)
 
 
 def _build_file(mark: HighWaterMark) -> _MarkFile:
