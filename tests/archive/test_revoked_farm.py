@@ -19,4 +19,4 @@ async def test_revoked_farm_is_neither_exported_nor_called_dark(tmp_path):
             assert (export.sensor_count, export.gateway_count) == (4, 1)
             assert not any("sold" in path.read_text() for path in export.files)
             limits = [(await explain_round(operator, round_id)).limit for round_id in (1, 2)]
-            assert limits == [RoundLimit.SILENT, RoundLimit.EXCLUDED]
+            assert limits == [None, RoundLimit.EXCLUDED]

@@ -233,3 +233,12 @@ def test_check_ins_that_a_gateway_keeps_until_a_usual_close_are_not_late():
     ledger.jobs.phase[NORTH], ledger.reports.reason[NORTH] = JobPhase.NONE, DecisionReason.NOT_NEEDED
     ledger.reports.woke_at_s[NORTH], ledger.reports.report_delay_s[NORTH] = 1.0, 20.0
     assert explain_facts(close_round(partition, 40), None, None).limit is None
+
+
+@pytest.mark.parametrize("decided_round_id", [6, 7])
+def test_small_farm_that_wakes_after_an_early_close_has_not_gone_dark(decided_round_id):
+    ledger = (partition := build_partition()).ledger
+    ledger.jobs.phase[NORTH], ledger.reports.woke_at_s[NORTH] = JobPhase.NONE, 29.0
+    ledger.reports.decided_round_id[NORTH] = [decided_round_id] * 2 + [0] * (FARM_SIZE - 2)
+    ledger.reports.measured_at_s[NORTH[2:]] = np.nan
+    assert explain_partition(partition, partition, 40).summary.endswith("no farm held it back.")

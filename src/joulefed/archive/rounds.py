@@ -32,7 +32,8 @@ SLOW_ROUND_RATIO = 1.25  # To the usual delay.
 MIN_BACKHAUL_DELAY_S = 5.0  # A shorter one may be batching, a commit or noise in the job's duration.
 MIN_REPORT_DELAY_S = 15.0  # A gateway holds a check-in for up to 10 s once the round has closed.
 MAX_REPORT_DELAY_S = 3600.0  # No backhaul that works is slower.
-MIN_ABSENT_COUNT = 5  # Fewer sensors may all just wake late, unless the rest of the fleet has woken.
+MIN_ABSENT_COUNT = 5  # Fewer sensors may all just wake late.
+MIN_WAKE_WINDOW_S = 30.0
 USUAL_ATTENDANCE = 0.75  # A healthy farm reaches it, although some sensors miss each round.
 FULL_FRACTION = 0.8  # Of the capacity. Offers that were released after the close held the other slots.
 SPARE_JOB_FRACTION = 0.2  # So many are lost or unfinished in any round, which makes no limit of a gateway.
@@ -79,6 +80,7 @@ _SENSOR_DTYPE = np.dtype(
         ("gateway", "i8"),  # Of its job, or else of its last check-in. It indexes `RoundFacts.gateways`.
         ("sensor", "i8"),  # Its index in its partition.
         ("has_checked_in", "?"),
+        ("missed_round_count", "i8"),  # Consecutive, up to this one.
         ("charge", "f8"),  # The fraction of its capacity in its last report.
         ("has_low_charge", "?"),  # In this round's check-in.
         ("woke_s", "f8"),  # Of its first request; infinite without one.
@@ -180,6 +182,7 @@ def _collect_sensors(ledger: Ledger, round_id: int, opened_at_s: float) -> Recor
     relays = np.where(reports.relay >= 0, reports.relay, ledger.farms.gateways[ledger.sensors.farm, 0])
     rows["gateway"] = np.where(has_job, jobs.gateway[sensors], relays[sensors])
     rows["has_checked_in"] = reports.decided_round_id[sensors] == round_id
+    rows["missed_round_count"] = round_id - reports.decided_round_id[sensors]
     is_low = ledger.batteries.reading_j < LOW_CHARGE * ledger.batteries.capacity_j
     rows["has_low_charge"] = rows["has_checked_in"] & is_low[sensors]
     rows["woke_s"] = np.where(rows["has_checked_in"], reports.woke_at_s[sensors] - opened_at_s, np.inf)
@@ -328,7 +331,11 @@ def _find_silent_sensors(facts: RoundFacts) -> Mask:
         is_absent &= attendance < USUAL_ATTENDANCE
         return is_absent
     typical = float(np.median(attendance[~is_absent]))
-    is_significant = (typical * expected_counts >= MIN_ABSENT_COUNT) | (typical == 1)
+    # A small farm must have missed all of a round that lasted well beyond the others' wakes, or two rounds.
+    last_wake_s = rows["woke_s"].max(where=rows["woke_s"] <= facts.summary.close_delay_s, initial=0.0)
+    min_missed_count = 1 if facts.summary.close_delay_s > max(2 * last_wake_s, MIN_WAKE_WINDOW_S) else 2
+    is_heard = facts.sum_over_farms(rows["missed_round_count"] < min_missed_count)[rows["gateway"]] > 0
+    is_significant = (typical * expected_counts >= MIN_ABSENT_COUNT) | ((typical == 1) & ~is_heard)
     is_absent &= (attendance < typical / 2) & is_significant
     return is_absent
 
