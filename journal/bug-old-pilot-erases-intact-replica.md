@@ -7,7 +7,7 @@ Status: fixed
   Both intact replicas began to rebuild from it, one set its log aside, and then all three stayed in `waiting`.
 - **Cause:** rule 1 accepted a write through any running peer. The copy was the sole voter of its etcd cluster, so it committed that write alone.
 - **Fix:** rule 1 refuses members whose stored member list is older than the replica's own. The copy then stops itself, and rule 2 starts the other two.
-  Two such copies of a cluster that grew from two replicas to five were not tested. By reading, rule 2 may then choose them again and again.
+  [Two such copies](bug-two-old-machines-block-five-replicas.md) needed a further rule.
 - **What failed first:** nothing.
 - **Cost:** no further request.
 - **Test:** `tests/supervisor/start_gate/test_etcd_driver.py::test_only_a_cluster_with_the_known_member_list_permits_a_rebuild`

@@ -263,7 +263,8 @@ class ClusterModel:
         voters = machine.disk.applied.voters
         voter_ids = frozenset(member_id for _, member_id in voters)
         is_allowed = all(
-            gate.may_remove_member(member_id, voter_ids) for _, member_id in voters - remaining_voters
+            gate.may_remove_member(member_id, voter_ids, machine.membership)
+            for _, member_id in voters - remaining_voters
         )
         return is_allowed and bool(self._commit_entry(machine, voters=remaining_voters))
 

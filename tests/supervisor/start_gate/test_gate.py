@@ -5,6 +5,7 @@ from itertools import combinations
 import pytest
 from msgspec.structs import replace
 
+from joulefed.protocol.membership import Member, ReplicaAddress
 from joulefed.supervisor.start_gate.gate import (
     MAX_FAILURE_COUNT,
     Disk,
@@ -17,6 +18,7 @@ from joulefed.supervisor.start_gate.gate import (
     find_vouch_objection,
     has_current_voters,
     list_starting_groups,
+    may_remove_member,
 )
 from tests.supervisor.start_gate.gate_model import MEMBERSHIP, NAMES, VOTER_IDS, GateModel, LostWriteError
 
@@ -184,6 +186,17 @@ def test_disk_that_never_ran_since_the_upgrade_does_not_outvote_those_that_did()
     assert list_groups(between_restores, {}, {}) == [("b", "c")]
     assert not has_current_voters(replace(POSITION, **between_restores), POSITION.cluster_id, VOTER_IDS)
     assert list_groups(between_restores, {"predates_upgrade": True}, {}) == [("a", "b"), ("a", "c")]
+
+
+def test_two_machines_from_before_a_growth_to_five_do_not_outvote_the_others():
+    members = tuple(Member(ReplicaAddress(name, name, 1)) for name in "abcde")
+    membership, voter_ids = replace(MEMBERSHIP, members=members), frozenset(range(5))
+    positions = [replace(POSITION, voter_ids=frozenset({0, 1}), term=9)] * 2 + [
+        replace(POSITION, voter_ids=voter_ids)
+    ] * 3
+    disks = {name: Disk(replace(positions[index], member_id=index)) for index, name in enumerate("abcde")}
+    assert list_starting_groups(disks, membership) == [("c", "d", "e")]
+    assert [may_remove_member(0, frozenset(range(count)), membership) for count in (3, 4)] == [False, True]
 
 
 def test_copy_from_before_the_first_start_founds_no_cluster_with_a_replica_that_never_started():

@@ -105,8 +105,8 @@ async def read_etcd_cluster(store: EtcdStore) -> EtcdCluster:
 async def remove_etcd_member(store: EtcdStore, replica: ReplicaAddress) -> None:
     cluster = await fetch_etcd_cluster(store)
     if (member := cluster.find_member(replica)) is not None:
-        if not may_remove_member(member.member_id, cluster.voter_ids):
-            raise UnavailableError(f"removing the etcd member of {replica.name} would leave a single voter")
+        if store.membership and not may_remove_member(member.member_id, cluster.voter_ids, store.membership):
+            raise UnavailableError(f"removing the etcd member of {replica.name} would leave too few voters")
         await store.call_api("/v3/cluster/member/remove", {"ID": str(member.member_id)})
 
 

@@ -28,7 +28,7 @@ from itertools import combinations
 import msgspec
 from msgspec.structs import replace
 
-from joulefed.protocol.membership import Membership, MemberState, is_majority
+from joulefed.protocol.membership import Membership, MemberState, count_required_witnesses, is_majority
 
 MAX_FAILURE_COUNT = 2  # Consecutive failures of etcd after which rule 1 rebuilds the member.
 
@@ -203,9 +203,10 @@ def has_current_voters(position: RaftPosition | None, cluster_id: int, voter_ids
     )
 
 
-def may_remove_member(member_id: int, voter_ids: frozenset[int]) -> bool:
-    """Only a pilot may be a sole voter, because rule 2 cannot compare the log of one."""
-    return member_id not in voter_ids or len(voter_ids) > 2
+def may_remove_member(member_id: int, voter_ids: frozenset[int], membership: Membership) -> bool:
+    """Keep two voters, and half of the members: to rule 2, a log with fewer predates a growth."""
+    member_count = len(membership.addresses) - len(membership.select_names(MemberState.REMOVING))
+    return member_id not in voter_ids or len(voter_ids) > max(2, count_required_witnesses(member_count))
 
 
 def choose_founders(disks: Mapping[str, Disk], membership: Membership) -> list[str]:
@@ -330,6 +331,10 @@ def _select_comparable_positions(
         if is_voter_majority(names, membership):
             upgraded_names = [name for name in names if not positions[name].predates_upgrade]
             names = upgraded_names if is_voter_majority(upgraded_names, membership) else names
+            # Snapshots of the few machines from before a growth can have elected each other, in any term.
+            min_count = count_required_witnesses(len(membership.owner_names))
+            grown_names = [name for name in names if len(positions[name].voter_ids) >= min_count]
+            names = grown_names if is_voter_majority(grown_names, membership) else names
             return {
                 name: positions[name] for name in names if not _is_outgrown_pilot(positions[name], membership)
             }
