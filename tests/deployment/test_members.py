@@ -15,13 +15,14 @@ from joulefed.client.operator import OperatorClient
 from joulefed.client.transport import GatewayTransport
 from joulefed.config import ReplicaConfig, load_config
 from joulefed.deployment.backup import write_backup
+from joulefed.deployment.bundles import Deployment
 from joulefed.deployment.certificates import get_identity
 from joulefed.deployment.doctor import diagnose_config
-from joulefed.deployment.members import follow_change
+from joulefed.deployment.members import follow_change, remove_replica
 from joulefed.errors import InputError, UnavailableError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.messages import Declare, Expired, Retry
-from joulefed.protocol.operator import ReplicaStatus
+from joulefed.protocol.operator import Fleet, ReplicaStatus
 from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.supervisor.certificate_files import load_certificates, read_revocation_list
@@ -200,3 +201,15 @@ async def test_adding_the_address_of_a_lost_member_says_that_it_is_down():
     client.get_replicas.return_value = [ReplicaStatus("replica-1", False, "unreachable", "", ())]
     await follow_change(client, "replica-1", lines.append)
     assert "is not ready (unreachable)" in lines[0]
+
+
+async def test_removal_strands_no_enrolled_gateway_that_the_cluster_does_not_know(tmp_path):
+    await asyncio.to_thread(run_for_json, "cluster", "init", tmp_path, "--replica=127.0.0.1", "--sensors=4")
+    (deployment := Deployment(tmp_path)).enroll_gateways([{"farm_id": "farm", "gateway_id": "g"}])
+    client = AsyncMock(**{"remove_replica.side_effect": AssertionError})
+    client.get_fleet.return_value = Fleet([], [], is_restored=True)
+    client.get_replicas.return_value = [
+        ReplicaStatus(f"replica-{number}", True, "serving", "", ()) for number in (1, 2, 3)
+    ]
+    with pytest.raises(InputError, match="would strand 1 gateway"):
+        await remove_replica(deployment, client, "replica-1", print)

@@ -30,6 +30,7 @@ BACKOFF_FRACTION = 0.1  # Of the time since the first failure.
 MAX_QUEUED_RENEWALS = 8
 BACKOFF_RESET_S = 5.0  # A request that was held for this long has not been failing meanwhile.
 LIST_REQUEST_INTERVAL_S = 20.0  # While no replica answers.
+RECONNECT_DELAY_S = 2.0
 HEADER_BYTES = 100  # Of the frame, the TLS record and the packet.
 TLS_RECORD_BYTES = 2**14  # Nothing of a large reply is readable before this much has arrived.
 
@@ -160,6 +161,13 @@ class GatewayClient(AsyncClosable, StreamObserver):
             self.last_error = cause
         self._router.record_close(self._replicas[url], time.monotonic())
         self._run_actions()
+        if self._cache.membership.can_be_outgrown:
+            asyncio.get_running_loop().call_later(RECONNECT_DELAY_S, self._reconnect_if_idle)
+
+    def _reconnect_if_idle(self) -> None:
+        """A growth waits until this client has each new list, also if it has no request to send."""
+        if not self._is_closed and not self._attempts:
+            self._transport.open_stream(self._urls[self._router.primary]).send_probe()
 
     async def _send_attempt(self, request: Request) -> Reply | None:
         """Send `request` to the primary once. Return None if no reply arrived."""

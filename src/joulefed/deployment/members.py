@@ -21,6 +21,7 @@ POLL_INTERVAL_S = 0.3
 GATEWAY_TIMEOUT_S = 60.0
 MAX_LISTED_GATEWAY_COUNT = 5
 CHECKED_REMOVAL_STATES = (MemberState.ADDING, MemberState.COPYING, MemberState.ACTIVE)
+LEAVING_STATES = (MemberState.DRAINING, MemberState.REMOVING)
 STEP_DESCRIPTIONS = {
     MemberState.REGISTERED: "waiting for `joulefed coordinator run` on its machine",
     MemberState.ADDING: "joining etcd, and fetching the newest rounds",
@@ -135,14 +136,14 @@ async def _list_exposed_gateways(
         for item in farm.gateways
         if item.has_relayed_check_in
     }
-    exposed = {}
+    exposed, staying_names = {}, names - client.membership.select_names(*LEAVING_STATES)
     for farm_id, item in list_gateways(fleet, deployment.get_client_config_path()):
         if (key := (farm_id, item.gateway_id)) in keys and not item.is_revoked:
             generation = max(item.member_generation or 0, generations.get(key, 0))
             known_names = _read_known_names(deployment, farm_id, item)
             if generation == client.membership.generation:
                 known_names = {address.name for address in client.membership.addresses}
-            if len(names & known_names) < count_required_witnesses(len(names)):
+            if len(staying_names & known_names) < count_required_witnesses(len(names)):
                 exposed[f"{item.gateway_id!r} of farm {farm_id!r}"] = replace(
                     item, member_generation=generation
                 )
@@ -200,14 +201,12 @@ async def _check_gateways(
     deployment: Deployment, client: OperatorClient, name: str, remaining_names: set[str]
 ) -> None:
     stranded = [
-        f"{gateway.gateway_id!r} of farm {farm.farm_id!r}"
-        for farm in (await client.get_fleet()).farms
-        for gateway in farm.gateways
+        f"{gateway.gateway_id!r} of farm {farm_id!r}"
+        for farm_id, gateway in list_gateways(await client.get_fleet(), deployment.get_client_config_path())
         if not gateway.is_revoked
         # A gateway of release 0.2.0 knows only the replicas of its configuration file.
         and (
-            known_names := gateway.replica_names
-            or deployment.read_gateway_seeds(farm.farm_id, gateway.gateway_id)
+            known_names := gateway.replica_names or deployment.read_gateway_seeds(farm_id, gateway.gateway_id)
         )
         and remaining_names.isdisjoint(known_names)
     ]

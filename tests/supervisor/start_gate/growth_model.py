@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from joulefed.deployment.members import CHECKED_REMOVAL_STATES, needs_informed_gateways
+from joulefed.deployment.members import CHECKED_REMOVAL_STATES, LEAVING_STATES, needs_informed_gateways
 from joulefed.errors import JoulefedError
 from joulefed.protocol.membership import (
     Member,
@@ -74,7 +74,8 @@ class GrowthModel:
         if (
             not self.waits_for_gateways
             or not needs_informed_gateways(len(names), len(world.bundle_names), len(membership.owner_names))
-            or count_required_witnesses(len(names)) <= len(world.gateway_names)
+            or count_required_witnesses(len(names))
+            <= len(world.gateway_names - membership.select_names(*LEAVING_STATES))
             or world.is_gateway_current
         ):
             for name in names - world.bundle_names:
