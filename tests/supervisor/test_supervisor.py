@@ -265,7 +265,7 @@ async def test_disk_from_an_earlier_restore_of_the_same_backup_rolls_nothing_bac
             cluster.kill_replica(FIRST)
             shutil.rmtree(data_directory := cluster.replica_configs[FIRST].data_directory)
             shutil.move(tmp_path / FIRST, data_directory)
-            earlier_round = max(data_directory.glob("blobs/0/1??????"))
+            earlier_round = max(data_directory.glob("blobs/0/[0-9]*"), key=lambda path: int(path.name))
             async with await connect_gateway(cluster) as gateway:
                 await check_recovery(cluster, operator, gateway, *saved)
             assert list(data_directory.glob("blobs-before-*")) and not earlier_round.exists()
