@@ -333,3 +333,18 @@ def test_file_that_release_0_3_0_reads_correctly_is_accepted(load_text, text):
 def test_file_with_two_readings_of_its_cells_is_refused(load_text, text, cause):
     with pytest.raises(InputError, match=cause):
         load_text(text)
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Times are in CLST throughout",
+        "Times are in AZOT all year",
+        "Times are local (the logger runs on UTC; local time is UTC+2)",
+        "Timestamps: UTC converted to local time: UTC+2",
+        "Time zone: UTC+1 (from April to October local time is UTC+2)",
+    ],
+)
+def test_zone_within_a_sentence_is_not_ignored(find_offset_hours, title):
+    with pytest.raises(InputError, match="set TZ"):
+        find_offset_hours(f"{title}\ntime", "UTC")

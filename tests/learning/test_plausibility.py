@@ -50,3 +50,17 @@ def test_channel_at_its_limit_or_without_a_range_is_never_stuck():
 def test_invalid_declaration_is_refused(ranges):
     with pytest.raises(InputError, match="channel_ranges="):
         get_channel_ranges(SimpleNamespace(channel_names=("rain",), channel_ranges=ranges))
+
+
+@pytest.mark.parametrize("humidity_percent", [95, 100])
+def test_gap_between_the_windows_of_a_job_does_not_make_a_channel_stuck(humidity_percent):
+    readings = load_readings(48)
+    readings.times_s[24:] += 20 * 86400
+    readings.values[16:32, 1] = humidity_percent  # The dew of two nights.
+    np.testing.assert_equal(screen_readings(TRAINER, readings), (readings, None, True))
+
+
+def test_channel_with_one_reading_in_two_days_can_be_stuck():
+    readings = Readings(2 * 86400 * np.arange(12), load_readings(12).values)
+    readings.values[:, 1] = 40
+    assert screen_readings(TRAINER, readings).fault == "humidity_percent is stuck at 40"

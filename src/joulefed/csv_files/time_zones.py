@@ -41,7 +41,7 @@ _NEGATED_SUMMER_TIME = re.compile(
     r"|\b(?:DST|daylight.saving|summer).{0,12}\b(?:off|no|not|none|false|disabled|ignored|0)\b",
     re.IGNORECASE,
 )
-# An offset that is not that of the rows, if it follows another.
+# An offset that is not that of the rows, if it directly follows another.
 _REMARK_OFFSET = re.compile(
     r"(?:\blocal time ?(?:is|[=:])|\b(?:exported|generated|created|downloaded)\b[^()]{0,30}?\d:\d\d) ?"
     + UTC_OFFSET.pattern,
@@ -65,8 +65,8 @@ _OTHER_THAN_UTC = re.compile(
 # Capitals where a zone is expected. Those that the zone database has count anywhere.
 _POSITIONED_ABBREVIATION = re.compile(
     r"(?:[(\[_]|(?i:\b(?:are|in|time|zone)\W{1,3}))"
-    r"(?![A-Z]{4,5} (?!time|zone|local)[a-z])"
-    r"(?!(?:L[SD]?T|DS?T|TZ|AT|NOT|START|FIRST|LAST|TEXT|UNIT|EVENT|POINT|VISIT)\b)([A-Z]{1,4}[TZ])\b"
+    r"(?!(?<=[(\[])[A-Z]{4,5}(?<![SD]T) (?!time|zone|local)[a-z])"
+    r"(?!(?:L[SD]?T|DS?T|TZ|AT|NOT|START|FIRST|[EL]AST|TEXT|UNIT|EVENT|POINT|VISIT)\b)([A-Z]{1,4}[TZ])\b"
 )
 _CAPITALS = re.compile(r"(?<![A-Za-z])[A-Z]{3,5}\b|(?<=[(\[_])[a-z]{3,4}\b(?! )")
 _ALIASES = {"MEZ": "CET", "MESZ": "CEST", "OEZ": "EET", "OESZ": "EEST", "WEZ": "WET", "WESZ": "WEST"}
@@ -80,8 +80,10 @@ def find_zone(text: str) -> tzinfo | None:
 
     Return None if it states none, or qualifies its offset, as in `not UTC` or `(UTC+01:00) Berlin`.
     """
-    if (remark := _REMARK_OFFSET.search(text)) and _parse_offsets(text[: remark.start()])[0]:
-        text = _REMARK_OFFSET.sub("", text)
+    if remark := _REMARK_OFFSET.search(text):
+        offsets, remainder = _parse_offsets(text[: remark.start()])
+        if offsets and not re.search(r"\blocal\b|@\W*\w", remainder, re.IGNORECASE):
+            text = _REMARK_OFFSET.sub("", text)
     offsets, remainder = _parse_offsets(text)
     if (match := _ZONE_NAME.search(text)) and (zone := _load_zone(match[0])):
         is_first = not (

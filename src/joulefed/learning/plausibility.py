@@ -14,6 +14,8 @@ from joulefed.learning.series import Readings, Times
 # A channel is stuck if it repeats one value in this many consecutive readings, over this span.
 STUCK_ROW_COUNT = 12
 STUCK_SPAN_S = 24 * 3600
+# What a gap of STUCK_SPAN_S or more adds to a run's span. A job's rows are windows that can be weeks apart.
+COUNTED_GAP_S = 3 * 3600
 MAX_FAULTY_FRACTION = 0.25  # Of a usable sensor's rows in its newest `history_s`.
 
 Mask = NDArray[np.bool_]
@@ -141,7 +143,9 @@ def _find_stuck_values(times_s: Times, values: Values, limits: ChannelRange) -> 
         return np.zeros(len(values), np.bool_)
     starts = np.flatnonzero(np.append(True, is_change))
     row_counts = np.diff(starts, append=len(values))
-    spans_s, run_values = times_s[starts + row_counts - 1] - times_s[starts], values[starts]
+    gaps_s = np.diff(times_s, prepend=times_s[0])
+    elapsed_s = np.where(gaps_s < STUCK_SPAN_S, gaps_s, COUNTED_GAP_S).cumsum()
+    spans_s, run_values = elapsed_s[starts + row_counts - 1] - elapsed_s[starts], values[starts]
     is_stuck: Mask = (row_counts >= STUCK_ROW_COUNT) & np.where(
         run_values >= limits.saturation,
         spans_s >= limits.max_saturated_s,

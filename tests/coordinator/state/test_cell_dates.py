@@ -25,3 +25,17 @@ def test_wrong_date_neither_restarts_the_count_of_a_cell_nor_changes_its_life(er
         log.now_s += DAY_S
     # Hardly anything is released on a day whose date is decades early.
     assert decision.budget_j == pytest.approx(30 * sum(count >= 0 for count in error_days), rel=0.05)
+
+
+def test_step_of_the_clock_is_not_counted_as_idle_use():
+    log = MemoryLog(quorum=1)
+    log.connect_gateway()
+    log.open_round()
+    log.entry = replace(log.entry, written_unix_s=START_UNIX_S)
+    profile = replace(LOCAL_PROFILE, train_j=1e5, message_j=0.0, idle_power_w=10 / DAY_S)
+    battery = Battery(30_000, 0, START_UNIX_S + 1000 * DAY_S, 1000 * DAY_S)
+    item = replace(CHECK_IN, energy_j=30_000.0, profile=profile, battery=battery)
+    log.send_request(CheckIns(0, [item]))
+    log.clock_stepped_at_s = log.now_s = log.now_s + 3650 * DAY_S
+    (decision,) = log.send_request(CheckIns(0, [replace(item, sequence=2)])).decisions
+    assert decision.budget_j == pytest.approx(20, rel=0.05)

@@ -160,3 +160,12 @@ def test_damaged_file_of_time_forms_is_refused(import_observations):
     KEY_PATH.with_suffix(".json").write_text('{"north": [')
     with pytest.raises(InputError, match=r"farm\.labels\.json is damaged"):
         import_observations("b")
+
+
+def test_earlier_form_of_a_time_does_not_outlast_a_corrected_zone(import_observations, monkeypatch):
+    import_observations("a", rows="north,2025-06-30 09:00Z,1")
+    for zone in ("UTC", "Europe/Berlin"):
+        monkeypatch.setenv("TZ", zone)
+        import_observations("b", rows="north,2025-06-30 09:00,1")
+    with FarmStore(Path("b")) as store:
+        assert (store.read_observations("north").times_s % 86400).tolist() == [7 * 3600]

@@ -126,3 +126,16 @@ async def test_corrected_plot_id_leaves_retired_sensors_on_their_plot(farm, enro
     farm.enroll_sensors(*enrolled_ids, plot_id="creek")
     farm.enroll_sensors(enrolled_ids[0], plot_id=plot_id)
     assert read_retirements(farm, "old") == [("creek", RETIRED_S)]
+
+
+@pytest.mark.parametrize("cells", ["2025-07-01T10:00:00Z,ERR,ERR", "2080-01-06T00:00:00Z,18,80", ",,"])
+async def test_invalid_row_of_a_retired_sensor_does_not_refuse_the_rows_of_others(farm, tmp_path, cells):
+    farm.enroll_sensors("old", "new", plot_id="creek")
+    retire_sensor(farm, "old", START_S)
+    config, path, notes = farm.create_gateway()._config, tmp_path / "export.csv", []
+    path.write_text(text := f"sensor_id,time,temperature_c,humidity_percent\nold,{cells}\n")
+    with pytest.raises(InputError, match="row 2, column"):
+        ReadingsFile(config, path, None, (), []).import_rows()
+    path.write_text(f"{text}new,2025-05-01T10:00:00Z,18,80\n")
+    assert ReadingsFile(config, path, None, (), notes).import_rows().keys() == {"new"}
+    assert "row 2, column" in notes[-1]

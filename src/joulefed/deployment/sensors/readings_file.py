@@ -1,6 +1,7 @@
 """Importing a CSV file of readings into a gateway's store, and undoing that."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -39,7 +40,7 @@ class ReadingsFile:
                 for sensor_id, items in farm_store.read_retirements().items()
                 if normalize_id(sensor_id) not in enrolled_keys
             }
-        self._known_ids = enrolled_ids | self._retirement_times_s.keys()
+        self._enrolled_ids = enrolled_ids
 
     def import_rows(self) -> dict[str, Readings]:
         """Store and return the readings. A missing or implausible value never replaces a usable one."""
@@ -73,20 +74,34 @@ class ReadingsFile:
         return deleted_count, _count_rows(by_sensor)
 
     def _load_rows(self, allow_skipped_times: bool) -> dict[str, Readings]:
-        (default_id,) = resolve_spellings([self.sensor_id or self.path.stem], self._known_ids).values()
+        """A retired device may be broken, so its invalid rows must not refuse those of enrolled sensors."""
+        note_count = len(self.notes)
+        try:
+            return self._parse_rows(self._enrolled_ids | self._retirement_times_s.keys(), allow_skipped_times)
+        except InputError as error:
+            if self._retirement_times_s:
+                del self.notes[note_count:]
+                with suppress(InputError):
+                    by_sensor = self._parse_rows(self._enrolled_ids, allow_skipped_times)
+                    self.notes.append(f"skipped the rows of all retired sensors, because of {error}")
+                    return by_sensor
+            raise
+
+    def _parse_rows(self, known_ids: set[str], allow_skipped_times: bool) -> dict[str, Readings]:
+        (default_id,) = resolve_spellings([self.sensor_id or self.path.stem], known_ids).values()
         by_sensor = load_readings(
             self.path,
             self._trainer,
             default_id,
             self.mappings,
-            known_ids=[default_id] if self.sensor_id else self._known_ids,
+            known_ids=[default_id] if self.sensor_id else known_ids,
             skip_unknown=True,
             farm_id=self.gateway.farm_id,
             latest_s=self._store.get_latest_time(),
             allow_skipped_times=allow_skipped_times,
             notes=self.notes,
         )
-        if not by_sensor.keys() <= self._known_ids:
+        if not by_sensor.keys() <= known_ids:
             raise InputError(
                 f"sensor {default_id!r} is not enrolled on gateway {self.gateway.gateway_id!r}: "
                 "run `sensor import` first, or name the file's sensor with --sensor"

@@ -71,7 +71,7 @@ def store_observations(
                 earlier.append(form)
             if first.version < version:
                 trained.append(item)
-    store.add_observations([*earlier, *observations], trained)
+    store.add_observations(observations, trained, earlier)
     for item in store.list_first_forms():
         by_time = imports.setdefault(normalize_id(item.plot_id), {})
         by_time.setdefault(item.time_s, FirstImport(item.local_time_s, version))

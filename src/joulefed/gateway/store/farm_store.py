@@ -61,11 +61,11 @@ INSERT INTO scores (plot_id, time_s) SELECT plot_id, time_s FROM observations;
 ALTER TABLE observations RENAME TO former_observations;
 CREATE TABLE observations (
     id INTEGER PRIMARY KEY, plot_id TEXT NOT NULL, time_s INTEGER NOT NULL, value REAL NOT NULL, epsilon REAL,
-    local_time_s INTEGER, first_id INTEGER, max_epsilon REAL
+    local_time_s INTEGER, first_id INTEGER, max_epsilon REAL, is_earlier_form INTEGER NOT NULL
 );
 INSERT INTO observations
 SELECT NULL, plot_id, time_s, value, CASE WHEN scores.plot_id NOT NULL THEN epsilon END, local_time_s, NULL,
-    epsilon
+    epsilon, FALSE
 FROM former_observations LEFT JOIN scores USING (plot_id, time_s);
 DROP TABLE former_observations;
 CREATE INDEX observations_by_time ON observations (plot_id, time_s);
@@ -75,7 +75,8 @@ WHERE NOT EXISTS (SELECT 1 FROM observations WHERE plot_id = scores.plot_id AND 
 """,
     build_copy_indexes("sensors", "sensor_id, key_id, record, may_have_plot_blocks")
     + build_copy_indexes(
-        "observations", "id, plot_id, time_s, value, epsilon, local_time_s, first_id, max_epsilon"
+        "observations",
+        "id, plot_id, time_s, value, epsilon, local_time_s, first_id, max_epsilon, is_earlier_form",
     )
     + build_copy_indexes("label_key", "id, record, farm_key_id")
     + build_copy_indexes("scores", "plot_id, time_s, label, loss, untrained_loss, scored_unix_s"),
@@ -229,19 +230,23 @@ class FarmStore:
         self,
         observations: Iterable[Observation | tuple[str, int, float]],
         trained: Collection[Observation] = (),
+        earlier_forms: Collection[Observation] = (),
     ) -> None:
         """Store `observations`. Each replaces the one of its plot with the same local time, or else time.
 
         A replaced observation keeps its epsilon and its draw. Those of `trained` that are new get no score.
+        Each of `earlier_forms` gives its draw to the observation with its plot and time, and lasts no longer.
         """
-        rows = []
-        for plot_id, time_s, value, local_time_s in itertools.starmap(Observation, observations):
+        rows: list[tuple[str, int, float, int | None, bool]] = []
+        for plot_id, time_s, value, local_time_s in itertools.starmap(
+            Observation, [*earlier_forms, *observations]
+        ):
             if not (0 <= time_s <= MAX_TIME_S and abs(value) <= _MAX_VALUE):
                 raise InputError(f"plot_id={plot_id!r}: time_s={time_s} or value={value} is out of range")
-            rows.append((plot_id, int(time_s), float(value), local_time_s))
+            rows.append((plot_id, int(time_s), float(value), local_time_s, len(rows) < len(earlier_forms)))
         with self._database.begin_transaction() as connection:
             connection.executemany(
-                "INSERT INTO observations VALUES (NULL, ?, ?, ?, NULL, ?, NULL, NULL)", rows
+                "INSERT INTO observations VALUES (NULL, ?, ?, ?, NULL, ?, NULL, NULL, ?)", rows
             )
             _respell_plot_ids(connection)
             spellings = resolve_spellings((item.plot_id for item in trained), _list_observed_ids(connection))
@@ -414,7 +419,7 @@ def _respell_plot_ids(connection: sqlite3.Connection) -> bool:
 
 
 def _merge_observations(connection: sqlite3.Connection) -> None:
-    """Keep the newest row of each observation, with its earlier epsilon, and remove orphaned scores."""
+    """Keep the newest row of each observation, with its earlier epsilon, and remove orphaned rows."""
     repeated = connection.execute(
         "SELECT MIN(epsilon), MIN(max_epsilon), MIN(COALESCE(first_id, id)), MAX(id) "
         f"{_BY_OBSERVATION} HAVING COUNT(*) > 1"
@@ -423,6 +428,10 @@ def _merge_observations(connection: sqlite3.Connection) -> None:
         "UPDATE observations SET epsilon = ?, max_epsilon = ?, first_id = ? WHERE id = ?", repeated
     )
     connection.execute(f"DELETE FROM observations WHERE id NOT IN (SELECT MAX(id) {_BY_OBSERVATION})")
+    connection.execute(
+        "DELETE FROM observations WHERE is_earlier_form AND NOT EXISTS (SELECT 1 FROM observations AS t "
+        "WHERE t.plot_id = observations.plot_id AND t.time_s = observations.time_s AND NOT t.is_earlier_form)"
+    )
     connection.execute(
         "DELETE FROM scores WHERE NOT EXISTS "
         "(SELECT 1 FROM observations WHERE plot_id = scores.plot_id AND time_s = scores.time_s)"

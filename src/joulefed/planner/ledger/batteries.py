@@ -186,7 +186,8 @@ class BatteryTable(Table):
         # A checkpoint of release 0.3.0 has only the second column of each pair.
         highest_j = np.maximum(self.highest_reading_j[sensors], lowest_j)
         total_j = np.maximum(self.total_counted_j[sensors], self.counted_j[sensors])
-        used_j = standing_w * elapsed_s + job_j
+        # Time that is not released stays in `life_s`, so its idle use is set aside instead of counted.
+        used_j = standing_w * released_s + job_j
         total_j = np.where(is_new_cell, 0.0, total_j + used_j)
         elapsed_fraction = reports["elapsed_life_fraction"]
         is_uncounted = (is_new_cell | (reading_j > highest_j + tolerance_j)) & (elapsed_fraction > 0)
