@@ -23,7 +23,7 @@ Status: fixed
   | Hold back only a new gateway's reports | The snapshot answered its `Connect` and `Declare`, which were then lost. |
   | Check the gateways only for the second replica | `growth_model.py` lost a write: the third joins instead, and the second answers the snapshot without knowing of it. |
   | No check at a removal | The model lost a write with the snapshots of the pilot and of a removed replica. |
-  | Count a leaving replica among those that a gateway knows | The model lost a write, but only with six names. |
+  | Count a leaving replica among those that a gateway knows, or that have a bundle | The model lost a write with each, but only with six names. |
   | A client reconnects only for a request | An idle one missed the lists after the pilot's move to etcd, and held up the fifth replica. |
 - **Cost:** a gateway that has trained and is offline, or runs release 0.2.0, holds up the growth until it connects or is revoked. So does one that has missed two replacements, for the second removal. One of 0.3.0 reconnects during the growth.
   A pilot that restarts before any gateway has relayed a check-in needs one command of its operator, such as `status`. One that restarts before its registered replicas have started needs them, or `cluster vouch`.

@@ -46,8 +46,9 @@ async def add_replica(deployment: Deployment, client: OperatorClient, address: R
     names = {address.name, *(member.name for member in client.membership.members)}
     bundle_names = {item.name for item in client.membership.addresses}
     bundle_names.update(name for name in names if deployment.get_replica_config_path(name).exists())
+    bundle_count = len(bundle_names - client.membership.select_names(*LEAVING_STATES))
     needs_gateways = address.name not in bundle_names and needs_informed_gateways(
-        len(names), len(bundle_names), len(client.membership.owner_names)
+        len(names), bundle_count, len(client.membership.owner_names)
     )
     if needs_gateways:
         _require_contact(address.name, await _list_exposed_gateways(deployment, client, names))

@@ -69,13 +69,15 @@ class GrowthModel:
     def _run_steps(self, world: World) -> Iterator[World]:
         membership = world.membership
         names = frozenset(member.name for member in membership.members)
+        leaving_names = membership.select_names(*LEAVING_STATES)
         yield world._replace(snapshot=membership)
         yield World(membership, world.bundle_names, frozenset(item.name for item in membership.addresses))
         if (
             not self.waits_for_gateways
-            or not needs_informed_gateways(len(names), len(world.bundle_names), len(membership.owner_names))
-            or count_required_witnesses(len(names))
-            <= len(world.gateway_names - membership.select_names(*LEAVING_STATES))
+            or not needs_informed_gateways(
+                len(names), len(world.bundle_names - leaving_names), len(membership.owner_names)
+            )
+            or count_required_witnesses(len(names)) <= len(world.gateway_names - leaving_names)
             or world.is_gateway_current
         ):
             for name in names - world.bundle_names:
