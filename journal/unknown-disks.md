@@ -9,10 +9,10 @@ With one old disk beside it, both lost acknowledged updates on real processes. T
 
 | what is known | rule 2 | rule 1 |
 | --- | --- | --- |
-| No log; or a failed checksum or comparison; or two fatal errors of etcd that name no lack of a resource, while it runs on new data | Empty | Rebuild |
+| No log; or a failed checksum, comparison or [check of the pages](bug-etcd-boot-loop-blocks-all-replicas.md); or two fatal errors of etcd that name no lack of a resource, while it runs on new data | Empty | Rebuild |
 | A signal ended the running member | Its position | Start |
 | Two other exits, or no progress beside a serving majority | Its position | Rebuild |
-| A signal, a timeout or a lack of a resource in both boots of an inspection, while etcd runs on new data | All wait | Rebuild |
+| A signal, a timeout or a lack of a resource in both boots of an inspection, or [a crash of another release](bug-wrong-etcd-counts-as-empty-disk.md), while etcd runs on new data | All wait | Rebuild, after [three such inspections](bug-unknown-position-causes-rebuild.md) |
 | etcd does not run on the machine, and the position is known | Its position, but it is in no group | Wait |
 | etcd does not run, and the position is unknown | All wait | Wait |
 
@@ -31,4 +31,7 @@ The list of messages that mean a lack of a resource is no return to the earlier 
 
 `gate_model.py` now lets etcd exit repeatedly on any disk, and lets a machine with an intact disk be unreadable, together with clean stops. With either old rule it loses a write.
 The test suite makes one replica unreadable, with an unknown position: 308,130 states. With a known position too there were 418,566. With all three unreadable, it did not end in 300 s,
-so that is left to `benchmarks/member_models.py`, and has no result yet. The first run reported stuck states, which were the model's own: its collector never asked again after finding no group.
+so that is left to `benchmarks/member_models.py`: of its 2,558,013 states, none loses a write, and all can recover. The first run reported stuck states, which were the model's own: its collector never asked again after finding no group.
+
+`growth_model.py` adds [machines that return to a snapshot with their bundles](bug-pilot-snapshot-acknowledges-lost-batch.md), for a gateway that has relayed a check-in. With the rules of 0.3.0, or without either of its two waits, it loses a write.
+With six names it has 1,162,592 states, of which none loses a write. Seven were not run. 5,000 schedules of `cluster_model.py` all recovered with [the rule for two old machines](bug-two-old-machines-block-five-replicas.md).
