@@ -1,8 +1,11 @@
 """The date is the wall clock of the leader, and may change at each failover."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from joulefed.coordinator.state.reports import build_report_rows
+from joulefed.planner.ledger.batteries import BatteryTable
 from joulefed.protocol.messages import Battery, CheckIns
 from joulefed.protocol.sensor_energy import DAY_S
 from tests.coordinator.state.test_measurement_times import CHECK_IN
@@ -39,3 +42,15 @@ def test_step_of_the_clock_is_not_counted_as_idle_use():
     log.clock_stepped_at_s = log.now_s = log.now_s + 3650 * DAY_S
     (decision,) = log.send_request(CheckIns(0, [replace(item, sequence=2)])).decisions
     assert decision.budget_j == pytest.approx(20, rel=0.05)
+
+
+def test_corrected_capacity_keeps_the_count_of_a_cell():
+    table, stored_j, job_j = BatteryTable(1), 3000.0, np.zeros(1)
+    for day in range(100):
+        capacity_j = 6000.0 if day < 20 else 3000.0
+        battery = Battery(capacity_j, capacity_j / 100, 100 * DAY_S, 100 * DAY_S)
+        rows = build_report_rows([replace(CHECK_IN, energy_j=capacity_j, battery=battery)], day * DAY_S)
+        rows["sensor"] = 0
+        job_j = table.record_reports(rows, table.advance_times(rows, day * DAY_S), job_j, *np.zeros((2, 1)))
+        stored_j -= job_j.item()
+    assert -1e-6 <= stored_j < 100

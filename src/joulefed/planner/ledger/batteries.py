@@ -178,13 +178,15 @@ class BatteryTable(Table):
         released_s = np.where(max_elapsed_s > 0, np.minimum(elapsed_s, max_elapsed_s), elapsed_s)
         is_new_cell, life_s = self._count_remaining_life(sensors, new, released_s, reports["service_life_s"])
         remaining_s = np.maximum(new["remaining_life_s"], life_s)
+        # A lowered capacity lowers the earlier readings of a gauge in percent too.
+        scales = np.where(step_j > 0, (new["capacity_j"] / self.capacity_j[sensors].clip(1e-9)).clip(0, 1), 1)
         # A gauge that alternates between two values must not restart the count.
         lowest_j, tolerance_j = (
-            self.lowest_reading_j[sensors],
+            self.lowest_reading_j[sensors] * scales,
             step_j + GAUGE_RECOVERY_FRACTION * new["capacity_j"],
         )
         # A checkpoint of release 0.3.0 has only the second column of each pair.
-        highest_j = np.maximum(self.highest_reading_j[sensors], lowest_j)
+        highest_j = np.maximum(self.highest_reading_j[sensors] * scales, lowest_j)
         total_j = np.maximum(self.total_counted_j[sensors], self.counted_j[sensors])
         # Time that is not released stays in `life_s`, so its idle use is set aside instead of counted.
         used_j = standing_w * released_s + job_j
