@@ -82,6 +82,7 @@ def _estimate_updates(state: RoundState, job_count: float, sigma_count: float) -
 
 def _count_jobs(state: RoundState, balances: Balances) -> tuple[float, float]:
     """Return the jobs that the sensors could get in an empty round, and the fraction that absences leave."""
+    state.ledger.merge_mqtt_reports(balances)
     options = Options(state, balances, state.opened_at_s)
     queues = Queues(state.ledger.gateways, state.history.gateways.latency_s)
     job_counts = Schedule(state, queues, options, options.is_feasible, state.opened_at_s).job_counts

@@ -16,7 +16,7 @@ from joulefed.planner.arrays import build_records, match_keys, overwrite_records
 from joulefed.planner.estimates.contacts import record_relays
 from joulefed.planner.estimates.history import CYCLE_ROUND_COUNT, History
 from joulefed.planner.estimates.round_state import RoundState
-from joulefed.planner.ledger.ledger import Ledger
+from joulefed.planner.ledger.ledger import Ledger, find_mqtt_reports
 from joulefed.planner.ledger.repeats import find_conflicting_offers, repeat_jobs
 from joulefed.planner.ledger.tables import JobPhase
 from joulefed.planner.next_quorum import add_returning_sensors, forecast_next_round
@@ -62,7 +62,11 @@ class Selector:
         ledger, sensors, state = self.ledger, reports.rows["sensor"].copy(), self.follow_ledger(now_s)
         self._peers = peers
         senders = np.bincount(np.append(reports.senders, reports.rows["gateway"])).nonzero()[0]
-        record_relays(self._history, sensors, reports.rows["gateway"], now_s - reports.rows["waited_s"])
+        # Every gateway checks in for an MQTT sensor, so another relay shows no failure.
+        radio = reports.rows.compress(
+            ~find_mqtt_reports(reports.rows["boot_count"], reports.rows["energy_j"])
+        )
+        record_relays(self._history, radio["sensor"], radio["gateway"], now_s - radio["waited_s"])
         decisions = build_records(
             DECISION_DTYPE,
             len(sensors),

@@ -13,6 +13,7 @@ DAY_S = 86400.0
 # The energy in a gateway's check-in for an MQTT sensor. A job costs that sensor nothing, so this is a
 # constant above any reserve. Such a check-in has `boot_count` 0, and the round id as its `sequence`.
 MQTT_BUDGET_J = 1e6
+MQTT_GOODPUT_BPS = 1e9
 
 
 class EnergyUnit(IntEnum):

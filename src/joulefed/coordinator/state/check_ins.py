@@ -30,7 +30,7 @@ from joulefed.coordinator.state.reports import ResolvedCheckIns, build_reports, 
 from joulefed.coordinator.state.rounds import OVERDUE_POLL_S, build_round_status, is_opening_overdue
 from joulefed.planner.arrays import build_records
 from joulefed.planner.ledger.guard import RELATIVE_TOLERANCE
-from joulefed.planner.ledger.ledger import Ledger
+from joulefed.planner.ledger.ledger import Ledger, find_mqtt_reports
 from joulefed.planner.types import OFFER_DTYPE, Indexes, Mask, Plan, Records, Reports
 from joulefed.protocol.decision_reasons import UNREGISTERED_DECISION
 from joulefed.protocol.messages import NO_POLL_S, Decision, Decisions, Offer, OfferTerms
@@ -143,6 +143,12 @@ def _prepare_decisions(
     """Return a function from a slice of `received` to its answers. `report_rows` index `planned`."""
     is_awaited = (report_rows >= 0) & (received["poll_after_s"] < NO_POLL_S)
     rows, offsets = planned.take(report_rows[is_awaited]), np.append(0, is_awaited.cumsum())
+    # Of an MQTT sensor's check-ins, only one gateway's is planned. Its refusal must not end the others'.
+    is_unplanned = find_mqtt_reports(received["boot_count"], received["energy_j"])[is_awaited]
+    if is_unplanned.any():
+        is_unplanned &= received["gateway"][is_awaited] != partition.ledger.reports.relay[rows["sensor"]]
+        is_unplanned &= np.isin(rows["reason"], (DecisionReason.NO_CAPACITY, DecisionReason.NO_LABELS))
+        rows[["reason", "wake_at_s"]][is_unplanned] = DecisionReason.STANDBY.value, now_s + OVERDUE_POLL_S
     waits_s = np.maximum(rows["wake_at_s"] - now_s, 0.0)
     limits_bytes = rows["upload_limit_bytes"] * (received["missing_bytes"][is_awaited] > 0)
     indexes, gateway_ids = is_awaited.nonzero()[0], partition.registry.gateway_ids.copy()

@@ -12,7 +12,7 @@ from joulefed.gateway.jobs.service import SensorService
 from joulefed.gateway.store.farm_store import SensorRecord
 from joulefed.protocol.messages import SensorProfile
 from joulefed.protocol.outcomes import DecisionReason, Mode
-from joulefed.protocol.sensor_energy import MQTT_BUDGET_J, EnergyUnit
+from joulefed.protocol.sensor_energy import MQTT_BUDGET_J, MQTT_GOODPUT_BPS, EnergyUnit
 from joulefed.protocol.sensor_messages import (
     CheckInReply,
     CheckInRequest,
@@ -32,7 +32,6 @@ PROFILE = SensorProfile(
     raw_bytes=0,
     slice_bytes=0,
 )
-GOODPUT_BPS = 1e9
 # Check-ins are spread like those of other sensors, which would otherwise wake after the quorum is assigned.
 WAKE_WINDOW_S = 30.0
 WAKE_WINDOW_FRACTION = 0.05  # Of the time to the deadline.
@@ -108,7 +107,7 @@ class MqttSensors:
             energy_unit=EnergyUnit.JOULES,
             age_s=0.0,
             last_job_round_id=0,
-            goodput_bps={config.gateway_id: GOODPUT_BPS},
+            goodput_bps={config.gateway_id: MQTT_GOODPUT_BPS},
             profile=profile,
         )
         return cast(CheckInReply, self._service.handle_request(sensor, request))

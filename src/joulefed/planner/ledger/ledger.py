@@ -50,7 +50,7 @@ from joulefed.planner.types import (
 from joulefed.protocol.fields import MAX_QUANTITY
 from joulefed.protocol.messages import SensorProfile
 from joulefed.protocol.outcomes import DecisionReason, Mode
-from joulefed.protocol.sensor_energy import MQTT_BUDGET_J
+from joulefed.protocol.sensor_energy import MQTT_BUDGET_J, MQTT_GOODPUT_BPS
 from joulefed.protocol.settings import RoundSettings
 
 DRAIN_HISTORY_LENGTH = 7
@@ -233,6 +233,18 @@ class Ledger:
             self.find_last_resorts(sensors),
         )
 
+    def merge_mqtt_reports(self, balances: Balances) -> None:
+        """Add the links and labels that an MQTT sensor's other gateways have reported to `balances`.
+
+        The result serves only counts: a gateway runs a job only in answer to its own check-in.
+        """
+        table, sensors = self.reports, balances.sensors
+        rows = find_mqtt_reports(table.boot_count[sensors], table.energy_j[sensors]).nonzero()[0]
+        if len(sensors := sensors[rows]):
+            slots = table.mqtt_slots[sensors] | table.previous_mqtt_slots[sensors]
+            has_link = slots[:, None] >> np.arange(table.goodput_bps.shape[1]) & 1
+            balances.goodput_bps[rows], balances.has_labels[rows] = has_link * MQTT_GOODPUT_BPS, slots != 0
+
     def get_budgets(self, sensors: Indexes, now_s: float) -> Floats:
         table = self.reports
         offered_j = self.jobs.charge_j[sensors] * (self.jobs.phase[sensors] < _RUNNING)
@@ -283,7 +295,7 @@ class Ledger:
         if (is_outdated := steps < 0).any():
             expired_round_ids = self.expiries.find_expired_rounds(now_s, rows["age_s"])
             is_outdated &= self.reports.recorded_round_id[sensors] >= expired_round_ids
-            is_mqtt = _find_mqtt_reports(rows["boot_count"], rows["energy_j"])
+            is_mqtt = find_mqtt_reports(rows["boot_count"], rows["energy_j"])
             is_outdated &= ~(is_mqtt & (rows["sequence"] == self.round_id))
         return steps, is_outdated
 
@@ -332,6 +344,7 @@ class Ledger:
             kept = (~is_outdated).nonzero()[0]
             rows, goodput_bps, sensors, steps = rows[kept], goodput_bps[kept], sensors[kept], steps[kept]
 
+        self._record_mqtt_slots(rows, steps != 0)
         # A poll may repeat the measurement while its links and labels have changed.
         links_bps = np.zeros((len(rows), table.goodput_bps.shape[1]))
         links_bps[:, : goodput_bps.shape[1]] = goodput_bps[:, : links_bps.shape[1]]
@@ -348,6 +361,17 @@ class Ledger:
         if len(rows):
             self._record_measurements(rows, now_s)
         return is_outdated
+
+    def _record_mqtt_slots(self, rows: Records, is_new: Mask) -> None:
+        if (is_mqtt := find_mqtt_reports(rows["boot_count"], rows["energy_j"])).any():
+            table, rows, is_new = self.reports, rows.compress(is_mqtt), is_new[is_mqtt]
+            sensors, bits = rows["sensor"].copy(), 1 << self.gateways.slot[rows["gateway"]]
+            slots = table.mqtt_slots[sensors]
+            table.write_rows(
+                sensors,
+                previous_mqtt_slots=np.where(is_new, slots, table.previous_mqtt_slots[sensors]) & ~bits,
+                mqtt_slots=np.where(is_new, 0, slots & ~bits) | bits * (rows["has_labels"] != 0),
+            )
 
     def _record_measurements(self, rows: Records, now_s: float) -> None:
         table, sensors, age_s = self.reports, rows["sensor"].copy(), rows["age_s"].copy()
@@ -439,7 +463,7 @@ class Ledger:
         is_down = moved_counts[holders] >= MIN_MOVED_SENSOR_COUNT
         is_down |= reports.goodput_bps[sensors, table.slot[holders]] == 0
         # Every gateway checks in for an MQTT sensor, and the holder runs its offer without any reply.
-        is_down &= ~_find_mqtt_reports(reports.boot_count[sensors], reports.energy_j[sensors])
+        is_down &= ~find_mqtt_reports(reports.boot_count[sensors], reports.energy_j[sensors])
         silence_s = now_s - np.maximum(table.contact_at_s[holders], reports.woke_at_s[sensors])
         is_silent: Mask = silence_s >= min(HOLDER_TIMEOUT_S, self.expiries.deadline_s[-1] / 3)
         return np.asarray(is_silent & is_down & has_moved[sensors])
@@ -603,5 +627,5 @@ class Ledger:
         return len(sensors)
 
 
-def _find_mqtt_reports(boot_counts: Indexes, energy_j: Floats) -> Mask:
+def find_mqtt_reports(boot_counts: Indexes, energy_j: Floats) -> Mask:
     return np.asarray((boot_counts == 0) & (energy_j == MQTT_BUDGET_J))

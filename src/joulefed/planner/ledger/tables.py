@@ -70,6 +70,9 @@ class ReportTable(Table):
     missing_bytes: Indexes = add_column("i4", 0)
     goodput_bps: Floats = add_column("f8", 0.0, 1)  # By slot.
     observation_tag: Indexes = add_column("i4", 0)
+    # Of an MQTT sensor: the bit of each slot that has reported labels for it, by its last two rounds.
+    mqtt_slots: Indexes = add_column("i4", 0)
+    previous_mqtt_slots: Indexes = add_column("i4", 0)
 
     seen_round_number: Indexes = add_column("i4", UNDECLARED)  # Of the last check-in or first declaration.
     woke_at_s: Floats = add_column("f8", np.inf)  # The first request since the newest announcement.

@@ -38,6 +38,7 @@ class Candidates:
         copies = np.sort(random.choice(has_arrived.nonzero()[0], copy_count))
         balances = ledger.get_balances(np.concatenate((arrived, missing, copies)), now_s)
         state.predictor.predict_balances(balances, slice(len(arrived), self.known_count), now_s)
+        ledger.merge_mqtt_reports(balances)
         self.options = options = Options(state, balances, now_s)
         options.priority_scales[self.known_count :] *= 1 + TIE_BREAK_FRACTION * random.random(copy_count)
 
