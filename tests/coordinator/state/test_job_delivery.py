@@ -205,6 +205,39 @@ async def test_sensor_gets_a_job_at_a_sibling_if_the_holder_of_its_offer_has_die
     assert farm.request_decision("sibling", goodput_bps={"sibling": 1e6}).gateway_id == "sibling"
 
 
+async def test_sensor_that_has_run_its_offer_gets_no_second_job_if_the_holder_has_died():
+    farm = await start_with_offer(LOCAL_PROFILE)
+    assert farm.send_check_in().gateway_id == "g"
+    decision = farm.request_decision("sibling", goodput_bps={"sibling": 1e6}, last_job_round_id=2)
+    assert decision.mode is Mode.SIT_OUT
+
+
+async def retry_behind_stalled_backhaul():
+    """Return the farm, the job that "g" has handed over in a lost reply, and the answer of its sibling."""
+    farm = await start_with_offer(LOCAL_PROFILE)
+    first = farm.send_check_in()
+    return farm, first, farm.request_decision("sibling", goodput_bps={"sibling": 1e4})
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-retry-behind-silent-holder-gets-other-job.md"
+)
+async def test_retry_behind_a_stalled_backhaul_gets_no_other_job():
+    _, first, second = await retry_behind_stalled_backhaul()
+    assert second.gateway_id in (first.gateway_id, None)
+
+
+async def test_late_hand_over_does_not_lower_the_charge_of_the_job_that_replaced_it():
+    farm, first, second = await retry_behind_stalled_backhaul()
+    assert 0 < first.estimated_j < second.estimated_j
+    report = farm.take_report("g")
+    assert report.hand_overs
+    farm.exchange_report("g", report)
+    assert second.estimated_j <= farm.get_charge() <= farm.report.energy_j - farm.log.entry.settings.reserve_j
+    await farm.log.end_round()
+    assert not (await audit_log(farm.log.read_blob, farm.log.view)).violations
+
+
 @pytest.mark.parametrize("moved_count", [1, 2])
 async def test_sensors_with_a_link_to_a_silent_holder_get_other_jobs_only_if_several_have_left_it(
     moved_count,

@@ -89,6 +89,18 @@ def test_sensor_with_a_measurement_from_before_the_restore_polls_ever_less_often
     assert log.send_request(request).decisions[0].mode is Mode.LOCAL
 
 
+def test_sensor_with_a_measurement_from_before_the_restore_is_not_told_to_poll_after_the_close():
+    log = start_restored_log()
+    log.now_s = 30.0
+    for sequence in range(2, 20):
+        item = replace(CHECK_IN, sequence=sequence, age_s=1000.0 + log.now_s)
+        (decision,) = log.send_request(CheckIns(RESTORED_VERSION, [item], (), 1, sequence)).decisions
+        assert decision.reason is DecisionReason.STALE_REPORT
+        log.now_s += decision.wait_s or 0.0
+        assert log.now_s < log.entry.opened_at_s + log.entry.settings.close_after_s
+    assert decision.wait_s is None
+
+
 @pytest.mark.parametrize(("since_step_s", "is_settled"), [(30.0, False), (600.0, False), (700.0, True)])
 async def test_unresolved_offer_stays_charged_for_a_deadline_after_a_clock_step(since_step_s, is_settled):
     farm = MemoryFarm(LOCAL_PROFILE, energy_j=7.6)

@@ -72,6 +72,8 @@ def choose_stale_poll_times(ledger: Ledger, sensors: Indexes, now_s: float) -> F
         ledger.reports.woke_at_s[sensors], ledger.spec.opened_at_s if ledger.spec else now_s
     )
     poll_at_s: Floats = now_s + np.maximum(now_s - woke_at_s, OVERDUE_POLL_S)
+    if spec := ledger.spec:  # A sensor sleeps until its poll, even through the next opening.
+        poll_at_s[poll_at_s >= spec.opened_at_s + spec.settings.close_after_s] = np.inf
     return poll_at_s
 
 

@@ -464,6 +464,7 @@ class Ledger:
         is_down |= reports.goodput_bps[sensors, table.slot[holders]] == 0
         # Every gateway checks in for an MQTT sensor, and the holder runs its offer without any reply.
         is_down &= ~find_mqtt_reports(reports.boot_count[sensors], reports.energy_j[sensors])
+        is_down &= ~self.find_settled_jobs(sensors)  # `last_job_round_id` proves the hand-over.
         silence_s = now_s - np.maximum(table.contact_at_s[holders], reports.woke_at_s[sensors])
         is_silent: Mask = silence_s >= min(HOLDER_TIMEOUT_S, self.expiries.deadline_s[-1] / 3)
         return np.asarray(is_silent & is_down & has_moved[sensors])
