@@ -84,7 +84,7 @@ def test_sensor_with_a_measurement_from_before_the_restore_polls_ever_less_often
         assert (decision.mode, decision.reason) == (Mode.SIT_OUT, DecisionReason.STALE_REPORT)
         waits_s.append(decision.wait_s)
         log.now_s += decision.wait_s or 0.0
-    assert waits_s == [2.0, 2.0, 4.0, 8.0, 16.0]
+    assert waits_s == [2.0, 2.0, 4.0, 8.0, None]
     request = CheckIns(RESTORED_VERSION, [replace(CHECK_IN, sequence=7)], (), 1, 7)
     assert log.send_request(request).decisions[0].mode is Mode.LOCAL
 

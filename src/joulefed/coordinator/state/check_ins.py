@@ -90,7 +90,9 @@ def plan_check_ins(
         reasons = plan.decisions["reason"]
         np.copyto(reasons, exclusions, where=(exclusions >= 0) & (reasons == DecisionReason.NO_LABELS.value))
         needs_poll &= reasons == DecisionReason.STALE_REPORT.value
-        plan.decisions["wake_at_s"][needs_poll] = choose_stale_poll_times(ledger, sensors[needs_poll], now_s)
+        plan.decisions["wake_at_s"][needs_poll] = choose_stale_poll_times(
+            ledger, sensors[needs_poll], now_s, view.control.restored_at_s
+        )
         # While a failover delays the opening, sensors poll instead of sleeping through the round.
         default_wait_s = OVERDUE_POLL_S if is_opening_overdue(view, now_s) else None
         decisions = _prepare_decisions(

@@ -15,6 +15,9 @@ from joulefed.coordinator.state.rounds import ANNOUNCEMENT_LEAD_S, OVERDUE_POLL_
 from joulefed.planner.ledger.charges import EXPIRY_ROUND_COUNT
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.types import Floats, Indexes, Mask, Records
+from joulefed.protocol.outcomes import DecisionReason
+
+MAX_STALE_POLLING_S = 16.0
 
 
 def invalidate_delay_bounds(ledger: Ledger, rows: Records, now_s: float, clock_stepped_at_s: float) -> None:
@@ -66,14 +69,20 @@ def find_stale_reports(
     return is_stale, is_stale.copy()
 
 
-def choose_stale_poll_times(ledger: Ledger, sensors: Indexes, now_s: float) -> Floats:
-    """Return when `sensors` poll after a stale report. The interval doubles if they never measure again."""
+def choose_stale_poll_times(ledger: Ledger, sensors: Indexes, now_s: float, restored_at_s: float) -> Floats:
+    """Return when `sensors` poll after a stale report. Those that never measure again back off and stop."""
     woke_at_s = np.maximum(
         ledger.reports.woke_at_s[sensors], ledger.spec.opened_at_s if ledger.spec else now_s
     )
     poll_at_s: Floats = now_s + np.maximum(now_s - woke_at_s, OVERDUE_POLL_S)
     if spec := ledger.spec:  # A sensor sleeps until its poll, even through the next opening.
         poll_at_s[poll_at_s >= spec.opened_at_s + spec.settings.close_after_s] = np.inf
+    reports = ledger.reports
+    has_polled = (reports.decided_round_id[sensors] == ledger.round_id) & (
+        reports.reason[sensors] == DecisionReason.STALE_REPORT.value
+    )
+    is_unchanged = has_polled & (reports.measured_at_s[sensors] < restored_at_s)
+    poll_at_s[is_unchanged & (now_s - woke_at_s >= MAX_STALE_POLLING_S)] = np.inf
     return poll_at_s
 
 
