@@ -11,6 +11,7 @@ from joulefed.coordinator.log.formats import AcceptedBatch, PlanEntry
 from joulefed.coordinator.state.exclusions import end_quarantine, start_exclusions
 from joulefed.planner.types import Plan
 from joulefed.protocol.outcomes import Mode, RoundPhase
+from joulefed.storage.refs import BlobKind
 from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
 from tests.support.memory_log import GATEWAY, build_segment, start_round
 from tests.support.messages import build_check_ins, build_constant_batch
@@ -165,3 +166,21 @@ async def test_reads_of_different_rounds_overlap(monkeypatch):
 
     await audit_log(read_blob, log.view)
     assert 1 < max(pending_counts) <= 8
+
+
+async def test_lost_receipts_are_reported(monkeypatch):
+    log = start_round()
+    log.send_request(build_constant_batch(1, 0, "abc"))
+    ref = log.store_blob(BlobKind.RECEIPTS, 1, log.partition.build_receipts())
+    build_checkpoint = log.partition.build_checkpoint
+    monkeypatch.setattr(log.partition, "build_checkpoint", lambda *_: build_checkpoint(ref, 0))
+    await log.end_round()
+    assert await find_violations(log) == ""
+
+    async def read_blob(requested_ref):
+        if requested_ref == ref:
+            raise auditor.MissingBlobError(ref)
+        return await log.read_blob(requested_ref)
+
+    with pytest.raises(auditor.MissingBlobError, match="round 1: saved: no replica has receipts"):
+        await audit_log(read_blob, log.view)

@@ -65,6 +65,9 @@ class LogChecker:
                     first_round_id = max(first_round_id, ref.round_id + 1)
                 checkpoint = decode_stored(await read_blob(ref), Checkpoint)
                 partition = Partition.load_checkpoint(checkpoint, ref, layout)
+                ended = checkpoint.retained_rounds.get(ref.round_id) if ref.round_id in round_ids else None
+                if ended and ended.receipts and ended.receipts.partition == index:
+                    await read_blob(ended.receipts)  # Without it, a retry of a saved batch gets no answer.
             elif partition is not None:
                 segment = await read_segment(read_blob, ref)
                 self._check_segment(partition, segment, ref)
