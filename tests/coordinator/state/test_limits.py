@@ -194,3 +194,19 @@ async def test_silent_sensor_keeps_its_index_while_a_retained_receipt_names_it(m
     partition.position = replace(partition.position, retained_round_id=2)
     log.send_request(build_check_ins("e"))
     assert partition.registry.farms[GATEWAY.farm_id].sensors == {"a": 0, "b": 1, "d": 3, "e": 2}
+
+
+def test_gateway_without_sensors_is_replaced_only_after_its_declarations_end():
+    log = MemoryLog()
+    for number in range(16):
+        log.send_request(CONNECT, build_gateway(number))
+    log.connect_gateway(build_gateway(5))
+    assert log.send_request(CONNECT, build_gateway(16)).code is ErrorCode.LIMIT_EXCEEDED
+    log.now_s += MONTH_S
+    for number in set(range(16)) - {3, 5}:
+        log.connect_gateway(build_gateway(number))
+
+    replies = [log.send_request(CONNECT, build_gateway(number)) for number in (16, 17, 18)]
+
+    assert [isinstance(reply, Connected) for reply in replies] == [True, True, False]
+    assert log.partition.registry.farms["farm"].gateways.keys().isdisjoint({"g3", "g5"})

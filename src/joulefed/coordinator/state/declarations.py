@@ -78,10 +78,8 @@ class Declarations:
         entries = [entry for entry in self.gateways.values() if entry.farm_id == farm_id]
         used_ids = {name for entry in entries for name in (entry.gateway_id, entry.replaced_gateway_id)}
         for gateway_id, gateway in farm.gateways.items() if farm else ():
-            heard_at_s = self._registry.last_check_in_at_s[gateway.index]
-            is_silent = (
-                not gateway.entry.serial if heard_at_s is None else heard_at_s < self._now_s - MAX_SILENCE_S
-            )
+            contacts_s = (self._registry.last_check_in_at_s[gateway.index], gateway.entry.declared_at_s)
+            is_silent = all(at_s is None or at_s < self._now_s - MAX_SILENCE_S for at_s in contacts_s)
             if (is_silent or gateway.entry.serial in self._revoked_serials) and gateway_id not in used_ids:
                 return gateway_id
         return None
@@ -105,7 +103,13 @@ class Declarations:
             # The ledger orders the reports of a slot by their connection numbers.
             number = farm.gateways[replaced_id].entry.connection_number if farm and replaced_id else 0
             entry = GatewayEntry(
-                sender.farm_id, sender.name, number, -1, None, replaced_gateway_id=replaced_id
+                sender.farm_id,
+                sender.name,
+                number,
+                -1,
+                None,
+                replaced_gateway_id=replaced_id,
+                declared_at_s=self._now_s,
             )
         entry = replace(
             entry,
