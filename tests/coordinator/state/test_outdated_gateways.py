@@ -42,3 +42,27 @@ def test_gateway_is_named_until_its_upgrade_and_then_delivers_its_outbox(log):
     log.connect_gateway()
     assert not summarize_farms(log.partition, log.view, log.now_s)[0].gateways[0].is_outdated
     assert isinstance(log.send_request(BATCH), Accepted)
+
+
+@pytest.mark.parametrize("remedy", ["upgrade", "revocation", "shutdown"])
+@pytest.mark.parametrize("changes", [{}, {"name": "new"}, {"farm_id": "new"}])
+def test_gateway_is_named_for_as_long_as_it_is_refused(log, changes, remedy):
+    def list_outdated_gateways():
+        return [
+            (farm.farm_id, gateway.gateway_id, gateway.last_contact_s)
+            for farm in summarize_farms(log.partition, log.view, log.now_s)
+            for gateway in farm.gateways
+            if gateway.is_outdated
+        ]
+
+    sender = replace(GATEWAY, **changes)
+    log.now_s += 2 * 86400.0
+    log.send_request(Connect(MODEL.layout), sender)
+    assert list_outdated_gateways() == [(sender.farm_id, sender.name, 0.0)]
+    if remedy == "upgrade":
+        log.connect_gateway(sender)
+    elif remedy == "revocation":
+        log.control = replace(log.control, revoked_serials=frozenset({sender.serial}))
+    else:
+        log.now_s += 2 * 86400.0
+    assert list_outdated_gateways() == []

@@ -5,13 +5,19 @@ from collections.abc import Iterator
 from itertools import islice
 
 import numpy as np
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from joulefed.coordinator.log.records import View
 from joulefed.coordinator.state.batteries import build_battery_statuses, describe_battery, find_silent_sensors
 from joulefed.coordinator.state.explanations import describe_sensor, explain_sensor
 from joulefed.coordinator.state.partition import Partition
-from joulefed.coordinator.state.registry import RegisteredFarm, RegisteredGateway, Registry
+from joulefed.coordinator.state.registry import (
+    INACTIVITY_TIMEOUT_S,
+    RegisteredFarm,
+    RegisteredGateway,
+    Registry,
+)
+from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.operator import (
     ENERGY_BIN_EDGES_J,
     FarmStatus,
@@ -45,7 +51,37 @@ def summarize_farms(partition: Partition, view: View, now_s: float) -> list[Farm
         is_silent &= not all(load.is_revoked for load in loads)
         key_id = farm.get_label_key_id()
         farms.append(FarmStatus(farm_id, len(farm.sensors), update_count, silent_s, is_silent, loads, key_id))
-    return farms
+    return _add_refused_gateways(farms, partition, view, now_s)
+
+
+def _add_refused_gateways(
+    farms: list[FarmStatus], partition: Partition, view: View, now_s: float
+) -> list[FarmStatus]:
+    """Mark the gateways that are being refused as outdated. The registry may lack them, or their farms."""
+    farms_by_id = {farm.farm_id: farm for farm in farms}
+    for sender, refused_at_s in partition.refused_at_s.items():
+        registered = partition.registry.find_gateway(sender.farm_id, sender.name)
+        declared_at_s = registered.entry.declared_at_s if registered else None
+        if (
+            (declared_at_s is not None and declared_at_s >= refused_at_s)
+            or refused_at_s < now_s - INACTIVITY_TIMEOUT_S
+            or sender.serial in view.control.revoked_serials
+            or compute_partition(sender.farm_id, len(view.heads)) != partition.index
+        ):
+            continue
+        farm = farms_by_id.get(sender.farm_id) or FarmStatus(sender.farm_id, 0, 0, None, True, [])
+        loads = {load.gateway_id: load for load in farm.gateways}
+        loads[sender.name] = replace(
+            loads.get(sender.name) or GatewayLoad(sender.name, 0, 0),
+            is_outdated=True,
+            last_contact_s=max(now_s - refused_at_s, 0.0),
+            certificate_serial=sender.serial,
+            certificate_expiry_unix_s=sender.expiry_unix_s or None,
+            is_revoked=False,
+            release="0.1.0",
+        )
+        farms_by_id[sender.farm_id] = replace(farm, gateways=list(loads.values()))
+    return list(farms_by_id.values())
 
 
 def _describe_gateway(

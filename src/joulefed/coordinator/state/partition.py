@@ -23,6 +23,7 @@ from joulefed.learning.farm_weights import PartitionAccumulator
 from joulefed.planner.ledger.checkpoint import decode_ledger, encode_ledger
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.types import Plan, Reports, RoundSpec
+from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Receipt
 from joulefed.protocol.outcomes import Mode
 from joulefed.protocol.settings import ModelLayout
@@ -76,6 +77,8 @@ class Partition:
         self.retained_rounds: dict[int, RetainedRound] = {}
         self.update_sizes = UpdateSizes(layout)
         self.segment_count = 0  # Since the last checkpoint.
+        # When this process last refused each gateway of release 0.1.0. The log holds no refused request.
+        self.refused_at_s: dict[Identity, float] = {}
         # While the owner commits a plan: its segment, whose inputs the ledger's trial holds, and its arrays.
         self.proposal: tuple[StoredSegment, tuple[Reports, Plan]] | None = None
         # The state of one round, from its opening until the checkpoint that follows its end.

@@ -82,7 +82,7 @@ def propose_segment(
     check_ins: dict[int, ResolvedCheckIns] = {}
     for index, (sender, request) in enumerate(requests):
         if declarations.is_sender_outdated(sender, request):
-            replies[index] = OUTDATED_REJECTION
+            replies[index], partition.refused_at_s[sender] = OUTDATED_REJECTION, now_s
         elif isinstance(request, CheckIns):
             resolved = resolve_check_ins(registry, sender, request)
             if isinstance(resolved, Rejected):
