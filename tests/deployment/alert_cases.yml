@@ -23,3 +23,12 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 200m
         exp_samples: [{labels: "{}", value: 12}]
+  - interval: 1m # The workers of a replica answer, although its disk or etcd member has failed.
+    input_series:
+      - {series: 'up{job="joulefed",replica="a",partition="0"}', values: 1+0x20}
+      - {series: 'joulefed_replica_failing{replica="a",partition="0"}', values: 0+0x10 1+0x10}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="JoulefedReplicaDown"}', eval_time: 9m, exp_samples: []}
+      - expr: count by (replica) (ALERTS{alertname="JoulefedReplicaDown",alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{replica="a"}', value: 1}]

@@ -6,11 +6,12 @@ import aiohttp
 import msgspec
 from msgspec.structs import replace
 
+from joulefed import __version__
 from joulefed.client.calls import call_endpoint, describe_error_reply
 from joulefed.config import ReplicaAddress
 from joulefed.errors import UnavailableError
 from joulefed.membership_cache import MembershipCache
-from joulefed.protocol.endpoints import GATE_STATUS_PATH, HEALTH
+from joulefed.protocol.endpoints import GATE_STATUS_PATH, HEALTH, RELEASE_HEADER
 from joulefed.protocol.membership import Member, Membership, MemberState
 from joulefed.protocol.operator import Health, Parameters, ReplicaStatus
 from joulefed.runtime.http import send_http_request
@@ -51,8 +52,19 @@ async def list_lagging_replicas(session: aiohttp.ClientSession, membership: Memb
     ]
 
 
+async def is_replica_failing(session: aiohttp.ClientSession, address: ReplicaAddress) -> bool:
+    """Return whether its supervisor, disk or etcd member fails. Its workers may still answer."""
+    try:
+        gate = await _fetch_gate_status(session, address)
+    except (UnavailableError, msgspec.DecodeError):
+        return True
+    return bool(gate.disk_error or gate.etcd_error)
+
+
 async def _fetch_gate_status(session: aiohttp.ClientSession, address: ReplicaAddress) -> _GateReply:
-    status, content = await send_http_request(session, address.supervisor_url + GATE_STATUS_PATH, TIMEOUT_S)
+    status, content = await send_http_request(
+        session, address.supervisor_url + GATE_STATUS_PATH, TIMEOUT_S, headers={RELEASE_HEADER: __version__}
+    )
     if status != 200:
         raise UnavailableError(describe_error_reply(status, content))
     return msgspec.json.decode(content, type=_GateReply)

@@ -164,6 +164,10 @@ async def _check_replica(gates: GateClient, config: ClientConfig, replica: Repli
     try:
         health = await call_endpoint(gates.session, url, HEALTH, Parameters(), REQUEST_TIMEOUT_S)
         finding, unix_time_s = Finding(check, Severity.OK, f"serves at {url}"), health.unix_time_s
+        with contextlib.suppress(UnavailableError):  # A supervisor refuses a gateway's certificate.
+            gate = await gates.fetch_status(replica)
+            if detail := gate.disk_error or gate.etcd_error:
+                finding = Finding(check, Severity.WARNING, detail, "check its disk, and read its log")
         if differences := _list_model_differences(config, health.model):
             detail = f"{' and '.join(differences)} in the cluster"
             finding = Finding(check, Severity.FAILED, detail, "give [model] the cluster's values")

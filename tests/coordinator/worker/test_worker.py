@@ -1,12 +1,17 @@
 import asyncio
 import math
+from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
 from joulefed.coordinator.api.operator.control import Controls
 from joulefed.coordinator.log.records import get_head_key
+from joulefed.coordinator.state.takeover import TakeoverPolicy
+from joulefed.coordinator.worker import partition_worker
 from joulefed.errors import UnavailableError
-from joulefed.protocol.operator import Resumption
+from joulefed.protocol.membership import Member
+from joulefed.protocol.operator import Resumption, SettingsChange
 from tests.support.memory_log import GATEWAY
 from tests.support.messages import CONNECT
 from tests.support.waiting import wait_until
@@ -85,3 +90,24 @@ async def test_owner_that_can_store_only_empty_blobs_yields_to_a_standby(running
         (owner := worker.owner).submit_request(GATEWAY, CONNECT, lambda _: None)
         await wait_until(lambda owner=owner: worker.owner not in (None, owner))
     assert [delay_s > worker.config.failover_timeout_s for delay_s in delays_s] == [False, has_standbys]
+
+
+async def test_owner_that_receives_no_large_message_yields_until_it_does(running, monkeypatch):
+    worker, _, _ = running
+    standby = Member(replace(worker.config.address, name="standby"))
+    membership = replace(worker.membership, members=(*worker.membership.members, standby))
+    monkeypatch.setattr(type(worker), "membership", membership)
+    send_request = AsyncMock(side_effect=UnavailableError("no response"))
+    monkeypatch.setattr(partition_worker, "send_http_request", send_request, raising=False)
+    monkeypatch.setattr(partition_worker, "LINK_RETEST_INTERVAL_S", 0.05, raising=False)
+    monkeypatch.setattr(partition_worker, "BACKOFF_FACTOR", 0.0)
+    monkeypatch.setattr(TakeoverPolicy, "schedule_failover", lambda *_: math.inf)
+    monkeypatch.setattr(TakeoverPolicy, "schedule_rebalancing", lambda *_: -math.inf)
+    controls = Controls(worker, GATEWAY)
+    await controls.update_settings(SettingsChange({"deadline_s": 0.3}))
+    await controls.resume_rounds(Resumption(0.0))
+
+    await wait_until(lambda: send_request.await_count >= 4)
+    assert worker.owner is None
+    send_request.side_effect, send_request.return_value = None, (200, b"")
+    await wait_until(lambda: worker.owner is not None)

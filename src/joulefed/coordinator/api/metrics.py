@@ -112,6 +112,10 @@ def sample_worker(
     ]
 
 
+def sample_replica(is_failing: bool) -> list[Sample]:
+    return [("replica_failing", "1 if this replica's supervisor, disk or etcd member fails.", is_failing)]
+
+
 def sample_cluster(status: ClusterStatus, last_round: RoundSummary) -> list[Sample]:
     return [
         ("round_id", "Id of the newest round.", status.round_id),

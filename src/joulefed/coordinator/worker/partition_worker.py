@@ -20,6 +20,7 @@ import structlog
 from msgspec.structs import replace
 
 from joulefed.client.calls import call_endpoint
+from joulefed.client.replicas import is_replica_failing
 from joulefed.config import ReplicaConfig
 from joulefed.coordinator.api.metrics import WorkerMetrics
 from joulefed.coordinator.log.history import read_restored_key_ids
@@ -40,9 +41,17 @@ from joulefed.coordinator.worker.quality_monitor import QualityMonitor
 from joulefed.coordinator.worker.sums import SumsCollector
 from joulefed.coordinator.worker.views import RETRY_INTERVAL_S, MetadataUnavailableError, ViewTracker
 from joulefed.errors import UnavailableError
-from joulefed.protocol.endpoints import GATE_STATUS_PATH, PARTITION_FIGURES, Endpoint, ParametersT, ResultT
+from joulefed.protocol.endpoints import (
+    GATE_STATUS_PATH,
+    LINK_TEST_PATH,
+    PARTITION_FIGURES,
+    Endpoint,
+    ParametersT,
+    ResultT,
+)
 from joulefed.protocol.membership import Membership
 from joulefed.protocol.operator import Parameters
+from joulefed.runtime.http import send_http_request
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.runtime.timeouts import limit_wait
 from joulefed.storage.metadata import MEMBERS_KEY
@@ -53,6 +62,8 @@ CLAIM_ATTEMPT_COUNT = 5
 FIGURES_TIMEOUT_S = 2.0
 REPEATED_FAILURE_WINDOW_S = 120.0
 BACKOFF_FACTOR = 3.0  # Failover timeouts: enough for a heartbeat request and a standby's takeover.
+LINK_TEST_FACTOR = 2.0  # Failover timeouts.
+LINK_RETEST_INTERVAL_S = 5.0
 PROBE_TICK_COUNT = (
     30  # A handshake and a request need fewer iterations of the event loop, however busy it is.
 )
@@ -83,6 +94,7 @@ class Worker:
         self._takeover = TakeoverPolicy(config.name, index, config.failover_timeout_s, config.time_scale)
         self._probed_at_s = self._probe_failed_at_s = -math.inf
         self._failed_at_s = self._backoff_until_s = -math.inf
+        self._has_failed_link_test = False
         self._seed_membership = config.seed_membership
         self._ready_since_s = time.monotonic()  # Since then, this standby has been able to own the partition.
 
@@ -140,13 +152,16 @@ class Worker:
             raise UnavailableError(f"partition {partition} has no owner")
         return await call_endpoint(self._session, url, endpoint, parameters, timeout_s)
 
+    async def is_replica_failing(self) -> bool:
+        return await is_replica_failing(self._session, self.config.address)
+
     async def _fetch_figures(self, partition: int) -> bytes:
         return await self.call_owner(partition, PARTITION_FIGURES, Parameters(), FIGURES_TIMEOUT_S)
 
     async def _wait_for_takeover(self) -> LogWriter:
         await self.tracker.read_view()
         while True:
-            await wait_for_first(self._watch_owner(), self._follow_log())
+            await wait_for_first(self._watch_owner(), self._follow_log(), self._retest_link())
             if log := await self._claim_head(self.tracker.view):
                 return log
 
@@ -181,18 +196,63 @@ class Worker:
 
     def _schedule_takeover(self) -> float:
         tracker, liveness, names = self.tracker, self.tracker.liveness, self.membership.owner_names
+        failover_at_s = self._takeover.schedule_failover(
+            tracker.view,
+            names,
+            liveness.silent_since_s[self.index],
+            tracker.recovered_at_s,
+            self._probe_failed_at_s,
+        )
+        if self._has_failed_link_test:
+            return failover_at_s
         return min(
-            self._takeover.schedule_failover(
-                tracker.view,
-                names,
-                liveness.silent_since_s[self.index],
-                tracker.recovered_at_s,
-                self._probe_failed_at_s,
-            ),
+            failover_at_s,
             self._takeover.schedule_rebalancing(
                 tracker.view, names, liveness.round_changed_at_s, self._ready_since_s
             ),
         )
+
+    async def _test_link(self) -> bool:
+        """Return False if there are standbys, and a large reply arrives from none of their supervisors."""
+        membership, timeout_s = self.membership, LINK_TEST_FACTOR * self.config.failover_timeout_s
+        urls = [
+            address.supervisor_url + LINK_TEST_PATH
+            for address in membership.addresses
+            if address.name in membership.owner_names and address.name != self.config.name
+        ]
+
+        async def has_reply(url: str) -> bool:
+            with suppress(UnavailableError):
+                await send_http_request(self._session, url, timeout_s)
+                return True
+            return False
+
+        self._has_failed_link_test = bool(urls) and not any(await asyncio.gather(*map(has_reply, urls)))
+        return not self._has_failed_link_test
+
+    async def _retest_link(self) -> None:
+        """Return once a link that has failed its test passes it. Until then, nothing is rebalanced."""
+        if not self._has_failed_link_test:
+            await asyncio.Future()
+        while not await self._test_link():
+            await asyncio.sleep(LINK_RETEST_INTERVAL_S)
+
+    async def _watch_link(self) -> None:
+        """Yield the partition if an incoming link that drops large packets explains a lack of updates.
+
+        Such an owner still commits and answers probes, so no standby would replace it.
+        """
+        previous = self.tracker.view.round
+        while True:
+            view = self.tracker.view
+            if view.round.round_id + view.round.has_ended == previous.round_id + previous.has_ended:
+                await self.tracker.wait_for_change(view, ROUND_KEY)
+                continue
+            is_published, previous = view.round.version > previous.version, view.round
+            has_updates = view.heads[self.index].position.counts.update_count > 0
+            if not (is_published and has_updates) and not await self._test_link():
+                self._backoff_until_s = time.monotonic() + BACKOFF_FACTOR * self.config.failover_timeout_s
+                raise UnavailableError("no large reply arrives from any replica: check this link and its MTU")
 
     async def _follow_log(self) -> None:
         """Apply each committed segment, so that a takeover has little to replay."""
@@ -280,6 +340,7 @@ class Worker:
     async def _run_owner(self, owner: PartitionOwner) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(owner.run_commits())
+            group.create_task(self._watch_link())
             if self.index == 0:
                 monitor = QualityMonitor(self.tracker, self._fetch_figures)
                 group.create_task(monitor.follow_rounds())

@@ -12,11 +12,11 @@ groups:
         annotations:
           summary: "Partition {{ $labels.partition }} has no owner, so its farms get no answers."
       - alert: JoulefedReplicaDown
-        expr: min by (replica) (up{job="joulefed"}) == 0
+        expr: min by (replica) (up{job="joulefed"}) == 0 or max by (replica) (joulefed_replica_failing) == 1
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "Replica {{ $labels.replica }} is down or waits at its start gate."
+          summary: "Replica {{ $labels.replica }} is down, waits at its start gate, or cannot store data."
       - alert: JoulefedMetadataStale
         expr: max by (replica) (joulefed_metadata_age_seconds) > 10
         for: 2m

@@ -12,7 +12,7 @@ from aiohttp.typedefs import Handler
 
 from joulefed import __version__
 from joulefed.errors import UnavailableError
-from joulefed.protocol.endpoints import GATE_STATUS_PATH
+from joulefed.protocol.endpoints import GATE_STATUS_PATH, LINK_TEST_BYTES, LINK_TEST_PATH
 from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.membership import Membership
 from joulefed.runtime.tasks import wait_for_first
@@ -42,6 +42,10 @@ REVOCATION_READ_TIMEOUT_S = 1.0
 BodyT = TypeVar("BodyT")
 
 
+async def _handle_link_test(_: web.Request) -> web.Response:
+    return web.Response(body=bytes(LINK_TEST_BYTES))
+
+
 class GateApi:
     def __init__(self, driver: GateDriver) -> None:
         self._driver = driver
@@ -56,6 +60,7 @@ class GateApi:
         application.router.add_post(ISSUE_TOKEN_PATH, self._handle_token_issue)
         application.router.add_post(TAKE_TOKEN_PATH, self._handle_token_take)
         application.router.add_post(MEMBERS_PATH, self._handle_members)
+        application.router.add_get(LINK_TEST_PATH, self._restrict_to_replicas(_handle_link_test))
         # A peer's workers wait for these blobs, which must not depend on this replica's etcd.
         for route in ReadApi(cache(self._open_partition)).get_routes():
             application.router.add_route(route.method, route.path, self._restrict_to_replicas(route.handler))

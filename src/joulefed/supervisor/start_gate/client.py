@@ -12,6 +12,7 @@ from joulefed import __version__
 from joulefed.config import ReplicaAddress, TlsFiles
 from joulefed.errors import UnavailableError
 from joulefed.protocol.endpoints import GATE_STATUS_PATH
+from joulefed.protocol.endpoints import RELEASE_HEADER as RELEASE_HEADER
 from joulefed.protocol.membership import Membership
 from joulefed.runtime.closing import AsyncClosable
 from joulefed.runtime.http import create_session, send_http_request
@@ -25,7 +26,6 @@ MEMBERS_PATH = "/v1/gate/members"
 VOUCH_PATH = "/v1/gate/vouch"
 ISSUE_TOKEN_PATH = "/v1/gate/token/issue"
 TAKE_TOKEN_PATH = "/v1/gate/token/take"
-RELEASE_HEADER = "Joulefed-Release"
 FIRST_RELEASE = "0.1.0"  # It states no release.
 REFUSED_RELEASE_PATTERN = re.compile(r" runs release (\S+), but ")
 ReplyT = TypeVar("ReplyT")

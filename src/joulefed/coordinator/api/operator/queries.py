@@ -59,6 +59,7 @@ class Queries:
         directory = worker.config.data_directory
         samples = metrics.sample_worker(directory, self._certificate_expiry_unix_s, view_age_s, farms)
         if worker.index == 0:
+            samples += metrics.sample_replica(await worker.is_replica_failing())
             record = await history.read_record(self._read_blob, view.round.record)
             samples += metrics.sample_cluster(build_cluster_status(view, now_s), record.summary)
             samples += metrics.sample_quality(
