@@ -13,10 +13,11 @@ from joulefed.config import ClientConfig, ReplicaAddress
 from joulefed.coordinator.api.gateway.stream import GatewayStream
 from joulefed.deployment.certificates import Authority
 from joulefed.deployment.ports import reserve_ports
+from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.codec import decode_request
 from joulefed.protocol.endpoints import STREAM_PROTOCOL_NAME
 from joulefed.protocol.identity import Role
-from joulefed.protocol.membership import Member, Membership
+from joulefed.protocol.membership import Member, Membership, MemberState
 from joulefed.protocol.messages import Expired, Rejected, Retry, RoundChanged, RoundStatus, WatchRound
 from joulefed.protocol.outcomes import ErrorCode, RetryCause, RoundPhase
 from joulefed.protocol.streams import OwnerNotice
@@ -174,6 +175,30 @@ async def test_gateway_of_a_closed_partition_gets_the_list_from_partition_0(tmp_
         async with GatewayClient(config, "east") as client:  # Its farm is in partition 2.
             assert await asyncio.wait_for(client.send_request(CHECK_INS), TIMEOUT_S) == FINAL_REPLY
             assert client.member_generation == 9
+        server.close()
+        for stream in replica.streams:
+            stream.abort_connection()
+
+
+async def test_gateway_gets_the_list_from_a_replica_that_it_knows_as_registered(tmp_path, monkeypatch):
+    def send_membership(stream):
+        stream.send_newer_membership(Membership(generation=9, partition_count=1, members=(Member(added),)))
+        ScriptedReplica._handle_probe(replica, stream)
+
+    monkeypatch.setattr(gateway, "LIST_REQUEST_INTERVAL_S", 0.5)
+    files = Authority.create(tmp_path / "authority").issue_certificate(tmp_path, Role.REPLICA, "r", host=HOST)
+    context, replica = create_server_context(files, [STREAM_PROTOCOL_NAME]), ScriptedReplica()
+    replica._handle_probe = send_membership
+    with reserve_ports(HOST) as pilot_port, reserve_ports(HOST) as port:
+        pilot, added = ReplicaAddress("a", HOST, pilot_port), ReplicaAddress("b", HOST, port)
+        server = await asyncio.get_running_loop().create_server(
+            replica.create_stream, HOST, added.get_worker_port(0), ssl=context
+        )
+        config = ClientConfig(partition_count=1, replicas=(pilot,), tls=files)
+        members = (Member(pilot), Member(added, MemberState.REGISTERED))
+        MembershipCache(config).adopt_membership(Membership(generation=1, partition_count=1, members=members))
+        async with GatewayClient(config, "east") as client:
+            assert await asyncio.wait_for(client.send_request(CHECK_INS), TIMEOUT_S) == FINAL_REPLY
         server.close()
         for stream in replica.streams:
             stream.abort_connection()

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import shutil
-from functools import partial
+from functools import cache, partial
 
 import numpy as np
 import pytest
@@ -18,7 +18,7 @@ from joulefed.deployment import members
 from joulefed.errors import UnavailableError
 from joulefed.learning.aggregation import Update, build_batch
 from joulefed.protocol.endpoints import ADD_REPLICA
-from joulefed.protocol.messages import Declare, Retry, WatchRound
+from joulefed.protocol.messages import Connected, Declare, Retry, WatchRound
 from joulefed.protocol.operator import NewReplica
 from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.runtime.http import create_session
@@ -163,6 +163,7 @@ async def test_restarted_pilot_admits_a_new_gateway_only_after_a_witness(tmp_pat
             return asyncio.wait_for(connection, TIMEOUT_S)
 
         cluster.start()
+        cluster.issue_gateway_config = cache(cluster.issue_gateway_config)  # A witness keeps its certificate.
         async with await connect_gateway(cluster) as known, OperatorClient(cluster.client_config) as operator:
             await publish_round(operator, known)
         async with (
@@ -173,6 +174,38 @@ async def test_restarted_pilot_admits_a_new_gateway_only_after_a_witness(tmp_pat
                 connection = await restart_beside_new_gateway(f"new-farm-{index}")
                 await send_request()
                 await (await connection).close()
+
+
+async def test_witness_is_identified_by_its_certificate_at_its_own_partition(tmp_path):
+    with create_cluster(tmp_path, replica_count=1, partition_count=2) as cluster:
+
+        async def send_connect(config, partition):
+            url = cluster.client_config.replicas[0].get_worker_url(partition)
+            async with contextlib.AsyncExitStack() as stack:
+                stack.push_async_callback((transport := GatewayTransport(config.tls)).close)
+                with contextlib.suppress(UnavailableError):
+                    return await transport.exchange(url, CONNECT, TIMEOUT_S)
+
+        issue_config = cluster.issue_gateway_config
+        cluster.issue_gateway_config = cache(issue_config)
+        cluster.start()
+        await (await connect_gateway(cluster, "north")).close()  # Its farm is in partition 1.
+        cluster.kill_replica("replica-1")
+        cluster.start()
+        async with asyncio.timeout(TIMEOUT_S):  # A gateway of 0.2.0 keeps its port after `cluster grow`.
+            while not isinstance(
+                await send_connect(cluster.issue_gateway_config("north", "g"), 0), Connected
+            ):
+                assert "new_gateway_waits" not in cluster.get_log_path("replica-1").read_text()
+                await asyncio.sleep(0.1)
+
+        cluster.kill_replica("replica-1")
+        cluster.start()
+        replacement = issue_config("north", "g")
+        async with asyncio.timeout(TIMEOUT_S):
+            while "new_gateway_waits" not in cluster.get_log_path("replica-1").read_text():
+                assert not isinstance(await send_connect(replacement, 1), Connected)
+                await asyncio.sleep(0.1)
 
 
 async def test_first_replica_of_a_grown_pilot_is_replaced_from_its_bundle(tmp_path):

@@ -112,7 +112,8 @@ class GatewayClient(AsyncClosable, StreamObserver):
         """Ask partition 0: a restore may have lowered the partition count, and closed this farm's port."""
         self._close_list_streams()
         self._list_requested_at_s = time.monotonic()
-        self._list_urls = {item.get_worker_url(0) for item in self._cache.membership.addresses}
+        # A member that this list has as registered may have joined since.
+        self._list_urls = {member.address.get_worker_url(0) for member in self._cache.membership.members}
         for url in self._list_urls - self._replicas.keys():
             self._transport.open_stream(url).send_probe()
 

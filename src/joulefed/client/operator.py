@@ -17,7 +17,7 @@ from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol import endpoints, operator
 from joulefed.protocol.endpoints import Endpoint, ParametersT, ResultT
-from joulefed.protocol.membership import Membership, ReplicaAddress
+from joulefed.protocol.membership import Membership, MemberState, ReplicaAddress
 from joulefed.protocol.operator import ClusterStatus, Parameters
 from joulefed.protocol.settings import ModelLayout
 from joulefed.runtime.closing import AsyncClosable
@@ -145,6 +145,8 @@ class OperatorClient(AsyncClosable):
                 return result
             if time.monotonic() >= deadline_s:
                 raise UnavailableError(f"no replica answered: {'; '.join(causes)}")
+            if self.membership.select_names(MemberState.REGISTERED):
+                await self.get_replicas()  # They may have joined since, and then have a newer list.
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def get_status(self, include_replicas: bool = True) -> ClusterStatus:

@@ -33,7 +33,7 @@ from joulefed.errors import InputError, translate_errors
 from joulefed.gateway.config import GatewayConfig
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.identity import Role
-from joulefed.protocol.membership import Membership
+from joulefed.protocol.membership import Membership, MemberState
 from joulefed.runtime.filenames import encode_file_name
 from joulefed.runtime.output_files import write_output_file
 from joulefed.supervisor.certificate_files import load_certificates
@@ -96,7 +96,9 @@ class Deployment:
         if self._has_unrevoked_certificate(path.parent):
             raise InputError(f"name={name!r} already has the bundle {path.parent}")
         self.authority.issue_certificate(path.parent, role, name)
-        save_config(path, ClientConfig(**self._get_client_fields(path.parent)))
+        config = ClientConfig(**self._get_client_fields(path.parent))
+        MembershipCache(config).adopt_membership(self._read_membership())
+        save_config(path, config)
         return path
 
     def enroll_gateways(self, rows: Sequence[Mapping[str, Any]]) -> list[GatewayBundle]:
@@ -167,10 +169,14 @@ class Deployment:
         save_config(self.directory / SPECIFICATION_FILE_NAME, self.specification)
         for pattern in ("replicas/*/replica.toml", "clients/*/client.toml", "gateways/*/*/gateway.toml"):
             for path in self.directory.glob(pattern):
-                config = load_config(path, AnyConfig)
-                # There may be thousands of gateways, and each learns the list from any one of its seeds.
-                if path.stem != "gateway" or set(replicas).isdisjoint(config.replicas):
-                    MembershipCache(config).adopt_membership(membership)
+                cache = MembershipCache(load_config(path, AnyConfig))
+                # There may be thousands of gateways, and each learns the list from any replica that it knows.
+                if (
+                    path.stem != "gateway"
+                    or cache.membership.select_names(MemberState.REGISTERED)
+                    or set(replicas).isdisjoint(cache.membership.addresses)
+                ):
+                    cache.adopt_membership(membership)
         update_prometheus_targets(self.get_client_config_path(MONITORING_NAME).parent, membership)
 
     def write_added_replica_bundle(self, address: ReplicaAddress, membership: Membership) -> None:

@@ -169,11 +169,7 @@ async def _wait_for_gateways(
     deployment: Deployment, client: OperatorClient, name: str, membership: Membership
 ) -> None:
     names, deadline_s = {member.name for member in membership.members}, time.monotonic() + GATEWAY_TIMEOUT_S
-    while pending := [
-        description
-        for description, item in (await _list_exposed_gateways(deployment, client, names)).items()
-        if (item.member_generation or 0) < membership.generation
-    ]:
+    while pending := _select_outdated(await _list_exposed_gateways(deployment, client, names), membership):
         if time.monotonic() >= deadline_s:
             raise UnavailableError(
                 f"{name} is registered, but gets no bundle yet: {_describe_uninformed_gateways(pending)}. "
@@ -185,8 +181,13 @@ async def _wait_for_gateways(
 async def _require_known_members(
     deployment: Deployment, client: OperatorClient, name: str, remaining_names: set[str]
 ) -> None:
-    if exposed := await _list_exposed_gateways(deployment, client, remaining_names):
-        raise InputError(f"cannot remove {name}: {_describe_uninformed_gateways(list(exposed))}")
+    exposed = await _list_exposed_gateways(deployment, client, remaining_names)
+    if outdated := _select_outdated(exposed, client.membership):
+        raise InputError(f"cannot remove {name}: {_describe_uninformed_gateways(outdated)}")
+
+
+def _select_outdated(gateways: dict[str, GatewayLoad], membership: Membership) -> list[str]:
+    return [key for key, item in gateways.items() if (item.member_generation or 0) < membership.generation]
 
 
 def _describe_uninformed_gateways(descriptions: list[str]) -> str:

@@ -102,9 +102,9 @@ class GrowthModel:
             if following := steps.choose_next_step(membership, reports | waiting):
                 yield following
             remaining_names = {other.name for other in membership.members} - {member.name}
-            is_informed = len(world.gateway_names & remaining_names) >= count_required_witnesses(
-                len(remaining_names)
-            )
+            is_informed = world.is_gateway_current or len(
+                world.gateway_names & remaining_names
+            ) >= count_required_witnesses(len(remaining_names))
             if is_informed or member.state not in CHECKED_REMOVAL_STATES or not self.waits_for_gateways:
                 with suppress(JoulefedError):
                     yield steps.begin_removal(membership, member.name, reports)

@@ -151,15 +151,20 @@ class GatewayService:
 
     def _route_request(self, sender: Identity, request: Request, send_reply: ReplyCallback) -> None:
         owner, view = self._worker.owner, self._tracker.view
+        index = compute_partition(sender.farm_id, len(view.heads))
         if denial := self._find_denial(sender):
             send_reply(denial)
-        elif owner is not None and self._must_wait_for_witness(owner.partition.registry, sender, request):
+        elif (
+            owner is not None
+            and index == self._worker.index
+            and self._must_wait_for_witness(owner.partition.registry, sender, request)
+        ):
             send_reply(UNAVAILABLE_REPLY)
         elif isinstance(request, FetchModel):
             self._fetches.add_fetch(request, send_reply)
         elif isinstance(request, WatchRound):
             self._watches.add_watch(sender, request, send_reply)
-        elif (index := compute_partition(sender.farm_id, len(view.heads))) != self._worker.index:
+        elif index != self._worker.index:
             self._get_forwarder(index).forward_request(sender, request, send_reply)
         elif owner is None:
             self.forwarder.forward_request(sender, request, send_reply)
@@ -181,7 +186,11 @@ class GatewayService:
         if self._is_confirmed:
             return False
         gateway = registry.find_gateway(sender.farm_id, sender.name)
-        if gateway is not None and registry.last_check_in_at_s[gateway.index] is not None:
+        if (
+            gateway is not None
+            and gateway.entry.serial == sender.serial  # A growth does not wait for a later enrollment.
+            and registry.last_check_in_at_s[gateway.index] is not None
+        ):
             with suppress(OSError):
                 self._marker_path.unlink()
         self._is_confirmed = not self._marker_path.exists()

@@ -1,0 +1,95 @@
+"""The member lists in the bundles of a growing pilot, and the checks of its gateways."""
+
+from unittest.mock import AsyncMock
+
+import pytest
+
+from joulefed.cli.connection import load_client_config
+from joulefed.client import operator
+from joulefed.deployment import members
+from joulefed.deployment.bundles import Deployment
+from joulefed.errors import InputError, JoulefedError, UnavailableError
+from joulefed.membership_cache import MembershipCache
+from joulefed.protocol.identity import Role
+from joulefed.protocol.membership import Member, Membership, MemberState, ReplicaAddress
+from joulefed.protocol.operator import Fleet, GatewayLoad, ReplicaStatus
+from tests.support.in_process_cli import run_for_json
+
+GATEWAY_ROW = {"farm_id": "farm", "gateway_id": "g"}
+
+
+def build_address(number):
+    return ReplicaAddress(f"replica-{number}", "127.0.0.1", 1000 * number)
+
+
+def build_membership(generation, states):
+    items = (Member(build_address(number), MemberState(state)) for number, state in states.items())
+    return Membership(generation=generation, partition_count=1, members=tuple(items))
+
+
+def read_membership(config_path):
+    return MembershipCache(load_client_config(config_path)).membership
+
+
+@pytest.fixture
+def deployment(tmp_path):
+    run_for_json("cluster", "init", tmp_path, "--replica=127.0.0.1:1000", "--sensors=4")
+    return Deployment(tmp_path)
+
+
+def test_client_that_is_issued_after_a_growth_has_its_member_list(deployment):
+    deployment.record_membership(grown := build_membership(9, dict.fromkeys((1, 2, 3), "active")))
+    assert read_membership(deployment.write_client_bundle(Role.OPERATOR, "anna")) == grown
+
+
+def test_gateway_bundle_from_a_growth_gets_the_list_in_which_the_replicas_have_joined(deployment):
+    deployment.record_membership(build_membership(2, {1: "active", 2: "registered", 3: "registered"}))
+    (bundle,) = deployment.enroll_gateways([GATEWAY_ROW])
+    deployment.record_membership(grown := build_membership(9, dict.fromkeys((1, 2, 3), "active")))
+    assert read_membership(bundle.config) == grown
+
+
+async def test_client_gets_the_list_from_a_replica_that_it_knows_as_registered(deployment, monkeypatch):
+    async def call_endpoint(_, url, *__):
+        if url != build_address(2).get_worker_url(0):
+            raise UnavailableError("refused")
+        return Fleet([], [])
+
+    async def inspect_replicas(_, cache):
+        cache.adopt_membership(build_membership(9, {2: "active"}))
+
+    monkeypatch.setattr(operator, "call_endpoint", call_endpoint)
+    monkeypatch.setattr(operator, "inspect_replicas", inspect_replicas)
+    deployment.record_membership(build_membership(1, {1: "active", 2: "registered"}))
+    config = load_client_config(deployment.write_client_bundle(Role.OPERATOR, "anna"))
+    async with operator.OperatorClient(config) as client:
+        assert await client.get_fleet() == Fleet([], [])
+
+
+@pytest.mark.parametrize(("generation", "message"), [(4, "requested"), (3, "must first store")])
+async def test_only_an_outdated_gateway_holds_up_the_removal_of_a_joining_replica(
+    deployment, generation, message
+):
+    client = AsyncMock(**{"remove_replica.side_effect": InputError("requested")})
+    client.membership = build_membership(4, {1: "active", 2: "adding", 3: "registered"})
+    client.get_replicas.return_value = [
+        ReplicaStatus(item.name, item.name == "replica-1", "", "", (), item.state)
+        for item in client.membership.members
+    ]
+    gateway = GatewayLoad("g", 1, 0, replica_names=("replica-1",), has_relayed_check_in=True)
+    client.get_fleet.return_value = Fleet([AsyncMock(farm_id="farm", gateways=[gateway])], [])
+    client.fetch_gateway_generations.return_value = {("farm", "g"): generation}
+    with pytest.raises(InputError, match=message):
+        await members.remove_replica(deployment, client, "replica-2", print)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="growth-skips-gateway-after-restore")
+async def test_growth_waits_for_a_gateway_that_a_restore_has_forgotten(deployment, monkeypatch):
+    monkeypatch.setattr(members, "GATEWAY_TIMEOUT_S", 0.0)
+    deployment.enroll_gateways([GATEWAY_ROW])
+    client = AsyncMock(membership=build_membership(0, {1: "active"}))
+    client.get_fleet.return_value = Fleet([], [], is_restored=True)
+    client.fetch_gateway_generations.return_value = {}
+    client.add_replica.return_value = build_membership(1, {1: "active", 2: "registered"})
+    with pytest.raises(JoulefedError, match="must first store"):
+        await members.add_replica(deployment, client, build_address(2))
