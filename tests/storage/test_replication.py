@@ -12,6 +12,7 @@ from unittest.mock import Mock
 import aiohttp
 import pytest
 from aiohttp import web
+from msgspec.structs import replace
 
 from joulefed.config import ReplicaAddress, ReplicaConfig
 from joulefed.deployment.certificates import Authority
@@ -388,3 +389,10 @@ async def test_directory_that_a_peer_may_not_read_holds_up_no_catch_up(replicas,
     monkeypatch.setattr(blobs.os, "listdir", list_directory)
     await asyncio.wait_for(asyncio.gather(own_catch_up, copying), 30.0)
     assert replicas[0].has_blob(denied_ref)
+
+
+async def test_pilot_starts_with_a_round_directory_that_it_may_not_read(replicas, monkeypatch):
+    store_blob(replicas[:1], 1, b"segment")
+    monkeypatch.setattr(LocalBlobStore, "list_file_names", Mock(side_effect=PermissionError))
+    config = replace(replicas[0].config, replicas=(replicas[0].config.address,))
+    await asyncio.wait_for(ReplicatedBlobStore(config, 0, replicas[0].session).catch_up(False), 30.0)

@@ -111,7 +111,8 @@ class Repairer:
         membership, listings = self._peer_set.get_membership(), await self._list_peer_rounds(needs_every_name)
         round_ids = {round_id for listing in listings.values() for round_id in listing.round_ids}
         live_round_ids, peers = sorted(round_ids)[-LIVE_ROUND_COUNT:], list(listings)
-        round_ids.update(await self._local.list_round_ids())
+        if self._get_peers():  # A pilot has no peer that would skip a directory that it may not read.
+            round_ids.update(await self._local.list_round_ids())
         async for round_id, local_names, holders in self._compare_rounds(
             peers, round_ids - completed_round_ids
         ):
