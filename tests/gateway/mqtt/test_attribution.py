@@ -35,7 +35,7 @@ def subscriber(farm):
 
 def deliver_message(subscriber, topic, payload, **changes):
     payload = json.dumps(json.loads(payload) | changes).encode() if changes else payload
-    message = SimpleNamespace(topic=topic, payload=payload, qos=1, mid=1)
+    message = SimpleNamespace(topic=topic, payload=payload, qos=1, mid=1, retain=False)
     subscriber._handle_message(subscriber._client, None, message)
 
 

@@ -7,7 +7,8 @@ from the cluster, the names and the data directory's path, which a replacement s
 
 So does a clone on another machine. That shows as connections which the broker closes again and again. A bad
 link looks the same, so a second connection with a random id is opened as a control. Only if that one stays up
-does the gateway take a random id for good.
+does the gateway take a random id for good. That abandons the session, so it must have no backlog, and the
+control connection must receive the uplinks until the new session exists.
 """
 
 import asyncio
@@ -159,6 +160,9 @@ class UplinkSubscriber:
         self._subscribed_at_s: float | None = None
         self._takeover_count = 0
         self._control_client: BrokerClient | None = None
+        self._is_control_subscribed = False
+        self._has_backlog = False  # The broker has sent queued messages ahead of this connection's SUBACK.
+        self._new_client_id: str | None = None  # In use, but stored only once it has a subscription.
         self._started_at_s = time.monotonic()
         self._stored_at_s: dict[str, float] = {}  # By sensor.
         self._sensor_errors: dict[str, str] = {}  # Of the sensors that send uplinks, but no readings.
@@ -212,18 +216,22 @@ class UplinkSubscriber:
             self._control_client = client = BrokerClient(
                 self._settings, create_client_id(), is_persistent=False
             )
-            client.on_fault, client.on_subscribed = self._handle_control_fault, lambda _: None
+            client.on_fault = self._handle_control_fault
+            client.on_subscribed = self._handle_control_subscription
             client.on_message = self._handle_message
             client.start()
         elif not is_needed and self._control_client:
             await asyncio.to_thread(self._control_client.stop)
-            self._control_client = None
+            self._control_client, self._is_control_subscribed = None, False
 
     def _is_subscription_new(self) -> bool:
         return time.monotonic() < (self._subscribed_at_s or -math.inf) + TAKEOVER_INTERVAL_S
 
+    def _handle_control_subscription(self, _: list[str]) -> None:
+        self._is_control_subscribed = True
+
     def _handle_control_fault(self, _: ConnectionFault) -> None:
-        self._takeover_count = 0
+        self._takeover_count, self._is_control_subscribed = 0, False
 
     def _find_delivery_fault(self) -> ConnectionFault | None:
         silence_s = time.monotonic() - max(self._stored_at_s.copy().values(), default=self._started_at_s)
@@ -243,6 +251,18 @@ class UplinkSubscriber:
         self._warn_once(event, **msgspec.to_builtins(fault))
 
     def _handle_subscription(self, topics: list[str]) -> None:
+        if client_id := self._new_client_id:
+            self._new_client_id = None
+            if self._takeover_count != TAKEOVER_COUNT:  # The control connection has failed since.
+                self._client.set_client_id(self._session.state.client_id)
+                self._unacknowledged = []
+                self._client.reconnect()
+                return
+            self._warn_once(
+                "mqtt_client_id_changed", "another client had the same id, as a copied gateway has"
+            )
+            self._session.state.client_id = client_id
+            self._loop.call_soon_threadsafe(self._has_changes.set)
         self._connection_fault, self._subscribed_at_s = None, time.monotonic()
         self._warnings.clear()
         for topic in topics:
@@ -250,18 +270,17 @@ class UplinkSubscriber:
 
     def _handle_disconnection(self, is_closed_by_broker: bool) -> None:
         self._unacknowledged = []
-        is_takeover = is_closed_by_broker and self._is_subscription_new()
-        self._subscribed_at_s = None
-        self._takeover_count = self._takeover_count + 1 if is_takeover else 0
-        if self._takeover_count == TAKEOVER_COUNT:
-            self._warn_once(
-                "mqtt_client_id_changed", "another client had the same id, as a copied gateway has"
-            )
-            self._session.state.client_id = create_client_id()
-            self._client.set_client_id(self._session.state.client_id)
+        is_takeover = is_closed_by_broker and self._is_subscription_new() and not self._has_backlog
+        self._subscribed_at_s, self._has_backlog = None, False
+        earlier_count = self._takeover_count if self._is_control_subscribed else 0
+        self._takeover_count = earlier_count + 1 if is_takeover else 0
+        self._new_client_id = create_client_id() if self._takeover_count == TAKEOVER_COUNT else None
+        self._client.set_client_id(self._new_client_id or self._session.state.client_id)
         self._loop.call_soon_threadsafe(self._has_changes.set)
 
     def _handle_message(self, client: Client, _user: Any, message: MQTTMessage) -> None:
+        if client is self._client and self._subscribed_at_s is None and not message.retain:
+            self._has_backlog = True
         if message.qos == 0:  # The publisher's QoS bounds that of the subscription.
             self._warn_once(
                 "uplinks_not_queued",

@@ -1,0 +1,57 @@
+"""Closed connections never make a gateway abandon a session that has queued uplinks."""
+
+import asyncio
+
+import pytest
+from paho.mqtt.client import MQTTMessage
+
+from joulefed.gateway.config import MqttSettings
+from joulefed.gateway.mqtt.client import BrokerClient
+from joulefed.gateway.mqtt.subscriber import TAKEOVER_COUNT
+from joulefed.gateway.store import readings as readings_module
+from tests.gateway.mqtt.test_subscriber import build_uplink, select_events, start_gateway, wait_for_offsets
+from tests.gateway.mqtt.test_subscriber import events as events
+from tests.gateway.mqtt.test_subscriber import port as port
+from tests.gateway.store.test_writes import raise_disk_full
+from tests.support.mqtt import Broker
+from tests.support.waiting import wait_until
+
+
+async def test_queue_outlasts_broker_restarts_during_a_full_disk(farm, tmp_path, port, events, monkeypatch):
+    with Broker(tmp_path, port) as broker:
+        gateway = await start_gateway(farm, port, topics=("application/#",))
+        await wait_until(lambda: select_events(events, "mqtt_subscribed"))
+        with monkeypatch.context() as patch:
+            patch.setattr(readings_module, "_measure_used_bytes", raise_disk_full)
+            broker.publish_messages(map(build_uplink, range(100)))
+            await wait_until(lambda: select_events(events, "readings_not_stored"))
+            for _ in range(TAKEOVER_COUNT):
+                events.clear()
+                broker.stop()
+                broker.start()
+                await wait_until(lambda: select_events(events, "mqtt_subscribed"))
+                assert not select_events(events, "mqtt_client_id_changed")
+        await wait_for_offsets(gateway, list(range(100)))
+
+
+@pytest.mark.parametrize("fault", [None, "backlog", "no_control_client", "outage"])
+async def test_client_id_changes_only_if_the_control_client_covers_the_session(farm, monkeypatch, fault):
+    for name in ("start", "reconnect"):
+        monkeypatch.setattr(BrokerClient, name, lambda _: None)
+    subscriber = farm.create_gateway(mqtt=MqttSettings())._subscriber
+    subscriber._loop = asyncio.get_running_loop()
+    client, state = subscriber._client, subscriber._session.state
+    original_id = state.client_id
+    await subscriber._switch_control_client(is_needed=True)
+    if fault != "no_control_client":
+        subscriber._control_client.on_subscribed([])
+    for _ in range(TAKEOVER_COUNT):
+        if fault == "backlog":
+            client.on_message(client, None, MQTTMessage(topic=b"other"))
+        client.on_subscribed([])
+        client.on_closed(True)
+    if fault == "outage":
+        subscriber._control_client.on_fault(None)
+    client.on_subscribed([])
+    assert (state.client_id != original_id) == (fault is None)
+    assert client._client_id == state.client_id.encode()
