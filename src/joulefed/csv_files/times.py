@@ -1,7 +1,8 @@
 """Columns of dates and times, as loggers and spreadsheets write them."""
 
 import re
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime, time, timedelta, tzinfo
 from functools import cache, lru_cache, partial
@@ -33,6 +34,8 @@ _COMPACT_TIME = re.compile(
     r"((?:19|20)\d\d(?:0[1-9]|1[0-2])(?:0[1-9]|[12]\d|3[01]))[T_: ]?([01]\d|2[0-4])(\d\d(?:\d\d)?)?([-+Z].*)?"
 )
 _TIME_OF_DAY = re.compile(r"[T\s_](\d{1,2}:\d\d.*)")
+_TWELVE_HOUR_TIME = re.compile(r"(0?[1-9]|1[0-2]):[\d:.]+")  # Without AM, PM or a UTC offset.
+_MIN_HALF_DAY_SPAN_HOURS = 8
 
 
 def find_time_column(sheet: Spreadsheet) -> str:
@@ -110,6 +113,8 @@ def parse_times(
     for key, moment in skipped.items():
         if problem := describe_skipped_time(moment, times_s.values()):
             raise sheet.build_cell_error(column, keys.index(key), problem)
+    if series_ids:
+        _check_twelve_hour_clock(sheet, column, series_ids, (parts[cell] for cell in cells))
     if series_ids and repeated_s:
         shifts_s = np.array([repeated_s.get(key, times_s[key]) for key in keys]) - result
         rows = find_second_pass(result, shifts_s, series_ids, sheet.add_note)
@@ -117,6 +122,24 @@ def parse_times(
     if local_times_s is not None:
         local_times_s += map(local_s.get, keys)
     return result
+
+
+def _check_twelve_hour_clock(
+    sheet: Spreadsheet, column: str, series_ids: Sequence[str], parts: Iterable[tuple[str, str]]
+) -> None:
+    """Refuse a file that has only the hours 1 to 12, if a series passes through them twice on one date."""
+    hours_by_day: dict[tuple[str, str], list[int]] = defaultdict(list)
+    for series_id, (date_text, time_text) in zip(series_ids, parts, strict=True):
+        if not (match := _TWELVE_HOUR_TIME.fullmatch(time_text)):
+            return
+        if (hours := hours_by_day[series_id, date_text])[-1:] != [int(match[1])]:
+            hours.append(int(match[1]))
+    for (_, date_text), hours in hours_by_day.items():
+        if hours == 2 * hours[: len(hours) // 2] and max(hours) - min(hours) >= _MIN_HALF_DAY_SPAN_HOURS:
+            raise InputError(
+                f"{sheet.path}: {date_text!r} in the column {column} has each hour twice and none above 12, "
+                "as on a 12-hour clock: write the times as 14:00, or as 2:00 PM in one cell"
+            )
 
 
 def check_other_time_columns(sheet: Spreadsheet, column: str, remedy: str, *, allow_other_zone: bool) -> None:

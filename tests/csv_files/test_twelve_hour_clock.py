@@ -1,0 +1,27 @@
+"""Times of a 12-hour clock whose AM and PM are missing, or in another column."""
+
+import pytest
+
+from joulefed.csv_files.readings import load_readings
+from joulefed.errors import InputError
+from tests.support.gateway_farm import TRAINER
+
+
+def load_hours(tmp_path, hours, separator):
+    lines = ["temperature_c,humidity_percent,date,time,AM/PM"] + [
+        f"{hour},80,2025-06-30,{(hour - 1) % 12 + 1}:00:{hour:02}{separator}{'AP'[hour // 12]}M"
+        for hour in hours
+    ]
+    (path := tmp_path / "export.csv").write_text("\n".join(lines))
+    return load_readings(path, TRAINER, "station")["station"]
+
+
+@pytest.mark.parametrize("hours", [range(24), range(23, -1, -1), range(1, 24, 2), range(0, 24, 3)])
+def test_twelve_hour_clock_without_am_and_pm_is_refused(tmp_path, hours):
+    with pytest.raises(InputError, match="12-hour clock"):
+        load_hours(tmp_path, hours, ",")
+    assert load_hours(tmp_path, hours, " ").values[:, 0].tolist() == sorted(hours)
+
+
+def test_morning_of_a_24_hour_clock_is_accepted(tmp_path):
+    assert len(load_hours(tmp_path, range(1, 13), ",").times_s) == 12
