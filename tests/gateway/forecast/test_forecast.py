@@ -44,8 +44,8 @@ def test_plots_are_ranked_by_the_mean_of_their_sensors():
     ) == [
         PlotForecast("b", pytest.approx(compute_risk(2)), 0, 1),
         PlotForecast("a", pytest.approx((compute_risk(1) + compute_risk(2)) / 2), 600, 2),
+        PlotForecast("uncached", pytest.approx(compute_risk(0)), 0, 1),
         PlotForecast("silent"),
-        PlotForecast("uncached"),
     ]
 
 

@@ -13,7 +13,7 @@ from joulefed.gateway.jobs.screening import mask_faulty_values, read_screened_wi
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
 from joulefed.gateway.store.placements import list_placements
 from joulefed.gateway.store.readings import ReadingsStore
-from joulefed.learning.blocks import BLOCK_DTYPE
+from joulefed.learning.blocks import BLOCK_DTYPE, ModelSlice
 from joulefed.learning.corrections import (
     UNSCOUTED_PLOT_ID,
     Corrections,
@@ -22,6 +22,7 @@ from joulefed.learning.corrections import (
     apply_correction,
     fit_corrections,
 )
+from joulefed.learning.disease import DiseaseTrainer
 from joulefed.learning.history_sample import choose_sample
 from joulefed.learning.series import MAX_OBSERVATION_COUNT, Observations, Readings, merge_readings
 from joulefed.learning.trainer import Trainer, TrainerError
@@ -87,11 +88,19 @@ def collect_evidence(
     return [item for item in evidence if len(item.readings.times_s)]
 
 
+def find_forecast_slice(trainer: Trainer, model: CachedModel, sensor: SensorRecord) -> ModelSlice | None:
+    """Return the slice of `sensor`. The built-in model needs only block 0, until the others are fetched."""
+    blocks = np.frombuffer(sensor.blocks, BLOCK_DTYPE)
+    if isinstance(trainer, DiseaseTrainer):
+        blocks = np.union1d(blocks[:1], np.intersect1d(blocks, model.blocks))
+    return model.find_slice(blocks)
+
+
 def fit_model(trainer: Trainer, model: CachedModel, evidence: Sequence[SensorEvidence]) -> FittedModel:
     """Fit and evaluate the corrections of `model`. A failure of the trainer affects only its plot."""
     plots: dict[str, list[SensorExamples]] = {}
     for sensor, readings, observations in evidence:
-        if model_slice := model.find_slice(np.frombuffer(sensor.blocks, BLOCK_DTYPE)):
+        if model_slice := find_forecast_slice(trainer, model, sensor):
             plots.setdefault(sensor.plot_id, []).append(SensorExamples(model_slice, readings, observations))
     failures = PlotFailures()
     corrections = _fit_working_plots(trainer, plots, model.values.shape[1], failures)

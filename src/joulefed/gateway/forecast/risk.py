@@ -10,9 +10,9 @@ import msgspec
 import numpy as np
 
 from joulefed.client.versions import CachedModel
+from joulefed.gateway.forecast.evidence import find_forecast_slice
 from joulefed.gateway.jobs.plot_failures import PlotFailures
 from joulefed.gateway.store.farm_store import SensorRecord
-from joulefed.learning.blocks import BLOCK_DTYPE
 from joulefed.learning.corrections import UNSCOUTED_PLOT_ID, Corrections, apply_correction
 from joulefed.learning.plausibility import (
     compute_saturation_span,
@@ -143,7 +143,7 @@ def _forecast_plot(
             fault = f"{trainer.channel_names[np.isnan(later_values).sum(axis=0).argmax()]} has no value"
         if fault is not None:
             faults.append(SensorFault(sensor.sensor_id, fault, is_excluded=not is_usable))
-        model_slice = model.find_slice(np.frombuffer(sensor.blocks, BLOCK_DTYPE)) if model else None
+        model_slice = find_forecast_slice(trainer, model, sensor) if model else None
         is_window_truncated = complete_s - trainer.history_s < after_s
         if model_slice is None or not is_usable or is_window_truncated:
             continue
