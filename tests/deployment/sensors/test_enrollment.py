@@ -1,6 +1,7 @@
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from joulefed.deployment.sensors.sensor_files import SensorFiles
 from joulefed.errors import InputError
@@ -187,3 +188,10 @@ def test_sensor_on_tcp_gets_the_algorithm_that_libcoap_supports(import_sensors, 
     Path("more.csv").write_text("sensor_id,plot_id\nnew,north\n")
     run_command("sensor", "import", "more.csv", "--gateway-uri", "coap+tcp://127.0.0.1:5683")
     assert read_records()["new"].algorithm is Algorithm.CCM
+
+
+def test_replacement_gets_the_algorithm_that_libcoap_supports(import_sensors, run_command):
+    import_sensors(text="sensor_id\nold\n")
+    FILES.store_config(replace(FILES.find_config("old"), algorithm=Algorithm.GCM))
+    run_command("sensor", "replace", "old", "new")
+    assert read_records()["new"].algorithm is FILES.find_config("new").algorithm is Algorithm.CCM

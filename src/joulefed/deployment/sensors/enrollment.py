@@ -26,7 +26,7 @@ from joulefed.learning.blocks import BLOCK_DTYPE, VALUE_DTYPE, count_slice_block
 from joulefed.learning.trainer import Trainer
 from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM
 from joulefed.protocol.sensor_energy import EnergyStorage
-from joulefed.protocol.sensor_keys import SECRET_BYTES, derive_master_secret
+from joulefed.protocol.sensor_keys import SECRET_BYTES, Algorithm, derive_master_secret
 from joulefed.sensor.config import FileSensorConfig, GatewayAddress
 
 
@@ -137,7 +137,7 @@ class Enrollment:
             old_config = self.files.find_config(old_id, include_retired=True)
             if old_config is None:
                 raise InputError(f"{self.files.get_path(old_id)} does not exist: check --sensor-directory")
-            config = replace(old_config, **self._create_identity(new_id))
+            config = replace(old_config, algorithm=Algorithm.CCM, **self._create_identity(new_id))
             if config.readings_file == self._get_default_readings_file(old_id):
                 config = replace(config, readings_file=self._get_default_readings_file(new_id))
         config = replace(config, plot_id=record.plot_id, blocks=record.blocks)
