@@ -1,5 +1,6 @@
 """A gateway's SQLite files: private, versioned, verified, and durable on commit."""
 
+import errno
 import functools
 import math
 import os
@@ -169,6 +170,7 @@ class Database:
         if self._connection and self._is_replaced():
             self._close_connection(self._connection)
             self._connection = None
+        is_read_only = False
         if self._connection is None:
             try:
                 self._connection = self._open_connection("NORMAL")
@@ -176,8 +178,15 @@ class Database:
             except sqlite3.OperationalError as error:
                 if error.sqlite_errorcode not in (sqlite3.SQLITE_IOERR_SHMOPEN, sqlite3.SQLITE_IOERR_SHMSIZE):
                     raise
+            except OSError as error:
+                if error.errno != errno.EROFS or not (self._path and self._path.exists()):
+                    raise
+                is_read_only = True
         if self._connection:
             yield self._connection
+        elif is_read_only:  # The lock excludes commits, in case the disk becomes writable meanwhile.
+            with self._hold_directory_lock(True), self._open_read_only_connection() as connection:
+                yield connection
         else:  # A full disk has no space for the `-shm` file. This mode needs none, but excludes all others.
             with (
                 self._hold_directory_lock(self._is_replaceable),
@@ -217,6 +226,18 @@ class Database:
             self._apply_migrations(connection)
             stack.pop_all()
         return connection
+
+    @contextmanager
+    def _open_read_only_connection(self) -> Iterator[sqlite3.Connection]:
+        """Without `immutable`, SQLite would create a missing `-wal` file. With it, it would ignore one."""
+        assert self._path is not None
+        self._inode, is_immutable = get_inode(self._path), not Path(f"{self._path}-wal").exists()
+        uri = f"{self._path.resolve().as_uri()}?mode=ro&immutable={is_immutable:d}"
+        with closing(_connect_to(uri, is_uri=True)) as connection:
+            with self._report_damage():
+                self._verify_schema(connection)
+            self._apply_migrations(connection)
+            yield connection
 
     def _create_file(self) -> None:
         if self._path:
@@ -329,8 +350,8 @@ def _get_code(error: Exception) -> int:
     return getattr(error, "sqlite_errorcode", 0) & 0xFF
 
 
-def _connect_to(path: Path | str) -> sqlite3.Connection:
-    connection = sqlite3.connect(path, timeout=BUSY_TIMEOUT_S, check_same_thread=False)
+def _connect_to(path: Path | str, is_uri: bool = False) -> sqlite3.Connection:
+    connection = sqlite3.connect(path, timeout=BUSY_TIMEOUT_S, check_same_thread=False, uri=is_uri)
     connection.create_function("crc32", 1, lambda content: zlib.crc32(content or b""), deterministic=True)
     return connection
 

@@ -340,9 +340,10 @@ class FarmStore:
         """
         new_record = msgspec.msgpack.encode(LabelKey(secrets.token_bytes(LABEL_KEY_BYTES)))
         with self._database.begin_transaction() as connection:
-            connection.execute(
-                "INSERT OR IGNORE INTO label_key SELECT 1, ?, NULL FROM observations LIMIT 1", (new_record,)
-            )
+            if connection.execute(  # A read-only disk refuses even a write that changes nothing.
+                "SELECT 1 FROM observations WHERE NOT EXISTS (SELECT 1 FROM label_key) LIMIT 1"
+            ).fetchone():
+                connection.execute("INSERT OR IGNORE INTO label_key VALUES (1, ?, NULL)", (new_record,))
             row = connection.execute("SELECT record, farm_key_id FROM label_key").fetchone()
             return LabelKeyState(msgspec.msgpack.decode(row[0], type=LabelKey), row[1]) if row else None
 
@@ -373,6 +374,8 @@ class FarmStore:
     def remove_plot_blocks(self, model: ModelSettings) -> None:
         """Reduce each sparse slice that the built-in trainer of release 0.1.0 chose to block 0."""
         with self._database.begin_transaction() as connection:
+            if not connection.execute("SELECT 1 FROM sensors WHERE may_have_plot_blocks LIMIT 1").fetchone():
+                return  # Without a write, since the disk may be read-only.
             connection.execute("BEGIN IMMEDIATE")
             rows = connection.execute("SELECT record FROM sensors WHERE may_have_plot_blocks").fetchall()
             if rows and has_built_in_slices(model):
