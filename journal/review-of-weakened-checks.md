@@ -50,12 +50,26 @@ These were reviewed independently of their changes too.
 | the dashboard's test of the loss | stricter, by reading | It starts paused only so that it can roll back, and expects a second loss. |
 | the connection check of `test_members.py` | stricter, by reading | It only adds an assertion, on connections that the client keeps for 60 s. With the closing of connections removed from the product, the test fails, though earlier: it times out after the removal. |
 | the scenario of [a lowered key generation](bug-install-lowers-key-generation.md) | right, by reading | It accepts only the refusal that it had named as correct, and still requires the sensor to check in afterwards. |
+| the 240 s of `disk_from_before_restore` | weaker, now restored | It has its 120 s and its proxies again. See below. |
+| the planted bugs without proxies | right | These tests set no network rule, so a proxy only copied bytes. With proxies, each bug was still reported, in one run each. The checker in another process gets the same history. |
+| the directed trigger of the missing fence | right | The bug, the rule and the 240 s are the same, and the expected failure is gone. 12 of 12 runs took 62 to 80 s, with three copies on 2 cores. With the bug planted, `test_worker.py` fails too. |
+| the workload of `release_handed_over_charges` | weaker, now tightened | It set two probabilities, and so passed even if the schedules' workload lost either behavior. They are now multiples of that workload's. Unchanged, that workload reported the bug in 12 of 12 runs, but needed 9 to 133 s of 240. Without the bug, 100 s of the new one report nothing. With it, five unit tests fail. |
+| scripted sensors that measure after `stale_report` | right, by reading | Only that refusal causes a new measurement, so a coordinator that accepts the old one is still reported. Unit tests repeat an old measurement at each poll. |
+| `share.jobs_exceeded` | right, with a gap, by reading | A started job cannot be undone for a farm that connects later. The rule also excuses an offer that should have been cancelled then, which only `test_farm_limit.py` checks. |
+| the growth of a paused cluster | right, by reading | A pause now logs four periods by design. The same assertions hold from the fifth on, so the log is still bounded. |
+| the differential gateway test, again | right, by reading | The bounds are the same. It cannot see a different order of offers and polls within one batch interval. |
+| an offload above a sibling's `max_readings_bytes` | right, by reading | The expected failure forced a job that the planner no longer assigns. Its replacement asks the real planner. |
+| the scenario of [an offer to a last resort](bug-offer-ignores-last-resort.md) | right, by reading | The first attempt and the verdict are the same. Later attempts had reused a sensor that they made look rechargeable. |
 
 ## `disk_from_before_restore`
 
 Unchanged, 7 of 8 runs had not ended after 110 s, because [the first round after a restore was abandoned](bug-first-round-after-restore-is-abandoned.md) after 60 s.
 
 With that fixed, 4 of 5 runs still exceeded the stage of 120 s, with two or three copies on 2 cores of a busy machine. The rounds in the logs that we read
-published in about 5 s each. The time goes to six `cluster restore` commands, up to nine starts of a replica and six changes of etcd's leader. So the limit measured the
-machine, and the test now has the 240 s of a change of members, which also includes several faults. It asserts instead that no round is abandoned, at any speed.
-The seeded schedules keep 120 s.
+published in about 5 s each. The time goes to six `cluster restore` commands, up to nine starts of a replica and six changes of etcd's leader.
+
+The first remedy was 240 s and no proxies, which a second review undid. The stage needs 67 CPU-seconds: 19 in the clients and proxies, 18 in the workers, 15 in the supervisors,
+10 in etcd and 5 in the commands. With three copies on 2 cores of a saturated machine, it took 157 to 174 s with proxies and 167 to 178 s without.
+No part is large enough to save that much, so no other test now runs beside this one. It then took 59 to 76 s in six runs on that machine. It also asserts that no round is abandoned.
+
+The three copies with proxies had no change of etcd's leader at all: [the proxies refused the request](bug-fault-tests-never-move-etcd-leader.md). The last six runs include the changes.

@@ -53,6 +53,6 @@ Both cores were busy whenever they were sampled. A run still leaves about 2.4 GB
 
 Their tests ran the checker almost without pause, and relayed all traffic through proxies that only one of them needs
 ([the stall that this caused](bug-overloaded-replicas-lose-etcd-leader.md)). Both are gone, and the two tests with the longest tails have directed triggers.
-The machine's speed varied too much to measure the gain. The restored schedule with two restores took 80 and 95 s.
+The machine's speed varied too much to measure the gain. The restored schedule with two restores took 80 and 95 s. It [runs alone](review-of-weakened-checks.md#disk_from_before_restore), while the other workers wait between two files.
 
 Turning the garbage collector off shortened the start gate's exploration from 53 to 49 CPU-seconds, which was not worth a setting.

@@ -1,7 +1,11 @@
 """Settings that shorten the whole suite. journal/test-duration.md has the gain of each."""
 
+import fcntl
 import gc
 import os
+from pathlib import Path
+
+import pytest
 
 # They take over a minute each, and are listed longest first. Started last, one would run on a single core.
 LONG_FILES = [
@@ -12,7 +16,6 @@ LONG_FILES = [
     "tests/supervisor/test_untrusted_members.py",
     "tests/deployment/test_guides.py",
     "tests/end_to_end/test_rounds.py",
-    "tests/faults/test_restore_schedule.py",
     "tests/end_to_end/test_lifecycle.py",
     "tests/end_to_end/test_grower_guides.py",
     "tests/deployment/test_members.py",
@@ -20,6 +23,10 @@ LONG_FILES = [
     "tests/supervisor/start_gate/test_gate.py",
     "tests/supervisor/start_gate/test_cluster_lives.py",
 ]
+# No other test runs beside these. A stage of this schedule needs over 60 s of CPU time, and may take 120 s.
+EXCLUSIVE_FILES = ["tests/faults/test_restore_schedule.py"]
+
+_CPU_LOCK = pytest.StashKey()
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 # joulefed trusts only configured authorities, but importing aiohttp parses the system's in every process.
@@ -30,3 +37,27 @@ def pytest_collection_modifyitems(items):
     ranks = {name: rank for rank, name in enumerate(LONG_FILES)}
     items.sort(key=lambda item: ranks.get(item.nodeid.partition("::")[0], len(ranks)))
     gc.freeze()  # Each full collection would otherwise traverse every module and test item.
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_protocol(item, nextitem):
+    """Hold the xdist workers' CPU lock for a whole file. The wait counts toward no test's timeout."""
+    config = item.config
+    if hasattr(config, "workerinput") and _CPU_LOCK not in config.stash:
+        is_exclusive = item.nodeid.partition("::")[0] in EXCLUSIVE_FILES
+        config.stash[_CPU_LOCK] = _acquire_cpu_lock(Path(config.option.basetemp).parent, is_exclusive)
+    try:
+        return (yield)
+    finally:
+        if _CPU_LOCK in config.stash and (nextitem is None or nextitem.path != item.path):
+            with config.stash[_CPU_LOCK] as lock_file:
+                fcntl.flock(lock_file, fcntl.LOCK_UN)  # A forked child may still have the descriptor.
+            del config.stash[_CPU_LOCK]
+
+
+def _acquire_cpu_lock(directory, is_exclusive):
+    with (directory / "cpu-queue.lock").open("w") as queue_file:
+        fcntl.flock(queue_file, fcntl.LOCK_EX)  # Otherwise overlapping shared locks starve the exclusive one.
+        lock_file = (directory / "cpu.lock").open("w")
+        fcntl.flock(lock_file, fcntl.LOCK_EX if is_exclusive else fcntl.LOCK_SH)
+    return lock_file

@@ -55,7 +55,7 @@ class StageError(Exception):
     """A stage of the schedule did not complete."""
 
 
-async def run_schedule(schedule: Schedule, directory: Path, has_compound_faults: bool = False) -> Result:
+async def run_schedule(schedule: Schedule, directory: Path) -> Result:
     """Leave the logs and `history.msgpack` in `directory`."""
     result = Result(schedule.setup.seed, counts=Counter())
     started_at_s, lags_s = time.monotonic(), [0.0]
@@ -63,7 +63,7 @@ async def run_schedule(schedule: Schedule, directory: Path, has_compound_faults:
         harness.fleet.context.start_task(record_client_lags(lags_s))
         try:
             await run_stage(harness, "start", publish_first_round(harness, schedule.setup.device_transports))
-            await _inject_faults(harness, schedule, has_compound_faults)
+            await _inject_faults(harness, schedule)
             healed_at_s = time.monotonic()
             harness.opens_rounds_early = not schedule.recovers_without_operator
             await run_stage(harness, "publish after healing", harness.wait_for_new_versions())
@@ -151,15 +151,14 @@ async def publish_first_round(harness: Harness, device_transports: Sequence[str]
             await asyncio.to_thread(replica.disk.save_copy)
 
 
-async def _inject_faults(harness: Harness, schedule: Schedule, has_compound_faults: bool) -> None:
+async def _inject_faults(harness: Harness, schedule: Schedule) -> None:
     async def inject_fault(kind: str, fault: Fault) -> None:
         await FAULT_KINDS[kind](fault)
         harness.log_event(f"healed: {kind} on {fault.target.name}")
 
     tasks = []
     # A change of the members includes several faults, one after another.
-    has_compound_faults |= any(step.kind in MEMBER_KINDS for step in schedule.steps)
-    heal_timeout_s = STAGE_TIMEOUT_S * (2 if has_compound_faults else 1)
+    heal_timeout_s = STAGE_TIMEOUT_S * (2 if any(step.kind in MEMBER_KINDS for step in schedule.steps) else 1)
     is_sequential = all(step.next_after_s is None for step in schedule.steps if step.kind in CLUSTER_KINDS)
     try:
         steps = [*schedule.staging_steps, *schedule.steps]

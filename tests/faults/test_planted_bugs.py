@@ -168,7 +168,8 @@ async def test_bug_in_hand_over_or_release_is_reported(tmp_path, wait_for_violat
 
 async def test_released_charge_of_a_hand_over_is_reported(tmp_path, wait_for_violation, monkeypatch):
     """Only a sensor that can afford one job, and then repeats its measurement, gets a job too many."""
-    monkeypatch.setattr(sensor, "_DRAIN_BEFORE_JOB_FACTOR", 1 / sensor.ScriptedSensor.drain_probability)
-    monkeypatch.setattr(sensor, "_OLD_MEASUREMENT_PROBABILITY", 0.7)
+    # These are multiples, so that the test fails if the schedules' workload loses either behavior.
+    monkeypatch.setattr(sensor, "_DRAIN_BEFORE_JOB_FACTOR", 5 * sensor._DRAIN_BEFORE_JOB_FACTOR)
+    monkeypatch.setattr(sensor, "_OLD_MEASUREMENT_PROBABILITY", 7 / 3 * sensor._OLD_MEASUREMENT_PROBABILITY)
     async with start_with_bug(tmp_path, "release_handed_over_charges", replica_count=1) as fault:
         await wait_for_violation(fault.harness, "budget.exceeded")

@@ -3,6 +3,8 @@
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
+from msgspec.structs import replace
+
 from joulefed.deployment.local import LocalCluster
 from joulefed.storage.etcd_store import EtcdStore
 from joulefed.tls import create_client_context
@@ -10,8 +12,11 @@ from joulefed.tls import create_client_context
 
 @asynccontextmanager
 async def _open_store(cluster: LocalCluster, name: str) -> AsyncIterator[EtcdStore]:
-    config = cluster.replica_configs[name]
-    store = EtcdStore([config.address.etcd_client_url], create_client_context(config.tls))
+    # The proxies accept this process only on the clients' ports.
+    config, seed = cluster.replica_configs[name], cluster.client_config.replicas[0]
+    port_offset = seed.port - cluster.replica_configs[seed.name].address.port
+    address = replace(config.address, port=config.address.port + port_offset)
+    store = EtcdStore([address.etcd_client_url], create_client_context(config.tls))
     try:
         yield store
     finally:

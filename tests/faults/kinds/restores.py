@@ -41,6 +41,7 @@ async def return_disk_from_before_restore(fault: Fault) -> None:
         for index in range(_ELECTION_COUNT):
             with contextlib.suppress(UnavailableError):  # Another fault has stopped a member.
                 await move_etcd_leader(harness.cluster, list(harness.replicas)[index % 2])
+                harness.counts["etcd.leader_transfers"] += 1
         old_disks = await _restore_cluster(fault, backup_directory)
         await fault.require_progress()
         async with allow_disk_loss(fault), fault.lock_all_replicas() as replicas:
