@@ -270,7 +270,11 @@ class OperatorClient(AsyncClosable):
             await self.call_endpoint(endpoints.SENSORS, operator.SensorQuery(sensor_id, farm_id))
         ).sensors
         if not matches:
-            raise InputError(f"sensor {sensor_id!r} has never checked in")
+            farm = "" if farm_id is None else f" of farm {farm_id!r}"
+            raise InputError(
+                f"the cluster has no record of sensor {sensor_id!r}{farm}: it has never checked in, "
+                "or not since a restore, or not for 30 days"
+            )
         return select_sensor(sensor_id, matches)
 
     async def pause(self) -> ClusterStatus:

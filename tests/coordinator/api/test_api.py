@@ -92,6 +92,7 @@ def test_settings_change_is_stored(cluster):
         (["settings", "reserve_j=nan"], "reserve_j"),
         (["settings", "policy=greedy"], "for the simulator"),
         (["explain", "unknown"], "has never checked in"),
+        (["explain", "s0", "--farm", "other"], "no record of sensor 's0' of farm 'other'.*since a restore"),
         (["model", "rollback", 99], "version=99 does not exist"),
     ],
 )
