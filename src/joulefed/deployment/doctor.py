@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import os
 import shutil
 import sys
@@ -209,7 +210,8 @@ def _check_disk(data_directory: Path) -> Finding:
             os.fsync(file.fileno())
             fsync_s = time.monotonic() - started_at_s
     except OSError as error:
-        fix = "make data_directory writable by this user"
+        is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+        fix = "free space" if is_full else "make data_directory writable by this user"
         return Finding("disk", Severity.FAILED, f"{data_directory}: {error.strerror}", fix)
     free_bytes = shutil.disk_usage(directory).free
     detail = f"{free_bytes / 2**30:.1f} GiB free, fsync takes {fsync_s * 1000:.0f} ms"

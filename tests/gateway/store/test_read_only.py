@@ -44,7 +44,6 @@ def test_file_opens_on_a_read_only_disk_and_is_writable_afterwards(tmp_path, mon
         assert run_statement(database, "SELECT value FROM items") == [(1,), (3,)]
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-doctor-blames-permissions-for-full-disk.md")
 def test_doctor_advises_freeing_space_on_a_full_disk(tmp_path, monkeypatch):
     monkeypatch.setattr(tempfile, "TemporaryFile", create_failing_function(errno.ENOSPC))
     assert _check_disk(tmp_path).fix.startswith("free space")
