@@ -14,7 +14,7 @@ from joulefed.cli.connection import load_client_config
 from joulefed.client.operator import OperatorClient
 from joulefed.coordinator.log.high_water import HighWaterMark, raise_high_water_mark
 from joulefed.deployment.access import QuarantineRecord
-from joulefed.deployment.backup import read_manifest, write_backup
+from joulefed.deployment.backup import MANIFEST_FILE_NAME, read_manifest, write_backup
 from joulefed.deployment.bundles import Deployment
 from joulefed.deployment.certificates import Authority
 from joulefed.deployment.doctor import diagnose_config
@@ -219,6 +219,30 @@ async def test_backup_drops_only_the_pruned_versions_up_to_a_damaged_one(pilot, 
         await write_backup(operator, tmp_path / "backup")
     control = read_manifest(tmp_path / "backup").control
     assert (control.oldest_version, control.pruned_round_id) == (1, 1)
+
+
+@pytest.mark.parametrize("fault", ["permission", "manifest"])
+async def test_backup_drops_no_intact_pruned_version(pilot, tmp_path, monkeypatch, fault):
+    await pilot.run_operator("model", "rollback", 0)
+    await pilot.run_operator("model", "prune", "--before", 1)
+    directory = tmp_path / "backup"
+
+    def open_file(path, mode):
+        if Path(path).match("backup/blobs/0/0/model.*"):
+            raise OSError(errno.EACCES, "Permission denied")
+        return Path(path).open(mode)
+
+    async with OperatorClient(load_client_config(pilot.operator_path)) as operator:
+        if fault == "manifest":
+            (directory / MANIFEST_FILE_NAME).write_bytes(b"damaged")
+        else:
+            monkeypatch.setattr(blobs, "open", open_file, raising=False)
+            with pytest.raises(PermissionError):
+                await write_backup(operator, directory)
+            monkeypatch.undo()
+        await write_backup(operator, directory)
+    control = read_manifest(directory).control
+    assert (control.oldest_version, control.pruned_round_id) == (0, 0)
 
 
 async def test_high_water_mark_takes_the_quarantines_to_a_new_authority(tmp_path):

@@ -1,6 +1,7 @@
 """Backups: the settings, the round records and the model versions, laid out like a data directory."""
 
 import asyncio
+import errno
 from contextlib import suppress
 from pathlib import Path
 
@@ -15,7 +16,13 @@ from joulefed.coordinator.log.records import BackupView, Control, View, decode_s
 from joulefed.coordinator.log.restoration import BACKUP_VIEW_FILE_NAME
 from joulefed.errors import InputError, translate_errors
 from joulefed.runtime.fsync import replace_file
-from joulefed.storage.blobs import BlobNotFoundError, LocalBlobStore, compute_digest, parse_file_name
+from joulefed.storage.blobs import (
+    DAMAGE_ERROR_NAMES,
+    BlobNotFoundError,
+    LocalBlobStore,
+    compute_digest,
+    parse_file_name,
+)
 from joulefed.storage.refs import BlobKind, BlobRef
 from joulefed.supervisor.bootstrap import initialize_data_directory, list_known_memberships
 from joulefed.supervisor.directory_lock import lock_data_directory
@@ -86,7 +93,10 @@ async def _keep_earlier_versions(read_blob: BlobReader, view: View, directory: P
     try:
         previous = read_manifest(directory)
     except InputError:
-        return view
+        if not (directory / MANIFEST_FILE_NAME).exists():
+            return view
+        control = replace(view.control, pruned_round_id=0, oldest_version=0)  # Only the files can tell.
+        return replace(view, control=await _omit_lost_versions(read_blob, view, control, directory))
     control = replace(
         view.control,
         pruned_round_id=min(view.control.pruned_round_id, previous.control.pruned_round_id),
@@ -115,8 +125,12 @@ async def _omit_lost_versions(read_blob: BlobReader, view: View, kept: Control, 
         if record.model.round_id < view.control.pruned_round_id:
             try:
                 model = decode_stored(store.read_blob(record.model), Model)
-            except (BlobNotFoundError, OSError):
+            except BlobNotFoundError:
                 return intact
+            except OSError as error:
+                if errno.errorcode.get(error.errno or 0) in DAMAGE_ERROR_NAMES:
+                    return intact
+                raise  # The file may be intact, and no later run would list its version again.
             if model.values:
                 oldest_version = max(model.version, kept.oldest_version)
                 intact = replace(kept, pruned_round_id=model.round_id, oldest_version=oldest_version)
