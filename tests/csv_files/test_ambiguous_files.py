@@ -348,3 +348,18 @@ def test_file_with_two_readings_of_its_cells_is_refused(load_text, text, cause):
 def test_zone_within_a_sentence_is_not_ignored(find_offset_hours, title):
     with pytest.raises(InputError, match="set TZ"):
         find_offset_hours(f"{title}\ntime", "UTC")
+
+
+@pytest.mark.parametrize("zone", ["UTC", "Europe/Lisbon"])
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Time zone: UTC,Station 12,Exported at 10:00 UTC+1",
+        "Time zone: UTC,June to July,Report generated 10:00 UTC+1",
+        "All times are UTC and local time is UTC+1",
+        "Times are UTC (your local time is UTC+1)",
+        "Times are UTC not local (local time is UTC+1)",
+    ],
+)
+def test_later_remark_does_not_override_the_stated_zone(find_offset_hours, title, zone):
+    assert find_offset_hours(f"{title}\ntime", zone) == 0

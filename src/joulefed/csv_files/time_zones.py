@@ -41,13 +41,17 @@ _NEGATED_SUMMER_TIME = re.compile(
     r"|\b(?:DST|daylight.saving|summer).{0,12}\b(?:off|no|not|none|false|disabled|ignored|0)\b",
     re.IGNORECASE,
 )
-# An offset that is not that of the rows, if it directly follows another.
+# An offset that is not that of the rows, if it follows another.
 _REMARK_OFFSET = re.compile(
     r"(?:\blocal time ?(?:is|[=:])|\b(?:exported|generated|created|downloaded)\b[^()]{0,30}?\d:\d\d) ?"
     + UTC_OFFSET.pattern,
     re.IGNORECASE,
 )
-# These two are searched in a statement whose UTC offset is replaced by `@`.
+# These three are searched in a statement whose UTC offset is replaced by `@`.
+_CONVERSION_OR_SEASON = re.compile(
+    r"@.*(?:->|\b(?:to|into|as|in|from|until|during|between|summer|winter|DST|mar(?:ch)?|apr(?:il)?)\b)",
+    re.IGNORECASE,
+)
 _SEASONAL_OFFSET = re.compile(
     # A zone of Windows starts with its standard offset, which names of places follow.
     r"(?:^\w*|[:=]|\b(?:zone|is|are|in))\W*\(@\) *"
@@ -82,7 +86,10 @@ def find_zone(text: str) -> tzinfo | None:
     """
     if remark := _REMARK_OFFSET.search(text):
         offsets, remainder = _parse_offsets(text[: remark.start()])
-        if offsets and not re.search(r"\blocal\b|@\W*\w", remainder, re.IGNORECASE):
+        may_be_row_offset = re.search(r"(?<!not )\blocal\b", remainder, re.IGNORECASE) or (
+            remark[0].lower().startswith("local") and _CONVERSION_OR_SEASON.search(remainder)
+        )
+        if offsets and not may_be_row_offset:
             text = _REMARK_OFFSET.sub("", text)
     offsets, remainder = _parse_offsets(text)
     if (match := _ZONE_NAME.search(text)) and (zone := _load_zone(match[0])):
