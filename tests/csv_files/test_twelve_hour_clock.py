@@ -7,8 +7,8 @@ from joulefed.errors import InputError
 from tests.support.gateway_farm import TRAINER
 
 
-def load_hours(tmp_path, hours, separator):
-    lines = ["temperature_c,humidity_percent,date,time,AM/PM"] + [
+def load_hours(tmp_path, hours, separator, column_name="AM/PM"):
+    lines = [f"temperature_c,humidity_percent,date,time,{column_name}"] + [
         f"{hour},80,2025-06-30,{(hour - 1) % 12 + 1}:00:{hour:02}{separator}{'AP'[hour // 12]}M"
         for hour in hours
     ]
@@ -25,3 +25,21 @@ def test_twelve_hour_clock_without_am_and_pm_is_refused(tmp_path, hours):
 
 def test_morning_of_a_24_hour_clock_is_accepted(tmp_path):
     assert len(load_hours(tmp_path, range(1, 13), ",").times_s) == 12
+
+
+@pytest.mark.parametrize("hours", [range(15, 24), range(8, 18), range(6)])
+def test_time_that_the_am_pm_column_contradicts_is_refused(tmp_path, hours):
+    with pytest.raises(InputError, match="column am_pm"):
+        load_hours(tmp_path, hours, ",")
+
+
+@pytest.mark.parametrize("hours", [range(15), range(6, 21), range(20, 5, -2), range(24), (1, 9, 13, 21)])
+def test_second_pass_is_refused_without_a_known_column(tmp_path, hours):
+    with pytest.raises(InputError, match="12-hour clock"):
+        load_hours(tmp_path, hours, ",", "period")
+
+
+@pytest.mark.parametrize("last_hour", [10, 12])
+def test_repeated_rows_of_a_morning_are_accepted(tmp_path, last_hour):
+    hours = list(range(1, last_hour + 1))
+    assert load_hours(tmp_path, 2 * hours, ",").values[:, 0].tolist() == hours

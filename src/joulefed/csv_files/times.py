@@ -6,6 +6,7 @@ from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime, time, timedelta, tzinfo
 from functools import cache, lru_cache, partial
+from itertools import groupby, pairwise
 
 import numpy as np
 
@@ -26,7 +27,7 @@ from joulefed.learning.series import MAX_TIME_S, Times
 
 DATE_COLUMNS = ("timestamp", "datetime", "date", "time")  # The first that a file has is read.
 _DATE_PART_COLUMNS = ("year", "month", "day")
-TIME_COLUMNS = (*DATE_COLUMNS, *_DATE_PART_COLUMNS, "hour", "minute", "time_zone")
+TIME_COLUMNS = (*DATE_COLUMNS, *_DATE_PART_COLUMNS, "hour", "minute", "time_zone", "am_pm")
 
 _MAX_OFFSET_S = 14 * 3600
 _UNIX_TIME = re.compile(r"(\d{9,10})(?:[.,]\d*)?|(\d{10})\d{3}")  # Seconds or milliseconds.
@@ -36,6 +37,7 @@ _COMPACT_TIME = re.compile(
 _TIME_OF_DAY = re.compile(r"[T\s_](\d{1,2}:\d\d.*)")
 _TWELVE_HOUR_TIME = re.compile(r"(0?[1-9]|1[0-2]):[\d:.]+")  # Without AM, PM or a UTC offset.
 _MIN_HALF_DAY_SPAN_HOURS = 8
+_TWELVE_HOUR_REMEDY = "write the times as 14:00, or as 2:00 PM in one cell"
 
 
 def find_time_column(sheet: Spreadsheet) -> str:
@@ -113,6 +115,8 @@ def parse_times(
     for key, moment in skipped.items():
         if problem := describe_skipped_time(moment, times_s.values()):
             raise sheet.build_cell_error(column, keys.index(key), problem)
+    if "am_pm" in sheet:
+        _check_am_pm_column(sheet, [parts[cell][1] for cell in cells])
     if series_ids:
         _check_twelve_hour_clock(sheet, column, series_ids, (parts[cell] for cell in cells))
     if series_ids and repeated_s:
@@ -124,21 +128,37 @@ def parse_times(
     return result
 
 
+def _check_am_pm_column(sheet: Spreadsheet, time_texts: Sequence[str]) -> None:
+    """Refuse a time that the column `am_pm` puts into the other half of the day."""
+    for row, (time_text, cell) in enumerate(zip(time_texts, sheet.get_texts("am_pm"), strict=True)):
+        match = _TWELVE_HOUR_TIME.fullmatch(time_text)
+        if match and cell[:1].upper() == ("A" if match[1] == "12" else "P"):
+            problem = f"shows that {time_text!r} is of a 12-hour clock: {_TWELVE_HOUR_REMEDY}"
+            raise sheet.build_cell_error("am_pm", row, problem)
+
+
 def _check_twelve_hour_clock(
     sheet: Spreadsheet, column: str, series_ids: Sequence[str], parts: Iterable[tuple[str, str]]
 ) -> None:
-    """Refuse a file that has only the hours 1 to 12, if a series passes through them twice on one date."""
-    hours_by_day: dict[tuple[str, str], list[int]] = defaultdict(list)
-    for series_id, (date_text, time_text) in zip(series_ids, parts, strict=True):
+    """Refuse a file that has only the hours 1 to 12, if a series passes through them again on one date."""
+    rows_by_day: dict[tuple[str, str], list[tuple[int, tuple[str, ...]]]] = defaultdict(list)
+    all_cells = zip(*map(sheet.get_texts, sheet.column_names), strict=True)
+    for series_id, (date_text, time_text), cells in zip(series_ids, parts, all_cells, strict=True):
         if not (match := _TWELVE_HOUR_TIME.fullmatch(time_text)):
             return
-        if (hours := hours_by_day[series_id, date_text])[-1:] != [int(match[1])]:
-            hours.append(int(match[1]))
-    for (_, date_text), hours in hours_by_day.items():
-        if hours == 2 * hours[: len(hours) // 2] and max(hours) - min(hours) >= _MIN_HALF_DAY_SPAN_HOURS:
+        rows_by_day[series_id, date_text].append((int(match[1]), cells))
+    for (_, date_text), rows in rows_by_day.items():
+        hours, distinct_row_hours = (
+            [hour for hour, _ in groupby(hour for hour, _ in items)] for items in (rows, dict.fromkeys(rows))
+        )
+        if len(set(distinct_row_hours)) == len(distinct_row_hours):  # Only copies of rows repeat an hour.
+            continue
+        has_constant_step = len({(later - earlier) % 12 for earlier, later in pairwise(hours)}) == 1
+        is_cyclic = has_constant_step or hours == 2 * hours[: len(hours) // 2]
+        if is_cyclic and max(hours) - min(hours) >= _MIN_HALF_DAY_SPAN_HOURS:
             raise InputError(
-                f"{sheet.path}: {date_text!r} in the column {column} has each hour twice and none above 12, "
-                "as on a 12-hour clock: write the times as 14:00, or as 2:00 PM in one cell"
+                f"{sheet.path}: {date_text!r} in the column {column} has hours twice and none above 12, "
+                f"as on a 12-hour clock: {_TWELVE_HOUR_REMEDY}"
             )
 
 
