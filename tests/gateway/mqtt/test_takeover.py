@@ -55,3 +55,24 @@ async def test_client_id_changes_only_if_the_control_client_covers_the_session(f
     client.on_subscribed([])
     assert (state.client_id != original_id) == (fault is None)
     assert client._client_id == state.client_id.encode()
+
+
+async def test_control_client_runs_while_a_backlog_delays_the_change_of_id(farm, monkeypatch):
+    for name in ("start", "stop"):
+        monkeypatch.setattr(BrokerClient, name, lambda _: None)
+    subscriber = farm.create_gateway(mqtt=MqttSettings())._subscriber
+    client, state = subscriber._client, subscriber._session.state
+    original_id = state.client_id
+    task = asyncio.create_task(subscriber.receive_uplinks())
+    await asyncio.sleep(0)
+    try:
+        for _ in range(2 * TAKEOVER_COUNT):
+            client.on_message(client, None, MQTTMessage(topic=b"other"))
+            client.on_subscribed([])
+            client.on_closed(True)
+            await wait_until(lambda: subscriber._control_client, 5)
+            subscriber._control_client.on_subscribed([])
+        assert state.client_id == original_id
+    finally:
+        task.cancel()
+        await asyncio.wait([task])

@@ -270,9 +270,10 @@ class UplinkSubscriber:
 
     def _handle_disconnection(self, is_closed_by_broker: bool) -> None:
         self._unacknowledged = []
-        is_takeover = is_closed_by_broker and self._is_subscription_new() and not self._has_backlog
+        is_takeover = is_closed_by_broker and self._is_subscription_new()
+        # A backlog restarts the count at 1, which keeps the control client: a clone may get the uplinks.
+        earlier_count = self._takeover_count if self._is_control_subscribed and not self._has_backlog else 0
         self._subscribed_at_s, self._has_backlog = None, False
-        earlier_count = self._takeover_count if self._is_control_subscribed else 0
         self._takeover_count = earlier_count + 1 if is_takeover else 0
         self._new_client_id = create_client_id() if self._takeover_count == TAKEOVER_COUNT else None
         self._client.set_client_id(self._new_client_id or self._session.state.client_id)
