@@ -35,7 +35,8 @@ os.environ["SSL_CERT_FILE"] = os.devnull
 
 def pytest_collection_modifyitems(items):
     ranks = {name: rank for rank, name in enumerate(LONG_FILES)}
-    items.sort(key=lambda item: ranks.get(item.nodeid.partition("::")[0], len(ranks)))
+    ranks |= dict.fromkeys(EXCLUSIVE_FILES, len(LONG_FILES) + 1)  # Earlier, they would idle a worker.
+    items.sort(key=lambda item: ranks.get(item.nodeid.partition("::")[0], len(LONG_FILES)))
     gc.freeze()  # Each full collection would otherwise traverse every module and test item.
 
 
