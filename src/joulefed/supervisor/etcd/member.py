@@ -12,6 +12,7 @@ from joulefed.config import ReplicaConfig
 from joulefed.errors import InputError
 from joulefed.runtime.fsync import replace_file
 from joulefed.runtime.tasks import wait_for_first
+from joulefed.runtime.timeouts import wait_for_event
 from joulefed.supervisor.certificate_files import (
     encode_revocation_list,
     load_certificates,
@@ -47,6 +48,7 @@ class EtcdMember:
         self.exit_cause = ""  # Of the last unrequested exit.
         self.crash_count = 0  # Of the consecutive exits that the data may have caused.
         self.expiries_unix_s: set[int] = set()  # Of the certificates with which replicas can connect.
+        self._expiries_changed = asyncio.Event()
         self._started_unix_s = 0.0
         self._config = config
         self._lock_descriptor = lock_descriptor
@@ -85,6 +87,11 @@ class EtcdMember:
         if not serials <= self.refused_serials:
             self._request_restart("restarting_etcd_for_revocation")
 
+    def add_expiries(self, expiries_unix_s: frozenset[int]) -> None:
+        if not expiries_unix_s <= self.expiries_unix_s:
+            self.expiries_unix_s |= expiries_unix_s
+            self._expiries_changed.set()
+
     def _request_restart(self, event: str) -> None:
         if self._process is not None and not self._is_restarting:
             with contextlib.suppress(ProcessLookupError):
@@ -98,7 +105,8 @@ class EtcdMember:
             delays_s = [item - unix_s for item in self.expiries_unix_s if item >= self._started_unix_s]
             if (delay_s := min([*delays_s, EXPIRY_POLL_INTERVAL_S])) < 0:
                 self._request_restart("restarting_etcd_for_expiry")
-            await asyncio.sleep(EXPIRY_POLL_INTERVAL_S if delay_s < 0 else delay_s)
+            self._expiries_changed.clear()
+            await wait_for_event(self._expiries_changed, EXPIRY_POLL_INTERVAL_S if delay_s < 0 else delay_s)
 
     async def start(self, peer_urls: Mapping[str, str] | None = None) -> None:
         """Start the member, unless it was started and not stopped since."""

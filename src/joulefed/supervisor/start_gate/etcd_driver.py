@@ -185,7 +185,7 @@ class EtcdGateDriver(GateDriver):
         snapshot = await super().read_metadata(store)
         self._enforce_revocations()
         if entry := snapshot.get(CONTROL_KEY):
-            self._member.expiries_unix_s |= decode_stored(entry.value, Control).replica_expiries_unix_s
+            self._member.add_expiries(decode_stored(entry.value, Control).replica_expiries_unix_s)
         return snapshot
 
     async def close(self) -> None:
