@@ -1,6 +1,5 @@
 import asyncio
 
-import pytest
 from msgspec.structs import replace
 
 from joulefed.coordinator.log.records import get_head_key
@@ -12,7 +11,6 @@ from tests.support.messages import CONNECT, GATEWAY_PROFILE
 from tests.support.waiting import wait_until
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-split-counts-farms-twice.md")
 async def test_head_of_a_split_counts_only_the_remaining_farms(running, monkeypatch):
     worker, farm_ids, farm_counts = running[0], [f"farm-{index}" for index in range(4)], []
     for farm_id in farm_ids:

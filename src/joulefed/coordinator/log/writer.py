@@ -97,12 +97,14 @@ class LogWriter:
     async def commit_checkpoint(self, view: View) -> None:
         trim_heap()  # Checkpoints are too large for the holes that planning has left (journal/memory.md).
         partition = self.partition
-        if partition.position.is_split_due(view.control) and not partition.segment_count:
+        if is_split := partition.position.is_split_due(view.control) and not partition.segment_count:
             checkpoint = build_split(partition, view)
         else:
             checkpoint = await self._build_checkpoint(view)
         ref = await self._write_blob(BlobKind.CHECKPOINT, checkpoint.round_id, checkpoint)
-        await self._advance_head(replace(checkpoint.position, newest=ref), view)
+        # The leader sums the heads once all have split, so this one must not count the farms that it drops.
+        split = Partition.load_checkpoint(checkpoint, ref, partition.layout) if is_split else None
+        await self._advance_head(replace(checkpoint.position, newest=ref), view, split)
         partition.apply_checkpoint(checkpoint, ref)
         self._is_head_outdated = True
 
@@ -133,8 +135,10 @@ class LogWriter:
                 return write.result()
             await self.refresh_head()
 
-    async def _advance_head(self, position: LogPosition, view: View | None) -> None:
-        partition = self.partition
+    async def _advance_head(
+        self, position: LogPosition, view: View | None, split: Partition | None = None
+    ) -> None:
+        partition = split or self.partition
         head = Head(
             owner=self._config.name,
             position=position,
