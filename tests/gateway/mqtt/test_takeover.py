@@ -76,3 +76,29 @@ async def test_control_client_runs_while_a_backlog_delays_the_change_of_id(farm,
     finally:
         task.cancel()
         await asyncio.wait([task])
+
+
+@pytest.mark.parametrize("gap", [None, "older_uplink", "retained", "control_reconnection"])
+async def test_uplinks_that_the_control_client_received_are_no_backlog(farm, monkeypatch, gap):
+    monkeypatch.setattr(BrokerClient, "start", lambda _: None)
+    subscriber = farm.create_gateway(mqtt=MqttSettings())._subscriber
+    subscriber._loop = asyncio.get_running_loop()
+    client, state = subscriber._client, subscriber._session.state
+    original_id = state.client_id
+    await subscriber._switch_control_client(is_needed=True)
+    control_client = subscriber._control_client
+    control_client.on_subscribed([])
+    for index in range(TAKEOVER_COUNT):
+        message = MQTTMessage(topic=b"other")
+        message.payload = bytes([index])
+        client.on_message(client, None, message)
+        if gap == "older_uplink":
+            client.on_message(client, None, MQTTMessage(topic=b"other"))
+        client.on_subscribed([])
+        message.retain = gap == "retained"
+        control_client.on_message(control_client, None, message)
+        if gap == "control_reconnection":
+            control_client.on_subscribed([])
+        client.on_closed(True)
+    client.on_subscribed([])
+    assert (state.client_id != original_id) == (gap is None)

@@ -8,7 +8,8 @@ from the cluster, the names and the data directory's path, which a replacement s
 So does a clone on another machine. That shows as connections which the broker closes again and again. A bad
 link looks the same, so a second connection with a random id is opened as a control. Only if that one stays up
 does the gateway take a random id for good. That abandons the session, so it must have no backlog, and the
-control connection must receive the uplinks until the new session exists.
+control connection must receive the uplinks until the new session exists. A queued uplink that the control
+connection has received too is no backlog: the queue is in order, so it has received all later ones.
 """
 
 import asyncio
@@ -59,6 +60,7 @@ MAX_DETAIL_LENGTH = 300
 # This many subscriptions in a row that the broker ends so soon mean that another client has the same id.
 TAKEOVER_COUNT = 3
 TAKEOVER_INTERVAL_S = 6.0
+MAX_CONTROL_HASH_COUNT = 100_000
 _SHARE_PREFIX = re.compile(r"^\$(?:share/[^/]+|queue)/")  # Of a filter. A message's topic lacks it.
 
 logger = structlog.get_logger()
@@ -161,7 +163,8 @@ class UplinkSubscriber:
         self._takeover_count = 0
         self._control_client: BrokerClient | None = None
         self._is_control_subscribed = False
-        self._has_backlog = False  # The broker has sent queued messages ahead of this connection's SUBACK.
+        self._queued_hashes: set[int] = set()  # Of the messages that came ahead of this connection's SUBACK.
+        self._control_hashes: set[int] = set()  # Of the messages since the control connection's SUBACK.
         self._new_client_id: str | None = None  # In use, but stored only once it has a subscription.
         self._started_at_s = time.monotonic()
         self._stored_at_s: dict[str, float] = {}  # By sensor.
@@ -228,7 +231,7 @@ class UplinkSubscriber:
         return time.monotonic() < (self._subscribed_at_s or -math.inf) + TAKEOVER_INTERVAL_S
 
     def _handle_control_subscription(self, _: list[str]) -> None:
-        self._is_control_subscribed = True
+        self._control_hashes, self._is_control_subscribed = set(), True
 
     def _handle_control_fault(self, _: ConnectionFault) -> None:
         self._takeover_count, self._is_control_subscribed = 0, False
@@ -271,17 +274,26 @@ class UplinkSubscriber:
     def _handle_disconnection(self, is_closed_by_broker: bool) -> None:
         self._unacknowledged = []
         is_takeover = is_closed_by_broker and self._is_subscription_new()
+        has_backlog = not self._queued_hashes <= self._control_hashes
         # A backlog restarts the count at 1, which keeps the control client: a clone may get the uplinks.
-        earlier_count = self._takeover_count if self._is_control_subscribed and not self._has_backlog else 0
-        self._subscribed_at_s, self._has_backlog = None, False
+        earlier_count = self._takeover_count if self._is_control_subscribed and not has_backlog else 0
+        self._subscribed_at_s, self._queued_hashes = None, set()
         self._takeover_count = earlier_count + 1 if is_takeover else 0
         self._new_client_id = create_client_id() if self._takeover_count == TAKEOVER_COUNT else None
         self._client.set_client_id(self._new_client_id or self._session.state.client_id)
         self._loop.call_soon_threadsafe(self._has_changes.set)
 
+    def _record_message_hash(self, client: Client, message: MQTTMessage) -> None:
+        if client is not self._client:
+            if len(self._control_hashes) >= MAX_CONTROL_HASH_COUNT:
+                self._control_hashes = set()
+            self._control_hashes.add(hash(bytes(message.payload)))
+        elif self._subscribed_at_s is None and len(self._queued_hashes) <= MAX_CONTROL_HASH_COUNT:
+            self._queued_hashes.add(hash(bytes(message.payload)))
+
     def _handle_message(self, client: Client, _user: Any, message: MQTTMessage) -> None:
-        if client is self._client and self._subscribed_at_s is None and not message.retain:
-            self._has_backlog = True
+        if not message.retain:
+            self._record_message_hash(client, message)
         if message.qos == 0:  # The publisher's QoS bounds that of the subscription.
             self._warn_once(
                 "uplinks_not_queued",
