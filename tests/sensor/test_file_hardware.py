@@ -6,6 +6,7 @@ import pytest
 from joulefed.config import load_config
 from joulefed.errors import InputError
 from joulefed.learning.series import decode_readings
+from joulefed.protocol.sensor_messages import MAX_RECENT_READINGS_BYTES
 from joulefed.sensor.config import FileSensorConfig
 from joulefed.sensor.file_hardware import FileHardware
 from joulefed.sensor.hardware import PersistentState
@@ -61,3 +62,19 @@ def test_changed_readings_are_reloaded_and_a_malformed_file_keeps_the_last_ones(
     for line in ("2025-06-01T01:00Z,2.5\n", "2025-06-01T02:00Z,broken\n"):
         path.write_text(path.read_text() + line)
         assert decode_readings(hardware.read_readings(), 1).values.ravel().tolist() == [1.5, 2.5]
+
+
+@pytest.mark.parametrize("row_count", [3, 64, 65, 200])
+def test_row_that_was_read_incomplete_is_sent_again(tmp_path, row_count):
+    hardware = create_hardware(tmp_path)
+    times_s = [1_750_000_000 + 600 * index for index in range(row_count)]
+    lines = ["time,level", *(f"{time_s},81" for time_s in times_s)]
+    (path := tmp_path / "readings.csv").write_text("\n".join(lines[:3])[:-1])
+    assert decode_readings(hardware.read_recent_readings(), 1).values.ravel().tolist() == [81, 8]
+    for end in (-1, None):  # The upload cursor withholds the row from the first check-in.
+        path.write_text("\n".join(lines[:end]))
+        encoded = hardware.read_recent_readings()
+        recent = decode_readings(encoded, 1)
+        assert {times_s[1], *times_s[:end][-60:]} <= set(recent.times_s.tolist())
+        assert set(recent.values.ravel().tolist()) == {81}
+        assert len(encoded) <= MAX_RECENT_READINGS_BYTES

@@ -2,6 +2,8 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 
 import numpy as np
@@ -90,11 +92,33 @@ def load_readings(
 
 
 def load_sensor_readings(
-    path: Path, trainer: ChannelDeclarations, sensor_id: str, mappings: Sequence[str] = ()
+    path: Path,
+    trainer: ChannelDeclarations,
+    sensor_id: str,
+    mappings: Sequence[str] = (),
+    farm_id: str | None = None,
 ) -> Readings:
-    return load_readings(path, trainer, sensor_id, mappings, known_ids=[sensor_id], skip_unknown=True)[
-        sensor_id
-    ]
+    return load_readings(
+        path, trainer, sensor_id, mappings, known_ids=[sensor_id], skip_unknown=True, farm_id=farm_id
+    )[sensor_id]
+
+
+def has_other_farms(path: Path, farm_id: str) -> bool:
+    """Return True if `path` is a readable CSV file with a row of another farm than `farm_id`."""
+    with suppress(OSError):
+        if path.is_file():
+            metadata = path.stat()
+            farm_ids = _read_farm_ids(path, (metadata.st_mtime_ns, metadata.st_size))
+            return not farm_ids <= {"", normalize_id(farm_id)}
+    return False
+
+
+@lru_cache(1)  # One file can serve all sensors of all farms.
+def _read_farm_ids(path: Path, _file_version: tuple[int, int]) -> set[str]:
+    with suppress(InputError):
+        sheet = read_spreadsheet(path, ["farm_id"], list(_OTHER_TARGETS))
+        return set(map(normalize_id, set(sheet.get_texts("farm_id"))))
+    return set()
 
 
 def _read_sheet(

@@ -42,6 +42,7 @@ class FileSensorConfig(SensorConfig, frozen=True, kw_only=True):
 
     readings_file: Path
     columns: tuple[str, ...] | None = None  # Mappings for `readings_file`, as in `--column`.
+    farm_id: Name | None = None  # Selects rows of `readings_file`. Releases before 0.4.0 refuse this key.
     state_file: Path
     # What `sensor import` issued, so that every later gateway gets the same. The sensor reads neither.
     plot_id: str | None = None

@@ -4,13 +4,21 @@ import random
 import time
 
 import msgspec
+import numpy as np
 import structlog
 
 from joulefed.clock import Clock
 from joulefed.csv_files.readings import load_sensor_readings
 from joulefed.errors import InputError, JoulefedError, translate_errors
 from joulefed.learning.plausibility import ChannelDeclarations
-from joulefed.learning.series import MAX_TIME_S, Readings, decode_readings, encode_readings
+from joulefed.learning.series import (
+    MAX_TIME_S,
+    Readings,
+    Times,
+    count_fitting_rows,
+    decode_readings,
+    encode_readings,
+)
 from joulefed.protocol.messages import Decision, SensorProfile
 from joulefed.protocol.sensor_messages import MAX_RECENT_READINGS_BYTES, CheckInReply, JobState
 from joulefed.runtime.fsync import replace_file
@@ -19,6 +27,7 @@ from joulefed.sensor.hardware import EnergyMeasurement, PersistentState
 
 FORMAT_VERSION = 1
 BOOT_COUNT_EPOCH_UNIX_S = 1_735_689_600  # 2025-01-01; seconds since then fit 31 bits until 2093.
+MAX_CORRECTED_ROW_COUNT = 4
 
 logger = structlog.get_logger()
 
@@ -38,6 +47,8 @@ class FileHardware:
         self._state = PersistentState()
         self._readings = self._load_readings()
         self._file_version: tuple[int, int] | None = None
+        self._recent_row_count = count_fitting_rows(MAX_RECENT_READINGS_BYTES, len(trainer.channel_names))
+        self._corrected_times_s: Times = np.zeros(0, np.int64)
 
     async def wait_for_power(self) -> None:
         """Return at once: a running process has power."""
@@ -88,7 +99,11 @@ class FileHardware:
         return int(times_s.min(initial=MAX_TIME_S))
 
     def read_recent_readings(self) -> bytes:
-        return encode_readings(self._reload_readings(), MAX_RECENT_READINGS_BYTES)
+        """Return the corrected rows, and the newest others that fit."""
+        times_s, values = self._reload_readings()
+        by_priority = np.isin(times_s, self._corrected_times_s).argsort(kind="stable")[::-1]
+        rows = np.sort(by_priority[: self._recent_row_count])
+        return encode_readings(Readings(times_s[rows], values[rows]))
 
     def count_upload_bytes(self, gateway_id: str, payload_bytes: int) -> int:
         return payload_bytes
@@ -125,8 +140,18 @@ class FileHardware:
     def _load_readings(self) -> Readings:
         config = self._config
         return load_sensor_readings(
-            config.readings_file, self._trainer, config.sensor_id, config.columns or ()
+            config.readings_file, self._trainer, config.sensor_id, config.columns or (), config.farm_id
         )
+
+    def _record_corrections(self, readings: Readings) -> None:
+        """Record the newest rows that have other values in `readings`, as a line that was incomplete has."""
+        times_s, rows, earlier_rows = np.intersect1d(
+            readings.times_s, self._readings.times_s, assume_unique=True, return_indices=True
+        )
+        values = readings.values[rows]
+        is_changed = ((values != self._readings.values[earlier_rows]) & ~np.isnan(values)).any(axis=1)
+        max_count = min(MAX_CORRECTED_ROW_COUNT, self._recent_row_count // 2)
+        self._corrected_times_s = np.union1d(self._corrected_times_s, times_s[is_changed])[::-1][:max_count]
 
     def _reload_readings(self) -> Readings:
         """Return the file's readings, or the last valid ones while it is being rewritten."""
@@ -134,8 +159,9 @@ class FileHardware:
         try:
             metadata = path.stat()
             if (file_version := (metadata.st_mtime_ns, metadata.st_size)) != self._file_version:
-                self._readings = self._load_readings()
-                self._file_version = file_version
+                readings = self._load_readings()
+                self._record_corrections(readings)
+                self._readings, self._file_version = readings, file_version
         except (OSError, InputError) as error:
             logger.warning("readings_not_reloaded", error=str(error))
         return self._readings

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from joulefed.csv_files.energy import GAUGE_COLUMNS, StorageChanges, update_storage
 from joulefed.csv_files.ids import resolve_spellings
+from joulefed.csv_files.readings import has_other_farms
 from joulefed.csv_files.spreadsheet import MAX_ID_LENGTH
 from joulefed.deployment.sensors.sensor_files import SensorFiles
 from joulefed.deployment.sensors.sensor_rows import SensorRow
@@ -220,10 +221,13 @@ class Enrollment:
         previous_gauges = (
             {} if row.settings.keys().isdisjoint(GAUGE_COLUMNS) else dict.fromkeys(GAUGE_COLUMNS)
         )
+        readings_file = (readings_file or config.readings_file).absolute()
+        is_shared = has_other_farms(readings_file, gateway.farm_id)
         return replace(
             config,
             gateways=tuple(addresses.values()),
-            readings_file=(readings_file or config.readings_file).absolute(),
+            readings_file=readings_file,
+            farm_id=config.farm_id or (gateway.farm_id if is_shared else None),
             time_scale=gateway.time_scale,
             **(previous_gauges | row.settings),
         )

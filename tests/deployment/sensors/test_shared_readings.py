@@ -1,0 +1,46 @@
+"""`sensor run` on a file of readings that has rows of another farm."""
+
+from pathlib import Path
+
+import pytest
+
+from joulefed.config import load_config
+from joulefed.errors import InputError
+from joulefed.learning.series import decode_readings
+from joulefed.sensor.config import FileSensorConfig
+from joulefed.sensor.file_hardware import FileHardware
+from tests.support.gateway_farm import TRAINER
+from tests.support.in_process_cli import run_for_json
+
+CONFIG_PATH = Path("sensors/north/s1.toml")
+
+
+@pytest.fixture(autouse=True)
+def enroll_gateway(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    run_for_json("cluster", "init", "cluster", "--sensors=8", "--replica=127.0.0.1")
+    run_for_json("gateway", "enroll", "--farm=north", "--gateway=barn", "--cluster=cluster")
+
+
+def read_temperatures(*devices):
+    """Each of `devices` is `farm_id,sensor_id`, and has one row with its index as the temperature."""
+    lines = [f"{device},2025-06-01T00:00Z,{index},80\n" for index, device in enumerate(devices)]
+    Path("readings.csv").write_text(
+        "".join(["farm_id,sensor_id,time,temperature_c,humidity_percent\n", *lines])
+    )
+    Path("sensors.csv").write_text("sensor_id\ns1")
+    run_for_json("sensor", "import", "sensors.csv", "--cluster=cluster", "--readings=readings.csv")
+    hardware = FileHardware(load_config(CONFIG_PATH, FileSensorConfig), TRAINER)
+    return decode_readings(hardware.read_readings(), 2).values[:, 0].tolist()
+
+
+@pytest.mark.parametrize("devices", [("south,s1",), ("south,s1", "north,s2")])
+def test_id_that_only_another_farm_has_is_refused(devices):
+    with pytest.raises(InputError, match="no row has"):
+        read_temperatures(*devices)
+
+
+def test_farm_id_is_written_only_for_a_file_with_another_farm():
+    assert read_temperatures("North,s2", "north,s1") == [1]
+    assert "farm_id =" not in CONFIG_PATH.read_text()  # Earlier releases refuse the key.
+    assert read_temperatures("south,s1", "North,s1") == [1]
