@@ -80,3 +80,19 @@ async def test_server_answers_local_host_names_only(tmp_path):
                     ) as response:
                         assert response.status == status
                         assert ("plot_id" in await response.text()) == (status == 200)
+
+
+def test_plot_without_its_first_block_has_no_risk_and_is_ranked_last():
+    records = [
+        SensorRecord(
+            sensor_id=name, plot_id=name, blocks=np.array(blocks, "<u4").tobytes(), master_secret=b""
+        )
+        for name, blocks in (("silent", [1]), ("uncached", [0, 1]), ("with-risk", [1]))
+    ]
+    readings = dict.fromkeys(("uncached", "with-risk"), create_readings([NOW_S - 80_000, NOW_S]))
+    model = CachedModel(4, np.array([1]), np.zeros((1, 256), np.float32))
+    assert compute_forecast(TRAINER, model, records, readings, NOW_S).plots == [
+        PlotForecast("with-risk", pytest.approx(compute_risk(0)), 0, 1),
+        PlotForecast("silent"),
+        PlotForecast("uncached"),
+    ]
