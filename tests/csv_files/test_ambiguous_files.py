@@ -363,3 +363,78 @@ def test_zone_within_a_sentence_is_not_ignored(find_offset_hours, title):
 )
 def test_later_remark_does_not_override_the_stated_zone(find_offset_hours, title, zone):
     assert find_offset_hours(f"{title}\ntime", zone) == 0
+
+
+@pytest.mark.parametrize("delimiter", ",;\t ")
+@pytest.mark.parametrize(
+    "text",
+    [
+        'time,a,b,note\n2025-06-01,1,2,dry\n2025-06-02,3,4,"\n2025-06-03,5,6,"\n',
+        'time,note,a,b\r\n2025-06-01,dry,1,2\r\n2025-06-02,",3,4\r\n2025-06-03,x,5,6\r\n2025-06-04,",7,8',
+        'scout,plot_id,date,value\nAnn,creek,2025-06-01,0\n",creek,2025-06-02,1\n",creek,2025-06-03,0',
+        'time,a,b,note\n2025-06-01,1,2,dry\n2025-06-02,3,4,"\n2025-06-03,5,6,2"\n',
+        'time,scout,note,a,b\n2025-06-01,Ann,dry,1,2\n2025-06-02,",",3,4\n',
+    ],
+)
+def test_ditto_marks_that_join_cells_are_refused(load_text, text, delimiter):
+    with pytest.raises(InputError, match=r"row 3 .*ditto mark"):
+        load_text(text.replace(",", delimiter))
+
+
+@pytest.mark.parametrize(
+    "note", ['""""', '","', '"\n"', '"\ndry,\n"', '"rows 1, 2,\n3, 4"', '"1, 2, 3, 4\n"']
+)
+def test_quoted_note_is_not_a_ditto_mark(load_text, note):
+    readings = load_text(f"time,note,a,b\n2025-06-01,{note},1,2\n2025-06-02,{note},3,4")
+    assert readings.values.tolist() == [[1, 2], [3, 4]]
+
+
+@pytest.mark.parametrize("midnight", [" 00:00:00", "T00:00:00.000", " 0:00", " 12:00:00 AM"])
+@pytest.mark.parametrize(("column", "clock"), [("time", "14:00"), ("hour", "14")])
+def test_date_with_midnight_is_combined_with_the_time_column(load_text, midnight, column, clock):
+    readings = load_text(f"date,{column},a,b\n2025-06-30{midnight},{clock},1,2")
+    assert readings.times_s.tolist() == [datetime(2025, 6, 30, 14, tzinfo=BERLIN).timestamp()]
+
+
+@pytest.mark.parametrize("clock", [" 09:00", " 12:00", "T00:00:00Z"])
+def test_date_with_another_time_than_the_time_column_is_refused(load_text, clock):
+    with pytest.raises(InputError, match=r"row 2, column date: .*and so has the column time"):
+        load_text(f"date,time,a,b\n2025-06-30{clock},14:00,1,2")
+
+
+@pytest.mark.parametrize("header", ["timestamp,time,a,b", "datetime,time,value,plot_id"])
+@pytest.mark.parametrize("midnight", ["", " 00:00:00"])
+def test_timestamp_without_a_time_beside_a_time_column_is_refused(load_text, header, midnight):
+    with pytest.raises(InputError, match=r"row 2, column time: .*rename that column to date"):
+        load_text(f"{header}\n2025-06-30{midnight},14:00,1,2")
+    assert load_text(f"{header}\n2025-06-30{midnight},00:00,1,2")
+
+
+@pytest.mark.parametrize("zone", ["UTC", "Europe/Lisbon"])
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Time zone: UTC,Station in Porto,local time is UTC+1",
+        "Times are UTC as recorded; local time is UTC+1",
+        "Time zone: UTC,Data from 1 April to 1 July,Local time: UTC+1",
+        "Times are UTC rather than local,Exported at 10:00 UTC+1",
+        "Times are UTC (not in local time),Exported at 10:00 UTC+1",
+        "Time zone: UTC,Local station 12,Exported at 10:00 UTC+1",
+    ],
+)
+def test_unrelated_words_before_a_remark_are_no_conversion(find_offset_hours, title, zone):
+    assert find_offset_hours(f"{title}\ntime", zone) == 0
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Timestamps: UTC -> local time: UTC+1",
+        "Timestamps: UTC shown in your local time: UTC+1",
+        "Timestamps: UTC converted to the vineyard's local time: UTC+1",
+        "Timestamps: UTC shown as local (local time is UTC+1)",
+        "Time zone: UTC (in summer local time is UTC+1)",
+    ],
+)
+def test_conversion_to_local_time_is_not_read_as_utc(find_offset_hours, title):
+    assert find_offset_hours(f"{title}\ntime", "Europe/Lisbon") == 1

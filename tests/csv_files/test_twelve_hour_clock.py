@@ -43,3 +43,46 @@ def test_second_pass_is_refused_without_a_known_column(tmp_path, hours):
 def test_repeated_rows_of_a_morning_are_accepted(tmp_path, last_hour):
     hours = list(range(1, last_hour + 1))
     assert load_hours(tmp_path, 2 * hours, ",").values[:, 0].tolist() == hours
+
+
+@pytest.mark.parametrize(
+    "hours", [range(8, 18), range(10, 16), range(17, 7, -1), range(8, 19, 2), range(12, 24)]
+)
+def test_pass_from_12_to_1_is_refused_without_a_known_column(tmp_path, hours):
+    with pytest.raises(InputError, match="12-hour clock"):
+        load_hours(tmp_path, hours, ",", "period")
+
+
+@pytest.mark.parametrize("hours", [range(1, 13), range(6, 12), range(2, 13, 2), range(3, 13, 3)])
+@pytest.mark.parametrize("is_reversed", [False, True])
+@pytest.mark.parametrize("sort_key", [int, "{}:00".format, str])
+def test_sorted_morning_is_accepted(tmp_path, hours, is_reversed, sort_key):
+    readings = load_hours(tmp_path, sorted(hours, key=sort_key, reverse=is_reversed), ",", "period")
+    assert readings.values[:, 0].tolist() == list(hours)
+
+
+def test_sorted_days_of_a_twelve_hour_clock_are_refused(tmp_path):
+    lines = sorted(
+        f"a,2025-06-{day} {(hour - 1) % 12 + 1:02}:00,{hour},80" for day in (29, 30) for hour in range(24)
+    )
+    (path := tmp_path / "a.csv").write_text(
+        "\n".join(["sensor_id,time,temperature_c,humidity_percent", *lines])
+    )
+    with pytest.raises(InputError, match="12-hour clock"):
+        load_readings(path, TRAINER, "a")
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+def test_second_pass_with_a_missing_hour_is_refused(tmp_path, direction):
+    with pytest.raises(InputError, match="12-hour clock"):
+        load_hours(tmp_path, [*range(5), *range(6, 24)][::direction], ",", "period")
+
+
+@pytest.mark.parametrize("heading", ["", "AM or PM", "Meridiem"])
+def test_am_pm_column_after_the_time_is_found_under_other_headings(tmp_path, heading):
+    text = f"date,time,{heading},temperature_c,humidity_percent\n2025-06-30,2:00,PM,20,80"
+    (path := tmp_path / "a.csv").write_text(text)
+    with pytest.raises(InputError, match="column am_pm"):
+        load_readings(path, TRAINER, "a")
+    path.write_text(text.replace(",PM,", ",Pinot,"))
+    assert len(load_readings(path, TRAINER, "a")["a"].times_s) == 1

@@ -19,6 +19,7 @@ MAX_HEADER_OFFSET = 2**18
 MAX_QUOTED_HEADER_LENGTH = 1200
 # A column under an alias is used only if none has the standard name.
 COLUMN_ALIASES = {"sensor_id": "dev_eui"}
+_AM_PM_HEADING = re.compile(r"|amorpm|meridiem|meridian")
 
 
 class MissingColumnsError(InputError):
@@ -50,7 +51,7 @@ class Header:
 def read_rows(text: str, delimiter: str, *, skipped_count: int | None = None) -> Iterator[list[str]]:
     """With `skipped_count`, omit that many rows, and raise csv.Error for a stray quote in the others."""
     file = io.StringIO(text, newline="")
-    lines = map(str.strip, file) if delimiter == SPACES else file
+    lines = (f"{line.strip()}\n" for line in file) if delimiter == SPACES else file
     create_reader = partial(csv.reader, lines, delimiter=delimiter, skipinitialspace=True)
     list(islice(create_reader(), skipped_count or 0))
     return create_reader(strict=skipped_count is not None)
@@ -77,7 +78,21 @@ def find_header(text: str, columns: Sequence[str], sources: Mapping[str, str]) -
             raise ValueError(
                 f"row {best.row_number}: the header has the column {sources.get(column, column)} twice"
             )
+    if "am_pm" in columns and "am_pm" not in best.positions:
+        _add_am_pm_column(best)
     return best
+
+
+def _add_am_pm_column(header: Header) -> None:
+    """Add the column after the time of day, if its heading is empty or another name of `AM/PM`."""
+    for name in ("minute", "hour", "time", "timestamp", "datetime"):
+        if name in header.positions:
+            position = header.positions[name] + 1
+            if any(header.cells[position:]) and _AM_PM_HEADING.fullmatch(
+                _normalize_name(header.cells[position])
+            ):
+                header.positions["am_pm"] = position
+            return
 
 
 def _iterate_candidates(text: str, delimiter: str) -> Iterator[tuple[list[list[str]], list[str]]]:

@@ -320,10 +320,16 @@ def _read_columns(text: str, header: Header) -> tuple[dict[str, list[str]], list
     cell_counts: set[int] = set()
     split_rows: dict[int, int] = {}  # Cell counts by row number.
     has_decimal_point = False  # In any column of those rows.
+    has_lone_quote = re.search(rf'"(?<=[{header.delimiter}\s]") *[{header.delimiter}\r\n]', text) is not None
     try:
         for row_number, row in enumerate(rows, start=header.row_number + 1):
             if row_number > header.row_number + MAX_ROW_COUNT:
                 raise ValueError(f"the file exceeds the limit of {MAX_ROW_COUNT:,} rows")
+            if has_lone_quote and _has_ditto_marks(header, row):
+                raise ValueError(
+                    f"row {row_number} has a lone quote, such as a ditto mark, that joins the cells up to "
+                    "the next quote: replace each with its value"
+                )
             if not "".join(row).strip().strip(_RULER_CHARACTERS) or row in repeatable_rows:
                 continue
             if header.delimiter == SPACES and len(row) != width:
@@ -364,6 +370,29 @@ def _read_columns(text: str, header: Header) -> tuple[dict[str, list[str]], list
     if split_rows and not has_trailing_delimiters:
         raise _build_surplus_error(header, *max(split_rows.items(), key=itemgetter(1)), len(header.cells))
     return columns, row_numbers
+
+
+def _has_ditto_marks(header: Header, row: Sequence[str]) -> bool:
+    """Return True if a quoted cell of `row` starts at a cell's end, and has the delimiters of other cells."""
+    delimiter = header.delimiter
+    boundaries = (delimiter, "\r", "\n")
+    for position, cell in enumerate(row):
+        text = cell if delimiter == SPACES else cell.strip(" ")
+        if not (text.startswith(boundaries) and delimiter in text):
+            continue
+        if line_break_count := len(re.findall(r"\r\n?|\n", text)):
+            delimiter_count = text.count(delimiter)
+            if delimiter_count == line_break_count * (len(row) - 1) or (
+                text.endswith(boundaries) and delimiter_count >= len(row) - 1
+            ):
+                return True
+        elif (
+            text.endswith(delimiter)
+            and len(row) < len(header.cells)
+            and position <= max(header.positions.values())
+        ):
+            return True
+    return False
 
 
 def _may_be_split(cells: Sequence[str]) -> bool:

@@ -47,9 +47,14 @@ _REMARK_OFFSET = re.compile(
     + UTC_OFFSET.pattern,
     re.IGNORECASE,
 )
-# These three are searched in a statement whose UTC offset is replaced by `@`.
+# These four are searched in a statement whose UTC offset is replaced by `@`.
 _CONVERSION_OR_SEASON = re.compile(
-    r"@.*(?:->|\b(?:to|into|as|in|from|until|during|between|summer|winter|DST|mar(?:ch)?|apr(?:il)?)\b)",
+    r"@.*\b(?:convert\w+|shifted|adjusted|summer|winter|DST|(?<!\d )(?:mar(?:ch)?|apr(?:il)?)(?! \d)"
+    r"|(?:mar|apr)\w*\b.{1,12}\b(?:oct|nov)\w*)\b",
+    re.IGNORECASE,
+)
+_LOCAL_ROWS = re.compile(
+    r"(?<!not )\blocal\b.*@|(?:->|(?<!not )\b(?:to|into|as|in)) ?(?:(?:the|your|station|site) )*local\b",
     re.IGNORECASE,
 )
 _SEASONAL_OFFSET = re.compile(
@@ -86,7 +91,7 @@ def find_zone(text: str) -> tzinfo | None:
     """
     if remark := _REMARK_OFFSET.search(text):
         offsets, remainder = _parse_offsets(text[: remark.start()])
-        may_be_row_offset = re.search(r"(?<!not )\blocal\b", remainder, re.IGNORECASE) or (
+        may_be_row_offset = _LOCAL_ROWS.search(remainder + remark[0].split()[0]) or (
             remark[0].lower().startswith("local") and _CONVERSION_OR_SEASON.search(remainder)
         )
         if offsets and not may_be_row_offset:

@@ -1,7 +1,7 @@
 """Columns of dates and times, as loggers and spreadsheets write them."""
 
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime, time, timedelta, tzinfo
@@ -36,7 +36,10 @@ _COMPACT_TIME = re.compile(
 )
 _TIME_OF_DAY = re.compile(r"[T\s_](\d{1,2}:\d\d.*)")
 _TWELVE_HOUR_TIME = re.compile(r"(0?[1-9]|1[0-2]):[\d:.]+")  # Without AM, PM or a UTC offset.
+_MIDNIGHT = re.compile(r"[T\s_](?:0?0:00[0:.]*|12:00[0:.]*\s?A\.?M\.?)$", re.IGNORECASE)
 _MIN_HALF_DAY_SPAN_HOURS = 8
+_MIN_SEQUENCE_LENGTH = 4  # Fewer hours can be evenly spaced by chance.
+_MAX_SEQUENCE_STEP_HOURS = 3
 _TWELVE_HOUR_REMEDY = "write the times as 14:00, or as 2:00 PM in one cell"
 
 
@@ -132,7 +135,9 @@ def _check_am_pm_column(sheet: Spreadsheet, time_texts: Sequence[str]) -> None:
     """Refuse a time that the column `am_pm` puts into the other half of the day."""
     for row, (time_text, cell) in enumerate(zip(time_texts, sheet.get_texts("am_pm"), strict=True)):
         match = _TWELVE_HOUR_TIME.fullmatch(time_text)
-        if match and cell[:1].upper() == ("A" if match[1] == "12" else "P"):
+        if match and cell.upper().replace(".", "").removesuffix("M").strip() == (
+            "A" if match[1] == "12" else "P"
+        ):
             problem = f"shows that {time_text!r} is of a 12-hour clock: {_TWELVE_HOUR_REMEDY}"
             raise sheet.build_cell_error("am_pm", row, problem)
 
@@ -140,21 +145,30 @@ def _check_am_pm_column(sheet: Spreadsheet, time_texts: Sequence[str]) -> None:
 def _check_twelve_hour_clock(
     sheet: Spreadsheet, column: str, series_ids: Sequence[str], parts: Iterable[tuple[str, str]]
 ) -> None:
-    """Refuse a file that has only the hours 1 to 12, if a series passes through them again on one date."""
+    """Refuse a file that has only the hours 1 to 12, if a series has them as a 12-hour clock does."""
     rows_by_day: dict[tuple[str, str], list[tuple[int, tuple[str, ...]]]] = defaultdict(list)
     all_cells = zip(*map(sheet.get_texts, sheet.column_names), strict=True)
     for series_id, (date_text, time_text), cells in zip(series_ids, parts, all_cells, strict=True):
         if not (match := _TWELVE_HOUR_TIME.fullmatch(time_text)):
             return
         rows_by_day[series_id, date_text].append((int(match[1]), cells))
-    for (_, date_text), rows in rows_by_day.items():
+    full_day_counts: Counter[str] = Counter()
+    for (series_id, date_text), rows in rows_by_day.items():
         hours, distinct_row_hours = (
             [hour for hour, _ in groupby(hour for hour, _ in items)] for items in (rows, dict.fromkeys(rows))
         )
+        full_day_counts[series_id] += len(set(hours)) == 12
+        if full_day_counts[series_id] > 1 or _has_rollover(hours):
+            pattern = "a rollover at 12" if _has_rollover(hours) else "all of 1 to 12, like another date"
+            raise InputError(
+                f"{sheet.path}: the hours of {date_text!r} in the column {column} have {pattern}, and none "
+                f"is above 12, as on a 12-hour clock: {_TWELVE_HOUR_REMEDY}"
+            )
         if len(set(distinct_row_hours)) == len(distinct_row_hours):  # Only copies of rows repeat an hour.
             continue
-        has_constant_step = len({(later - earlier) % 12 for earlier, later in pairwise(hours)}) == 1
-        is_cyclic = has_constant_step or hours == 2 * hours[: len(hours) // 2]
+        steps = {(later - earlier) % 12 for earlier, later in pairwise(hours)}
+        has_short_steps = min(max(steps), 12 - min(steps)) <= _MAX_SEQUENCE_STEP_HOURS
+        is_cyclic = len(steps) == 1 or has_short_steps or hours == 2 * hours[: len(hours) // 2]
         if is_cyclic and max(hours) - min(hours) >= _MIN_HALF_DAY_SPAN_HOURS:
             raise InputError(
                 f"{sheet.path}: {date_text!r} in the column {column} has hours twice and none above 12, "
@@ -162,11 +176,24 @@ def _check_twelve_hour_clock(
             )
 
 
+def _has_rollover(hours: list[int]) -> bool:
+    """Return True if distinct `hours` are evenly spaced modulo 12, and are no morning in sorted order."""
+    steps = {(later - earlier) % 12 for earlier, later in pairwise(hours)}
+    if len(steps) != 1 or not _MIN_SEQUENCE_LENGTH <= len(hours) == len(set(hours)):
+        return False
+    step_hours, orders = min(*steps, 12 - min(steps)), [sorted(hours)]
+    if max(hours) - min(hours) == step_hours * (len(hours) - 1):  # A morning without a gap, sorted as text.
+        orders.append(sorted(hours, key="{}:".format))
+    return step_hours <= _MAX_SEQUENCE_STEP_HOURS and hours not in orders and hours[::-1] not in orders
+
+
 def check_other_time_columns(sheet: Spreadsheet, column: str, remedy: str, *, allow_other_zone: bool) -> None:
     """Refuse a file in which another column of dates disagrees with `column`.
 
     With `allow_other_zone`, the two can differ by a UTC offset, as can Unix seconds and a written time.
     """
+    if column in ("timestamp", "datetime") and "time" in sheet:
+        _check_ignored_time_column(sheet, column)
     others = [name for name in DATE_COLUMNS[:-1] if name in sheet] + ["time"] * _has_dates(sheet)
     others += ["day"] * all(part in sheet for part in _DATE_PART_COLUMNS)
     if not (others := [name for name in others if name != column]):
@@ -185,6 +212,16 @@ def check_other_time_columns(sheet: Spreadsheet, column: str, remedy: str, *, al
                 problem = f"differs from {cell[:80]!r} in the column {column}, so the time is ambiguous"
                 raise sheet.build_cell_error(other, row, f"{problem}: {remedy}")
     sheet.add_note(f"the times were read from the column {column}, not {' or '.join(others)}")
+
+
+def _check_ignored_time_column(sheet: Spreadsheet, column: str) -> None:
+    """Refuse a file in which `column` has only dates, and the column `time` has the times of day."""
+    parts = _split_cells({_MIDNIGHT.sub("", cell) for cell in set(sheet.get_texts(column))})
+    if not any(time_text or _UNIX_TIME.fullmatch(date_text) for date_text, time_text in parts.values()):
+        for row, cell in enumerate(sheet.get_texts("time")):
+            if _TIME_OF_DAY.match(f" {cell}") and not _MIDNIGHT.match(f" {cell}"):
+                problem = f"is a time of day, and the column {column} has none: rename that column to date"
+                raise sheet.build_cell_error("time", row, problem)
 
 
 def _list_comparable_cells(sheet: Spreadsheet, column: str) -> list[str]:
@@ -254,9 +291,12 @@ def _join_columns(sheet: Spreadsheet, column: str) -> list[str]:
     clock_column = next((name for name in ("time", "hour") if name in sheet), None)
     if column not in ("date", "day") or clock_column is None:
         return cells
-    if clock_column == "hour" and any(map(_TIME_OF_DAY.search, cells)):
-        return cells
     clocks = sheet.get_texts(clock_column)
+    # A spreadsheet writes a date alone as its midnight.
+    dates = {cell: _MIDNIGHT.sub("", cell) for cell in set(cells)}
+    timed_cells = {cell for cell, date_text in dates.items() if _TIME_OF_DAY.search(date_text)}
+    if clock_column == "hour" and timed_cells:
+        return cells
     if all(len(clock) <= 2 for clock in clocks):
         minutes = sheet.parse_numbers("minute", 0, 59, default=0, is_integer=True).tolist()
         clocks = [clock and f"{clock}:{minute:02.0f}" for clock, minute in zip(clocks, minutes, strict=True)]
@@ -264,7 +304,13 @@ def _join_columns(sheet: Spreadsheet, column: str) -> list[str]:
         width = 4 if max(map(len, clocks)) <= 4 else 6
         clocks = [":".join(re.findall("..?", clock.zfill(width))) for clock in clocks]
     sheet.parse_texts(clock_column, clocks, lambda clock: clock and parse_time_of_day(clock))
-    return [" ".join(pair).strip() for pair in zip(cells, clocks, strict=True)]
+    pairs = list(zip(cells, clocks, strict=True))
+    sheet.check_cells(
+        column,
+        np.array([not (clock and cell in timed_cells) for cell, clock in pairs]),
+        f"has a time of day, and so has the column {clock_column}: remove one of them",
+    )
+    return [f"{dates[cell]} {clock}".strip() if clock else cell for cell, clock in pairs]
 
 
 def _split_cells(cells: set[str]) -> dict[str, tuple[str, str]]:
