@@ -5,15 +5,17 @@ import shutil
 import socket
 import subprocess
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
+from joulefed.cli.commands import certificate_renew
 from joulefed.config import ReplicaConfig, load_config
 from joulefed.deployment.bundles import Deployment
 from joulefed.deployment.certificates import get_identity
 from joulefed.deployment.doctor import Severity, diagnose_config
 from joulefed.deployment.ports import reserve_ports
-from joulefed.errors import InputError
+from joulefed.errors import InputError, UnavailableError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.supervisor.certificate_files import load_certificates
 from tests.support.in_process_cli import run_for_json
@@ -30,6 +32,12 @@ def deployment(tmp_path, port):
     replicas = [f"--replica=127.0.0.1:{port + offset}" for offset in (0, 20, 40)]
     run_for_json("cluster", "init", tmp_path / "cluster", "--sensors=1000000", *replicas)
     return Deployment(tmp_path / "cluster")
+
+
+@pytest.fixture(autouse=True)
+def skip_renewal_timeout(monkeypatch):
+    """No cluster runs here, which `certificate renew` would take 10 s to find out."""
+    monkeypatch.setattr(certificate_renew, "call_cluster", Mock(side_effect=UnavailableError))
 
 
 def run_on_deployment(deployment, *arguments):

@@ -19,6 +19,7 @@ from joulefed.deployment.bundles import Deployment
 from joulefed.deployment.certificates import Authority
 from joulefed.deployment.doctor import diagnose_config
 from joulefed.errors import InputError, JoulefedError
+from joulefed.membership_cache import MembershipCache
 from joulefed.runtime.http import create_session, send_http_request
 from joulefed.storage import blobs
 from joulefed.storage.peer_api import ROUNDS_PATH
@@ -82,6 +83,8 @@ async def test_versions_rise_after_a_restore_under_a_fast_clock(pilot, tmp_path,
 
     # Only the cluster directory knows of those two restores.
     await pilot.restore_backup(tmp_path / "backup", bundle_directory=tmp_path / "first-bundle")
+    status = await pilot.run_operator("status", config_path=pilot.copy_bundle("clients/operator/client.toml"))
+    assert (status["model_version"], status["round_id"], status["awaits_revocations"]) == (None, None, True)
     assert (await pilot.run_operator("status"))["model_version"] > versions[1]
     assert await export_version() > versions[1]
     async with OperatorClient(load_client_config(pilot.operator_path)) as operator:
@@ -151,6 +154,13 @@ async def test_restore_alone_follows_the_changes_that_the_replica_missed(pilot, 
             assert (await send_http_request(session, url, 60.0))[0] == 403
         await pilot.run_command("certificate", "revoke")
     assert (await pilot.run_command("replica", "add", pilot._reserve_address()))["name"] == "replica-3"
+
+    # A new authority's replica has missed no change, even if it has the same name and address.
+    address = unknown.replicas[0]
+    options = (f"--replica={address.host}:{address.port}", "--sensors=4", "--parameter-count=1024")
+    path = Path(run_for_json("cluster", "init", tmp_path / "new", *options)["replicas"][NAME])
+    await pilot.run_operator("cluster", "restore", tmp_path / "backup", "--alone", config_path=path)
+    assert MembershipCache(load_client_config(path)).membership.partition_count == 1
 
 
 async def test_only_quarantines_from_after_the_backup_are_resent(pilot, tmp_path):
@@ -232,11 +242,20 @@ async def test_backup_drops_no_intact_pruned_version(pilot, tmp_path, monkeypatc
             raise OSError(errno.EACCES, "Permission denied")
         return Path(path).open(mode)
 
+    def read_file(path, read_bytes=Path.read_bytes):
+        if path.name == MANIFEST_FILE_NAME:
+            raise OSError(errno.EACCES, "Permission denied")
+        return read_bytes(path)
+
     async with OperatorClient(load_client_config(pilot.operator_path)) as operator:
         if fault == "manifest":
             (directory / MANIFEST_FILE_NAME).write_bytes(b"damaged")
         else:
             monkeypatch.setattr(blobs, "open", open_file, raising=False)
+            with pytest.raises(PermissionError):
+                await write_backup(operator, directory)
+            monkeypatch.undo()
+            monkeypatch.setattr(Path, "read_bytes", read_file)
             with pytest.raises(PermissionError):
                 await write_backup(operator, directory)
             monkeypatch.undo()

@@ -58,6 +58,7 @@ class OperatorClient(AsyncClosable):
     """Each call tries the replicas in turn for `timeout_s`, then raises `UnavailableError`."""
 
     def __init__(self, config: ClientConfig, timeout_s: float = 10.0) -> None:
+        self.authority_path = config.tls.authority
         self._cache = MembershipCache(config)
         self._timeout_s = timeout_s
         self._preferred_name = ""  # Of the replica that answered last.

@@ -84,6 +84,8 @@ async def revoke_serials(
         if roles[serial] is Role.REPLICA:
             raise InputError(f"serial={serial} is a replica's: `joulefed replica remove` revokes it")
     _record_revocations(authority, serials, [])
+    with suppress(OSError, ValueError):  # A full disk or a damaged record must not delay a revocation.
+        QuarantineRecord(authority).update_mark()
     try:
         async with OperatorClient(config) as client:
             status = await client.get_status(include_replicas=False)
@@ -273,30 +275,37 @@ class QuarantineRecord:
             write_output_file(directory / encode_file_name(farm_id), content.encode())
             for path in (directory / encode_file_name(farm_id), directory, directory.parent):
                 sync_path(path)
-        self._update_mark(farm_id, command_count)
+        self.update_mark()
 
     def remove_farm(self, farm_id: str) -> None:
-        self._update_mark(farm_id, None)
         for directory in (self._directory, self._count_directory):
             with suppress(FileNotFoundError):
                 (directory / encode_file_name(farm_id)).unlink()
                 sync_path(directory)
+        self.update_mark(released_farm_id=farm_id)
 
     async def resend_farms(self, client: OperatorClient, backup_command_count: int) -> None:
         """Resend the quarantines from after the backup. It holds each earlier one, or else its release."""
-        command_counts = dict(read_high_water_mark(self._directory.parent).quarantines)
+        mark = read_high_water_mark(self._directory.parent)
+        for farm_id, command_count in self._read_command_counts(mark).items():
+            if max(command_count, 1) > backup_command_count:  # Release 0.3.0 counted no commands.
+                await client.quarantine_farm(farm_id, force=True)
+
+    def update_mark(self, released_farm_id: str | None = None) -> None:
+        """Copy every quarantine to the high-water mark, also those that release 0.3.0 has recorded."""
+        try:
+            mark = read_high_water_mark(self._directory.parent)
+        except InputError:  # A restore reports a damaged mark.
+            return
+        items = self._read_command_counts(mark).items()
+        quarantines = frozenset(item for item in items if item[0] != released_farm_id)
+        if quarantines != mark.quarantines:
+            write_high_water_mark(self._directory.parent, replace(mark, quarantines=quarantines))
+
+    def _read_command_counts(self, mark: HighWaterMark) -> dict[str, int]:
+        command_counts = dict(mark.quarantines)
         for path in self._directory.glob("[!.]*"):
             command_counts.setdefault(farm_id := path.read_bytes().decode(), 0)
             with suppress(FileNotFoundError, ValueError):
                 command_counts[farm_id] = int((self._count_directory / path.name).read_bytes())
-        for farm_id, command_count in command_counts.items():
-            if max(command_count, 1) > backup_command_count:  # Release 0.3.0 counted no commands.
-                await client.quarantine_farm(farm_id, force=True)
-
-    def _update_mark(self, farm_id: str, command_count: int | None) -> None:
-        with suppress(InputError):  # A restore reports a damaged mark.
-            mark = read_high_water_mark(self._directory.parent)
-            quarantines = frozenset(item for item in mark.quarantines if item[0] != farm_id)
-            if command_count is not None:
-                quarantines |= {(farm_id, command_count)}
-            write_high_water_mark(self._directory.parent, replace(mark, quarantines=quarantines))
+        return command_counts

@@ -51,7 +51,8 @@ async def write_backup(client: OperatorClient, directory: Path) -> View:
         key_ids = await read_restored_key_ids(log.read_blob, view.control)
         farms = (await client.get_fleet()).farms
         key_ids |= {farm.farm_id: farm.label_key_id for farm in farms if farm.label_key_id is not None}
-        data = encode_stored(BackupView(**asdict(view), label_key_ids=key_ids))
+        digest = _compute_authority_digest(client.authority_path)
+        data = encode_stored(BackupView(**asdict(view), label_key_ids=key_ids, authority_digest=digest))
         replace_file(manifest_path, compute_digest(data).encode() + b"\n" + data)
     return view
 
@@ -64,7 +65,9 @@ def restore_replica(config: ReplicaConfig, backup_directory: Path, is_alone: boo
     view = read_manifest(backup_directory)
     if differences := config.model.list_differences(view.control.model):
         raise InputError(f"the replica's {' and '.join(differences)} in the backup")
-    lists = list_known_memberships(config, view.membership if is_alone else None)
+    has_same_authority = view.authority_digest in (None, _compute_authority_digest(config.tls.authority))
+    backed_up = view.membership if is_alone and has_same_authority else None
+    lists = list_known_memberships(config, backed_up)
     partition_count = lists[-1].partition_count
     view = replace(view, control=replace(view.control, partition_count=partition_count))
     source = LocalBlobStore(backup_directory, 0)
@@ -73,7 +76,7 @@ def restore_replica(config: ReplicaConfig, backup_directory: Path, is_alone: boo
         with translate_errors((BlobNotFoundError, OSError), "the backup is damaged"):
             return source.read_blob(ref)
 
-    with initialize_data_directory(config, view.round.record.digest, is_alone, view.membership):
+    with initialize_data_directory(config, view.round.record.digest, is_alone, backed_up):
         asyncio.run(_copy_history(read_blob, view, config.data_directory))
         replace_file(config.data_directory / BACKUP_VIEW_FILE_NAME, encode_stored(view))
     return view
@@ -88,13 +91,25 @@ def read_manifest(directory: Path) -> BackupView:
     return decode_stored(data, BackupView)
 
 
+def _compute_authority_digest(path: Path) -> str:
+    with translate_errors(OSError, path):
+        return compute_digest(b"".join(path.read_bytes().split()))  # A copy may have other line endings.
+
+
+def _raise_unless_damage(error: BaseException | None) -> None:
+    """Raise `error` if the file may be intact, since no later run would list its versions again."""
+    if isinstance(error, OSError) and errno.errorcode.get(error.errno or 0) not in DAMAGE_ERROR_NAMES:
+        raise error
+
+
 async def _keep_earlier_versions(read_blob: BlobReader, view: View, directory: Path) -> View:
     """Return `view` without any pruning since the last backup in `directory`, which has those versions."""
     try:
         previous = read_manifest(directory)
-    except InputError:
+    except InputError as error:
         if not (directory / MANIFEST_FILE_NAME).exists():
             return view
+        _raise_unless_damage(error.__cause__)
         control = replace(view.control, pruned_round_id=0, oldest_version=0)  # Only the files can tell.
         return replace(view, control=await _omit_lost_versions(read_blob, view, control, directory))
     control = replace(
@@ -128,9 +143,8 @@ async def _omit_lost_versions(read_blob: BlobReader, view: View, kept: Control, 
             except BlobNotFoundError:
                 return intact
             except OSError as error:
-                if errno.errorcode.get(error.errno or 0) in DAMAGE_ERROR_NAMES:
-                    return intact
-                raise  # The file may be intact, and no later run would list its version again.
+                _raise_unless_damage(error)
+                return intact
             if model.values:
                 oldest_version = max(model.version, kept.oldest_version)
                 intact = replace(kept, pruned_round_id=model.round_id, oldest_version=oldest_version)

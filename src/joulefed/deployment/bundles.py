@@ -93,7 +93,7 @@ class Deployment:
         """Write the bundle of a person or a program, and return the path of its configuration."""
         check_subject_name("name", name)
         path = self.get_client_config_path(name)
-        if self._has_unrevoked_certificate(path.parent):
+        if path.exists() and self._has_unrevoked_certificate(path.parent):  # `path` is written last.
             raise InputError(f"name={name!r} already has the bundle {path.parent}")
         self.authority.issue_certificate(path.parent, role, name)
         config = ClientConfig(**self._get_client_fields(path.parent))
@@ -112,6 +112,7 @@ class Deployment:
             if needs_certificate:
                 name, farm_id = config.gateway_id, config.farm_id
                 self.authority.issue_certificate(path.parent, Role.GATEWAY, name, farm_id=farm_id)
+            if needs_certificate or not path.exists():
                 MembershipCache(config).adopt_membership(membership)
             save_config(path, config)
             write_systemd_unit(path.parent, Role.GATEWAY)

@@ -39,14 +39,11 @@ def run_command(
         await send_renewals(deployment.authority, client)
         await send_replica_expiries(deployment.authority, client)
 
-    if gateway_directory.exists():
-        try:
-            call_cluster(config_path, update_cluster)
-            is_sent = True
-        except UnavailableError as error:  # The replicas may need their new certificates first.
-            print_notes(
-                [f"no gateway is renewed until you repeat this command on a running cluster: {error}"]
-            )
+    try:
+        call_cluster(config_path, update_cluster)
+        is_sent = True
+    except UnavailableError as error:  # The replicas may need their new certificates first.
+        print_notes([f"no gateway is renewed until you repeat this command on a running cluster: {error}"])
     if as_json:
         print_json({"renewed": directories, "is_sent": is_sent})
         return

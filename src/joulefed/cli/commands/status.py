@@ -4,6 +4,8 @@ from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec.structs import asdict
+
 from joulefed.cli.connection import call_cluster, load_client_config
 from joulefed.cli.output import ConfigOption, JsonOption, print_json, print_table
 from joulefed.client.operator import OperatorClient
@@ -14,7 +16,7 @@ from joulefed.protocol.operator import ClusterStatus, ReplicaStatus
 def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
     """Show the leader, the newest round and version, and each replica's state."""
     try:
-        status = call_cluster(config, lambda client: _fetch_status(client, config))
+        status, is_checked = call_cluster(config, lambda client: _fetch_status(client, config))
     except UnavailableError:
         replicas = call_cluster(config, OperatorClient.get_replicas)
         if as_json:
@@ -26,18 +28,19 @@ def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
             _print_replicas(replicas)
         raise
     if as_json:
-        print_json(status)
+        print_json(status if is_checked else asdict(status) | dict.fromkeys(("round_id", "model_version")))
         return
+    round_id, version = (status.round_id, status.model_version) if is_checked else ("-", "-")
     schedule = "paused" if status.is_paused else f"in {status.next_round_after_s:.0f} s"
     print(f"leader   {status.leader or '-'}")
-    print(f"version  {status.model_version}{' (provisional)' * status.awaits_revocations}")
+    print(f"version  {version}{' (provisional)' * status.awaits_revocations}")
     progress = f", {status.update_count} of {status.quorum} updates" if status.quorum else " without training"
     state = (
         f"announced, opens in {-status.elapsed_s:.0f} s"
         if status.elapsed_s < 0 and not status.phase.has_ended
         else status.phase
     )
-    print(f"round    {status.round_id}, {state}{progress}")
+    print(f"round    {round_id}, {state}{progress}")
     if status.warning:
         print(f"warning  {status.warning}")
     print(f"next     {schedule}")
@@ -54,19 +57,23 @@ def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
     _print_replicas(status.replicas)
 
 
-async def _fetch_status(client: OperatorClient, config_path: Path) -> ClusterStatus:
-    """Complete a restore first if the cluster directory shows that its provisional version is too low."""
+async def _fetch_status(client: OperatorClient, config_path: Path) -> tuple[ClusterStatus, bool]:
+    """Return the status, and False if its version may be lower than one from before a restore.
+
+    Only the cluster directory can tell. If it shows that, the restore is completed first.
+    """
     status = await client.get_status()
     if status.awaits_revocations:
         from joulefed.deployment import access  # Slow to import.
 
         with suppress(JoulefedError, PermissionError):  # The status itself shows the pending restore.
-            if (authority := access.find_authority(config_path)) and status.round_id < (
-                await access.choose_final_round_id(authority, client, status.round_id, status.command_count)
-            ):
-                await access.revoke_serials(authority, load_client_config(config_path), [])
-                return await client.get_status()
-    return status
+            if authority := access.find_authority(config_path):
+                round_id, command_count = status.round_id, status.command_count
+                if round_id < await access.choose_final_round_id(authority, client, round_id, command_count):
+                    await access.revoke_serials(authority, load_client_config(config_path), [])
+                    status = await client.get_status()
+                return status, True
+    return status, not status.awaits_revocations
 
 
 def _print_replicas(replicas: Sequence[ReplicaStatus]) -> None:

@@ -218,6 +218,7 @@ class BackupView(View, frozen=True, kw_only=True):
     """A view, and the only state of the partitions that a restore keeps."""
 
     label_key_ids: dict[str, int] = msgspec.field(default_factory=dict)  # By farm.
+    authority_digest: str | None = None  # Of the cluster's root certificates. Release 0.3.0 wrote none.
 
 
 def parse_view(snapshot: Snapshot, previous: View | None = None) -> View:
