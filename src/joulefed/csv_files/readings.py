@@ -35,6 +35,10 @@ _DEVICE_COLUMNS = [
 ]
 
 
+class NoKnownSensorError(InputError):
+    """No row of the file belongs to one of `known_ids`."""
+
+
 def load_readings(
     path: Path,
     trainer: ChannelDeclarations,
@@ -163,7 +167,7 @@ def _select_sensors(
     rows = [row for row, sensor_id in enumerate(sensor_ids) if sensor_id in known_ids]
     if not rows:
         expected = f"sensor_id={min(known_ids)!r}" if len(known_ids) == 1 else "the id of an enrolled sensor"
-        raise InputError(f"{sheet.path}: no row has {expected}; the first has {sensor_ids[0]!r}")
+        raise NoKnownSensorError(f"{sheet.path}: no row has {expected}; the first has {sensor_ids[0]!r}")
     sheet.add_note(
         f"skipped {sheet.row_count - len(rows)} row(s) of {len(unknown_ids)} unenrolled sensor(s), "
         f"such as {min(unknown_ids)!r}"

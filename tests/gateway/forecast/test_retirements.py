@@ -139,3 +139,6 @@ async def test_invalid_row_of_a_retired_sensor_does_not_refuse_the_rows_of_other
     path.write_text(f"{text}new,2025-05-01T10:00:00Z,18,80\n")
     assert ReadingsFile(config, path, None, (), notes).import_rows().keys() == {"new"}
     assert "row 2, column" in notes[-1]
+    path.write_text(f"{text}new,2025-05-01T10:00:00Z,18,ERR\n")
+    with pytest.raises(InputError, match="row 3, column"):
+        ReadingsFile(config, path, None, (), []).import_rows()

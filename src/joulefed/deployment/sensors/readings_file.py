@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 
 from joulefed.csv_files.ids import normalize_id, resolve_spellings
-from joulefed.csv_files.readings import load_readings
+from joulefed.csv_files.readings import NoKnownSensorError, load_readings
 from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore
@@ -81,7 +81,7 @@ class ReadingsFile:
         except InputError as error:
             if self._retirement_times_s:
                 del self.notes[note_count:]
-                with suppress(InputError):
+                with suppress(NoKnownSensorError):
                     by_sensor = self._parse_rows(self._enrolled_ids, allow_skipped_times)
                     self.notes.append(f"skipped the rows of all retired sensors, because of {error}")
                     return by_sensor
