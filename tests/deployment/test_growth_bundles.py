@@ -6,13 +6,13 @@ import pytest
 
 from joulefed.cli.connection import load_client_config
 from joulefed.client import operator
-from joulefed.deployment import members
+from joulefed.deployment import access, members
 from joulefed.deployment.bundles import Deployment
 from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.identity import Role
 from joulefed.protocol.membership import Member, Membership, MemberState, ReplicaAddress
-from joulefed.protocol.operator import Fleet, GatewayLoad, ReplicaStatus
+from joulefed.protocol.operator import FarmStatus, Fleet, GatewayLoad, ReplicaStatus
 from tests.support.in_process_cli import run_for_json
 
 GATEWAY_ROW = {"farm_id": "farm", "gateway_id": "g"}
@@ -76,14 +76,13 @@ async def test_only_an_outdated_gateway_holds_up_the_removal_of_a_joining_replic
         ReplicaStatus(item.name, item.name == "replica-1", "", "", (), item.state)
         for item in client.membership.members
     ]
-    gateway = GatewayLoad("g", 1, 0, replica_names=("replica-1",), has_relayed_check_in=True)
+    gateway = GatewayLoad("g", 1, 0, replica_names=("replica-1",))
     client.get_fleet.return_value = Fleet([AsyncMock(farm_id="farm", gateways=[gateway])], [])
     client.fetch_gateway_generations.return_value = {("farm", "g"): generation}
     with pytest.raises(InputError, match=message):
         await members.remove_replica(deployment, client, "replica-2", print)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="growth-skips-gateway-after-restore")
 async def test_growth_waits_for_a_gateway_that_a_restore_has_forgotten(deployment, monkeypatch):
     monkeypatch.setattr(members, "GATEWAY_TIMEOUT_S", 0.0)
     deployment.enroll_gateways([GATEWAY_ROW])
@@ -93,3 +92,46 @@ async def test_growth_waits_for_a_gateway_that_a_restore_has_forgotten(deploymen
     client.add_replica.return_value = build_membership(1, {1: "active", 2: "registered"})
     with pytest.raises(JoulefedError, match="must first store"):
         await members.add_replica(deployment, client, build_address(2))
+
+
+def build_pilot_client(gateways=(), **fleet_fields):
+    client = AsyncMock(membership=build_membership(0, {1: "active"}))
+    farm = FarmStatus("farm", 0, 0, None, True, list(gateways))
+    client.get_fleet.return_value = Fleet([farm], [], **fleet_fields)
+    client.fetch_gateway_generations.return_value = {}
+    client.add_replica.return_value = build_membership(1, {1: "active", 2: "registered"})
+    return client
+
+
+@pytest.mark.parametrize(
+    ("gateways", "is_restored"),
+    [
+        pytest.param([], True, id="restore"),
+        pytest.param([GatewayLoad(str(n), 1, 0, is_revoked=True) for n in range(16)], False, id="full farm"),
+        pytest.param([GatewayLoad("g", 1, 0)], False, id="entry without time or serial"),
+        pytest.param([GatewayLoad("g", 1, 0, last_contact_s=1.0, protocol_version=2)], False, id="0.2.0"),
+    ],
+)
+async def test_growth_registers_nothing_until_the_gateway_is_revoked(
+    deployment, monkeypatch, gateways, is_restored
+):
+    monkeypatch.setattr(members, "GATEWAY_TIMEOUT_S", 0.0)
+    deployment.enroll_gateways([GATEWAY_ROW])
+    client = build_pilot_client(gateways, is_restored=is_restored)
+    with pytest.raises(InputError, match=r"1 gateway.*'g' of farm 'farm'"):
+        await members.add_replica(deployment, client, build_address(2))
+    client.add_replica.assert_not_called()
+    deployment.authority.record_revocation(*access.find_gateway_serials(deployment.authority, "farm", "g"))
+    assert await members.add_replica(deployment, client, build_address(2)) == "replica-2"
+
+
+async def test_growth_skips_an_uninstalled_gateway_only_if_enrolled_after_the_last_restore(
+    deployment, monkeypatch
+):
+    monkeypatch.setattr(members, "GATEWAY_TIMEOUT_S", 0.0)
+    access._get_restore_record_path(deployment.authority, 7).touch()
+    deployment.enroll_gateways([GATEWAY_ROW])
+    first, second = (build_pilot_client(is_restored=True, restored_round_id=n) for n in (7, 8))
+    with pytest.raises(InputError, match="must first store"):
+        await members.add_replica(deployment, second, build_address(2))
+    assert await members.add_replica(deployment, first, build_address(2)) == "replica-2"

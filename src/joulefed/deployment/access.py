@@ -41,7 +41,7 @@ from joulefed.protocol.operator import (
     Revocation,
 )
 from joulefed.runtime.filenames import encode_file_name
-from joulefed.runtime.fsync import sync_path
+from joulefed.runtime.fsync import replace_file, sync_path
 from joulefed.runtime.output_files import write_output_file
 
 SERIALS_PER_REQUEST = 1000
@@ -168,7 +168,22 @@ async def _complete_restore(authority: Authority, client: OperatorClient) -> Non
         await _send_unknown_key_farms(authority, client, view.control)
     round_id = await choose_final_round_id(authority, client, view.round.round_id, view.commands.count)
     _record_high_water_mark(authority, HighWaterMark(round_id, frozenset(authority.list_revoked_serials())))
+    serials = "\n".join(map(get_serial, authority.list_certificates()))
+    with suppress(OSError):
+        replace_file(_get_restore_record_path(authority, round_id), serials.encode())
     await _send_revocations(authority, client, True, round_id if round_id > view.round.round_id else 0)
+
+
+def _get_restore_record_path(authority: Authority, restored_round_id: int) -> Path:
+    return authority.directory / f"issued-before-restore-{restored_round_id}"
+
+
+def read_serials_before_restore(authority: Authority, restored_round_id: int) -> set[str]:
+    """Return the serial numbers that were issued before the restore; all of them if it left no record."""
+    try:
+        return set(_get_restore_record_path(authority, restored_round_id).read_text().split())
+    except (OSError, UnicodeError):
+        return set(map(get_serial, authority.list_certificates()))
 
 
 async def _send_unknown_key_farms(authority: Authority, client: OperatorClient, control: Control) -> None:

@@ -37,6 +37,14 @@ def list_gateways(fleet: Fleet, config_path: Path) -> list[tuple[str, GatewayLoa
     """
     gateways = {(farm.farm_id, item.gateway_id): item for farm in fleet.farms for item in farm.gateways}
     authority = find_authority(config_path)
+    if authority and any(item.certificate_serial is None for item in gateways.values()):
+        # Release 0.1.0 recorded no serial number, so the cluster cannot tell that the gateway is revoked.
+        revoked_keys, valid_keys = set[tuple[str, str]](), set[tuple[str, str]]()
+        for item in map(get_identity, authority.list_certificates()):
+            (revoked_keys if authority.is_revoked(item.serial) else valid_keys).add((item.farm_id, item.name))
+        for key in (revoked_keys - valid_keys) & gateways.keys():
+            if gateways[key].certificate_serial is None:
+                gateways[key] = replace(gateways[key], is_revoked=True)
     for certificates in authority.group_unrevoked_by_key(Role.GATEWAY) if authority else ():
         identities = list(map(get_identity, certificates))
         for identity in identities:

@@ -8,14 +8,16 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from joulefed.client.operator import OperatorClient
+from joulefed.deployment.access import read_serials_before_restore
 from joulefed.deployment.bundles import Deployment
-from joulefed.deployment.certificates import get_identity
+from joulefed.deployment.certificates import Authority, get_identity, get_serial
 from joulefed.deployment.fleet_checks import MAX_SILENCE_S, list_gateways
 from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.identity import Role
 from joulefed.protocol.membership import Membership, MemberState, ReplicaAddress, count_required_witnesses
-from joulefed.protocol.operator import GatewayLoad, ReplicaStatus
+from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM
+from joulefed.protocol.operator import Fleet, GatewayLoad, ReplicaStatus
 
 POLL_INTERVAL_S = 0.3
 GATEWAY_TIMEOUT_S = 60.0
@@ -51,7 +53,7 @@ async def add_replica(deployment: Deployment, client: OperatorClient, address: R
         len(names), bundle_count, len(client.membership.owner_names)
     )
     if needs_gateways:
-        _require_contact(address.name, await _list_exposed_gateways(deployment, client, names))
+        await _require_contact(deployment, client, address.name, names)
     membership = await client.add_replica(address)
     deployment.record_membership(membership)
     if needs_gateways:  # Without its bundle, the replica cannot join.
@@ -128,19 +130,16 @@ async def _list_exposed_gateways(
     """Return, by description, the gateways that know so few of `names` that all could be old machines.
 
     Those would serve without the others. A gateway refuses them only if it has a newer member list.
-    `storage/pilot_marker.py` protects the gateways that have never relayed a check-in.
+    `storage/pilot_marker.py` protects the gateways that have never connected.
     """
     fleet, generations = await client.get_fleet(), await client.fetch_gateway_generations()
-    keys = {
-        (farm.farm_id, item.gateway_id)
-        for farm in fleet.farms
-        for item in farm.gateways
-        if item.has_relayed_check_in
-    }
+    keys = _list_possibly_connected_gateways(deployment.authority, fleet)
     exposed, staying_names = {}, names - client.membership.select_names(*LEAVING_STATES)
     for farm_id, item in list_gateways(fleet, deployment.get_client_config_path()):
         if (key := (farm_id, item.gateway_id)) in keys and not item.is_revoked:
-            generation = max(item.member_generation or 0, generations.get(key, 0))
+            generation = item.member_generation
+            if key in generations:
+                generation = max(generation or 0, generations[key])
             known_names = _read_known_names(deployment, farm_id, item)
             if generation == client.membership.generation:
                 known_names = {address.name for address in client.membership.addresses}
@@ -151,6 +150,26 @@ async def _list_exposed_gateways(
     return exposed
 
 
+def _list_possibly_connected_gateways(authority: Authority, fleet: Fleet) -> set[tuple[str, str]]:
+    """Return the farm and id of each unrevoked gateway, unless `fleet` proves that it has never connected.
+
+    A restore forgets every gateway, and a full farm the one whose slot another has taken.
+    """
+    keys = {
+        (farm.farm_id, item.gateway_id)
+        for farm in fleet.farms
+        for item in farm.gateways
+        if not item.is_revoked
+    }
+    full_farm_ids = {farm.farm_id for farm in fleet.farms if len(farm.gateways) >= MAX_GATEWAYS_PER_FARM}
+    serials = read_serials_before_restore(authority, fleet.restored_round_id) if fleet.is_restored else set()
+    for certificates in authority.group_unrevoked_by_key(Role.GATEWAY):
+        identity = get_identity(certificates[0])
+        if identity.farm_id in full_farm_ids or not serials.isdisjoint(map(get_serial, certificates)):
+            keys.add((identity.farm_id, identity.name))
+    return keys
+
+
 def _read_known_names(deployment: Deployment, farm_id: str, gateway: GatewayLoad) -> set[str]:
     """Return the members that `gateway` has declared, or else those that had joined at its enrollment."""
     if gateway.replica_names or not (config := deployment.read_gateway_config(farm_id, gateway.gateway_id)):
@@ -158,11 +177,30 @@ def _read_known_names(deployment: Deployment, farm_id: str, gateway: GatewayLoad
     return {item.name for item in MembershipCache(config).membership.addresses if item in config.replicas}
 
 
-def _require_contact(name: str, gateways: dict[str, GatewayLoad]) -> None:
-    if absent := [
-        description for description, item in gateways.items() if (item.last_contact_s or 0.0) > MAX_SILENCE_S
-    ]:
-        raise InputError(f"cannot add {name}: {_describe_uninformed_gateways(absent)}")
+async def _require_contact(
+    deployment: Deployment, client: OperatorClient, name: str, names: set[str]
+) -> None:
+    """Raise InputError, before `name` is registered, if a gateway is not expected to store the new list."""
+    deadline_s = time.monotonic() + GATEWAY_TIMEOUT_S
+    while True:
+        gateways = await _list_exposed_gateways(deployment, client, names)
+        unable = [key for key, item in gateways.items() if _is_silent_or_too_old(item)]
+        absent = [  # Just after a restore, these may still be reconnecting.
+            key
+            for key, item in gateways.items()
+            if item.last_contact_s is None and item.member_generation is None and key not in unable
+        ]
+        if unable or (absent and time.monotonic() >= deadline_s):
+            raise InputError(f"cannot add {name}: {_describe_uninformed_gateways(unable + absent)}")
+        if not absent:
+            return
+        await asyncio.sleep(POLL_INTERVAL_S)
+
+
+def _is_silent_or_too_old(gateway: GatewayLoad) -> bool:
+    """Release 0.3.0 is the first to store a list. It has the protocol of 0.2.0, but declares its release."""
+    is_too_old = gateway.protocol_version in (1, 2) and not (gateway.release or gateway.member_generation)
+    return is_too_old or gateway.is_outdated or (gateway.last_contact_s or 0.0) > MAX_SILENCE_S
 
 
 async def _wait_for_gateways(

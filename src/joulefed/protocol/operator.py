@@ -317,7 +317,7 @@ class GatewayLoad(Result, frozen=True):
     backhaul_bps: float | None = None
     backhaul_rtt_s: float | None = None
     member_generation: int | None = None
-    has_relayed_check_in: bool = False
+    protocol_version: int | None = None  # Of its newest `Connect`.
 
 
 class GatewayGenerations(Result, frozen=True):
@@ -339,6 +339,7 @@ class Fleet(Result, frozen=True):
     energy_counts: list[int]  # Sensors per budget bin; bin i starts at energy_bin_edges_j[i].
     energy_bin_edges_j: tuple[float, ...] = ENERGY_BIN_EDGES_J
     is_restored: bool = False  # If so, `farms` has only the gateways that have connected since the restore.
+    restored_round_id: int = 0
 
 
 class BatteryState(StrEnum):

@@ -15,6 +15,7 @@ from joulefed.protocol.membership import Member, Membership
 from joulefed.runtime.fsync import sync_path
 from joulefed.storage.factory import SQLITE_FILE_NAME
 from joulefed.storage.metadata import increment_epoch
+from joulefed.storage.pilot_marker import record_bootstrap
 from joulefed.storage.sqlite_store import SqliteStore
 from joulefed.supervisor.directory_lock import LOCK_FILE_NAME, lock_data_directory
 from joulefed.supervisor.etcd.data import EtcdData
@@ -30,7 +31,7 @@ def bootstrap_replica(config: ReplicaConfig) -> None:
     again by mistake as one with an empty disk.
     """
     with initialize_data_directory(config, origin="new"):
-        pass
+        record_bootstrap(config)
 
 
 @contextlib.contextmanager

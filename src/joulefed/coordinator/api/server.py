@@ -140,6 +140,8 @@ class Server:
         self._renewals.add_stream(stream, sender.serial)
         if role is Role.GATEWAY:
             self._gateway_streams[stream] = sender
+            # No gateway states generation 0.
+            self._gateway_generations.farms.setdefault(sender.farm_id, {}).setdefault(sender.name, 0)
             stream.record_stored_generation = partial(self._record_generation, sender)
         return stream
 

@@ -102,7 +102,7 @@ def _describe_gateway(
         last_contact_s=min((max(now_s - at_s, 0.0) for at_s in contacts_s if at_s is not None), default=None),
         certificate_serial=entry.serial or None,
         certificate_expiry_unix_s=entry.certificate_expiry_unix_s or None,
-        has_relayed_check_in=contacts_s[0] is not None,
+        protocol_version=entry.protocol_version,
         is_revoked=entry.serial in revoked_serials,
         **(asdict(entry.health) if entry.health else {}),
     )

@@ -44,6 +44,7 @@ class GateStatus(msgspec.Struct, frozen=True):
     disk_error: str = ""  # Why it cannot store blobs.
     disk: Disk = Disk()  # At its last inspection.
     etcd_error: str = ""  # Why its running etcd member counts in no majority.
+    admits_new_gateways: bool = False  # See `storage/pilot_marker.py`.
 
 
 class PositionReport(msgspec.Struct, frozen=True):

@@ -40,7 +40,7 @@ from joulefed.storage.metadata import (
     increment_epoch,
     parse_membership,
 )
-from joulefed.storage.pilot_marker import get_pilot_marker_path
+from joulefed.storage.pilot_marker import get_pilot_marker_path, has_rebooted_since_bootstrap
 from joulefed.storage.sqlite_store import SqliteStore
 from joulefed.supervisor.disk_probe import find_disk_error
 from joulefed.supervisor.start_gate.client import GateClient, GateStatus, PeerStatuses
@@ -137,7 +137,13 @@ class GateDriver(ABC):
             self.is_rebuilding,
             self._disk_error if self.state.phase is Phase.SERVING else "",
             etcd_error=self._etcd_error if self.state.phase is Phase.SERVING else "",
+            admits_new_gateways=self.state.phase is Phase.SERVING and not self._is_unconfirmed(),
         )
+
+    def _is_unconfirmed(self) -> bool:
+        with contextlib.suppress(OSError):
+            return get_pilot_marker_path(self.config).exists()
+        return True
 
     def adopt_membership(self, membership: Membership | None) -> None:
         """Keep `membership` if it is the newest. Only a committed list may be passed."""
@@ -217,7 +223,7 @@ class GateDriver(ABC):
         """End a catch-up. Machines from before a growth permit each other's start, so ask the later ones."""
         is_restart = ROUND_KEY in await retry_until_available(self.read_metadata)
         is_current = self.has_current_members or self.state.is_disk_complete
-        if is_restart and not is_current and len(self.membership.members) == 1:
+        if not is_current and (is_restart or has_rebooted_since_bootstrap(self.config)):
             get_pilot_marker_path(self.config).touch()
         while self.membership.can_be_outgrown and not is_current:
             peers = [member.address for member in self.membership.members if member.name != self.config.name]
@@ -243,8 +249,22 @@ class GateDriver(ABC):
             self._workers.wait_for_exit(self._record_complete_disk),
             self._follow_metadata(partition_count),
             self._probe_disk(),
+            self._adopt_confirmation(),
             *([self._probe_etcd(self.store)] if isinstance(self.store, EtcdStore) else []),
         )
+
+    async def _adopt_confirmation(self) -> NoReturn:
+        """A request that confirms one replica confirms all, and so does a peer that has kept running."""
+        while True:
+            if self._is_unconfirmed():
+                statuses = await self.client.fetch_statuses(self.peers)
+                if any(
+                    status.admits_new_gateways and status.membership == self.membership
+                    for status in statuses.replies.values()
+                ):
+                    with contextlib.suppress(OSError):
+                        get_pilot_marker_path(self.config).unlink()
+            await asyncio.sleep(METADATA_POLL_INTERVAL_S)
 
     async def _probe_disk(self) -> NoReturn:
         while True:

@@ -66,7 +66,7 @@ class GatewayService:
         self._registries = BlobCache(partial(_read_registry, worker.blobs.read_blob), capacity=1)
         self._request_counts: Counter[str] = Counter()
         self._marker_path = get_pilot_marker_path(worker.config)
-        self._is_confirmed = len(worker.membership.members) > 1
+        self._is_confirmed = False
         self._waiting_serials: set[str] = set()
         self._watches = RoundWatches(worker.tracker, self._find_denial)
         self.forwarder = Forwarder(worker, self._route_request)
@@ -182,15 +182,12 @@ class GatewayService:
             )
 
     def _must_wait_for_witness(self, registry: Registry, sender: Identity, request: Request) -> bool:
-        """Return whether `request` is a new gateway's write to a pilot that may be an old snapshot."""
+        """Return whether `request` is a new gateway's write to a replica that may be an old snapshot."""
         if self._is_confirmed:
             return False
         gateway = registry.find_gateway(sender.farm_id, sender.name)
-        if (
-            gateway is not None
-            and gateway.entry.serial == sender.serial  # A growth does not wait for a later enrollment.
-            and registry.last_check_in_at_s[gateway.index] is not None
-        ):
+        # A growth does not wait for a later enrollment, which has another serial number.
+        if gateway is not None and gateway.entry.serial == sender.serial:
             with suppress(OSError):
                 self._marker_path.unlink()
         self._is_confirmed = not self._marker_path.exists()
@@ -201,7 +198,7 @@ class GatewayService:
                 "new_gateway_waits",
                 farm_id=sender.farm_id,
                 gateway_id=sender.name,
-                error="this pilot has restarted, and could be a snapshot from before a growth",
+                error="all replicas have restarted, and could be snapshots from before a growth",
                 fix="run `joulefed status` with the operator's bundle, or let an earlier gateway connect",
             )
         return must_wait

@@ -122,8 +122,8 @@ class Queries:
         parts = await self._ask_owners(endpoints.PARTITION_FLEET, parameters)
         farms = sorted((farm for part in parts for farm in part.farms), key=lambda farm: farm.farm_id)
         energy_counts = list(map(sum, zip(*(part.energy_counts for part in parts), strict=True)))
-        is_restored = self._tracker.view.control.restored_round_id > 0
-        return operator.Fleet(farms, energy_counts, is_restored=is_restored)
+        round_id = self._tracker.view.control.restored_round_id
+        return operator.Fleet(farms, energy_counts, is_restored=round_id > 0, restored_round_id=round_id)
 
     async def explain_sensors(self, query: operator.SensorQuery) -> operator.SensorList:
         """Return the budget, the costs and the last decision of a sensor, or of a farm's sensors."""
