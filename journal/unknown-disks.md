@@ -33,5 +33,5 @@ The list of messages that mean a lack of a resource is no return to the earlier 
 The test suite makes one replica unreadable, with an unknown position: 308,130 states. With a known position too there were 418,566. With all three unreadable, it did not end in 300 s,
 so that is left to `benchmarks/member_models.py`: of its 2,558,013 states, none loses a write, and all can recover. The first run reported stuck states, which were the model's own: its collector never asked again after finding no group.
 
-`growth_model.py` adds [machines that return to a snapshot with their bundles](bug-pilot-snapshot-acknowledges-lost-batch.md), for a gateway that has relayed a check-in. With the rules of 0.3.0, or without either of its two waits, it loses a write.
+`growth_model.py` adds [machines that return to a snapshot with their bundles](bug-pilot-snapshot-acknowledges-lost-batch.md), for a gateway that has connected. With the rules of 0.3.0, or without either of its two waits, it loses a write.
 With six names it has 1,162,592 states, of which none loses a write. Seven were not run. 5,000 schedules of `cluster_model.py` all recovered with [the rule for two old machines](bug-two-old-machines-block-five-replicas.md).

@@ -92,6 +92,15 @@ async def test_snapshot_does_not_admit_a_gateway_that_is_revoked_later(running):
 
 
 @HAS_NO_FIX
+async def test_gateway_that_is_revoked_later_does_not_confirm_a_snapshot(running):
+    await is_admitted(worker := running[0], GATEWAY)
+    is_awaited = is_awaited_by_growth(worker.owner.partition, worker.tracker.view, NEW_GATEWAY)
+    await start_supervisor(worker.config)
+    await is_admitted(worker, GATEWAY)  # The snapshot lacks its revocation.
+    assert is_awaited or not await is_admitted(worker, NEW_GATEWAY)
+
+
+@HAS_NO_FIX
 async def test_snapshot_with_the_memory_does_not_admit_a_new_gateway(running):
     worker = running[0]
     is_awaited = is_awaited_by_growth(worker.owner.partition, worker.tracker.view, NEW_GATEWAY)

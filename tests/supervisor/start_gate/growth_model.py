@@ -2,7 +2,7 @@
 
 The other models keep each bundle, so their replicas always know their peers. Here the machines of an earlier
 list form a cluster of their own, which loses whatever it acknowledges. The operator adds and removes replicas
-in any order. The gateway has relayed a check-in, and connects again at any time, or never.
+in any order. The gateway has connected once, and connects again at any time, or never.
 """
 
 from collections.abc import Iterator
