@@ -3,6 +3,7 @@ from msgspec.structs import replace
 
 from joulefed.protocol.messages import Accepted
 from joulefed.protocol.outcomes import DecisionReason, Mode, PolicyName, RoundPhase
+from tests.support.memory_farm import LOCAL_PROFILE, OFFLOAD_PROFILE, SENDERS, MemoryFarm
 from tests.support.memory_log import GATEWAY, MemoryLog, start_round
 from tests.support.messages import build_check_ins, build_constant_batch
 
@@ -58,3 +59,22 @@ def test_sensors_that_wait_for_a_batch_plan_get_no_job_after_a_quarantine():
     assert log.partition.position.counts.assigned_count >= 2
     decisions = log.send_request(build_check_ins("abc", sequence=1), SUSPECT).decisions
     assert {decision.mode for decision in decisions} == {Mode.SIT_OUT}
+
+
+@pytest.mark.parametrize("relay_id", SENDERS)
+@pytest.mark.parametrize("profile", [OFFLOAD_PROFILE, LOCAL_PROFILE], ids=["offload", "local"])
+def test_retry_in_a_quarantine_gets_its_assigned_job_if_it_is_affordable(profile, relay_id):
+    farm = MemoryFarm(profile)
+    assert (job := farm.request_decision()).mode is not Mode.SIT_OUT
+    set_quarantine(farm.log, GATEWAY.farm_id)
+    retry = farm.request_decision(relay_id, energy_j=farm.report.energy_j + 0.1)
+    assert (retry.mode, retry.gateway_id, retry.estimated_j) == (job.mode, job.gateway_id, job.estimated_j)
+    assert farm.request_decision(relay_id, energy_j=0.1).reason is DecisionReason.LOW_ENERGY
+
+
+def test_retry_in_a_quarantine_gets_no_job_at_a_revoked_gateway():
+    farm = MemoryFarm(OFFLOAD_PROFILE)
+    assert farm.request_decision().gateway_id == "g"
+    set_quarantine(farm.log, GATEWAY.farm_id)
+    farm.log.control = replace(farm.log.control, revoked_serials=frozenset({SENDERS["g"].serial}))
+    assert farm.request_decision("sibling").reason is DecisionReason.NO_LINK

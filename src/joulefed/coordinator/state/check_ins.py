@@ -16,6 +16,7 @@ from itertools import accumulate, pairwise
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from joulefed.coordinator.log.formats import PlanEntry
 from joulefed.coordinator.log.records import Control, View
@@ -84,8 +85,7 @@ def plan_check_ins(
     first_check_in_count = int(np.count_nonzero(ledger.reports.woke_at_s[asleep] < np.inf))
 
     with ledger.trial():  # The log does not record `control`, so its effect must not remain in the ledger.
-        excluded = np.array(partition.registry.list_excluded_gateways(view.control), np.int64)
-        ledger.gateways.write_rows(excluded, is_disabled=True)
+        _disable_excluded_gateways(partition, view.control)
         plan, planner_error = _build_plan(partition, view, reports, now_s)
         reasons = plan.decisions["reason"]
         np.copyto(reasons, exclusions, where=(exclusions >= 0) & (reasons == DecisionReason.NO_LABELS.value))
@@ -111,6 +111,15 @@ def plan_check_ins(
         tuple(lost_sensors.tolist()),
         planner_error,
     )
+
+
+def _disable_excluded_gateways(partition: Partition, control: Control) -> None:
+    ledger, list_gateways = partition.ledger, partition.registry.list_excluded_gateways
+    revoked = np.array(list_gateways(replace(control, quarantined_farm_ids=frozenset())), np.int64)
+    ledger.gateways.write_rows(revoked, is_disabled=True)
+    quarantined = np.array(list_gateways(replace(control, revoked_serials=frozenset())), np.int64)
+    ledger.quarantined_gateways = quarantined[~ledger.gateways.is_disabled[quarantined]]
+    ledger.gateways.write_rows(ledger.quarantined_gateways, is_disabled=True)
 
 
 def _is_pause_long(ledger: Ledger, time_s: float, round_index: int = -1) -> bool:

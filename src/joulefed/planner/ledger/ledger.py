@@ -83,6 +83,8 @@ class Ledger:
         self.drain_rates: list[list[float]] = []  # Of the newest rounds; see energy.py.
         self.spec: RoundSpec | None = None  # From a round's announcement until its end.
         self.accepted_count = 0
+        # Disabled only for new jobs. The coordinator sets them before each plan, and no checkpoint has them.
+        self.quarantined_gateways: Indexes = np.empty(0, np.int64)
         self.farms = FarmTable()
         self.gateways = GatewayTable(1)  # So that a masked lookup of gateway -1 is always in range.
         self.expiries = ExpiryTable(ROUND_HISTORY_LENGTH)

@@ -33,7 +33,9 @@ def repeat_jobs(ledger: Ledger, decisions: Records, now_s: float) -> None:
     # The job keeps its upload limit at any relay, but a report without `missing_bytes` receives no limit.
     limits_bytes = jobs["upload_limit_bytes"] * (balances.missing_bytes > 0)
     balances = balances._replace(relays=jobs["gateway"], missing_bytes=limits_bytes)
-    costs = compute_costs(ledger, balances, np.ones(ledger.gateways.row_count, bool))
+    with ledger.trial():
+        ledger.gateways.write_rows(ledger.quarantined_gateways, is_disabled=False)
+        costs = compute_costs(ledger, balances, np.ones(ledger.gateways.row_count, bool))
     cells = np.arange(len(rows)), ledger.gateways.slot[jobs["gateway"]]
     is_offload = jobs["mode"] == Mode.OFFLOAD.value
     cost_j = np.where(is_offload, costs.offload_j[cells], costs.local_j[cells])
