@@ -14,9 +14,10 @@ Status: no fix possible
   | A gateway was revoked before the growth, but still runs. | To the growth, it is dead. To the snapshot, it was never revoked, and the power was cut. |
   | Such a gateway, or an old client, confirms the snapshot, which then admits a *stale* gateway: one that it does not know, with a bundle from before the growth or release 0.2.0. | A gateway is installed after a power cut, while the others train. Accepting only operators would narrow this, but stop each such installation until a command. |
   | The snapshot includes the memory, or predates the first start and returns without a reboot, and a stale gateway connects. | The machine was only paused, or is new, and a gateway is installed. |
+  | Three or more machines, a whole earlier list, return to snapshots together, and a stale gateway connects. | All replicas lost power, and must resume with no operator. Only clusters of one or two give that up for a new gateway. |
   | The snapshot includes release 0.3.0 or earlier, and a stale gateway connects. | That release holds back no gateway. |
 
-  The same comparison shows why a restarted cluster that only new gateways reach needs an operator's request: without one, the growth would have to wait for gateways that are not installed.
+  The same comparison shows why a restarted pilot that only new gateways reach needs an operator's request: without one, the growth would have to wait for gateways that are not installed.
 - **Fix:** none that keeps both the pilot's restart and its growth. A client that keeps `members.json` gets the list with its first request, so once it has seen a version of the grown cluster, it never reads from the snapshot.
 - **What failed first:** the wait for every enrolled gateway, in cddf042.
 - **Cost:** none.

@@ -202,3 +202,15 @@ async def test_gateway_gets_the_list_from_a_replica_that_it_knows_as_registered(
         server.close()
         for stream in replica.streams:
             stream.abort_connection()
+
+
+async def test_idle_client_reconnects_to_a_pilot(connected, monkeypatch):
+    client, owner, _ = connected
+    monkeypatch.setattr(gateway, "RECONNECT_DELAY_S", 0.0)
+    membership = client._cache.membership
+    client._adopt_membership(membership.build_successor(members=membership.members[:1]))
+    for _ in range(3):
+        (stream := owner.streams[-1]).abort_connection()
+        await wait_until(
+            lambda stream=stream: owner.streams[-1] is not stream and owner.streams[-1].transport
+        )

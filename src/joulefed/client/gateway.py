@@ -69,6 +69,7 @@ class GatewayClient(AsyncClosable, StreamObserver):
         self._gathering_until_s = -math.inf
         self._list_requested_at_s = -math.inf
         self._list_urls: set[str] = set()  # Of the streams that only ask for a newer member list.
+        self._request_count = 0  # Without a final reply.
         self._is_closed = False
 
     async def close(self) -> None:
@@ -91,6 +92,13 @@ class GatewayClient(AsyncClosable, StreamObserver):
     async def send_request(self, request: messages.FetchModel) -> messages.ModelBlocks: ...
     async def send_request(self, request: Request) -> Reply:
         """Return the final reply, however long that takes, or raise `RequestRejectedError`."""
+        self._request_count += 1
+        try:
+            return await self._send_until_final(request)
+        finally:
+            self._request_count -= 1
+
+    async def _send_until_final(self, request: Request) -> Reply:
         started_at_s, attempt = time.monotonic(), request
         backoff = Backoff(BACKOFF_FRACTION, MAX_BACKOFF_S, BACKOFF_RESET_S)
         while (reply := await self._send_attempt(attempt)) is None or isinstance(reply, Retry):
@@ -162,7 +170,8 @@ class GatewayClient(AsyncClosable, StreamObserver):
             self.last_error = cause
         self._router.record_close(self._replicas[url], time.monotonic())
         self._run_actions()
-        if self._cache.membership.can_be_outgrown:
+        membership = self._cache.membership
+        if membership.can_be_outgrown or (len(membership.members) == 1 and not self._request_count):
             asyncio.get_running_loop().call_later(RECONNECT_DELAY_S, self._reconnect_if_idle)
 
     def _reconnect_if_idle(self) -> None:

@@ -48,7 +48,7 @@ async def start_supervisor(config, peer_count=0):
     return driver
 
 
-@pytest.mark.parametrize("peer_count", [0, 1, 2])
+@pytest.mark.parametrize("peer_count", [0, 1, pytest.param(2, marks=HAS_NO_FIX)])
 async def test_restart_holds_back_only_the_gateways_that_have_never_connected(running, peer_count):
     worker = running[0]
     assert await is_admitted(worker, GATEWAY)

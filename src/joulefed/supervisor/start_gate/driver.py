@@ -223,7 +223,9 @@ class GateDriver(ABC):
         """End a catch-up. Machines from before a growth permit each other's start, so ask the later ones."""
         is_restart = ROUND_KEY in await retry_until_available(self.read_metadata)
         is_current = self.has_current_members or self.state.is_disk_complete
-        if not is_current and (is_restart or has_rebooted_since_bootstrap(self.config)):
+        may_be_snapshot = not is_current and (is_restart or has_rebooted_since_bootstrap(self.config))
+        # Three or more must serve every gateway after a total outage, with no operator.
+        if may_be_snapshot and len(self.membership.owner_names) <= 2:
             get_pilot_marker_path(self.config).touch()
         while self.membership.can_be_outgrown and not is_current:
             peers = [member.address for member in self.membership.members if member.name != self.config.name]
