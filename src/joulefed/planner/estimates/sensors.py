@@ -98,8 +98,9 @@ class SensorPredictor:
         # A link that has appeared or vanished, or that of a new sensor, has no usual goodput.
         is_comparable = np.abs(errors) < 5
         log_goodput[sensors] = new - (1 - LINK_GAIN) * np.where(is_comparable, errors, 0)
-        if is_comparable.any():
-            ages_s = ledger.reports.woke_at_s[sensors] - ledger.reports.measured_at_s[sensors]
+        # `_arrivals` keeps a check-in whose commit has failed, for which the ledger has no times.
+        ages_s = ledger.reports.woke_at_s[sensors] - ledger.reports.measured_at_s[sensors]
+        if is_comparable.any() and len(ages_s := ages_s[np.isfinite(ages_s)]):
             statistics.report_age_s = float(np.clip(ages_s, 0.0, 1e6).mean())
 
     def _sample_check_ins(self) -> tuple[Indexes, Floats]:
