@@ -106,6 +106,19 @@ async def test_no_uplink_is_lost_to_a_failed_write_or_a_restart_of_either_side(
         await wait_for_offsets(gateway, list(range(51)))
 
 
+async def test_gateway_without_sensors_leaves_the_uplinks_with_the_broker(farm, tmp_path, port, events):
+    with Broker(tmp_path, port) as broker:
+        gateway = await farm.start_gateway(mqtt=MqttSettings(host=HOST, port=port))
+        await wait_until(lambda: select_events(events, "mqtt_subscribed"))
+        broker.publish_messages(map(build_uplink, range(50)))  # More than the broker sends unacknowledged.
+        await wait_until(lambda: select_events(events, "uplink_ignored"))
+        farm.enroll_sensors(SENSOR_ID, is_mqtt=True)
+        await wait_until(lambda: any(sensor.is_mqtt for sensor in gateway.farm.sensors))
+        broker.publish_messages([build_uplink(50)])
+        await wait_until(lambda: START_S + 50 in gateway.readings.read_range(SENSOR_ID).times_s)
+    assert len(gateway.readings.read_range(SENSOR_ID).times_s) == 51
+
+
 async def test_exception_in_a_callback_does_not_end_the_subscription(
     farm, tmp_path, port, events, monkeypatch
 ):

@@ -155,6 +155,7 @@ class UplinkSubscriber:
         self._pending_values = PendingValues(store)
         # (message id, QoS) of the queued readings. A list belongs to one connection.
         self._unacknowledged: list[tuple[int, int]] = []
+        self._has_deferred_messages = False  # They arrived while no sensor was enrolled.
         self._has_changes = asyncio.Event()
         self._warnings: dict[tuple[str, str], set[str]] = defaultdict(set)  # By event and sensor.
         self._warnings_expire_s = 0.0
@@ -176,6 +177,8 @@ class UplinkSubscriber:
         for sensor_id in sensor_ids:
             by_key.setdefault(normalize_id(sensor_id), []).append(sensor_id)
         self._sensor_ids = by_key
+        if self._has_deferred_messages:
+            self._has_changes.set()
         for sensor_id in set(self._sensor_errors).difference(*by_key.values()):
             self._sensor_errors.pop(sensor_id, None)
 
@@ -194,10 +197,12 @@ class UplinkSubscriber:
                 messages, count = self._unacknowledged, len(self._unacknowledged)
                 while not await asyncio.to_thread(self._store.flush_queue):
                     await asyncio.sleep(WRITE_RETRY_INTERVAL_S)
-                if truncation_count != self._store.truncation_count:
+                has_first_sensors = self._has_deferred_messages and bool(self._sensor_ids)
+                if truncation_count != self._store.truncation_count or has_first_sensors:
                     # Rows of these messages may be lost. A new connection gets them again.
                     await asyncio.to_thread(self._client.stop)
                     truncation_count, self._unacknowledged = self._store.truncation_count, []
+                    self._has_deferred_messages = False
                     self._client.start()
                 elif messages is self._unacknowledged:  # Otherwise the broker delivers them again.
                     for message_id, qos in messages[:count]:
@@ -300,12 +305,17 @@ class UplinkSubscriber:
                 "the broker sends with QoS 0, and so drops uplinks while the gateway is down: "
                 "set qos = 1 in ChirpStack's [integration.mqtt], or upgrade_outgoing_qos in Mosquitto",
             )
+        # A gateway that has lost `farm.sqlite` must not drain the broker's queue before the sensors' import.
+        is_deferred = not self._sensor_ids
         try:
             self._route_message(client, message.topic, bytes(message.payload))
         except Exception as error:  # The broker would resend the message forever, ahead of all later ones.
             self._record_ignored(str(error) if isinstance(error, InputError) else repr(error))
         if client is self._client and message.qos:
-            self._unacknowledged.append((message.mid, message.qos))
+            if is_deferred:
+                self._has_deferred_messages = True
+            else:
+                self._unacknowledged.append((message.mid, message.qos))
         self._loop.call_soon_threadsafe(self._has_changes.set)
 
     def _route_message(self, client: Client, topic: str, payload: bytes) -> None:
