@@ -30,3 +30,17 @@ def test_overlong_sensor_id_is_refused(tmp_path):
 def test_files_with_keys_are_private(tmp_path):
     with FarmStore(tmp_path):
         assert {path.stat().st_mode & 0o077 for path in tmp_path.iterdir()} == {0}
+
+
+def test_open_store_follows_an_import_after_its_file_was_removed(tmp_path):
+    with FarmStore(tmp_path) as running:
+        running.add_observations([("north", 1, 0.0)])
+        data_version = running.read_data_version()
+        (tmp_path / "farm.sqlite").unlink()
+        with FarmStore(tmp_path) as importing:
+            importing.add_observations([("north", 2, 0.0)])
+        assert running.read_data_version() != data_version
+        running.add_observations([("north", 3, 0.0)])
+        assert running.read_observations("north").times_s.tolist() == [2, 3]
+    with FarmStore(tmp_path) as restarted:
+        assert restarted.read_observations("north").times_s.tolist() == [2, 3]
