@@ -46,3 +46,8 @@ def test_unit_waits_for_the_clock_and_permits_any_data_directory(tmp_path):
     settings = dict(line.split("=", 1) for line in unit.splitlines() if "=" in line)
     assert "time-sync.target" in settings["After"] and "time-wait-sync" in settings["ExecStartPre"]
     assert settings["ProtectSystem"] == "full" and "ProtectHome" not in settings
+
+
+def test_unit_outlasts_a_child_process_that_runs_out_of_memory(tmp_path):
+    unit = create_replica_bundle(tmp_path, "127.0.0.1").with_name("joulefed-coordinator.service").read_text()
+    assert "OOMPolicy=continue" in unit.splitlines()

@@ -52,6 +52,21 @@ async def test_crash_spares_a_concurrent_call_and_cancellation_ends_it():
     await wait_until(lambda: not psutil.pid_exists(process_id))
 
 
+def has_ended(process):
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
+@pytest.mark.parametrize("has_exec", [False, True])
+async def test_crash_of_a_trainer_with_a_worker_process_is_detected_and_ends_the_worker(has_exec):
+    worker = psutil.Process(TRAINER.start_worker(has_exec))
+    with pytest.raises(TrainerError, match="crashed with signal 11"):
+        await run_faulty_job("crash", 20)
+    await wait_until(lambda: has_ended(worker))
+
+
 @pytest.mark.parametrize("trainer", [TRAINER, load_trainer(FAULTY_MODEL)], ids=["isolated", "local"])
 def test_update_in_place_gives_the_right_delta(trainer):
     assert (compute_update(trainer, MODEL_SLICE, create_readings(), None).delta == 0.25).all()

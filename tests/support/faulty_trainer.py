@@ -55,6 +55,15 @@ class FaultyTrainer:
     def get_process_id(self):
         return os.getpid()
 
+    def start_worker(self, has_exec):
+        """Return the id of a child process that sleeps for a minute."""
+        if has_exec:
+            return os.posix_spawnp("sleep", ["sleep", "60"], os.environ)
+        if (process_id := os.fork()) == 0:
+            time.sleep(60)
+            os._exit(0)
+        return process_id
+
     def train_slice(self, model_slice, readings, observations):
         _trigger_fault(readings)
         np.add(model_slice.values, 0.25, out=model_slice.values)

@@ -1,6 +1,7 @@
 """The child process: it runs one pickled call at a time, and exits when its parent closes the connection."""
 
 import faulthandler
+import os
 import pickle
 import signal
 import sys
@@ -55,6 +56,9 @@ class _TrainerHost:
 
 def serve_calls(connection_descriptor: int, traceback_descriptor: int) -> None:
     connection, host = Connection(connection_descriptor), _TrainerHost(traceback_descriptor)
+    # The parent detects a crash by the end of the connection, which a trainer's workers must not hold open.
+    os.set_inheritable(connection_descriptor, False)
+    os.register_at_fork(after_in_child=connection.close)
     with suppress(EOFError, OSError):
         while True:
             connection.send_bytes(host.run_call(pickle.loads(connection.recv_bytes())))

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import time
+from contextlib import suppress
 from io import FileIO
 from multiprocessing.connection import Pipe
 from typing import Any, NamedTuple
@@ -34,6 +35,7 @@ class TrainerProcess:
     """One thread at a time may use it. Any thread may call `kill`."""
 
     def __init__(self) -> None:
+        self._is_killed = False
         # A pipe needs no writable disk. Neither end blocks, so a long traceback is truncated.
         reader, writer = os.pipe()
         os.set_blocking(reader, False)
@@ -77,8 +79,11 @@ class TrainerProcess:
         return Failure(cause, traceback.decode(errors="replace"))
 
     def kill(self) -> int:
-        """End the process, and return its exit code."""
-        self._process.kill()
+        """End the process and those that the trainer has started, and return its exit code."""
+        if not self._is_killed:  # Afterwards, another process group can get the id.
+            self._is_killed = True
+            with suppress(ProcessLookupError, PermissionError):
+                os.killpg(self._process.pid, signal.SIGKILL)
         return self._process.wait()
 
     def close(self) -> None:
