@@ -169,3 +169,56 @@ def test_earlier_form_of_a_time_does_not_outlast_a_corrected_zone(import_observa
         import_observations("b", rows="north,2025-06-30 09:00,1")
     with FarmStore(Path("b")) as store:
         assert (store.read_observations("north").times_s % 86400).tolist() == [7 * 3600]
+
+
+@pytest.fixture
+def import_plot(import_observations, run_command):
+    """Return a function that puts sensor `s1` on `plot_id`, and gives that plot 96 results."""
+
+    def run_imports(gateway, plot_id, first_value=1, is_sensor_first=True):
+        times = [f"2025-06-{day} {hour:02}:00" for day in range(10, 14) for hour in range(24)]
+        rows = [f"{plot_id},{text},{1 if index else first_value}" for index, text in enumerate(times)]
+        Path("sensors.csv").write_text(f"sensor_id,plot_id\ns1,{plot_id}\n")
+        if is_sensor_first:
+            run_command("sensor", "import", "sensors.csv", gateway=gateway)
+        import_observations(gateway, rows="\n".join(rows))
+        run_command("sensor", "import", "sensors.csv", gateway=gateway)
+
+    return run_imports
+
+
+def load_labels(gateway, epsilon=2.0):
+    """Return the labels of the gateway's only plot, and the count of those that it would score."""
+    config = replace(load_config(Path(f"{gateway}.toml"), GatewayConfig), label_epsilon=epsilon)
+    with FarmStore(config.data_directory) as store:
+        by_plot = JobLabels(config, load_trainer(config.model), lambda *_: None).load_farm(store).observations
+        (labels,) = by_plot.values()
+        return labels.values.tolist(), len(store.scores.record_new_labels(by_plot))
+
+
+@pytest.mark.parametrize("is_sensor_first", [True, False])
+def test_renamed_plot_keeps_its_labels_and_is_not_scored_again(import_plot, is_sensor_first):
+    import_plot("a", "North")
+    expected, _ = load_labels("a")
+    for plot_id in ("Creek", "ridge", "north"):
+        import_plot("a", plot_id, is_sensor_first=is_sensor_first)
+        assert load_labels("a", epsilon=4.0) == (expected, 0)
+
+
+def test_renamed_plot_keeps_its_labels_on_a_replacement(import_plot, run_command, monkeypatch):
+    import_plot("a", "north")
+    expected, _ = load_labels("a")
+    Path("sensors.csv").write_text("sensor_id,plot_id\ns1,creek\n")
+    run_command("sensor", "import", "sensors.csv")
+    run_command("gateway", "observations", "delete", "office/scouting.csv")
+    import_plot("a", "creek")
+    monkeypatch.setenv("TZ", "Asia/Tokyo")
+    import_plot("spare", "creek")
+    assert load_labels("a")[0] == load_labels("spare")[0] == expected
+
+
+def test_plot_with_other_results_does_not_share_the_draws_of_its_sensors_former_plot(import_plot):
+    import_plot("b", "creek", first_value=0)
+    import_plot("a", "north")
+    import_plot("a", "creek", first_value=0)
+    assert load_labels("a")[0] == load_labels("b")[0]

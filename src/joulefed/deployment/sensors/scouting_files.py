@@ -30,6 +30,10 @@ MAX_ZONE_ERROR_S = 86400  # How much earlier a gateway with another time zone ma
 class FirstImport(NamedTuple):
     local_time_s: int | None  # It determines the draw.
     version: int  # The gateway's. Any later one may have been trained on the observation.
+    draw_plot_id: str | None = None  # The normalized former id of a renamed plot.
+
+    def get_draw_time(self, time_s: int) -> int:
+        return time_s if self.local_time_s is None else self.local_time_s
 
 
 FirstImports = dict[str, dict[int, FirstImport]]  # By normalized plot id and time.
@@ -71,10 +75,19 @@ def store_observations(
                 earlier.append(form)
             if first.version < version:
                 trained.append(item)
-    store.add_observations(observations, trained, earlier)
+    draw_plot_ids = {
+        (plot_id, first.get_draw_time(time_s)): first.draw_plot_id
+        for plot_id, by_time in imports.items()
+        for time_s, first in by_time.items()
+        if first.draw_plot_id is not None
+    }
+    store.add_observations(observations, trained, earlier, draw_plot_ids)
+    draw_plot_ids = store.read_draw_plot_ids()
     for item in store.list_first_forms():
-        by_time = imports.setdefault(normalize_id(item.plot_id), {})
-        by_time.setdefault(item.time_s, FirstImport(item.local_time_s, version))
+        by_time = imports.setdefault(plot_id := normalize_id(item.plot_id), {})
+        first = by_time.get(item.time_s) or FirstImport(item.local_time_s, version)
+        draw_plot_id = draw_plot_ids.get((plot_id, first.get_draw_time(item.time_s)))
+        by_time[item.time_s] = first._replace(draw_plot_id=draw_plot_id)
     with suppress(OSError):  # An import from a read-only directory succeeds.
         replace_file(path, msgspec.json.encode(imports))
 

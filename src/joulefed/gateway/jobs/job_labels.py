@@ -82,8 +82,12 @@ class JobLabels:
         store.respell_plot_ids()  # Release 0.3.0 stored those of earlier imports as they were written.
         key, epsilon, observations, unused = key_state.key, self._config.label_epsilon, {}, {}
         unlimited_ids = []
-        for plot_id in {sensor.plot_id for sensor in sensors}:
-            history, draw_times_s, epsilons, max_epsilons = store.read_history(plot_id, key.start_unix_s)
+        histories = {
+            plot_id: store.read_history(plot_id, key.start_unix_s)
+            for plot_id in {sensor.plot_id for sensor in sensors}
+        }
+        draw_plot_ids = store.read_draw_plot_ids()  # Last, so that it covers a concurrent import's rows.
+        for plot_id, (history, draw_times_s, epsilons, max_epsilons) in histories.items():
             is_unused = np.isnan(epsilons)
             epsilons[is_unused] = np.fmin(max_epsilons[is_unused], epsilon)
             if not (max_epsilons[is_unused] <= epsilon).all():
@@ -92,7 +96,9 @@ class JobLabels:
             # Any other trainer gets here only if the farm has opted out.
             if accepts_randomized_labels(self._trainer):
                 drawn, value_range = history._replace(times_s=draw_times_s), self._trainer.observation_range
-                labels = randomize_labels(drawn, normalize_id(plot_id), key.secret, epsilons, value_range)
+                own_id = normalize_id(plot_id)
+                plot_ids = [draw_plot_ids.get((own_id, time_s), own_id) for time_s in draw_times_s.tolist()]
+                labels = randomize_labels(drawn, plot_ids, key.secret, epsilons, value_range)
                 history = history._replace(values=labels.values)
             observations[plot_id] = history
         if unlimited_ids:

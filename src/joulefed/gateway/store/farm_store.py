@@ -16,7 +16,8 @@ from msgspec.structs import replace
 from joulefed.csv_files.ids import resolve_spellings
 from joulefed.csv_files.observations import Observation
 from joulefed.errors import InputError, translate_errors
-from joulefed.gateway.store import retirements
+from joulefed.gateway.store import inherited_draws, retirements
+from joulefed.gateway.store.inherited_draws import DrawPlotIds
 from joulefed.gateway.store.repair import build_copy_indexes, open_repaired_database
 from joulefed.gateway.store.retirements import Retirement as Retirement
 from joulefed.gateway.store.scores import ScoreStore
@@ -91,6 +92,13 @@ CREATE TABLE scoring_start (id INTEGER PRIMARY KEY, time_s INTEGER);
     + build_copy_indexes("scoring_start", "id, time_s"),
     "CREATE TABLE retired_keys (id INTEGER PRIMARY KEY, digest BLOB NOT NULL);"
     + build_copy_indexes("retired_keys", "id, digest"),
+    """
+CREATE TABLE inherited_draws (
+    plot_id TEXT NOT NULL, draw_time_s INTEGER NOT NULL, draw_plot_id TEXT NOT NULL, value REAL,
+    max_epsilon REAL, PRIMARY KEY (plot_id, draw_time_s)
+) WITHOUT ROWID;
+"""
+    + build_copy_indexes("inherited_draws", inherited_draws.COLUMNS),
 ]
 _BY_OBSERVATION = "FROM observations GROUP BY plot_id, local_time_s IS NULL, COALESCE(local_time_s, time_s)"
 
@@ -173,6 +181,7 @@ class FarmStore:
             self._record_retirements(connection, replaced)
             plot_ids = _get_plot_ids(enrolled.values())
             retirements.rename_plots(connection, plot_ids, plot_ids | _get_plot_ids(sensors))
+            inherited_draws.record_renames(connection, plot_ids, plot_ids | _get_plot_ids(sensors))
             connection.executemany(
                 "INSERT INTO sensors VALUES (?, ?, ?, FALSE) "
                 "ON CONFLICT (sensor_id) "
@@ -231,6 +240,7 @@ class FarmStore:
         observations: Iterable[Observation | tuple[str, int, float]],
         trained: Collection[Observation] = (),
         earlier_forms: Collection[Observation] = (),
+        draw_plot_ids: DrawPlotIds | None = None,
     ) -> None:
         """Store `observations`. Each replaces the one of its plot with the same local time, or else time.
 
@@ -255,6 +265,13 @@ class FarmStore:
                 [(spellings[item.plot_id], item.time_s) for item in trained],
             )
             _merge_observations(connection)
+            inherited_draws.confirm_renames(connection)
+            inherited_draws.add_draw_plot_ids(connection, draw_plot_ids or {})
+
+    def read_draw_plot_ids(self) -> DrawPlotIds:
+        """Return the former plot id that determines the draw of each observation of a renamed plot."""
+        with self._database.begin_transaction() as connection:
+            return inherited_draws.read_draw_plot_ids(connection)
 
     def remove_observations(self, observations: Collection[Observation]) -> int:
         """Remove the observations with the same plot and local time, or else time. Return their count."""
