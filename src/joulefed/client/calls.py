@@ -60,6 +60,7 @@ async def call_endpoint(
     min_version: int = 0,
     generation: int | None = None,
     extra_headers: Mapping[str, str] | None = None,
+    idle_timeout_s: float | None = None,
 ) -> ResultT:
     url, headers = worker_url + endpoint.path, {MIN_VERSION_HEADER: str(min_version), **(extra_headers or {})}
     if generation is not None:
@@ -67,7 +68,9 @@ async def call_endpoint(
     body, query = (None, msgspec.to_builtins(parameters))
     if endpoint.method == "POST":
         body, query = msgspec.json.encode(parameters), None
-    status, content = await send_http_request(session, url, timeout_s, body, params=query, headers=headers)
+    status, content = await send_http_request(
+        session, url, timeout_s, body, params=query, headers=headers, idle_timeout_s=idle_timeout_s
+    )
     if status == 200:
         if endpoint.result_type is bytes:
             return cast(ResultT, content)

@@ -110,12 +110,14 @@ class OperatorClient(AsyncClosable):
         deadline_s = time.monotonic() + self._timeout_s
         timeout_s = FIRST_ATTEMPT_TIMEOUT_S
         partition = parameters.partition if isinstance(parameters, operator.BlobQuery) else 0
+        causes: dict[str, str] = {}  # By replica.
         while True:
-            causes = []
             for replica in sorted(
                 self.membership.addresses, key=lambda item: item.name != self._preferred_name
             ):
                 url, started_at_s = replica.get_worker_url(partition), time.monotonic()
+                if started_at_s >= deadline_s and replica.name in causes:
+                    continue
                 if endpoint in (endpoints.ADD_REPLICA, endpoints.REMOVE_REPLICA):
                     url = replica.supervisor_url
                 try:
@@ -124,17 +126,18 @@ class OperatorClient(AsyncClosable):
                         url,
                         endpoint,
                         parameters,
-                        timeout_s,
+                        min(timeout_s, max(deadline_s - started_at_s, FIRST_ATTEMPT_TIMEOUT_S)),
                         self._min_version,
                         self.membership.generation,
                         headers,
+                        max(self._timeout_s, FIRST_ATTEMPT_TIMEOUT_S),
                     )
                 except OutdatedMembershipError as error:
                     self._cache.adopt_membership(error.membership)
                     return await self._try_replicas(endpoint, parameters, headers)
                 except UnavailableError as error:
                     self._failed_attempt_count += 1
-                    causes.append(str(error))
+                    causes[replica.name] = str(error)
                     timeout_s = max(timeout_s, min(2 * (time.monotonic() - started_at_s), self._timeout_s))
                     continue
                 self._preferred_name = replica.name
@@ -145,7 +148,7 @@ class OperatorClient(AsyncClosable):
                     self._command_count = result.command_count
                 return result
             if time.monotonic() >= deadline_s:
-                raise UnavailableError(f"no replica answered: {'; '.join(causes)}")
+                raise UnavailableError(f"no replica answered: {'; '.join(causes.values())}")
             if self.membership.select_names(MemberState.REGISTERED):
                 await self.get_replicas()  # They may have joined since, and then have a newer list.
             await asyncio.sleep(POLL_INTERVAL_S)

@@ -50,17 +50,33 @@ async def send_http_request(
     body: bytes | None = None,
     method: str = "POST",
     min_bytes_per_s: float = math.inf,
+    idle_timeout_s: float | None = None,
     **options: Any,
 ) -> tuple[int, bytes]:
     """GET `url`, or send `body` with `method`. Return the status and content, or raise `UnavailableError`.
 
     `timeout_s` applies to the headers, and then to the content beyond its duration at `min_bytes_per_s`.
+    With `idle_timeout_s`, the content instead times out only if none of it arrives for that long.
     """
     method, data = ("GET", None) if body is None else (method, ChunkedBody(body))
     try:
         async with limit_wait(timeout_s):
             response = await session.request(method, url, data=data, **options)
+        if idle_timeout_s is not None:
+            async with response:
+                return response.status, await _read_content(response, idle_timeout_s)
         async with response, limit_wait(timeout_s + (response.content_length or 0) / min_bytes_per_s):
             return response.status, await response.read()
     except (aiohttp.ClientError, OSError) as error:  # `TimeoutError` is an `OSError` without a message.
         raise UnavailableError(f"{url}: {str(error) or f'no response within {timeout_s:g} s'}") from error
+
+
+async def _read_content(response: aiohttp.ClientResponse, idle_timeout_s: float) -> bytes:
+    chunks: list[bytes] = []
+    try:
+        while not chunks or chunks[-1]:
+            async with limit_wait(idle_timeout_s):
+                chunks.append(await response.content.readany())
+    except TimeoutError as error:
+        raise TimeoutError(f"the response stalled for {idle_timeout_s:g} s") from error
+    return b"".join(chunks)
