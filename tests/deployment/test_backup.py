@@ -1,6 +1,7 @@
 """Backup and restore, on single replicas."""
 
 import asyncio
+import re
 import shutil
 import time
 
@@ -137,12 +138,19 @@ async def test_label_keys_outlive_restores_even_if_their_farms_do_not_connect_in
             )
             return (await gateway.send_request(request)).label_key_id
 
+    async def count_silent_farms():
+        async with create_session(create_client_context(cluster.client_config.tls)) as session:
+            urls = [f"{config.address.get_worker_url(partition)}/metrics" for partition in range(2)]
+            text = b"".join([(await send_http_request(session, url, 30.0))[1] for url in urls])
+        return sum(map(float, re.findall(rb"^joulefed_silent_farms (.+)$", text, re.MULTILINE)))
+
     with create_cluster(tmp_path / "cluster", replica_count=1, partition_count=2) as cluster:
         config = cluster.replica_configs["replica-1"]
         cluster.start()
         async with OperatorClient(cluster.client_config) as operator:
             await operator.wait_until_ready()
             assert [await declare_key(farm_id, 7) for farm_id in "abcd"] == [7] * 4
+            await declare_key("retired", 7)
             for directory in (tmp_path / "first", tmp_path / "second"):
                 await write_backup(operator, directory)
                 assert [await declare_key(farm_id, 5) for farm_id in ("kept", "lost")] == [5, 5]
@@ -153,7 +161,10 @@ async def test_label_keys_outlive_restores_even_if_their_farms_do_not_connect_in
                 await operator.wait_until_ready()
                 await revoke_serials(cluster.authority, cluster.client_config, [])
 
+            assert await count_silent_farms() == 5
+            await revoke_serials(cluster.authority, cluster.client_config, [], ("retired", "g"))
             assert [await declare_key(farm_id, 8) for farm_id in "abc"] == [7] * 3
+            assert await count_silent_farms() == 4  # A farm that has only declared itself counts once.
             assert (await declare_key("d", 9, 7), await declare_key("new", 8, is_new=True)) == (9, 8)
 
             # No backup has the keys of these two farms.

@@ -24,7 +24,7 @@ from joulefed.coordinator.log.high_water import (
     read_high_water_mark,
     write_high_water_mark,
 )
-from joulefed.coordinator.log.history import read_restored_key_ids
+from joulefed.coordinator.log.history import read_restored_key_ids, read_restored_serials
 from joulefed.coordinator.log.records import Control, decode_stored
 from joulefed.coordinator.log.restoration import MIN_SKIPPED_COUNT, advance_number
 from joulefed.deployment.bundles import SPECIFICATION_FILE_NAME, Deployment
@@ -122,6 +122,10 @@ async def _revoke_unrecorded_certificates(
         for item in farm.gateways
         if (farm.farm_id, item.gateway_id) == gateway and item.certificate_serial
     ]
+    if gateway and not serials:  # It may not have connected since a restore.
+        log = RemoteLog(client)
+        farms = await read_restored_serials(log.read_blob, (await log.read_view()).control)
+        serials = [serial for name, serial in farms.get(gateway[0], {}).items() if name == gateway[1]]
     _record_revocations(authority, serials, (await _fetch_renewed_serials(authority, client)).values())
     if authority.list_pending_serials():
         await _send_revocations(authority, client)

@@ -11,7 +11,13 @@ from joulefed.audit.auditor import RemoteLog
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ReplicaConfig
 from joulefed.coordinator.log.formats import BlobReader, Model, RoundRecord
-from joulefed.coordinator.log.history import find_record, iterate_records, read_record, read_restored_key_ids
+from joulefed.coordinator.log.history import (
+    find_record,
+    iterate_records,
+    read_record,
+    read_restored_key_ids,
+    read_restored_serials,
+)
 from joulefed.coordinator.log.records import BackupView, Control, View, decode_stored, encode_stored
 from joulefed.coordinator.log.restoration import BACKUP_VIEW_FILE_NAME
 from joulefed.errors import InputError, translate_errors
@@ -51,8 +57,18 @@ async def write_backup(client: OperatorClient, directory: Path) -> View:
         key_ids = await read_restored_key_ids(log.read_blob, view.control)
         farms = (await client.get_fleet()).farms
         key_ids |= {farm.farm_id: farm.label_key_id for farm in farms if farm.label_key_id is not None}
+        serials = await read_restored_serials(log.read_blob, view.control) | {
+            farm.farm_id: {
+                item.gateway_id: item.certificate_serial for item in farm.gateways if item.certificate_serial
+            }
+            for farm in farms
+        }
         digest = _compute_authority_digest(client.authority_path)
-        data = encode_stored(BackupView(**asdict(view), label_key_ids=key_ids, authority_digest=digest))
+        data = encode_stored(
+            BackupView(
+                **asdict(view), label_key_ids=key_ids, gateway_serials=serials, authority_digest=digest
+            )
+        )
         replace_file(manifest_path, compute_digest(data).encode() + b"\n" + data)
     return view
 

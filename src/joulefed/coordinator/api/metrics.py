@@ -79,11 +79,12 @@ def sample_worker(
     certificate_expiry_unix_s: float,
     view_age_s: float,
     farms: Sequence[FarmStatus] | None,
+    missing_farm_count: int,
 ) -> list[Sample]:
-    """`farms` is None on a standby."""
+    """`farms` is None on a standby. `missing_farm_count` others have not connected since a restore."""
     disk = shutil.disk_usage(data_directory)
     gateways = [gateway for farm in farms or () for gateway in farm.gateways]
-    silent_count = sum(farm.is_silent for farm in farms or ())
+    silent_count = missing_farm_count + sum(farm.is_silent for farm in farms or ())
     full_count = sum(gateway.job_count >= gateway.capacity > 0 for gateway in gateways)
     outdated = [
         {"farm": farm.farm_id, "gateway": gateway.gateway_id}

@@ -11,7 +11,7 @@ import zstandard
 from numpy.lib.recfunctions import require_fields
 from numpy.typing import NDArray
 
-from joulefed.coordinator.log.records import Counts, LogPosition, Stored
+from joulefed.coordinator.log.records import Counts, GatewaySerials, LogPosition, Stored
 from joulefed.planner.types import (
     DECISION_DTYPE,
     HAND_OVER_DTYPE,
@@ -294,3 +294,4 @@ class RoundRecord(Stored, frozen=True, kw_only=True):
     skip: BlobRef | None = None
     has_fleet_limit: bool = False  # The rule of the version's weights; see `compute_farm_scales`.
     label_key_ids: dict[str, int] = msgspec.field(default_factory=dict)  # Of a restore: those of its backup.
+    gateway_serials: GatewaySerials = msgspec.field(default_factory=dict)  # The same.

@@ -3,7 +3,7 @@
 from collections.abc import AsyncIterator, Callable, Sequence
 
 from joulefed.coordinator.log.formats import BlobReader, Model, RoundRecord
-from joulefed.coordinator.log.records import Control, RoundEntry, View, decode_stored
+from joulefed.coordinator.log.records import Control, GatewaySerials, RoundEntry, View, decode_stored
 from joulefed.coordinator.log.versions import VersionReader
 from joulefed.errors import InputError
 from joulefed.protocol.operator import RoundSummary
@@ -21,6 +21,13 @@ async def read_restored_key_ids(read_blob: BlobReader, control: Control) -> dict
     if control.restore_record is None:
         return {}
     return (await read_record(read_blob, control.restore_record)).label_key_ids
+
+
+async def read_restored_serials(read_blob: BlobReader, control: Control) -> GatewaySerials:
+    """Return the gateways in the backup that the cluster was restored from, if any."""
+    if control.restore_record is None:
+        return {}
+    return (await read_record(read_blob, control.restore_record)).gateway_serials
 
 
 async def read_model(read_blob: BlobReader, ref: BlobRef) -> Model:

@@ -28,6 +28,9 @@ def get_head_key(partition: int) -> str:
     return f"partition/{partition}"
 
 
+GatewaySerials = dict[str, dict[str, str]]  # By farm and gateway: the certificate that it last used.
+
+
 class Stored(msgspec.Struct, frozen=True, kw_only=True):
     """Base of every stored value: a MessagePack map with a format version.
 
@@ -218,6 +221,7 @@ class BackupView(View, frozen=True, kw_only=True):
     """A view, and the only state of the partitions that a restore keeps."""
 
     label_key_ids: dict[str, int] = msgspec.field(default_factory=dict)  # By farm.
+    gateway_serials: GatewaySerials = msgspec.field(default_factory=dict)
     authority_digest: str | None = None  # Of the cluster's root certificates. Release 0.3.0 wrote none.
 
 

@@ -5,6 +5,7 @@ import time
 
 from msgspec.structs import replace
 
+from joulefed.coordinator.log.formats import RoundRecord
 from joulefed.coordinator.log.history import build_record, find_record, read_model, read_record
 from joulefed.coordinator.log.records import (
     COMMANDS_KEY,
@@ -74,7 +75,7 @@ async def store_restored_round(
         renewals=(),  # The workstation resends them with the revocations.
     )
     view = replace(view, round=entry, control=control)
-    values = await _store_numbered_round(view, view.label_key_ids, blobs, round_id)
+    values = await _store_numbered_round(view, view, blobs, round_id)
     return {key: encode_stored(value) for key, value in values.items()}
 
 
@@ -86,11 +87,11 @@ async def renumber_restored_round(view: View, blobs: ReplicatedBlobStore, round_
     record = await read_record(blobs.read_blob, view.round.record)
     assert record.previous is not None and record.summary.source_version is not None
     entry = replace(view.round, record=record.previous, version=record.summary.source_version)
-    return await _store_numbered_round(replace(view, round=entry), record.label_key_ids, blobs, round_id)
+    return await _store_numbered_round(replace(view, round=entry), record, blobs, round_id)
 
 
 async def _store_numbered_round(
-    view: View, label_key_ids: dict[str, int], blobs: ReplicatedBlobStore, round_id: int
+    view: View, backup: BackupView | RoundRecord, blobs: ReplicatedBlobStore, round_id: int
 ) -> dict[str, Stored]:
     unix_s, version = time.time(), round_id
     model = replace(await read_model(blobs.read_blob, view.round.model), round_id=round_id, version=version)
@@ -104,7 +105,7 @@ async def _store_numbered_round(
         source_version=view.round.version,
     )
     record = await build_record(blobs.read_blob, view.round, summary, model_ref)
-    record = replace(record, label_key_ids=label_key_ids)
+    record = replace(record, label_key_ids=backup.label_key_ids, gateway_serials=backup.gateway_serials)
     entry = replace(
         view.round,
         round_id=round_id,

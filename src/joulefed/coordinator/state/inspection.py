@@ -7,7 +7,7 @@ from itertools import islice
 import numpy as np
 from msgspec.structs import asdict, replace
 
-from joulefed.coordinator.log.records import View
+from joulefed.coordinator.log.records import GatewaySerials, View
 from joulefed.coordinator.state.batteries import build_battery_statuses, describe_battery, find_silent_sensors
 from joulefed.coordinator.state.explanations import describe_sensor, explain_sensor
 from joulefed.coordinator.state.partition import Partition
@@ -105,6 +105,17 @@ def _describe_gateway(
         protocol_version=entry.protocol_version,
         is_revoked=entry.serial in revoked_serials,
         **(asdict(entry.health) if entry.health else {}),
+    )
+
+
+def count_missing_farms(
+    partition_index: int, farms: list[FarmStatus], view: View, restored: GatewaySerials
+) -> int:
+    """Count the partition's farms in `restored` that are not in `farms`, and have an unrevoked gateway."""
+    return sum(
+        compute_partition(farm_id, len(view.heads)) == partition_index
+        and not view.control.revoked_serials.issuperset(restored[farm_id].values())
+        for farm_id in restored.keys() - {farm.farm_id for farm in farms}
     )
 
 

@@ -56,8 +56,14 @@ class Queries:
         owner = worker.owner
         farms = inspection.summarize_farms(owner.partition, view, now_s) if owner else None
         view_age_s = time.monotonic() - self._tracker.current_at_s
+        missing_count = 0
+        if farms is not None:
+            restored = await history.read_restored_serials(self._read_blob, view.control)
+            missing_count = inspection.count_missing_farms(worker.index, farms, view, restored)
         directory = worker.config.data_directory
-        samples = metrics.sample_worker(directory, self._certificate_expiry_unix_s, view_age_s, farms)
+        samples = metrics.sample_worker(
+            directory, self._certificate_expiry_unix_s, view_age_s, farms, missing_count
+        )
         if worker.index == 0:
             samples += metrics.sample_replica(await worker.is_replica_failing())
             record = await history.read_record(self._read_blob, view.round.record)
