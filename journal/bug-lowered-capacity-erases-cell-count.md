@@ -6,6 +6,6 @@ Status: fixed
 - **Symptom:** In the battery table alone, a 3,000 J cell that was declared with 6,000 J for 20 of 100 days was overspent.
 - **Cause:** The smaller reading in joules looked like a fall of the gauge, which covered the count.
 - **Fix:** The stored readings of a gauge in percent shrink with the capacity.
-- **What failed first:** Nothing. The same review noted that a half-full cell whose gauge jumps to 100% gains energy. That is left as it is: it equals a first reading in a frost, and a gauge that overstates a charge that was never counted is outside the promise.
+- **What failed first:** The first fix [locked out other cells](bug-corrected-capacity-locks-out-cell.md). The same review noted that [a gauge's spike erases the count](bug-gauge-spike-erases-cell-count.md).
 - **Cost:** None.
 - **Test:** `tests/coordinator/state/test_cell_dates.py::test_corrected_capacity_keeps_the_count_of_a_cell`

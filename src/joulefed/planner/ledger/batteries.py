@@ -7,8 +7,8 @@ released evenly over the remaining life into an *allowance*, from which each job
 The gauge alone cannot meter this. A whole percent of a 30 kJ cell is weeks of use, so a budget that follows
 the gauge repeats in every round, and then vanishes when the gauge steps. The table therefore counts the
 jobs, and uses the gauge only as a bound, at the low end of its step. No reading returns counted energy, since
-a stuck gauge can dip too. Without an earlier count, as after a restore, the table assumes that the cell has
-been used evenly since its installation.
+a stuck gauge can dip and spike too. Without an earlier count, as after a restore, the table assumes that the
+cell has been used evenly since its installation.
 
 Any other battery may or may not have a harvester, and none declares one. The table keeps the most that it has
 lately regained in a day. That tells a solar sensor at dawn from a battery that is running out.
@@ -56,11 +56,16 @@ class BatteryTable(Table):
     remaining_life_s: Floats = add_column("f4", 0.0)
     service_end_unix_s: Floats = add_column("f8", 0.0)
     counted_life_s: Floats = add_column("f8", 0.0)  # The remaining life by the elapsed times, not by a date.
+    installed_unix_s: Floats = add_column("f8", np.nan)  # The latest that any gateway has declared.
     allowance_j: Floats = add_column("f8", 0.0)
     lowest_reading_j: Floats = add_column("f8", 0.0)
     counted_j: Floats = add_column("f8", 0.0)  # Used of `lowest_reading_j`.
     highest_reading_j: Floats = add_column("f8", 0.0)  # The maximum of `lowest_reading_j`.
-    total_counted_j: Floats = add_column("f8", 0.0)  # Used of `highest_reading_j`.
+    total_counted_j: Floats = add_column("f8", 0.0)  # Used since the count started.
+    # The fraction of the capacity that even use would have left when the count started.
+    initial_fraction: Floats = add_column("f4", np.inf)
+    # For how long the gauge has exceeded `highest_reading_j`, less the time for which it has not.
+    excess_s: Floats = add_column("f4", 0.0)
 
     def advance_times(self, reports: Records, now_s: float) -> Floats:
         """Advance to the measurements of new `reports`, and return the elapsed times; NaN at first.
@@ -103,6 +108,7 @@ class BatteryTable(Table):
         if len(rows := (self.is_cell[sensors] & (kinds == BatteryKind.UNSTATED.value)).nonzero()[0]):
             for name, values in new.items():
                 values[rows] = getattr(self, name)[sensors[rows]]
+        self._rescale_readings(sensors, new)
         new |= self._compute_trends(sensors, new, elapsed_s, job_j)
         if new["is_cell"].any():
             cell_columns, usable_j = self._compute_allowances(
@@ -132,6 +138,25 @@ class BatteryTable(Table):
         levels_j: Floats = low_j.clip(0) * (1 - 1e-6) * (self.remaining_life_s[sensors] <= 0)
         return levels_j
 
+    def _rescale_readings(self, sensors: Indexes, new: Columns) -> None:
+        """Convert the recorded readings of each gauge in percent to a changed `capacity_j`.
+
+        A report does not state its gauge's unit. A reading in percent changes with the capacity.
+        """
+        former_j = self.capacity_j[sensors]
+        rows = ((new["capacity_j"].astype(np.float32) != former_j) & (former_j > 0)).nonzero()[0]
+        if not len(sensors := sensors[rows]):
+            return
+        ratios, reading_j = new["capacity_j"][rows] / former_j[rows], new["reading_j"][rows]
+        previous_j = self.reading_j[sensors]
+        is_percent = np.abs(reading_j - ratios * previous_j) <= np.abs(reading_j - previous_j)
+        scales = np.where(is_percent, ratios, 1.0)
+        names = ("reading_j", "change_j", "lowest_reading_j", "highest_reading_j")
+        columns = {name: getattr(self, name)[sensors] * scales for name in names}
+        # `total_counted_j` keeps the count, except in a checkpoint of release 0.3.0.
+        counted_j = self.counted_j[sensors] * (self.highest_reading_j[sensors] == 0)
+        self.write_rows(sensors, counted_j=counted_j, **columns)
+
     def _compute_trends(
         self, sensors: Indexes, new: Columns, elapsed_s: Floats, job_j: Floats
     ) -> dict[str, Floats]:
@@ -153,16 +178,39 @@ class BatteryTable(Table):
 
     def _count_remaining_life(
         self, sensors: Indexes, new: Columns, elapsed_s: Floats, life_s: Floats
-    ) -> tuple[Mask, Floats]:
-        """Return which cells are new, and their `counted_life_s`. The leader's date may be wrong."""
+    ) -> tuple[Mask, Floats, Floats, Floats]:
+        """Return which cells are new, `installed_unix_s`, `counted_life_s`, and the extension of each life.
+
+        The leader's date may be wrong, and the gateways of a farm may declare different installations.
+        """
         end_s, former_end_s = new["service_end_unix_s"], self.service_end_unix_s[sensors]
         has_dates = (end_s > 0) & (former_end_s > 0)  # The logs of release 0.3.0 have none.
         stated_s = new["remaining_life_s"]
         extension_s = np.where(has_dates, end_s - former_end_s, stated_s - self.remaining_life_s[sensors])
-        is_new_cell = ~self.is_cell[sensors] | (extension_s > DAY_S)
+        # A gateway of release 0.3.0 declares only the end.
+        installed_s, latest_s = np.where(life_s > 0, end_s - life_s, np.nan), self.installed_unix_s[sensors]
+        delay_s = np.where(np.isnan(installed_s - latest_s), extension_s, installed_s - latest_s)
+        is_new_cell = ~self.is_cell[sensors] | (delay_s > DAY_S)
+        is_future = (stated_s > 0) & (latest_s > end_s - stated_s + DAY_S)  # It would hide a replacement.
+        installed_s = np.where(is_new_cell | is_future, installed_s, np.fmax(installed_s, latest_s))
         initial_s = np.where(life_s > 0, np.minimum(stated_s, life_s), stated_s)
         counted_s = self.counted_life_s[sensors] + extension_s - elapsed_s
-        return is_new_cell, np.where(has_dates & ~is_new_cell, counted_s, initial_s)
+        counted_s = np.where(has_dates & ~is_new_cell, counted_s, initial_s)
+        return is_new_cell, installed_s, counted_s, extension_s.clip(0) * has_dates
+
+    def _filter_spikes(
+        self, sensors: Indexes, new: Columns, highest_j: Floats, elapsed_s: Floats
+    ) -> tuple[Floats, Floats]:
+        """Return the readings that count, and `excess_s`.
+
+        A reading above `highest_j` is a spike, unless the first ones were too low, as in a frost. It counts
+        only once such readings have lasted a day longer than the others, over at least three reports.
+        """
+        is_higher = new["reading_j"] > highest_j + _compute_gauge_tolerances(new)
+        excess_s = self.excess_s[sensors] + np.where(is_higher, np.minimum(elapsed_s, DAY_S / 2), -elapsed_s)
+        is_confirmed = excess_s > DAY_S
+        reading_j = np.where(is_confirmed, new["reading_j"], np.minimum(new["reading_j"], highest_j))
+        return reading_j, excess_s * ~is_confirmed
 
     def _compute_allowances(
         self,
@@ -174,36 +222,37 @@ class BatteryTable(Table):
         reports: Records,
     ) -> tuple[dict[str, Floats], Floats]:
         """Return the columns of cells, and the joules that each may use."""
-        reading_j, step_j, max_elapsed_s = new["reading_j"], new["gauge_step_j"], reports["max_elapsed_s"]
+        capacity_j, step_j, max_elapsed_s = new["capacity_j"], new["gauge_step_j"], reports["max_elapsed_s"]
         released_s = np.where(max_elapsed_s > 0, np.minimum(elapsed_s, max_elapsed_s), elapsed_s)
-        is_new_cell, life_s = self._count_remaining_life(sensors, new, released_s, reports["service_life_s"])
-        remaining_s = np.maximum(new["remaining_life_s"], life_s)
-        # A lowered capacity lowers the earlier readings of a gauge in percent too.
-        scales = np.where(step_j > 0, (new["capacity_j"] / self.capacity_j[sensors].clip(1e-9)).clip(0, 1), 1)
-        # A gauge that alternates between two values must not restart the count.
-        lowest_j, tolerance_j = (
-            self.lowest_reading_j[sensors] * scales,
-            step_j + GAUGE_RECOVERY_FRACTION * new["capacity_j"],
+        is_new_cell, installed_s, life_s, extension_s = self._count_remaining_life(
+            sensors, new, released_s, reports["service_life_s"]
         )
+        remaining_s = np.maximum(new["remaining_life_s"], life_s)
         # A checkpoint of release 0.3.0 has only the second column of each pair.
-        highest_j = np.maximum(self.highest_reading_j[sensors] * scales, lowest_j)
-        total_j = np.maximum(self.total_counted_j[sensors], self.counted_j[sensors])
+        lowest_j, highest_j = self.lowest_reading_j[sensors], self.highest_reading_j[sensors]
+        total_j = np.maximum(self.total_counted_j[sensors], self.counted_j[sensors] * (highest_j == 0))
+        highest_j = np.where(is_new_cell, new["reading_j"], np.maximum(highest_j, lowest_j))
+        reading_j, excess_s = self._filter_spikes(sensors, new, highest_j, released_s)
         # Time that is not released stays in `life_s`, so its idle use is set aside instead of counted.
         used_j = standing_w * released_s + job_j
         total_j = np.where(is_new_cell, 0.0, total_j + used_j)
-        elapsed_fraction = reports["elapsed_life_fraction"]
-        is_uncounted = (is_new_cell | (reading_j > highest_j + tolerance_j)) & (elapsed_fraction > 0)
-        even_charge_j = new["capacity_j"] * (1 - elapsed_fraction)
-        np.maximum(total_j, reading_j - even_charge_j, out=total_j, where=is_uncounted)
-        has_moved = is_new_cell | (reading_j > lowest_j + tolerance_j) | (reading_j < lowest_j)
-        lowest_j = np.where(has_moved, reading_j, lowest_j)
-        highest_j = np.where(is_new_cell, reading_j, np.maximum(highest_j, lowest_j))
+        elapsed_fraction, capacity_j = reports["elapsed_life_fraction"], capacity_j.clip(1e-9)
+        is_uncounted = (is_new_cell | (reading_j > highest_j)) & (elapsed_fraction > 0)
+        fractions = np.where(is_new_cell, np.inf, self.initial_fraction[sensors].astype(float))
+        np.minimum(fractions, 1 - elapsed_fraction + total_j / capacity_j, out=fractions, where=is_uncounted)
+        # A gauge that alternates between two values must not restart the count.
+        has_moved = (reading_j > lowest_j + _compute_gauge_tolerances(new)) | (reading_j < lowest_j)
+        has_moved |= is_new_cell
+        lowest_j, highest_j = np.where(has_moved, reading_j, lowest_j), np.maximum(highest_j, reading_j)
         counted_j = np.where(has_moved, 0.0, self.counted_j[sensors] + used_j)
-        counted_j = np.maximum(counted_j, total_j - (highest_j - lowest_j))
+        initial_j = np.minimum(highest_j, fractions * capacity_j)
+        counted_j = np.maximum(counted_j, total_j - (initial_j - lowest_j))
         surplus_j = np.maximum(
             bound_cell_charges(lowest_j, step_j, counted_j) - standing_w * remaining_s, 0.0
         )
         allowance_j = np.where(is_new_cell, 0.0, self.allowance_j[sensors] - job_j)
+        # An extended life releases the unspent allowance again, over the added time too.
+        allowance_j -= allowance_j.clip(0) * np.minimum(extension_s / np.maximum(remaining_s, 1.0), 1.0)
         released_fraction = np.where(is_new_cell, DAY_S, released_s) / np.maximum(remaining_s, 1.0)
         allowance_j += np.maximum(surplus_j - allowance_j, 0.0) * np.minimum(released_fraction, 1.0)
         columns = {
@@ -214,8 +263,16 @@ class BatteryTable(Table):
             "counted_j": counted_j,
             "highest_reading_j": highest_j,
             "total_counted_j": total_j,
+            "installed_unix_s": installed_s,
+            "initial_fraction": fractions,
+            "excess_s": excess_s * ~is_new_cell,
         }
         return columns, np.clip(allowance_j, 0.0, surplus_j)
+
+
+def _compute_gauge_tolerances(new: Columns) -> Floats:
+    tolerance_j: Floats = new["gauge_step_j"] + GAUGE_RECOVERY_FRACTION * new["capacity_j"]
+    return tolerance_j
 
 
 def bound_cell_charges(reading_j: Floats, gauge_step_j: Floats, counted_j: Floats) -> Floats:
