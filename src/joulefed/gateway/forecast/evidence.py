@@ -91,8 +91,8 @@ def collect_evidence(
 def find_forecast_slice(trainer: Trainer, model: CachedModel, sensor: SensorRecord) -> ModelSlice | None:
     """Return the slice of `sensor`. The built-in model needs only block 0, until the others are fetched."""
     blocks = np.frombuffer(sensor.blocks, BLOCK_DTYPE)
-    if isinstance(trainer, DiseaseTrainer):
-        blocks = np.union1d(blocks[:1], np.intersect1d(blocks, model.blocks))
+    if isinstance(trainer, DiseaseTrainer):  # In a partial slice, the cached blocks would weigh too much.
+        return model.find_slice(blocks) or model.find_slice(blocks[:1])
     return model.find_slice(blocks)
 
 
