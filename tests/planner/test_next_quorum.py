@@ -36,3 +36,12 @@ def test_dip_in_energy_counts_once(able_count, lowest_quorum):
     planner, sensors = create_planner(600, capacity=0, train_s=1.5), np.arange(600)
     rounds = [build_reports(sensors, energy_j=15.0 * (sensors < count)) for count in (600, 600, able_count)]
     assert lowest_quorum <= list_next_quorums(planner, 150, rounds)[-1] <= able_count
+
+
+@pytest.mark.parametrize("sensor_count", [40, 60])
+def test_falling_forecast_of_a_small_fleet_lowers_the_quorum_to_half_of_it_at_most(sensor_count):
+    planner, quorum = create_planner(sensor_count, capacity=0, train_s=1.5), sensor_count // 2
+    rounds = [build_reports(np.arange(sensor_count), energy_j=5.0)]
+    (next_quorum,) = list_next_quorums(planner, quorum, rounds)
+    reachable_count = planner.get_partition_forecast(900.0).reachable_count
+    assert 1 < reachable_count // 2 <= next_quorum < reachable_count

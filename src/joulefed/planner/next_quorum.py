@@ -50,14 +50,17 @@ def forecast_next_round(state: RoundState) -> None:
     error = max(statistics.ledger_error, min(previous_error, 0.0))
     job_count = min(ledger_count + error, max(ledger_count, actual_count))
     sustainable_count = job_count - DECLINE_ROUND_COUNT * max(actual_count - job_count, 0)
-    sustainable_count = max(sustainable_count, MIN_SUSTAINABLE_FRACTION * job_count)
-    sustainable_count = _estimate_updates(state, attendance * sustainable_count, MARGIN_SIGMA_COUNT)
+    # The jobs that the decline leaves out can replace lost ones, so the margin is not subtracted on top.
+    update_count = _estimate_updates(state, attendance * job_count, 0.0)
+    safe_count = _estimate_updates(state, attendance * job_count, MARGIN_SIGMA_COUNT)
+    sustainable_count = max(
+        _estimate_updates(state, attendance * sustainable_count, MARGIN_SIGMA_COUNT),
+        min(MIN_SUSTAINABLE_FRACTION * update_count, safe_count),
+    )
     statistics.ledger_fraction = ledger_count / fleet_size if len(sensors) else None
     # Whatever the estimated rates are, a fleet that is as able as before can repeat this round's updates.
     repeatable_count = ledger.accepted_count * min(job_count / max(actual_count, 1), 1.0)
-    statistics.reachable_count = max(
-        _estimate_updates(state, attendance * job_count, 0.0), min(repeatable_count, job_count)
-    )
+    statistics.reachable_count = max(update_count, min(repeatable_count, job_count))
     statistics.sustainable_count, statistics.known_count = sustainable_count, len(sensors)
 
 
