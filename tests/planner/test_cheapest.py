@@ -26,3 +26,11 @@ def test_cheap_sensors_win_within_two_seconds_or_two_percent(policy, fast_s, che
     planner = create_planner(40, capacity=0, slice_bytes=0, train_j=train_j, train_s=train_s)
     jobs = run_round(planner, 1, 8, build_reports(sensors), policy).assignments
     assert set(jobs["estimated_j"]) == {1.0 if is_cheap else 3.0}
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-equal-uploads-ignore-radio-power.md")
+def test_cheap_radios_win_among_equally_long_uploads(policy):
+    sensors = np.arange(40)
+    planner = create_planner(40, tx_power_w=np.where(sensors < 20, 0.2, 0.8))
+    jobs = run_round(planner, 1, 8, build_reports(sensors), policy).assignments
+    assert jobs["sensor"].max() < 20
