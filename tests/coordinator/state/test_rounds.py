@@ -5,7 +5,7 @@ from joulefed.coordinator.log.history import SKIP_INTERVAL, find_record
 from joulefed.coordinator.state import rounds
 from joulefed.coordinator.state.retention import choose_retained_round
 from tests.support.memory_log import MemoryLog, start_round
-from tests.support.messages import build_constant_batch
+from tests.support.messages import build_check_ins, build_constant_batch
 
 
 async def test_round_short_of_quorum_stays_open_until_its_close_time_and_is_abandoned():
@@ -82,3 +82,20 @@ async def test_orphans_of_a_round_that_never_opened_count_only_until_their_delet
     del log.partition.retained_rounds[2]  # Every swap of that round failed.
     round_sizes = dict.fromkeys(range(1, 7), 10) | {2: 100}
     assert choose_retained_round(log.partition, round_sizes, 4500, 100) == 3
+
+
+@pytest.mark.parametrize("min_quorum", [1, 8])
+async def test_announcement_after_a_late_close_awaits_the_forecast_that_can_lower_the_quorum(min_quorum):
+    log = MemoryLog(quorum=8)
+    log.control = replace(log.control, settings=replace(log.control.settings, min_quorum=min_quorum))
+    log.connect_gateway()
+    log.open_round()
+    log.send_request(build_check_ins("abc"))
+    log.now_s = 900.0
+    heads = log.view.heads
+    await log.end_round()
+    outdated = replace(log.view, heads=heads)
+    assert rounds.is_announcement_due(outdated, 901.0) == (min_quorum == 8)
+    assert rounds.is_announcement_due(outdated, 903.0)  # A stalled partition stops no round.
+    assert rounds.is_announcement_due(log.view, 900.0)
+    assert (rounds.open_round(log.view, 900.0, 0.0).quorum == 8) == (min_quorum == 8)

@@ -17,6 +17,7 @@ MAX_LATENESS_FRACTION = 0.1
 OVERDUE_POLL_S = 2.0
 ANNOUNCEMENT_LEAD_S = 20.0  # Enough for a failover, and then a plan for a million sensors.
 HOLD_S = 10.0  # For one command that must run between two rounds.
+FORECAST_TIMEOUT_S = 3.0  # From the close. An owner writes its forecast about a second after a round's end.
 
 
 def build_initial_round(
@@ -49,9 +50,19 @@ def get_announcement_time(view: View) -> float:
     time_s = entry.next_open_at_s
     if has_sensors and view.control.settings.policy is PolicyName.INCREMENTAL:
         time_s -= min(ANNOUNCEMENT_LEAD_S, max(time_s - entry.closed_at_s, 0) / 2)
+    if _is_forecast_pending(view):
+        time_s = max(time_s, entry.closed_at_s + FORECAST_TIMEOUT_S)
     if (hold := view.control.hold) and hold[0] == entry.round_id:
         return max(time_s, max(entry.closed_at_s, hold[1]) + HOLD_S)
     return time_s
+
+
+def _is_forecast_pending(view: View) -> bool:
+    """Return whether a head still lacks the forecast by which `min_quorum` lowers the next quorum."""
+    settings = view.round.settings
+    return settings.lowest_quorum < settings.quorum and any(
+        head.sensor_count and not head.forecast.has_forecast for head in view.heads
+    )
 
 
 def is_announcement_due(view: View, now_s: float) -> bool:
