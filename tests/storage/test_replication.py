@@ -313,6 +313,16 @@ async def test_retention_deletes_only_older_blobs_of_the_kinds_and_repair_leaves
     assert replica.store.get_round_sizes() == {}
 
 
+async def test_round_sizes_count_each_written_blob_once_without_a_local_copy(replicas):
+    store, replicas[0].is_disk_full = replicas[0].store, True
+    for round_id, data in ((1, b"first"), (1, b"second"), (2, b"repeated"), (2, b"repeated")):
+        await store.write_to_majority(BlobKind.SEGMENT, round_id, data)
+    await store.write_to_majority(BlobKind.MODEL, 2, b"model")
+    assert store.get_round_sizes() == {1: 11, 2: 8}
+    await store.set_retention_floor([BlobKind.SEGMENT], 2)
+    assert store.get_round_sizes() == {2: 8}
+
+
 @pytest.mark.parametrize(
     ("method", "path"),
     [

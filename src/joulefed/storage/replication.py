@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import Counter, deque
 from collections.abc import Callable, Collection
 
 import aiohttp
@@ -17,11 +18,12 @@ from joulefed.storage.hedging import Replica, collect_results, read_with_hedging
 from joulefed.storage.local_replica import LocalReplica, compute_digest_async
 from joulefed.storage.peer_api import PeerApi
 from joulefed.storage.peer_replica import MIN_TRANSFER_BYTES_PER_S, PeerReplica, PeerSet
-from joulefed.storage.refs import BlobKind, BlobRef
+from joulefed.storage.refs import LOG_KINDS, BlobKind, BlobRef
 from joulefed.storage.repair import Repairer
 
 MIN_WRITE_TIMEOUT_S = 2.0
 MAX_WRITE_TIMEOUT_S = 8.0
+RECENT_REF_COUNT = 16  # The retry of a failed commit can write the same blobs again.
 
 
 class ReplicatedBlobStore:
@@ -45,6 +47,9 @@ class ReplicatedBlobStore:
         self._repairer = Repairer(self._local, self._peer_set)
         self._writes = BackgroundTasks()
         self._last_write_duration_s = 0.0
+        # Of the log blobs that this worker has stored on a majority, which need not include its own disk.
+        self._written_sizes: Counter[int] = Counter()
+        self._recent_refs: deque[BlobRef] = deque(maxlen=RECENT_REF_COUNT)
 
     async def write_to_majority(
         self, kind: BlobKind, round_id: int, data: bytes, hedge_delay_s: float = 0.0
@@ -71,6 +76,7 @@ class ReplicatedBlobStore:
             # An empty blob does not show that a link has become faster.
             min_duration_s = 0.0 if data else self._last_write_duration_s
             self._last_write_duration_s = max(time.monotonic() - started_at_s, min_duration_s)
+        self._record_write(ref, len(data))
         return ref
 
     async def read_blob(self, ref: BlobRef) -> bytes:
@@ -108,10 +114,18 @@ class ReplicatedBlobStore:
     async def set_retention_floor(self, kinds: Collection[BlobKind], round_id: int) -> None:
         """Delete the local blobs of `kinds` from rounds before `round_id`, and stop fetching them."""
         await self._local.set_retention_floor(kinds, round_id)
+        if BlobKind.SEGMENT in kinds:
+            for expired_id in [key for key in self._written_sizes if key < round_id]:
+                del self._written_sizes[expired_id]
 
     def get_round_sizes(self) -> dict[int, int]:
-        """Return the local bytes of log blobs per round. `run_repair` adds those from before a restart."""
-        return dict(self._local.round_sizes)
+        """Return the bytes of log blobs per round. `run_repair` adds those from before a restart."""
+        return dict(Counter(self._local.round_sizes) | self._written_sizes)
+
+    def _record_write(self, ref: BlobRef, size_bytes: int) -> None:
+        if ref.kind in LOG_KINDS and ref not in self._recent_refs:
+            self._recent_refs.append(ref)
+            self._written_sizes[ref.round_id] += size_bytes
 
     async def _write_copies(self, ref: BlobRef, data: bytes, timeout_s: float, hedge_delay_s: float) -> None:
         def start_write(replica: Replica) -> asyncio.Task[None]:
