@@ -11,7 +11,7 @@ from joulefed.errors import UnavailableError
 from joulefed.storage.etcd_records import Header, KeyRange, Record
 from joulefed.supervisor.etcd.data import UnknownPositionError
 from joulefed.supervisor.start_gate import etcd_driver
-from joulefed.supervisor.start_gate.gate import GateState, Phase, Signal, apply_event
+from joulefed.supervisor.start_gate.gate import Disk, GateState, Phase, Signal, apply_event
 from tests.supervisor.start_gate.gate_model import MEMBERSHIP
 
 
@@ -44,3 +44,9 @@ def test_crashes_of_a_running_member_prove_corruption_only_with_its_usual_etcd(h
     driver._member.data.has_other_version.return_value = has_other_version
     etcd_driver.EtcdGateDriver._read_disk(driver, GateState(0))
     assert driver._member.data.mark_corrupt.called != has_other_version
+
+
+def test_founder_without_usable_data_does_not_advise_a_vouch():
+    state = GateState(0, Phase.WAITING, Disk(founder_ids=frozenset({"origin"})))
+    detail = etcd_driver.EtcdGateDriver._describe_wait(Mock(other_releases={}), state, Mock(phases={}))
+    assert detail.startswith("no usable etcd data")

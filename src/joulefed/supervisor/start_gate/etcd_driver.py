@@ -273,7 +273,7 @@ class EtcdGateDriver(GateDriver):
 
     async def _wait_for_permission(self, state: GateState) -> Event:
         is_waiting = state.phase is Phase.WAITING
-        deadline_s = self._inspected_at_s + REINSPECT_INTERVAL_S if state.disk == Disk() else math.inf
+        deadline_s = self._inspected_at_s + REINSPECT_INTERVAL_S if state.disk.is_empty else math.inf
         if state.disk.is_unknown or not is_waiting:
             deadline_s = self._inspected_at_s + UNREADABLE_INTERVAL_S
         confirming_names: set[str] = set()
@@ -395,7 +395,7 @@ class EtcdGateDriver(GateDriver):
         peers = " and ".join(
             f"{peer.name} ({phase or 'unreachable'})" for peer, phase in statuses.phases.items()
         )
-        if state.disk == Disk():
+        if state.disk.is_empty:
             return (
                 f"no usable etcd data; waiting for {peers} to form a quorum. A new cluster needs "
                 "`joulefed cluster bootstrap`, and a lost majority needs `joulefed cluster restore`"

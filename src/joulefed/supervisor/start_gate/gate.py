@@ -70,6 +70,11 @@ class Disk(msgspec.Struct, frozen=True):
     origin_id: str = ""  # Random, from the command that wrote `origin`.
     founder_ids: frozenset[str] = frozenset()  # The `origin_id` of each disk that formed its etcd cluster.
 
+    @property
+    def is_empty(self) -> bool:
+        """Whether only the lack of usable data keeps the member from starting."""
+        return self.position is None and self.origin is None and not self.is_unknown and self.can_start
+
 
 class Formation(msgspec.Struct, frozen=True):
     """The order to write the first log entries of the etcd cluster that `token` identifies."""
