@@ -1,17 +1,21 @@
 import asyncio
 import math
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
+from urllib.parse import urlsplit
 
 import pytest
+from aiohttp.test_utils import make_mocked_request
 from msgspec.structs import replace
 
 from joulefed.coordinator.api.operator.control import Controls
 from joulefed.coordinator.log.records import get_head_key
 from joulefed.coordinator.state.takeover import TakeoverPolicy
 from joulefed.coordinator.worker import partition_worker
+from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import UnavailableError
-from joulefed.protocol.membership import Member
+from joulefed.protocol.membership import Member, Membership, ReplicaAddress
 from joulefed.protocol.operator import Resumption, SettingsChange
+from joulefed.supervisor.start_gate.api import _handle_link_test
 from tests.support.memory_log import GATEWAY
 from tests.support.messages import CONNECT
 from tests.support.waiting import wait_until
@@ -111,3 +115,49 @@ async def test_owner_that_receives_no_large_message_yields_until_it_does(running
     assert worker.owner is None
     send_request.side_effect, send_request.return_value = None, (200, b"")
     await wait_until(lambda: worker.owner is not None)
+
+
+@pytest.mark.parametrize(
+    ("round_bytes", "rates_bytes_per_s", "is_sufficient"),
+    [
+        (10**7, [375e3, 375e3], True),
+        (10**9, [375e3, 375e3], False),
+        (10**9, [1e8, 375e3], True),
+        (10**9, [1e8, 375e3, 375e3, 375e3], False),
+        (10**9, [1e8, 1e8, 375e3, 375e3], True),
+    ],
+)
+async def test_link_from_a_majority_must_carry_the_largest_round(
+    store, monkeypatch, round_bytes, rates_bytes_per_s, is_sufficient
+):
+    rates = {f"host-{index}": rate for index, rate in enumerate([0, *rates_bytes_per_s])}
+    members = tuple(Member(ReplicaAddress(name, name, 1000)) for name in rates)
+    membership = Membership(partition_count=2, members=members)
+    config = Mock(failover_timeout_s=2.0, time_scale=1.0, seed_membership=membership)
+    config.name = "host-0"
+    tracker = ViewTracker(store, await store.read_snapshot(), 1.0)
+    worker = partition_worker.Worker(
+        config, 0, tracker, Mock(get_round_sizes=lambda: {1: round_bytes, 2: 0}), Mock()
+    )
+
+    async def send_request(_, url, timeout_s):
+        response = await _handle_link_test(make_mocked_request("GET", url))
+        size_bytes = len(response.body.decode())
+        if size_bytes > timeout_s * rates[urlsplit(url).hostname]:
+            raise UnavailableError("no response")
+
+    monkeypatch.setattr(partition_worker, "send_http_request", send_request)
+    monkeypatch.setattr(TakeoverPolicy, "schedule_failover", lambda *_: 0.0)
+    assert await worker._test_link() == is_sufficient
+    assert (worker._schedule_takeover() == 0.0) == is_sufficient
+
+
+async def test_replaced_owner_tests_its_link_before_it_reclaims(running, monkeypatch):
+    worker, _, _ = running
+    previous, test_link = worker.owner, AsyncMock(side_effect=[False, True])
+    monkeypatch.setattr(worker, "_test_link", test_link)
+    monkeypatch.setattr(TakeoverPolicy, "schedule_failover", lambda *_: math.inf)
+    monkeypatch.setattr(TakeoverPolicy, "schedule_rebalancing", lambda *_: -math.inf)
+    await worker.tracker.swap_values({}, {get_head_key(0): worker.tracker.view.heads[0]})
+    await wait_until(lambda: worker.owner not in (None, previous))
+    assert test_link.await_count == 2

@@ -32,6 +32,7 @@ from joulefed.coordinator.state.takeover import (
     FETCH_PERIOD_S,
     HEARTBEAT_REQUEST_KEY,
     PROBE_FACTOR,
+    RANK_DELAY_FACTOR,
     UNREACHABLE_FACTOR,
     TakeoverPolicy,
 )
@@ -43,13 +44,15 @@ from joulefed.coordinator.worker.views import RETRY_INTERVAL_S, MetadataUnavaila
 from joulefed.errors import UnavailableError
 from joulefed.protocol.endpoints import (
     GATE_STATUS_PATH,
+    LINK_TEST_BYTES,
     LINK_TEST_PATH,
+    MAX_LINK_TEST_BYTES,
     PARTITION_FIGURES,
     Endpoint,
     ParametersT,
     ResultT,
 )
-from joulefed.protocol.membership import Membership
+from joulefed.protocol.membership import Membership, is_majority
 from joulefed.protocol.operator import Parameters
 from joulefed.runtime.http import send_http_request
 from joulefed.runtime.tasks import wait_for_first
@@ -63,7 +66,9 @@ FIGURES_TIMEOUT_S = 2.0
 REPEATED_FAILURE_WINDOW_S = 120.0
 BACKOFF_FACTOR = 3.0  # Failover timeouts: enough for a heartbeat request and a standby's takeover.
 LINK_TEST_FACTOR = 2.0  # Failover timeouts.
-LINK_RETEST_INTERVAL_S = 5.0
+LINK_RATE_FACTOR = 2.0  # Of the rate at which the largest retained round takes the whole deadline.
+LINK_RETEST_INTERVAL_S = 5.0  # Per LINK_TEST_BYTES, so that the tests leave most of a slow link to the blobs.
+MAX_LINK_RETEST_INTERVAL_S = 60.0
 PROBE_TICK_COUNT = (
     30  # A handshake and a request need fewer iterations of the event loop, however busy it is.
 )
@@ -162,6 +167,8 @@ class Worker:
         await self.tracker.read_view()
         while True:
             await wait_for_first(self._watch_owner(), self._follow_log(), self._retest_link())
+            if self._schedule_failover() > time.monotonic() and not await self._test_link():
+                continue
             if log := await self._claim_head(self.tracker.view):
                 return log
 
@@ -194,17 +201,21 @@ class Worker:
                 return False
         return True
 
-    def _schedule_takeover(self) -> float:
-        tracker, liveness, names = self.tracker, self.tracker.liveness, self.membership.owner_names
-        failover_at_s = self._takeover.schedule_failover(
+    def _schedule_failover(self) -> float:
+        tracker = self.tracker
+        return self._takeover.schedule_failover(
             tracker.view,
-            names,
-            liveness.silent_since_s[self.index],
+            self.membership.owner_names,
+            tracker.liveness.silent_since_s[self.index],
             tracker.recovered_at_s,
             self._probe_failed_at_s,
         )
-        if self._has_failed_link_test:
-            return failover_at_s
+
+    def _schedule_takeover(self) -> float:
+        tracker, liveness, names = self.tracker, self.tracker.liveness, self.membership.owner_names
+        failover_at_s = self._schedule_failover()
+        if self._has_failed_link_test:  # Every other standby has precedence.
+            return failover_at_s + len(names) * RANK_DELAY_FACTOR * self.config.failover_timeout_s
         return min(
             failover_at_s,
             self._takeover.schedule_rebalancing(
@@ -212,22 +223,29 @@ class Worker:
             ),
         )
 
+    def _choose_link_test_size(self) -> int:
+        deadline_s = self.tracker.view.round.settings.deadline_s / self.config.time_scale
+        fraction = min(LINK_RATE_FACTOR * LINK_TEST_FACTOR * self.config.failover_timeout_s / deadline_s, 1.0)
+        size_bytes = round(fraction * max(self.blobs.get_round_sizes().values(), default=0))
+        return min(max(size_bytes, LINK_TEST_BYTES), MAX_LINK_TEST_BYTES)
+
     async def _test_link(self) -> bool:
-        """Return False if there are standbys, and a large reply arrives from none of their supervisors."""
+        """Return whether this replica and those whose large replies arrive in time are a majority."""
         membership, timeout_s = self.membership, LINK_TEST_FACTOR * self.config.failover_timeout_s
-        urls = [
-            address.supervisor_url + LINK_TEST_PATH
+        path, names = f"{LINK_TEST_PATH}?size_bytes={self._choose_link_test_size()}", {self.config.name}
+        urls = {
+            address.name: address.supervisor_url + path
             for address in membership.addresses
             if address.name in membership.owner_names and address.name != self.config.name
-        ]
+        }
 
-        async def has_reply(url: str) -> bool:
+        async def request_reply(name: str) -> None:
             with suppress(UnavailableError):
-                await send_http_request(self._session, url, timeout_s)
-                return True
-            return False
+                await send_http_request(self._session, urls[name], timeout_s)
+                names.add(name)
 
-        self._has_failed_link_test = bool(urls) and not any(await asyncio.gather(*map(has_reply, urls)))
+        await asyncio.gather(*map(request_reply, urls))
+        self._has_failed_link_test = bool(urls) and not is_majority(names, membership.owner_names)
         return not self._has_failed_link_test
 
     async def _retest_link(self) -> None:
@@ -235,10 +253,11 @@ class Worker:
         if not self._has_failed_link_test:
             await asyncio.Future()
         while not await self._test_link():
-            await asyncio.sleep(LINK_RETEST_INTERVAL_S)
+            interval_s = LINK_RETEST_INTERVAL_S * self._choose_link_test_size() / LINK_TEST_BYTES
+            await asyncio.sleep(min(interval_s, MAX_LINK_RETEST_INTERVAL_S))
 
     async def _watch_link(self) -> None:
-        """Yield the partition if an incoming link that drops large packets explains a lack of updates.
+        """Yield the partition if a slow or lossy incoming link explains a lack of updates.
 
         Such an owner still commits and answers probes, so no standby would replace it.
         """
@@ -252,7 +271,7 @@ class Worker:
             has_updates = view.heads[self.index].position.counts.update_count > 0
             if not (is_published and has_updates) and not await self._test_link():
                 self._backoff_until_s = time.monotonic() + BACKOFF_FACTOR * self.config.failover_timeout_s
-                raise UnavailableError("no large reply arrives from any replica: check this link and its MTU")
+                raise UnavailableError("large replies arrive too slowly: check the rate and MTU of this link")
 
     async def _follow_log(self) -> None:
         """Apply each committed segment, so that a takeover has little to replay."""

@@ -12,9 +12,10 @@ from aiohttp.typedefs import Handler
 
 from joulefed import __version__
 from joulefed.errors import UnavailableError
-from joulefed.protocol.endpoints import GATE_STATUS_PATH, LINK_TEST_BYTES, LINK_TEST_PATH
+from joulefed.protocol.endpoints import GATE_STATUS_PATH, LINK_TEST_BYTES, LINK_TEST_PATH, MAX_LINK_TEST_BYTES
 from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.membership import Membership
+from joulefed.runtime.http import ChunkedBody
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.storage.blobs import LocalBlobStore
 from joulefed.storage.local_replica import LocalReplica
@@ -42,8 +43,12 @@ REVOCATION_READ_TIMEOUT_S = 1.0
 BodyT = TypeVar("BodyT")
 
 
-async def _handle_link_test(_: web.Request) -> web.Response:
-    return web.Response(body=bytes(LINK_TEST_BYTES))
+async def _handle_link_test(request: web.Request) -> web.Response:
+    try:
+        body = bytes(min(int(request.query.get("size_bytes", LINK_TEST_BYTES)), MAX_LINK_TEST_BYTES))
+    except ValueError as error:
+        raise web.HTTPBadRequest(text="size_bytes must be a non-negative integer") from error
+    return web.Response(body=ChunkedBody(body))
 
 
 class GateApi:
