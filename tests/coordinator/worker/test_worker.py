@@ -161,3 +161,15 @@ async def test_replaced_owner_tests_its_link_before_it_reclaims(running, monkeyp
     await worker.tracker.swap_values({}, {get_head_key(0): worker.tracker.view.heads[0]})
     await wait_until(lambda: worker.owner not in (None, previous))
     assert test_link.await_count == 2
+
+
+async def test_interrupted_link_test_is_repeated(running, monkeypatch):
+    worker, _, _ = running
+    test_link = AsyncMock(side_effect=asyncio.Event().wait)
+    monkeypatch.setattr(worker, "_test_link", test_link)
+    controls = Controls(worker, GATEWAY)
+    await controls.update_settings(SettingsChange({"deadline_s": 0.1}))
+    await controls.resume_rounds(Resumption(0.0))
+    await wait_until(lambda: test_link.await_count == 1 and not worker.owner.partition.is_round_active)
+    await worker.tracker.swap_values({}, {get_head_key(0): worker.tracker.view.heads[0]})
+    await wait_until(lambda: test_link.await_count == 2)

@@ -100,6 +100,7 @@ class Worker:
         self._probed_at_s = self._probe_failed_at_s = -math.inf
         self._failed_at_s = self._backoff_until_s = -math.inf
         self._has_failed_link_test = False
+        self._link_checked_round = tracker.view.round  # A bad link can interrupt its own test.
         self._seed_membership = config.seed_membership
         self._ready_since_s = time.monotonic()  # Since then, this standby has been able to own the partition.
 
@@ -261,15 +262,16 @@ class Worker:
 
         Such an owner still commits and answers probes, so no standby would replace it.
         """
-        previous = self.tracker.view.round
         while True:
-            view = self.tracker.view
+            view, previous = self.tracker.view, self._link_checked_round
             if view.round.round_id + view.round.has_ended == previous.round_id + previous.has_ended:
                 await self.tracker.wait_for_change(view, ROUND_KEY)
                 continue
-            is_published, previous = view.round.version > previous.version, view.round
+            is_published = view.round.version > previous.version
             has_updates = view.heads[self.index].position.counts.update_count > 0
-            if not (is_published and has_updates) and not await self._test_link():
+            is_link_usable = (is_published and has_updates) or await self._test_link()
+            self._link_checked_round = view.round
+            if not is_link_usable:
                 self._backoff_until_s = time.monotonic() + BACKOFF_FACTOR * self.config.failover_timeout_s
                 raise UnavailableError("large replies arrive too slowly: check the rate and MTU of this link")
 
@@ -285,6 +287,8 @@ class Worker:
     async def _claim_head(self, view: View) -> LogWriter | None:
         """Replay first and swap last, so that the head is never held by a worker that cannot serve."""
         position = view.heads[self.index].position
+        if view.heads[self.index].owner != self.config.name:
+            self._link_checked_round = view.round
         # A worker that reaches the metadata store but no majority of disks must leave the head to others.
         await self.blobs.write_to_majority(BlobKind.SEGMENT, position.round_id, b"")
         await self._replay_to_head(view)
