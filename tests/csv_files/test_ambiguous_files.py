@@ -438,3 +438,11 @@ def test_unrelated_words_before_a_remark_are_no_conversion(find_offset_hours, ti
 )
 def test_conversion_to_local_time_is_not_read_as_utc(find_offset_hours, title):
     assert find_offset_hours(f"{title}\ntime", "Europe/Lisbon") == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-title-season-overrides-stated-zone.md"
+)
+@pytest.mark.parametrize("words", ["Summer trial", "pressure adjusted to sea level"])
+def test_unrelated_season_or_adjustment_is_no_conversion(find_offset_hours, words):
+    assert find_offset_hours(f"Time zone: UTC,{words},local time is UTC+1\ntime", "Europe/Lisbon") == 0

@@ -8,8 +8,9 @@ from tests.support.gateway_farm import TRAINER
 
 
 def load_hours(tmp_path, hours, separator, column_name="AM/PM"):
+    markers = ("AM", "PM") if column_name == "AM/PM" else ("early", "late")
     lines = [f"temperature_c,humidity_percent,date,time,{column_name}"] + [
-        f"{hour},80,2025-06-30,{(hour - 1) % 12 + 1}:00:{hour:02}{separator}{'AP'[hour // 12]}M"
+        f"{hour},80,2025-06-30,{(hour - 1) % 12 + 1}:00:{hour:02}{separator}{markers[hour // 12]}"
         for hour in hours
     ]
     (path := tmp_path / "export.csv").write_text("\n".join(lines))
@@ -86,3 +87,33 @@ def test_am_pm_column_after_the_time_is_found_under_other_headings(tmp_path, hea
         load_readings(path, TRAINER, "a")
     path.write_text(text.replace(",PM,", ",Pinot,"))
     assert len(load_readings(path, TRAINER, "a")["a"].times_s) == 1
+
+
+def load_rows(tmp_path, heading, rows):
+    lines = [
+        f"temperature_c,humidity_percent,date,time,{heading}",
+        *(f"20,80,2025-06-30,{row}" for row in rows),
+    ]
+    (path := tmp_path / "a.csv").write_text("\n".join(lines))
+    return load_readings(path, TRAINER, "a")["a"]
+
+
+@pytest.mark.parametrize("heading", ["Period", "", "AM/PM"])
+@pytest.mark.parametrize("marker", ["PM", "p. m.", "PM CEST"])
+def test_pm_after_the_time_is_refused_under_any_heading(tmp_path, heading, marker):
+    with pytest.raises(InputError, match="column am_pm"):
+        load_rows(tmp_path, heading, ["9:00,AM", f"2:00,{marker}"])
+
+
+@pytest.mark.parametrize(
+    ("heading", "rows"),
+    [
+        (",note", ["02:00,P", "14:00,P"]),
+        (",note", ["00:00,A", "12:00,A"]),
+        ("quality", ["02:00,P", "03:00,P"]),
+        ("initials", ["09:00,PM", "10:00,JS"]),
+        ("shift", ["11:00,PM", "15:00,PM"]),
+    ],
+)
+def test_other_codes_after_the_time_are_accepted(tmp_path, heading, rows):
+    assert len(load_rows(tmp_path, heading, rows).times_s) == 2

@@ -72,9 +72,74 @@ def test_row_that_was_read_incomplete_is_sent_again(tmp_path, row_count):
     (path := tmp_path / "readings.csv").write_text("\n".join(lines[:3])[:-1])
     assert decode_readings(hardware.read_recent_readings(), 1).values.ravel().tolist() == [81, 8]
     for end in (-1, None):  # The upload cursor withholds the row from the first check-in.
-        path.write_text("\n".join(lines[:end]))
+        path.write_text("\n".join(lines[:end]) + "\n")
         encoded = hardware.read_recent_readings()
         recent = decode_readings(encoded, 1)
         assert {times_s[1], *times_s[:end][-60:]} <= set(recent.times_s.tolist())
         assert set(recent.values.ravel().tolist()) == {81}
         assert len(encoded) <= MAX_RECENT_READINGS_BYTES
+
+
+def write_and_read_rows(hardware, directory, text):
+    (directory / "readings.csv").write_bytes(text.encode())
+    times_s, values = decode_readings(hardware.read_recent_readings(), 1)
+    return dict(zip(times_s.tolist(), values.ravel().tolist(), strict=True))
+
+
+INCOMPLETE_LINES = pytest.mark.parametrize(
+    ("complete_text", "incomplete_line"),
+    [
+        ("time,level\n1750000000,5\n", "1750000600,-9"),
+        ("level,time\r\n5,1750000000\r\n", "6,175000060"),
+        ("time,level,sensor_id\n1750000000,5,a\n", "1750000600,6,a"),
+    ],
+    ids=["missing_value_code", "time", "sensor_id"],
+)
+
+
+@INCOMPLETE_LINES
+def test_incomplete_line_of_a_growing_file_is_not_read(tmp_path, complete_text, incomplete_line):
+    hardware = create_hardware(tmp_path)
+    for length in range(len(incomplete_line) + 1):
+        text = complete_text + incomplete_line[:length]
+        assert write_and_read_rows(hardware, tmp_path, text) == {1750000000: 5}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-first-read-trusts-incomplete-line.md"
+)
+@INCOMPLETE_LINES
+def test_incomplete_line_of_a_new_file_is_not_read(tmp_path, complete_text, incomplete_line):
+    rows = write_and_read_rows(create_hardware(tmp_path), tmp_path, complete_text + incomplete_line)
+    assert rows == {1750000000: 5}
+
+
+def test_logger_that_writes_blocks_yields_exactly_its_complete_lines(tmp_path):
+    hardware = create_hardware(tmp_path)
+    text = "time,level\n" + "".join(f"{1750000000 + index},815\n" for index in range(20))
+    for length in [26, *range(27, len(text), 7), len(text), 39]:  # The last is a rewrite in progress.
+        rows = write_and_read_rows(hardware, tmp_path, text[:length])
+        assert list(rows.values()) == [815] * (text[:length].count("\n") - 1)
+
+
+@pytest.mark.parametrize("newline", ["\n", "\r\n"])
+@pytest.mark.parametrize("window_row_count", [1, 3, 9])
+def test_export_without_a_final_newline_keeps_its_last_row(tmp_path, newline, window_row_count):
+    hardware, rows = create_hardware(tmp_path), [(1750000000 + index, 10**index) for index in range(6)]
+    write_and_read_rows(hardware, tmp_path, (tmp_path / "readings.csv").read_text() + "2025")
+    for end in range(1, len(rows)):
+        expected = dict(rows[:end][-window_row_count:])
+        text = newline.join(["time,level", *(f"{time_s},{level}" for time_s, level in expected.items())])
+        assert write_and_read_rows(hardware, tmp_path, text) == expected
+
+
+def test_row_that_was_read_incomplete_is_sent_again_after_a_restart(tmp_path):
+    create_hardware(tmp_path)
+    config = load_config(tmp_path / "sensor.toml", FileSensorConfig)
+    text = "time,level\n" + "".join(f"{1750000000 + index},81\n" for index in range(200))
+    for length, expected_level in ((23, 8), (None, 81), (None, 81)):
+        config.readings_file.write_text(text[:length])
+        hardware = FileHardware(config, SimpleNamespace(channel_names=("level",)))
+        hardware.save_state(hardware.load_state())  # As at every boot.
+        times_s, values = decode_readings(hardware.read_recent_readings(), 1)
+        assert (times_s[0], values[0, 0]) == (1750000000, expected_level)

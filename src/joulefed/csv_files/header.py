@@ -20,6 +20,7 @@ MAX_QUOTED_HEADER_LENGTH = 1200
 # A column under an alias is used only if none has the standard name.
 COLUMN_ALIASES = {"sensor_id": "dev_eui"}
 _AM_PM_HEADING = re.compile(r"|amorpm|meridiem|meridian")
+AM_PM_MARKER = re.compile(r"([AP])\.? ?(M\b|$)", re.IGNORECASE)
 
 
 class MissingColumnsError(InputError):
@@ -79,20 +80,30 @@ def find_header(text: str, columns: Sequence[str], sources: Mapping[str, str]) -
                 f"row {best.row_number}: the header has the column {sources.get(column, column)} twice"
             )
     if "am_pm" in columns and "am_pm" not in best.positions:
-        _add_am_pm_column(best)
+        _add_am_pm_column(best, text[:MAX_HEADER_OFFSET])
     return best
 
 
-def _add_am_pm_column(header: Header) -> None:
-    """Add the column after the time of day, if its heading is empty or another name of `AM/PM`."""
+def _add_am_pm_column(header: Header, text: str) -> None:
+    """Add the column after the time of day, if its heading or its first cells suggest `AM/PM`."""
     for name in ("minute", "hour", "time", "timestamp", "datetime"):
         if name in header.positions:
             position = header.positions[name] + 1
-            if any(header.cells[position:]) and _AM_PM_HEADING.fullmatch(
+            has_heading = any(header.cells[position:]) and _AM_PM_HEADING.fullmatch(
                 _normalize_name(header.cells[position])
-            ):
+            )
+            is_unknown = position < len(header.cells) and position not in header.positions.values()
+            if has_heading or (is_unknown and _has_am_pm_cell(header, text, position)):
                 header.positions["am_pm"] = position
             return
+
+
+def _has_am_pm_cell(header: Header, text: str, position: int) -> bool:
+    rows = islice(read_rows(text, header.delimiter), header.row_number, 2 * MAX_HEADER_ROW_NUMBER)
+    with suppress(csv.Error):
+        matches = (AM_PM_MARKER.match(row[position]) for row in rows if position < len(row))
+        return any(match and match[2] for match in matches)
+    return False
 
 
 def _iterate_candidates(text: str, delimiter: str) -> Iterator[tuple[list[list[str]], list[str]]]:

@@ -51,6 +51,7 @@ def load_readings(
     latest_s: float = MAX_TIME_S,
     allow_skipped_times: bool = False,
     notes: list[str] | None = None,
+    content: bytes | None = None,
 ) -> dict[str, Readings]:
     """Return each sensor's readings, with NaN for a missing value. `mappings` are those of `--column`.
 
@@ -59,7 +60,7 @@ def load_readings(
     """
     sources = parse_mappings(mappings, trainer.channel_names, _OTHER_TARGETS)
     known_ids = set(known_ids)
-    sheet = _read_sheet(path, trainer.channel_names, sources, known_ids, notes)
+    sheet = _read_sheet(path, trainer.channel_names, sources, known_ids, notes, content)
     sheet.keep_rows(select_farm_rows(sheet, farm_id))
     sensor_ids = _select_sensors(sheet, default_sensor_id, known_ids, skip_unknown)
     _check_farms(sheet, sensor_ids)
@@ -101,9 +102,17 @@ def load_sensor_readings(
     sensor_id: str,
     mappings: Sequence[str] = (),
     farm_id: str | None = None,
+    content: bytes | None = None,
 ) -> Readings:
     return load_readings(
-        path, trainer, sensor_id, mappings, known_ids=[sensor_id], skip_unknown=True, farm_id=farm_id
+        path,
+        trainer,
+        sensor_id,
+        mappings,
+        known_ids=[sensor_id],
+        skip_unknown=True,
+        farm_id=farm_id,
+        content=content,
     )[sensor_id]
 
 
@@ -131,6 +140,7 @@ def _read_sheet(
     sources: Mapping[str, FieldSource],
     known_ids: set[str],
     notes: list[str] | None,
+    content: bytes | None,
 ) -> Spreadsheet:
     # A mapped column of dates takes precedence over those that the file names in the standard way.
     has_mapped_dates = not sources.keys().isdisjoint(("datetime", "date", "time", "day"))
@@ -138,7 +148,7 @@ def _read_sheet(
     optional = [name for name in ("farm_id", *_OTHER_TARGETS, *_DEVICE_COLUMNS) if name not in ignored]
     names = {target: source.name for target, source in sources.items()}
     try:
-        sheet = read_spreadsheet(path, channel_names, optional, sources=names, notes=notes)
+        sheet = read_spreadsheet(path, channel_names, optional, sources=names, notes=notes, content=content)
         sheet.remove_unit_rows("sensor_id", known_ids)
         find_time_column(sheet)
     except MissingColumnsError as error:

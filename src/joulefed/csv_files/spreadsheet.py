@@ -253,14 +253,17 @@ def read_spreadsheet(
     keep_unknown: bool = False,
     sources: Mapping[str, str] | None = None,
     notes: list[str] | None = None,
+    content: bytes | None = None,
 ) -> Spreadsheet:
     """Read the named columns of a UTF-8 CSV file that has at least one data row.
 
     Title rows above the header, empty rows, rulers and repeats of the header are skipped. With
     `keep_unknown`, the other columns are read too, under their names in snake case. `sources` has the
     file's own names of columns. The sheet appends to `notes` what it skips or assumes.
+    With `content`, `path` is not read, and only names the file in messages.
     """
-    text, sources, columns = _read_text(path), sources or {}, [*required, *optional]
+    text = _decode_text(path, read_content(path) if content is None else content)
+    sources, columns = sources or {}, [*required, *optional]
     try:
         header = find_header(text, columns, sources)
         if missing := [name for name in dict.fromkeys([*required, *sources]) if name not in header.positions]:
@@ -288,15 +291,20 @@ def _describe_column(column: str, sources: Mapping[str, str]) -> str:
     return f"{column} (or {COLUMN_ALIASES[column]})" if column in COLUMN_ALIASES else column
 
 
-def _read_text(path: Path) -> str:
+def read_content(path: Path) -> bytes:
     try:
         with path.open("rb") as file:
             data = file.read(MAX_FILE_BYTES + 1)
         if len(data) > MAX_FILE_BYTES:
             raise InputError(f"{path}: the file exceeds the limit of {MAX_FILE_BYTES // 2**20} MiB")
-        return data.decode("utf-8-sig").replace("\N{NO-BREAK SPACE}", " ")
+        return data
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from error
+
+
+def _decode_text(path: Path, content: bytes) -> str:
+    try:
+        return content.decode("utf-8-sig").replace("\N{NO-BREAK SPACE}", " ")
     except UnicodeDecodeError as error:
         line_number = 1 + error.object.count(b"\n", 0, error.start)
         raise InputError(
@@ -346,8 +354,8 @@ def _read_columns(text: str, header: Header) -> tuple[dict[str, list[str]], list
                 if len(row) > len(header.cells) and _may_be_split(row[date_position : max(positions) + 2]):
                     split_rows[row_number] = len(row)
                     has_decimal_point = has_decimal_point or "." in find_decimal_marks(row)
-            if len(row) < width:
-                row += [""] * (width - len(row))
+            if len(row) < len(header.cells):
+                row += [""] * (len(header.cells) - len(row))
             cells += map(row.__getitem__, positions)
             row_numbers.append(row_number)
     except csv.Error as error:

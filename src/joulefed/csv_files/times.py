@@ -11,7 +11,7 @@ from itertools import groupby, pairwise
 import numpy as np
 
 from joulefed.csv_files.dates import DateOrder, find_date_orders, parse_date, parse_time_of_day
-from joulefed.csv_files.header import MissingColumnsError
+from joulefed.csv_files.header import AM_PM_MARKER, MissingColumnsError
 from joulefed.csv_files.spreadsheet import MISSING_MARKER, Spreadsheet
 from joulefed.csv_files.summer_time import describe_skipped_time, find_second_pass
 from joulefed.csv_files.time_zones import (
@@ -36,6 +36,7 @@ _COMPACT_TIME = re.compile(
 )
 _TIME_OF_DAY = re.compile(r"[T\s_](\d{1,2}:\d\d.*)")
 _TWELVE_HOUR_TIME = re.compile(r"(0?[1-9]|1[0-2]):[\d:.]+")  # Without AM, PM or a UTC offset.
+_TWENTY_FOUR_HOUR_TIME = re.compile(r"(?:0?0|1[3-9]|2\d):")
 _MIDNIGHT = re.compile(r"[T\s_](?:0?0:00[0:.]*|12:00[0:.]*\s?A\.?M\.?)$", re.IGNORECASE)
 _MIN_HALF_DAY_SPAN_HOURS = 8
 _MIN_SEQUENCE_LENGTH = 4  # Fewer hours can be evenly spaced by chance.
@@ -133,10 +134,21 @@ def parse_times(
 
 def _check_am_pm_column(sheet: Spreadsheet, time_texts: Sequence[str]) -> None:
     """Refuse a time that the column `am_pm` puts into the other half of the day."""
-    for row, (time_text, cell) in enumerate(zip(time_texts, sheet.get_texts("am_pm"), strict=True)):
+    cells = sheet.get_texts("am_pm")
+    markers = {cell: AM_PM_MARKER.match(cell) for cell in set(cells) if cell}
+    if not re.search(r"p\W*m|merid", sheet.get_heading("am_pm"), re.IGNORECASE):
+        # Under another heading, the cells can be quality flags or initials.
+        has_other_codes = any(
+            not (marker or MISSING_MARKER.fullmatch(cell)) for cell, marker in markers.items()
+        )
+        if has_other_codes or any(map(_TWENTY_FOUR_HOUR_TIME.match, time_texts)):
+            return
+    for row, (time_text, cell) in enumerate(zip(time_texts, cells, strict=True)):
         match = _TWELVE_HOUR_TIME.fullmatch(time_text)
-        if match and cell.upper().replace(".", "").removesuffix("M").strip() == (
-            "A" if match[1] == "12" else "P"
+        if (
+            match
+            and (marker := markers.get(cell))
+            and marker[1].upper() == ("A" if match[1] == "12" else "P")
         ):
             problem = f"shows that {time_text!r} is of a 12-hour clock: {_TWELVE_HOUR_REMEDY}"
             raise sheet.build_cell_error("am_pm", row, problem)

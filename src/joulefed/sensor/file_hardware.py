@@ -2,6 +2,7 @@
 
 import random
 import time
+from typing import Annotated
 
 import msgspec
 import numpy as np
@@ -9,6 +10,7 @@ import structlog
 
 from joulefed.clock import Clock
 from joulefed.csv_files.readings import load_sensor_readings
+from joulefed.csv_files.spreadsheet import read_content
 from joulefed.errors import InputError, JoulefedError, translate_errors
 from joulefed.learning.plausibility import ChannelDeclarations
 from joulefed.learning.series import (
@@ -28,13 +30,15 @@ from joulefed.sensor.hardware import EnergyMeasurement, PersistentState
 FORMAT_VERSION = 1
 BOOT_COUNT_EPOCH_UNIX_S = 1_735_689_600  # 2025-01-01; seconds since then fit 31 bits until 2093.
 MAX_CORRECTED_ROW_COUNT = 4
+_LINE_BREAKS = (b"\n", b"\r")
 
 logger = structlog.get_logger()
 
 
-class _StateFile(msgspec.Struct):
+class _StateFile(msgspec.Struct, omit_defaults=True):
     format_version: int
     state: PersistentState
+    corrected_times_s: tuple[Annotated[int, msgspec.Meta(ge=0, le=MAX_TIME_S)], ...] = ()
 
 
 class FileHardware:
@@ -45,10 +49,12 @@ class FileHardware:
         self._trainer = trainer
         self._clock = Clock(config.time_scale)
         self._state = PersistentState()
-        self._readings = self._load_readings()
         self._file_version: tuple[int, int] | None = None
         self._recent_row_count = count_fitting_rows(MAX_RECENT_READINGS_BYTES, len(trainer.channel_names))
         self._corrected_times_s: Times = np.zeros(0, np.int64)
+        self._content = b""  # Of the last valid file.
+        self._is_newline_required = False
+        self._readings = self._load_readings()
 
     async def wait_for_power(self) -> None:
         """Return at once: a running process has power."""
@@ -64,12 +70,15 @@ class FileHardware:
             raise InputError(f"state_file={path}: {error}") from error
         if stored.format_version != FORMAT_VERSION:
             raise InputError(f"{path} has format version {stored.format_version}, expected {FORMAT_VERSION}")
+        self._add_corrected_times(np.array(stored.corrected_times_s, np.int64))
         boot_count = max(stored.state.boot_count, int(time.time()) - BOOT_COUNT_EPOCH_UNIX_S)
         return msgspec.structs.replace(stored.state, boot_count=boot_count)
 
     def save_state(self, state: PersistentState) -> None:
         path = self._config.state_file
-        content = msgspec.json.encode(_StateFile(FORMAT_VERSION, state))
+        content = msgspec.json.encode(
+            _StateFile(FORMAT_VERSION, state, tuple(self._corrected_times_s.tolist()))
+        )
         with translate_errors(OSError, f"cannot write state_file={path}", JoulefedError):
             path.parent.mkdir(parents=True, exist_ok=True)
             replace_file(path, content, path.with_name(f"{path.name}.tmp"))
@@ -139,9 +148,34 @@ class FileHardware:
 
     def _load_readings(self) -> Readings:
         config = self._config
-        return load_sensor_readings(
-            config.readings_file, self._trainer, config.sensor_id, config.columns or (), config.farm_id
+        content = read_content(config.readings_file)
+        is_newline_required = self._requires_newline(content)
+        end = max(map(content.rfind, _LINE_BREAKS)) + 1 if is_newline_required else len(content)
+        readings = load_sensor_readings(
+            config.readings_file,
+            self._trainer,
+            config.sensor_id,
+            config.columns or (),
+            config.farm_id,
+            content[:end],
         )
+        if end < len(content):
+            logger.info("last_line_awaits_newline", readings_file=str(config.readings_file))
+        elif not content.endswith(_LINE_BREAKS):  # The line may be completed while the sensor is stopped.
+            self._add_corrected_times(readings.times_s[-1:])
+        self._content, self._is_newline_required = content, is_newline_required
+        return readings
+
+    def _requires_newline(self, content: bytes) -> bool:
+        """Return True if the file's changes show that a last line without a newline is incomplete.
+
+        A writer that omits the final newline starts each addition with one. A replaced file shows nothing.
+        """
+        shorter, longer = sorted((self._content, content), key=len)
+        if not shorter or not longer.startswith(shorter):
+            return False
+        next_byte = longer[len(shorter) : len(shorter) + 1]
+        return self._is_newline_required or next_byte not in (b"", *_LINE_BREAKS)
 
     def _record_corrections(self, readings: Readings) -> None:
         """Record the newest rows that have other values in `readings`, as a line that was incomplete has."""
@@ -150,8 +184,11 @@ class FileHardware:
         )
         values = readings.values[rows]
         is_changed = ((values != self._readings.values[earlier_rows]) & ~np.isnan(values)).any(axis=1)
+        self._add_corrected_times(times_s[is_changed])
+
+    def _add_corrected_times(self, times_s: Times) -> None:
         max_count = min(MAX_CORRECTED_ROW_COUNT, self._recent_row_count // 2)
-        self._corrected_times_s = np.union1d(self._corrected_times_s, times_s[is_changed])[::-1][:max_count]
+        self._corrected_times_s = np.union1d(self._corrected_times_s, times_s)[::-1][:max_count]
 
     def _reload_readings(self) -> Readings:
         """Return the file's readings, or the last valid ones while it is being rewritten."""
