@@ -10,7 +10,7 @@ import numpy as np
 
 from joulefed.csv_files.channels import format_option, parse_channel
 from joulefed.csv_files.dates import AmbiguousDateError, DateOrder
-from joulefed.csv_files.header import MissingColumnsError
+from joulefed.csv_files.header import MAX_HEADER_OFFSET, MissingColumnsError
 from joulefed.csv_files.ids import normalize_id, resolve_spellings
 from joulefed.csv_files.observations import select_farm_rows
 from joulefed.csv_files.spreadsheet import Spreadsheet, read_spreadsheet
@@ -128,6 +128,9 @@ def has_other_farms(path: Path, farm_id: str) -> bool:
 
 @lru_cache(1)  # One file can serve all sensors of all farms.
 def _read_farm_ids(path: Path, _file_version: tuple[int, int]) -> set[str]:
+    with path.open("rb") as file:  # An import can have one file per sensor, and most lack the column.
+        if b"farm" not in file.read(MAX_HEADER_OFFSET).lower():
+            return set()
     with suppress(InputError):
         sheet = read_spreadsheet(path, ["farm_id"], list(_OTHER_TARGETS))
         return set(map(normalize_id, set(sheet.get_texts("farm_id"))))

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from joulefed.config import load_config
+from joulefed.csv_files.readings import has_other_farms
 from joulefed.errors import InputError
 from joulefed.learning.series import decode_readings
 from joulefed.sensor.config import FileSensorConfig
@@ -52,3 +53,11 @@ def test_rows_of_a_farm_that_appears_after_the_import_are_not_read():
     hardware, path = FileHardware(load_config(CONFIG_PATH, FileSensorConfig), TRAINER), Path("readings.csv")
     path.write_text(path.read_text().replace("north,s1", "north,s2") + "south,s1,2025-06-01T00:00Z,9,80\n")
     assert 9 not in decode_readings(hardware.read_readings(), 2).values[:, 0]
+
+
+def test_file_without_farms_is_not_parsed(monkeypatch):
+    (path := Path("readings.csv")).write_text("Farm ID,time,level\nsouth,2025-06-01,1\n")
+    assert has_other_farms(path, "north")
+    path.write_text("time,level\n2025-06-01,1\n")
+    monkeypatch.delattr("joulefed.csv_files.readings.read_spreadsheet")
+    assert not has_other_farms(path, "north")
