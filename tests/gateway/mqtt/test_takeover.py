@@ -102,3 +102,22 @@ async def test_uplinks_that_the_control_client_received_are_no_backlog(farm, mon
         client.on_closed(True)
     client.on_subscribed([])
     assert (state.client_id != original_id) == (gap is None)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-overloaded-clones-divide-uplinks.md"
+)
+async def test_clone_that_reconnects_slowly_is_recognized(farm, monkeypatch):
+    monkeypatch.setattr(BrokerClient, "start", lambda _: None)
+    subscriber = farm.create_gateway(mqtt=MqttSettings())._subscriber
+    subscriber._loop = asyncio.get_running_loop()
+    client, state = subscriber._client, subscriber._session.state
+    original_id = state.client_id
+    await subscriber._switch_control_client(is_needed=True)
+    subscriber._control_client.on_subscribed([])
+    for _ in range(TAKEOVER_COUNT):
+        client.on_subscribed([])
+        subscriber._subscribed_at_s -= 7.0
+        client.on_closed(True)
+    client.on_subscribed([])
+    assert state.client_id != original_id
