@@ -11,8 +11,9 @@ from joulefed.client.gateway import GatewayClient, RequestRejectedError
 from joulefed.client.routing import Probe
 from joulefed.config import ClientConfig, ReplicaAddress
 from joulefed.coordinator.api.gateway.stream import GatewayStream
-from joulefed.deployment.certificates import Authority
+from joulefed.deployment.certificates import Authority, get_tls_files
 from joulefed.deployment.ports import reserve_ports
+from joulefed.gateway.connection_faults import find_backhaul_fault
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.codec import decode_request
 from joulefed.protocol.endpoints import STREAM_PROTOCOL_NAME
@@ -22,7 +23,7 @@ from joulefed.protocol.messages import Expired, Rejected, Retry, RoundChanged, R
 from joulefed.protocol.outcomes import ErrorCode, RetryCause, RoundPhase
 from joulefed.protocol.streams import OwnerNotice
 from joulefed.tls import create_server_context
-from tests.support.messages import build_check_ins
+from tests.support.messages import CONNECT, build_check_ins
 from tests.support.waiting import TIMEOUT_S, wait_until
 
 HOST = "127.0.0.1"
@@ -214,3 +215,16 @@ async def test_idle_client_reconnects_to_a_pilot(connected, monkeypatch):
         await wait_until(
             lambda stream=stream: owner.streams[-1] is not stream and owner.streams[-1].transport
         )
+
+
+async def test_deferred_connect_is_a_fault_until_the_cluster_admits_the_gateway(connected, tmp_path):
+    client, owner, _ = connected
+    membership, tls = client._cache.membership, get_tls_files(tmp_path)
+    client._adopt_membership(membership.build_successor(members=membership.members[:1]))
+    owner.reply = Retry(RetryCause.UNAVAILABLE, 0.01)
+    task = asyncio.create_task(client.send_request(CONNECT))
+    await wait_until(lambda: owner.requests.count(CONNECT) > 1)
+    assert "joulefed status" in find_backhaul_fault(client, tls).fix
+    owner.reply = FINAL_REPLY
+    await task
+    assert find_backhaul_fault(client, tls) is None

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from joulefed.cli.commands import certificate_renew
 from joulefed.cli.connection import load_client_config
+from joulefed.coordinator.log.high_water import read_high_water_mark
 from joulefed.deployment import access
 from joulefed.deployment.access import QuarantineRecord
 from joulefed.deployment.bundles import Deployment
@@ -96,3 +97,19 @@ def test_renewal_without_gateway_bundles_sends_the_expiries(deployment):
         options = ("--within-days=730", "--validity-days=5", "--cluster", deployment.directory)
         assert run_for_json("certificate", "renew", *options)["is_sent"]
     assert len(client.call_endpoint.await_args.args[1].replica_expiries_unix_s) == 2
+
+
+async def test_revocation_on_a_full_disk_reaches_the_cluster_and_then_fails(deployment, monkeypatch):
+    deployment.enroll_gateways([{"farm_id": "f", "gateway_id": "g"}])
+    serials = access.find_gateway_serials(authority := deployment.authority, "f", "g")
+    config = load_client_config(deployment.get_client_config_path())
+    client = AsyncMock(**{"get_status.return_value.awaits_revocations": False})
+    context = AsyncMock(**{"__aenter__.return_value": client, "__aexit__.return_value": False})
+    monkeypatch.setattr(access, "OperatorClient", lambda _: context)
+    monkeypatch.setattr(access, "_fetch_renewed_serials", AsyncMock(return_value={}))
+    with expect_full_disk("high-water.json"):
+        await access.revoke_serials(authority, config, serials)
+    assert client.call_endpoint.await_args_list[0].args[1].serials == serials
+    await access.revoke_serials(authority, config, serials)
+    for directory in (authority.directory, deployment.get_replica_config_path("replica-1").parent):
+        assert read_high_water_mark(directory).revoked_serials == set(serials)

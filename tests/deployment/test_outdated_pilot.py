@@ -22,6 +22,7 @@ from joulefed.protocol.messages import Connected, Declare, Retry, WatchRound
 from joulefed.protocol.operator import NewReplica
 from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.runtime.http import create_session
+from joulefed.storage.pilot_marker import get_pilot_marker_path
 from joulefed.supervisor.start_gate.client import GateClient
 from joulefed.tls import create_client_context
 from tests.support.live_cluster import SENSOR_IDS, connect_gateway, create_cluster, publish_round
@@ -170,10 +171,11 @@ async def test_restarted_pilot_admits_a_new_gateway_only_after_a_witness(tmp_pat
             GatewayClient(cluster.issue_gateway_config("farm", "g"), "farm") as known,
             OperatorClient(cluster.client_config) as operator,
         ):
-            for index, send_request in enumerate((partial(known.send_request, CONNECT), operator.get_status)):
-                connection = await restart_beside_new_gateway(f"new-farm-{index}")
-                await send_request()
-                await (await connection).close()
+            connection = await restart_beside_new_gateway("new-farm")
+            await asyncio.wait_for(known.send_request(CONNECT), TIMEOUT_S)
+            assert get_pilot_marker_path(cluster.replica_configs["replica-1"]).exists()
+            await operator.get_status()
+            await (await connection).close()
 
 
 async def test_witness_is_identified_by_its_certificate_at_its_own_partition(tmp_path):

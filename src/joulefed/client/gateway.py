@@ -31,6 +31,7 @@ MAX_QUEUED_RENEWALS = 8
 BACKOFF_RESET_S = 5.0  # A request that was held for this long has not been failing meanwhile.
 LIST_REQUEST_INTERVAL_S = 20.0  # While no replica answers.
 RECONNECT_DELAY_S = 2.0
+CONNECT_DEFERRED_ERROR = "the cluster answers, but does not admit this gateway yet"
 HEADER_BYTES = 100  # Of the frame, the TLS record and the packet.
 TLS_RECORD_BYTES = 2**14  # Nothing of a large reply is readable before this much has arrived.
 
@@ -103,6 +104,8 @@ class GatewayClient(AsyncClosable, StreamObserver):
         backoff = Backoff(BACKOFF_FRACTION, MAX_BACKOFF_S, BACKOFF_RESET_S)
         while (reply := await self._send_attempt(attempt)) is None or isinstance(reply, Retry):
             is_overloaded = reply is not None and reply.cause is RetryCause.OVERLOADED
+            if reply is not None and not is_overloaded and isinstance(request, messages.Connect):
+                self.last_error = CONNECT_DEFERRED_ERROR
             await backoff.wait_after_failure(reply.retry_after_s if reply else MIN_BACKOFF_S, is_overloaded)
             attempt = _add_report_age(request, time.monotonic() - started_at_s)
             if (

@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 import structlog
 
-from joulefed.client.gateway import GatewayClient
+from joulefed.client.gateway import CONNECT_DEFERRED_ERROR, GatewayClient
 from joulefed.config import TlsFiles
 from joulefed.gateway.certificate import find_certificate_fault
 from joulefed.runtime.state_files import read_state_file
@@ -80,6 +80,9 @@ def find_backhaul_fault(client: GatewayClient, tls: TlsFiles) -> ConnectionFault
         return None
     if fault := find_certificate_fault(tls):
         return ConnectionFault(FaultCause.OWN_CERTIFICATE, f"the gateway's own {fault.error}", fault.fix)
+    if client.last_error == CONNECT_DEFERRED_ERROR:
+        fix = "run `joulefed status` with an operator's bundle: a restarted pilot then admits new gateways"
+        return ConnectionFault(FaultCause.REFUSED, client.last_error, fix)
     return classify_error("replica", client.last_error)
 
 

@@ -1,8 +1,8 @@
-"""A file that exists from a replica's restart until a client or a peer has shown that it missed no growth.
+"""A file that exists from a replica's restart until an operator or a peer shows that it missed no growth.
 
-A growth waits for every gateway that may have connected, so those would refuse an outdated replica, as would
-its operator. Any other gateway could not tell, and must wait for one of them. Only a cluster of one or two
-active replicas has this file.
+A growth waits for every unrevoked gateway that may have connected, so those would refuse an outdated replica,
+as would its operator. A new gateway could not tell, and must wait for the operator. Only a cluster of one or
+two active replicas creates this file.
 """
 
 from contextlib import suppress

@@ -8,11 +8,14 @@ import pytest
 from msgspec.structs import replace
 
 from joulefed.coordinator.api.gateway.service import GatewayService
+from joulefed.coordinator.api.renewals import RenewalPage, RenewalSender
+from joulefed.coordinator.log.records import encode_stored
 from joulefed.coordinator.state.inspection import summarize_fleet
 from joulefed.deployment import members
 from joulefed.protocol.codec import encode_message
 from joulefed.protocol.membership import Member, ReplicaAddress
 from joulefed.protocol.messages import Connected
+from joulefed.protocol.operator import Renewal
 from joulefed.storage import pilot_marker
 from joulefed.storage.pilot_marker import get_pilot_marker_path
 from joulefed.supervisor.start_gate.driver import SqliteGateDriver
@@ -23,11 +26,13 @@ from tests.support.messages import CONNECT
 
 NEW_GATEWAY = replace(GATEWAY, name="new", serial="2")
 HAS_NO_FIX = pytest.mark.xfail(strict=True, raises=AssertionError, reason="pilot-snapshot-serves-old-client")
+IS_OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="snapshot-admits-new-gateway")
 
 
-async def is_admitted(worker, sender):
+async def is_admitted(worker, sender, *service_arguments):
     reply = asyncio.Future()
-    GatewayService(worker).submit_message(sender, encode_message(CONNECT), reply.set_result)
+    service = GatewayService(worker, *service_arguments)
+    service.submit_message(sender, encode_message(CONNECT), reply.set_result)
     return isinstance(await reply, Connected)
 
 
@@ -48,13 +53,15 @@ async def start_supervisor(config, peer_count=0):
     return driver
 
 
-@pytest.mark.parametrize("peer_count", [0, 1, pytest.param(2, marks=HAS_NO_FIX)])
+@pytest.mark.parametrize("peer_count", [0, 1, pytest.param(2, marks=IS_OPEN)])
 async def test_restart_holds_back_only_the_gateways_that_have_never_connected(running, peer_count):
     worker = running[0]
     assert await is_admitted(worker, GATEWAY)
     await start_supervisor(worker.config, peer_count)
     assert not await is_admitted(worker, NEW_GATEWAY)
     assert await is_admitted(worker, GATEWAY)
+    assert not await is_admitted(worker, NEW_GATEWAY)
+    get_pilot_marker_path(worker.config).unlink()  # As an operator's request does.
     assert await is_admitted(worker, NEW_GATEWAY)
     assert is_awaited_by_growth(worker.owner.partition, worker.tracker.view, GATEWAY)
 
@@ -91,7 +98,17 @@ async def test_snapshot_does_not_admit_a_gateway_that_is_revoked_later(running):
     assert is_awaited or not await is_admitted(worker, GATEWAY)
 
 
-@HAS_NO_FIX
+async def test_restart_admits_a_gateway_whose_renewal_the_registry_lacks(running):
+    worker = running[0]
+    assert await is_admitted(worker, GATEWAY)
+    await start_supervisor(worker.config)
+    page = encode_stored(RenewalPage(renewals=[Renewal("b", b"certificate", [GATEWAY.serial, "a"])]))
+    await (renewals := RenewalSender())._load_renewals((Mock(),), AsyncMock(return_value=page))
+    assert not await is_admitted(worker, replace(GATEWAY, serial="c"), renewals.have_same_key)
+    for serial in ("b", "a"):  # The second is on an old disk.
+        assert await is_admitted(worker, replace(GATEWAY, serial=serial), renewals.have_same_key)
+
+
 async def test_gateway_that_is_revoked_later_does_not_confirm_a_snapshot(running):
     await is_admitted(worker := running[0], GATEWAY)
     is_awaited = is_awaited_by_growth(worker.owner.partition, worker.tracker.view, NEW_GATEWAY)
@@ -100,7 +117,7 @@ async def test_gateway_that_is_revoked_later_does_not_confirm_a_snapshot(running
     assert is_awaited or not await is_admitted(worker, NEW_GATEWAY)
 
 
-@HAS_NO_FIX
+@IS_OPEN
 async def test_snapshot_with_the_memory_does_not_admit_a_new_gateway(running):
     worker = running[0]
     is_awaited = is_awaited_by_growth(worker.owner.partition, worker.tracker.view, NEW_GATEWAY)

@@ -45,6 +45,10 @@ class RenewalSender:
             self.has_changes.set()
         return has_renewal
 
+    def have_same_key(self, *serials: str) -> bool:
+        """Return whether all `serials` are equal, or belong to one renewal."""
+        return len({self._renewals[item].serial if item in self._renewals else item for item in serials}) == 1
+
     async def send_renewals(self, tracker: ViewTracker, read_blob: BlobReader) -> None:
         while True:
             await self.has_changes.wait()

@@ -3,9 +3,9 @@
 import asyncio
 import time
 from collections import Counter
-from collections.abc import Awaitable
-from contextlib import suppress
+from collections.abc import Awaitable, Callable
 from functools import cache, partial
+from operator import eq
 
 import msgspec
 import structlog
@@ -57,8 +57,9 @@ _FAILURE_TYPES = (Retry, Rejected, Refused)
 
 
 class GatewayService:
-    def __init__(self, worker: Worker) -> None:
+    def __init__(self, worker: Worker, have_same_key: Callable[[str, str], bool] = eq) -> None:
         self._worker = worker
+        self._have_same_key = have_same_key  # Compares the serial numbers of two certificates.
         self._tracker = worker.tracker
         self._tasks = BackgroundTasks()
         self._fetches = FetchQueue(worker.tracker, FetchService(worker.blobs.read_blob))
@@ -186,10 +187,9 @@ class GatewayService:
         if self._is_confirmed:
             return False
         gateway = registry.find_gateway(sender.farm_id, sender.name)
-        # A growth does not wait for a later enrollment, which has another serial number.
-        if gateway is not None and gateway.entry.serial == sender.serial:
-            with suppress(OSError):
-                self._marker_path.unlink()
+        # A growth does not wait for a later enrollment, which has another key.
+        if gateway is not None and self._have_same_key(gateway.entry.serial, sender.serial):
+            return False  # It confirms nothing for others: a growth skips it if it was revoked since.
         self._is_confirmed = not self._marker_path.exists()
         must_wait = not self._is_confirmed and not isinstance(request, WatchRound | FetchModel)
         if must_wait and sender.serial not in self._waiting_serials:
@@ -199,7 +199,7 @@ class GatewayService:
                 farm_id=sender.farm_id,
                 gateway_id=sender.name,
                 error="all replicas have restarted, and could be snapshots from before a growth",
-                fix="run `joulefed status` with the operator's bundle, or let an earlier gateway connect",
+                fix="run `joulefed status` with the operator's bundle",
             )
         return must_wait
 
