@@ -102,7 +102,24 @@ async def revoke_serials(
             await send_replica_expiries(authority, client)
     except UnavailableError as error:
         raise UnavailableError(f"{error}. The revocation is pending: repeat the command") from error
+    _require_stored_marks(authority)
     return sorted(authority.list_revoked_serials())
+
+
+def _require_stored_marks(authority: Authority) -> None:
+    """Repeat the writes whose errors were ignored until the cluster had the revocations."""
+    try:
+        read_high_water_mark(authority.directory)
+    except InputError:  # A restore reports a damaged mark.
+        return
+    try:
+        _record_high_water_mark(authority, HighWaterMark(0, frozenset(authority.list_revoked_serials())))
+        with suppress(OSError, UnicodeError):  # A damaged record. A failed write raises InputError.
+            QuarantineRecord(authority).update_mark()
+    except InputError as error:
+        raise InputError(
+            f"{error}. The cluster has the revocations, but a restore could miss them: repeat the command"
+        ) from error
 
 
 async def resend_revocations(config_path: Path, config: ClientConfig) -> None:
