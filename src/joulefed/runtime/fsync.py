@@ -2,6 +2,7 @@
 
 # ruff: noqa: PTH105, PTH108, PTH120
 
+import ctypes
 import os
 import sys
 from contextlib import suppress
@@ -37,6 +38,14 @@ def sync_path(path: Path | str) -> None:
         sync_descriptor(descriptor, path)
     finally:
         os.close(descriptor)
+
+
+def sync_file_system(descriptor: int, path: Path) -> None:
+    """Make every file durable on the file system of `descriptor`, which is open on a file in `path`."""
+    if sys.platform != "linux":
+        os.sync()
+    elif ctypes.CDLL(None, use_errno=True).syncfs(descriptor):
+        exit_after_failed_fsync(path, OSError(os.strerror(ctypes.get_errno())))
 
 
 def create_directory(directory: Path, root: Path) -> None:

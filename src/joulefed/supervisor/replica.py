@@ -13,6 +13,7 @@ from aiohttp import web
 from joulefed.config import ReplicaConfig
 from joulefed.errors import JoulefedError
 from joulefed.protocol.streams import HANDSHAKE_TIMEOUT_S
+from joulefed.runtime.fsync import sync_file_system
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.runtime.tls_server import TlsAcceptor
 from joulefed.storage.factory import uses_etcd
@@ -35,6 +36,8 @@ async def run_supervisor(config: ReplicaConfig, config_path: Path, stop_on_stdin
     """Run the replica until SIGTERM or SIGINT. The workers read `config` from `config_path`."""
     stop_requested = _create_stop_event(stop_on_stdin_close)
     with lock_data_directory(config.data_directory) as lock_descriptor:
+        # The files of a directory that was just copied count as stored, but may be only in the page cache.
+        sync_file_system(lock_descriptor, config.data_directory)
         workers = WorkerGroup(config, config_path, lock_descriptor)
         member = EtcdMember(config, lock_descriptor)
         has_current_members = False
