@@ -9,7 +9,9 @@ from joulefed.audit.auditor import audit_log
 from joulefed.client.operator import OperatorClient
 from joulefed.coordinator.log.formats import AcceptedBatch, PlanEntry
 from joulefed.coordinator.state.exclusions import end_quarantine, start_exclusions
+from joulefed.coordinator.state.segments import build_registration
 from joulefed.planner.types import Plan
+from joulefed.protocol.messages import Battery
 from joulefed.protocol.outcomes import Mode, RoundPhase
 from joulefed.storage.refs import BlobKind
 from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
@@ -66,6 +68,27 @@ async def test_job_over_budget_is_a_violation():
     job["mode"], job["gateway"], job["estimated_j"], job["wake_at_s"] = Mode.LOCAL, 0, 1.1, log.now_s
     log.commit_segment(replace(segment, plan=PlanEntry.pack_arrays(reports, Plan(job, job))))
     assert "budget:" in await find_violations(log)
+
+
+@pytest.mark.parametrize(
+    ("is_earlier_release", "estimated_j", "is_violation"),
+    [(False, 50.0, True), (True, 50.0, False), (True, 1500.0, True)],
+)
+async def test_cell_job_of_an_earlier_release_must_fit_the_charge_but_not_this_releases_allowance(
+    is_earlier_release, estimated_j, is_violation
+):
+    log, request = start_round(), build_check_ins("z", energy_j=1000.0)
+    battery = Battery(1000.0, 0.0, 1e7, 1e7)  # An allowance of 8.6 J.
+    request = replace(request, check_ins=[replace(request.check_ins[0], battery=battery)])
+    log.commit_segment(build_registration(log.partition, [(GATEWAY, request)], log.now_s))
+    segment, _ = build_segment(log.partition, log.view, [(GATEWAY, request)], log.now_s)
+    reports, plan = segment.plan.unpack_arrays()
+    job = plan.decisions.copy()
+    job["mode"], job["gateway"], job["estimated_j"], job["wake_at_s"] = Mode.LOCAL, 0, estimated_j, log.now_s
+    entry = PlanEntry.pack_arrays(reports, Plan(job, job))
+    entry = replace(entry, hand_over_columns="") if is_earlier_release else entry
+    log.commit_segment(replace(segment, plan=entry))
+    assert ("exceeds the recorded budget" in await find_violations(log)) == is_violation
 
 
 async def test_update_after_a_revocation_is_a_violation():

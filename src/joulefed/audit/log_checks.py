@@ -104,6 +104,10 @@ class LogChecker:
             _, plan = arrays
             # The release that added this column was the first to price a repeated job again.
             checks_retries = bool(segment.plan and "upload_limit_bytes" in segment.plan.hand_over_columns)
+            if not checks_retries:  # Earlier releases computed other allowances, so the charge is the bound.
+                cells = ledger.batteries.is_cell.nonzero()[0]
+                charges_j = np.nextafter(ledger.batteries.reading_j[cells], np.inf)  # The column is rounded.
+                ledger.reports.write_rows(cells, energy_j=charges_j)
             try:
                 check_plan(ledger, plan, segment.now_s, checks_retries=checks_retries)
             except BudgetViolationError as error:
