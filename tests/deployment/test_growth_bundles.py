@@ -135,3 +135,11 @@ async def test_growth_skips_an_uninstalled_gateway_only_if_enrolled_after_the_la
     with pytest.raises(InputError, match="must first store"):
         await members.add_replica(deployment, second, build_address(2))
     assert await members.add_replica(deployment, first, build_address(2)) == "replica-2"
+
+
+def test_change_of_members_adds_no_setting_that_an_earlier_release_would_refuse(deployment):
+    path = deployment.directory / "cluster.toml"
+    path.write_text(path.read_text().replace("precision_bits", "# precision_bits"), "utf-8-sig")
+    Deployment(deployment.directory).record_membership(build_membership(9, {2: "active"}))
+    assert "precision_bits" not in path.read_text()
+    assert Deployment(deployment.directory).specification.replicas == (build_address(2),)

@@ -167,7 +167,12 @@ class Deployment:
         self.specification = replace(
             self.specification, replicas=replicas, partition_count=membership.partition_count
         )
-        save_config(self.directory / SPECIFICATION_FILE_NAME, self.specification)
+        # The file gains no setting, so that the release that created it can still read it.
+        path = self.directory / SPECIFICATION_FILE_NAME
+        with translate_errors(OSError, path):
+            fields = msgspec.toml.decode(path.read_text("utf-8-sig"))
+        fields |= {"replicas": replicas, "partition_count": membership.partition_count}
+        write_output_file(path, msgspec.toml.encode(fields))
         for pattern in ("replicas/*/replica.toml", "clients/*/client.toml", "gateways/*/*/gateway.toml"):
             for path in self.directory.glob(pattern):
                 cache = MembershipCache(load_config(path, AnyConfig))

@@ -70,3 +70,10 @@ async def test_versions_rise_under_right_clocks_with_any_earlier_mark_and_any_pe
 async def test_clock_in_the_year_2262_leaves_half_of_the_numbers(log, restore_backup):
     backup = BackupView(**asdict(log.view))
     assert 7 < (await restore_backup(backup, 2**63 / 1e9, 7)).round.version < 2**52
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-downgrade-after-restore-lowers-version.md")
+async def test_later_restore_by_release_0_3_0_does_not_lower_the_version(log, restore_backup):
+    age_s = 30 * 86400.0
+    restored = await restore_backup(BackupView(**asdict(log.view)), age_s)
+    assert 1000 + 2 * (age_s + 3600) > restored.round.version  # The number of that release, an hour later.
