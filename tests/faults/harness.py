@@ -37,7 +37,7 @@ from tests.faults.injection.network import (
     route_learned_addresses,
 )
 from tests.faults.injection.replica import Replica
-from tests.faults.injection.sockets import has_socket
+from tests.faults.injection.sockets import SocketFinder
 from tests.faults.workload.client import scale_report_ages
 from tests.faults.workload.core_bugs import CORE_BUGS
 from tests.faults.workload.fleet import FleetShape, ScriptedFleet
@@ -109,6 +109,7 @@ class Harness:
         self.backup_directories: list[Path] = []
         self.corrupt_replica: Replica | None = None
         self._owners_by_pid: dict[int, str] = {}
+        self._socket_finder = SocketFinder()
         self.opens_rounds_early = True
         self.needs_announcement = False  # Otherwise a third of the rounds open without one.
         self._generator = random.Random(f"{setup.seed}/openings")
@@ -209,9 +210,8 @@ class Harness:
 
     def _find_socket_owner(self, inode: int) -> str | None:
         for _ in range(2 if inode else 0):
-            for pid, owner in self._owners_by_pid.items():
-                if has_socket(pid, inode):
-                    return owner
+            if pid := self._socket_finder.find_pid(inode, self._owners_by_pid):
+                return self._owners_by_pid[pid]
             self._owners_by_pid = {
                 process.pid: name
                 for name, replica in self.machines.items()
