@@ -1,7 +1,9 @@
 """`EtcdStore` uses no response that a second member has not confirmed. The members are fakes."""
 
+import asyncio
 import ssl
 from dataclasses import dataclass, field
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -75,6 +77,36 @@ async def test_member_that_has_diverged_confirms_no_read_and_no_swap(members, st
 async def test_one_diverged_witness_is_replaced_by_another(members, store):
     members[1].values = [b"other"]
     assert await store.read_snapshot() == {"round": Entry(b"first", 1)}
+
+
+@pytest.mark.parametrize(
+    ("latencies_s", "expected_delay_s"),
+    [([0.01] * 4, 0.1), ([0.01, 1.4, 0.01, 0.01], 0.1), ([0.3] * 4, 0.6), ([3.0] * 4, 1.0)],
+    ids=["fast", "after_election", "slow", "very_slow"],
+)
+async def test_delay_before_the_next_witness_follows_the_latency_between_searches(
+    members, store, monkeypatch, latencies_s, expected_delay_s
+):
+    elapsed_s, delays_s, send_request, wait_for_tasks = [], [], etcd_store.send_http_request, asyncio.wait
+
+    async def send_delayed_request(*arguments, **options):
+        elapsed_s.append(latencies_s[len(elapsed_s)] if len(elapsed_s) < len(latencies_s) else 0.0)
+        return await send_request(*arguments, **options)
+
+    async def expire_timeout(tasks, **options):
+        delays_s.append(options["timeout"])
+        return (set(), tasks) if options["timeout"] else await wait_for_tasks(tasks)
+
+    monkeypatch.setattr(etcd_store, "send_http_request", send_delayed_request)
+    monkeypatch.setattr(etcd_store, "time", SimpleNamespace(monotonic=lambda: sum(elapsed_s)))
+    for _ in range(2):
+        await store.read_snapshot()
+    monkeypatch.setattr(asyncio, "wait", expire_timeout)
+    for _ in range(2):
+        await store.read_snapshot()
+    elapsed_s.append(11.0)
+    await store.read_snapshot()
+    assert delays_s == pytest.approx([0.1, None, expected_delay_s, None, 0.1, None])
 
 
 async def test_members_of_another_cluster_confirm_nothing(members, store, monkeypatch):

@@ -6,6 +6,7 @@ cluster. So a second member, the *witness*, must have the same entries before a 
 """
 
 import asyncio
+import math
 import ssl
 import time
 from collections import deque
@@ -36,7 +37,11 @@ LATENCY_SAMPLE_COUNT = 8
 PREFERRED_MEMBER_TIMEOUT_S = 3.0
 # After the first event of a new leader. A proposal that has survived the election precedes that event.
 NEW_LEADER_TIMEOUT_S = 0.05
+# The shortest delay finds the fastest witness, but sends a slow etcd each request once per member. So for
+# `WITNESS_SEARCH_INTERVAL_S` after it has expired, the delay follows the latency.
 NEXT_WITNESS_DELAY_S = 0.1
+MAX_NEXT_WITNESS_DELAY_S = 1.0
+WITNESS_SEARCH_INTERVAL_S = 10.0
 WATCH_BUFFER_BYTES = 2**22  # A response is one line, whose length aiohttp limits.
 
 ALL_KEYS = {"key": b"\0", "range_end": b"\0"}
@@ -82,6 +87,7 @@ class EtcdStore:
         self.membership = membership
         self._cluster_id = 0  # Of the first of `urls`, once it has responded.
         self._witness_url = ""  # The last one that confirmed a response.
+        self._witness_search_at_s = -math.inf
         self._urls = list(urls)
         self._url_index = 0
         self._latencies_s = deque([0.0, 0.0], LATENCY_SAMPLE_COUNT)
@@ -207,11 +213,16 @@ class EtcdStore:
             return build_snapshot(own.records)
         requests: dict[asyncio.Task[KeyRange], str] = {}
         errors = []
+        preferred_url = self._witness_url
+        is_search = time.monotonic() >= self._witness_search_at_s + WITNESS_SEARCH_INTERVAL_S
+        max_delay_s = NEXT_WITNESS_DELAY_S if is_search else MAX_NEXT_WITNESS_DELAY_S
         while witness_urls or requests:  # A request is never cancelled, which would close its connection.
             if witness_urls:
+                if is_search and requests:
+                    self._witness_search_at_s = time.monotonic()
                 witness_url = witness_urls.pop(0)
                 requests[self._tasks.start_task(ask_witness(witness_url))] = witness_url
-            delay_s = NEXT_WITNESS_DELAY_S if witness_urls else None
+            delay_s = self._compute_timeout(NEXT_WITNESS_DELAY_S, max_delay_s) if witness_urls else None
             for task in (await asyncio.wait(requests, timeout=delay_s, return_when="FIRST_COMPLETED"))[0]:
                 witness_url = requests.pop(task)
                 try:
@@ -219,7 +230,8 @@ class EtcdStore:
                 except UnavailableError as error:
                     errors.append(str(error))
                 else:
-                    self._witness_url = witness_url
+                    if witness_url != preferred_url:  # A concurrent search may have replaced that one.
+                        self._witness_url = witness_url
                     self.membership = parse_membership(snapshot) or self.membership
                     return snapshot
         raise UnavailableError(f"no second etcd member confirms the response of {url}: {'; '.join(errors)}")
@@ -257,9 +269,12 @@ class EtcdStore:
 
     @property
     def timeout_s(self) -> float:
+        return self._compute_timeout(REQUEST_TIMEOUT_S, MAX_REQUEST_TIMEOUT_S)
+
+    def _compute_timeout(self, min_timeout_s: float, max_timeout_s: float) -> float:
         """Ignores the slowest sample: samples never overlap, so an election delays at most one."""
         timeout_s = TIMEOUT_LATENCY_FACTOR * sorted(self._latencies_s)[-2]
-        return min(max(timeout_s, REQUEST_TIMEOUT_S), MAX_REQUEST_TIMEOUT_S)
+        return min(max(timeout_s, min_timeout_s), max_timeout_s)
 
     async def _post_request(self, url: str, body: Mapping[str, Any], timeout_s: float) -> bytes:
         headers = _REQUIRE_LEADER if "/v3/kv/" in url and not body.get("serializable") else None
