@@ -11,6 +11,7 @@ from joulefed.errors import UnavailableError
 from joulefed.storage.etcd_records import Header, KeyRange, Record
 from joulefed.supervisor.etcd.data import UnknownPositionError
 from joulefed.supervisor.start_gate import etcd_driver
+from joulefed.supervisor.start_gate.client import PeerStatuses
 from joulefed.supervisor.start_gate.gate import Disk, GateState, Phase, Signal, apply_event
 from tests.supervisor.start_gate.gate_model import MEMBERSHIP
 
@@ -50,3 +51,14 @@ def test_founder_without_usable_data_does_not_advise_a_vouch():
     state = GateState(0, Phase.WAITING, Disk(founder_ids=frozenset({"origin"})))
     detail = etcd_driver.EtcdGateDriver._describe_wait(Mock(other_releases={}), state, Mock(phases={}))
     assert detail.startswith("no usable etcd data")
+
+
+async def test_each_timeout_of_a_rebuild_doubles_the_poll_count_of_the_next_catch_up(monkeypatch):
+    monkeypatch.setattr(etcd_driver, "PEER_POLL_INTERVAL_S", 0.0)
+    statuses = PeerStatuses(dict.fromkeys(MEMBERSHIP.addresses[1:], Phase.SERVING))
+    driver, poll_counts = Mock(_join_timeout_count=0, _check_etcd_peers=AsyncMock()), []
+    for phase in [Phase.STARTING] * 2 + [Phase.JOINING] * 5 + [Phase.STARTING]:
+        driver.state, driver.poll_peers = GateState(0, phase), AsyncMock(return_value=statuses)
+        assert await etcd_driver.EtcdGateDriver._watch_peers(driver) is Signal.ETCD_FAILED
+        poll_counts.append(driver.poll_peers.await_count)
+    assert poll_counts == [20, 20, 20, 40, 80, 160, 320, 320]

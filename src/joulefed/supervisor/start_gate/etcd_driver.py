@@ -67,6 +67,8 @@ PEER_POLL_INTERVAL_S = 1.0
 IDLE_POLL_DIVISOR = 10  # With a quorum, the peers are polled only to pass on the member list.
 # Counted in polls, not in seconds, so that a paused or partitioned replica keeps its permission to run.
 MAX_CATCH_UP_POLL_COUNT = 20
+# A rebuild starts from nothing, so on a slow network each would time out. Each timeout doubles that count.
+MAX_CATCH_UP_DOUBLING_COUNT = 4
 SERVING_STOP_POLL_COUNT = 2  # After one poll, a peer's grant may still be in flight.
 STARTING_STOP_POLL_COUNT = 6  # With fewer etcd voters than replicas, a minority needs time to elect a leader.
 REINSPECT_INTERVAL_S = 20.0
@@ -96,7 +98,7 @@ class EtcdGateDriver(GateDriver):
         self._member = member
         super().__init__(config, workers, self._admin.own_store)
         self.revoked_serials = member.read_revoked_serials()  # Until etcd has a quorum.
-        self._failed_grant_count = self._unknown_count = 0
+        self._failed_grant_count = self._unknown_count = self._join_timeout_count = 0
         self._inspected_at_s = 0.0
         self._failing_since_s = math.inf
         self._inspected_disk = Disk()
@@ -131,7 +133,7 @@ class EtcdGateDriver(GateDriver):
                 await self._member.start(peer_urls)
                 return await self._run_with_member(self._promote_learner)
             case Phase.SERVING:
-                self.is_rebuilding = False
+                self.is_rebuilding, self._join_timeout_count = False, 0
                 with contextlib.suppress(OSError):
                     self._member.data.record_version()
                 self._failed_grant_count, self._member.crash_count, self._member.exit_cause = 0, 0, ""
@@ -475,6 +477,7 @@ class EtcdGateDriver(GateDriver):
     async def _watch_peers(self) -> Signal:
         """Return when the member makes no progress, and the reachable peers could permit another start."""
         stop_poll_count = catch_up_poll_count = 0
+        doubling_count = min(self._join_timeout_count, MAX_CATCH_UP_DOUBLING_COUNT)
         for poll_index in itertools.count():
             await asyncio.sleep(PEER_POLL_INTERVAL_S)
             is_serving = self.state.phase is Phase.SERVING
@@ -492,7 +495,9 @@ class EtcdGateDriver(GateDriver):
             serving_peers = statuses.select_replicas(Phase.SERVING)
             can_restart = None not in phases or self._is_peer_majority(serving_peers)
             catch_up_poll_count = catch_up_poll_count + 1 if can_restart and not is_serving else 0
-            if catch_up_poll_count >= MAX_CATCH_UP_POLL_COUNT:
+            if catch_up_poll_count >= MAX_CATCH_UP_POLL_COUNT * 2**doubling_count:
+                if self.state.phase is Phase.JOINING:
+                    self._join_timeout_count += 1
                 # A member whose log contradicts the leader's record of it neither exits nor catches up.
                 await self._check_etcd_peers(serving_peers)
                 return Signal.ETCD_FAILED if self._is_peer_majority(serving_peers) else Signal.RESTART_NEEDED
