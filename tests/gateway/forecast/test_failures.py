@@ -1,6 +1,8 @@
 """After a failure, the forecast keeps a true result, or shows none and the true reason."""
 
+import asyncio
 import shutil
+from unittest.mock import Mock
 
 import aiohttp
 import numpy as np
@@ -108,6 +110,16 @@ def test_unscouted_plot_has_no_risk_if_the_fit_of_the_whole_farm_times_out():
     (plot,) = compute_forecast(TRAINER, fitted.model, *arguments, fitted.correction_errors).plots
     assert plot.risk is None
     assert "TimeoutError" in plot.error
+
+
+async def test_waiting_requests_share_one_forecast(farm, monkeypatch):
+    gateway = await start_trained_gateway(farm)
+    server, compute = ForecastServer(gateway._config, gateway), Mock(wraps=compute_forecast)
+    monkeypatch.setattr("joulefed.gateway.forecast.server.compute_forecast", compute)
+    forecasts = await asyncio.gather(*map(server._compute_forecast, [0, 1, 2] * 3))
+    assert [forecast.model_version for forecast in forecasts] == [1, 1, None] * 3
+    # The first computation began before the other requests arrived, so it may be too old for them.
+    assert sum(call.args[1] is not None for call in compute.call_args_list) == 2
 
 
 async def test_offline_restart_without_the_newest_model_keeps_the_corrections(farm):

@@ -34,6 +34,9 @@ class ForecastServer:
         self._gateway = gateway
         self._model = ServedModel(config, gateway)
         self._lock = asyncio.Lock()  # Leaves the default executor's other threads to the outbox.
+        self._start_count = 0  # Of the computations.
+        # The newest forecast that has a version, and `_start_count` before its computation.
+        self._last_result: tuple[Forecast, int] | None = None
 
     @asynccontextmanager
     async def serve_forecast(self) -> AsyncIterator[None]:
@@ -61,6 +64,20 @@ class ForecastServer:
         return web.Response(text=page, content_type="text/html", headers=_HEADERS)
 
     async def _compute_forecast(self, min_version: int = 0) -> Forecast:
+        """Return a forecast that began after this call. Waiting calls share one, as a trainer can be slow."""
+        arrival_count = self._start_count
+        async with self._lock:
+            if self._last_result:
+                forecast, start_count = self._last_result
+                if start_count >= arrival_count and (forecast.model_version or 0) >= min_version:
+                    return forecast
+            start_count, self._start_count = self._start_count, self._start_count + 1
+            forecast = await self._compute_new_forecast(min_version)
+            if forecast.model_version is not None:
+                self._last_result = forecast, start_count
+            return forecast
+
+    async def _compute_new_forecast(self, min_version: int) -> Forecast:
         gateway, wall_clock = self._gateway, self._gateway.readings.wall_clock
         newest = gateway.model  # Read first: a later version may not have been checked yet.
         fitted = await self._model.refresh_model()
@@ -71,13 +88,12 @@ class ForecastServer:
         model, corrections, correction_errors = (
             (fitted.model, fitted.corrections, fitted.correction_errors) if fitted else (None, None, None)
         )
-        async with self._lock:
-            readings = await asyncio.to_thread(self._read_newest_readings)
-            now_s = int(wall_clock.get_unix_time())
-            arguments = (gateway.trainer, model, gateway.farm.sensors, readings, now_s, corrections)
-            forecast = await run_in_trainer_thread(
-                DEFAULT_TIMEOUT_S, compute_forecast, *arguments, correction_errors
-            )
+        readings = await asyncio.to_thread(self._read_newest_readings)
+        now_s = int(wall_clock.get_unix_time())
+        arguments = (gateway.trainer, model, gateway.farm.sensors, readings, now_s, corrections)
+        forecast = await run_in_trainer_thread(
+            DEFAULT_TIMEOUT_S, compute_forecast, *arguments, correction_errors
+        )
         if errors := {plot.plot_id: plot.error for plot in forecast.plots if plot.error}:
             logger.warning("forecast_failed", errors=errors)
         versions = [item.version for item in (model, newest) if item]
