@@ -44,3 +44,23 @@ def test_open_store_follows_an_import_after_its_file_was_removed(tmp_path):
         assert running.read_observations("north").times_s.tolist() == [2, 3]
     with FarmStore(tmp_path) as restarted:
         assert restarted.read_observations("north").times_s.tolist() == [2, 3]
+
+
+def test_first_import_after_the_loss_of_the_file_restores_the_retirements(tmp_path):
+    def enroll_sensors(store, plot_id, *sensor_ids):
+        store.add_sensors(
+            SensorRecord(sensor_id=item, plot_id=plot_id, blocks=b"", master_secret=b"")
+            for item in sensor_ids
+        )
+
+    with FarmStore(tmp_path) as store:
+        enroll_sensors(store, "north", "a", "b")
+        store.remove_sensors(["a"])
+        enroll_sensors(store, "creek", "b")
+        expected = store.read_retirements()
+    assert [item.plot_id for item in expected["a"]] == ["creek"]
+    (tmp_path / "farm.sqlite").unlink()
+    with FarmStore(tmp_path) as store:
+        store.remove_sensors([])  # As `gateway install --replace-sensors` does.
+        enroll_sensors(store, "ridge", "a")
+        assert store.read_retirements() == expected

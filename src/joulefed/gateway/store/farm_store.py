@@ -170,6 +170,7 @@ class FarmStore:
             rows.append((sensor.sensor_id, compute_key_id(sensor.sensor_id), record))
         with self._database.begin_transaction() as connection:
             connection.execute("BEGIN IMMEDIATE")
+            retirements.restore_copy(connection, self._data_directory)
             enrolled = _read_records(connection)
             replaced = [  # Within a key generation, only another device has another secret.
                 former
@@ -188,6 +189,7 @@ class FarmStore:
                 "DO UPDATE SET record = excluded.record, may_have_plot_blocks = FALSE",
                 rows,
             )
+            retirements.write_copy(connection, self._data_directory)
         self.respell_plot_ids()
 
     def remove_sensors(self, sensor_ids: Iterable[str], retire_keys: bool = True) -> int:
@@ -203,6 +205,7 @@ class FarmStore:
             connection.executemany("DELETE FROM sensors WHERE sensor_id = ?", zip(removed_ids))
             digests = [enrolled[sensor_id].key_digest for sensor_id in removed_ids if retire_keys]
             connection.executemany("INSERT INTO retired_keys VALUES (NULL, ?)", zip(digests))
+            retirements.write_copy(connection, self._data_directory)
         return len(removed_ids)
 
     def read_retired_keys(self) -> set[bytes]:
@@ -224,7 +227,9 @@ class FarmStore:
         if clock.get_offset() is None:
             return False
         with self._database.begin_transaction() as connection:
-            return retirements.confirm_retirements(connection, clock)
+            if has_changed := retirements.confirm_retirements(connection, clock):
+                retirements.write_copy(connection, self._data_directory)
+            return has_changed
 
     def list_plot_ids(self) -> set[str]:
         return {sensor.plot_id for sensor in self.list_sensors()}

@@ -2,18 +2,27 @@
 
 A row that was written before the cluster had confirmed the clock also has the time of the id's newest stored
 reading, and the boot clock. Neither depends on the system clock.
+
+No import can recreate these rows, and `readings.sqlite` is ambiguous without them. So a file has a copy.
 """
 
 import sqlite3
 from collections import defaultdict
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
+
 from joulefed.csv_files.ids import normalize_id
+from joulefed.gateway.store.database import inherit_directory_owner
 from joulefed.gateway.store.readings import MAX_CLOCK_SKEW_S, read_newest_times
 from joulefed.gateway.wall_clock import BootTime, WallClock, read_boot_time
+from joulefed.runtime.fsync import replace_file
+from joulefed.runtime.state_files import read_state_file
 
+COPY_FILE_NAME = "retirements.json"
 COLUMNS = "id, sensor_id, plot_id, time_s, newest_reading_s, boot_id, uptime_s"
 
 
@@ -97,6 +106,22 @@ def rename_plots(
             (plot_id,) = successors[key]
             if normalize_id(plot_id) not in used_keys:
                 connection.execute("UPDATE retirements SET plot_id = ? WHERE id = ?", (plot_id, row.id))
+
+
+def write_copy(connection: sqlite3.Connection, data_directory: Path) -> None:
+    """Copy the table to its file. `connection` must hold the write lock, which orders the writers."""
+    path, rows = data_directory / COPY_FILE_NAME, _read_rows(connection)
+    if rows and rows != read_state_file(path, list[_Row]):
+        with suppress(OSError):  # A key's removal must not depend on the copy. The next import writes it.
+            replace_file(path, msgspec.json.encode(rows))
+            inherit_directory_owner(path)
+
+
+def restore_copy(connection: sqlite3.Connection, data_directory: Path) -> None:
+    """Fill an empty table from its file. No row is ever deleted, so such a table replaces a lost one."""
+    if not _read_rows(connection):
+        rows = read_state_file(data_directory / COPY_FILE_NAME, list[_Row]) or []
+        connection.executemany("INSERT OR IGNORE INTO retirements VALUES (?, ?, ?, ?, ?, ?, ?)", rows)
 
 
 def _read_rows(connection: sqlite3.Connection, condition: str = "TRUE") -> list[_Row]:
