@@ -217,8 +217,68 @@ def test_renamed_plot_keeps_its_labels_on_a_replacement(import_plot, run_command
     assert load_labels("a")[0] == load_labels("spare")[0] == expected
 
 
-def test_plot_with_other_results_does_not_share_the_draws_of_its_sensors_former_plot(import_plot):
+def test_renamed_plot_keeps_its_labels_if_its_results_are_in_several_files(
+    import_plot, import_observations, run_command
+):
+    import_plot("a", "north")
+    expected, _ = load_labels("a")
+    Path("sensors.csv").write_text("sensor_id,plot_id\ns1,creek\n")
+    run_command("sensor", "import", "sensors.csv")
+    import_observations("a", rows="creek,2025-06-10 00:00,1")
+    import_plot("a", "creek")
+    assert load_labels("a") == (expected, 0)
+
+
+def test_plot_with_other_results_gets_neither_the_former_plots_draws_nor_second_ones(
+    import_plot, import_observations
+):
+    import_plot("a", "north")
+    expected, _ = load_labels("a")
+    for gateway in ("a", "spare"):
+        import_plot(gateway, "creek", first_value=0)
+        assert load_labels(gateway) == ([], 0)
+        import_observations(gateway, rows="creek,2025-06-30,1")
+        assert len(load_labels(gateway)[0]) == 1
+    for gateway in ("a", "spare"):
+        import_plot(gateway, "creek")
+        assert load_labels(gateway)[0][:-1] == expected
+
+
+def test_plot_has_its_own_labels_if_no_job_can_have_had_those_of_its_sensors_former_plot(import_plot):
     import_plot("b", "creek", first_value=0)
     import_plot("a", "north")
     import_plot("a", "creek", first_value=0)
     assert load_labels("a")[0] == load_labels("b")[0]
+
+
+@pytest.mark.parametrize("first_value", [0, 1])
+def test_plot_keeps_its_labels_when_it_gets_the_sensor_of_another(import_plot, run_command, first_value):
+    import_plot("a", "creek", first_value)
+    expected, _ = load_labels("a")
+    run_command("sensor", "retire", "s1")
+    import_plot("a", "north")
+    load_labels("a")
+    import_plot("a", "creek", first_value)
+    assert load_labels("a")[0] == expected
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-unrecorded-rename-draws-labels-twice.md")
+@pytest.mark.parametrize("is_renamed_on_first_gateway", [True, False])
+def test_replacement_keeps_the_labels_of_an_unrecorded_rename(import_plot, is_renamed_on_first_gateway):
+    import_plot("a", "north")
+    expected, _ = load_labels("a")
+    if is_renamed_on_first_gateway:
+        import_plot("a", "creek", is_sensor_first=False)
+    import_plot("spare", "creek")
+    assert load_labels("spare")[0] in (expected, [])
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-corrected-plot-reveals-equal-results.md")
+def test_corrected_plot_id_does_not_reveal_whether_both_plots_have_equal_results(import_plot):
+    outcomes = []
+    for gateway, first_value in (("a", 0), ("b", 1)):
+        import_plot(gateway, f"north-{gateway}")
+        former_labels, _ = load_labels(gateway)
+        import_plot(gateway, f"creek-{gateway}", first_value)
+        outcomes.append(load_labels(gateway)[0] == former_labels)
+    assert outcomes[0] == outcomes[1]

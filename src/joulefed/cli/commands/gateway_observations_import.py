@@ -38,6 +38,7 @@ def run_command(
             scouting_files.replace_lost_key(store, WallClock(gateway.data_directory))
         scouting_files.store_observations(gateway, store, observations, key_path)
         notes += scouting_files.export_label_key(store, key_path)
+        notes += scouting_files.describe_withheld_results(gateway, store)
         without_observations = sorted(
             plot_id for plot_id in known_ids if not len(store.read_observations(plot_id).times_s)
         )

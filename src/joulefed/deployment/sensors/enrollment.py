@@ -17,6 +17,7 @@ from joulefed.csv_files.energy import GAUGE_COLUMNS, StorageChanges, update_stor
 from joulefed.csv_files.ids import resolve_spellings
 from joulefed.csv_files.readings import has_other_farms
 from joulefed.csv_files.spreadsheet import MAX_ID_LENGTH
+from joulefed.deployment.sensors.scouting_files import describe_withheld_results
 from joulefed.deployment.sensors.sensor_files import SensorFiles
 from joulefed.deployment.sensors.sensor_rows import SensorRow
 from joulefed.errors import InputError, translate_errors
@@ -110,6 +111,8 @@ class Enrollment:
             )
         self.files.store_configs(configs)
         self._store.add_sensors(records.values())
+        if moved_ids:
+            self.notes += describe_withheld_results(self._gateway, self._store)
         return sum(row.sensor_id not in self._records for row in rows)
 
     def replace_sensor(self, old_id: str, new_id: str, now_s: float) -> list[str]:

@@ -3,6 +3,7 @@
 The key is kept beside the scouting files, whose readers know the true labels anyway.
 """
 
+import math
 import secrets
 from contextlib import suppress
 from pathlib import Path
@@ -16,6 +17,7 @@ from joulefed.csv_files.observations import MAX_FUTURE_S, Observation, load_obse
 from joulefed.errors import InputError, translate_errors
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore
+from joulefed.gateway.store.inherited_draws import NO_DRAW_PLOT_ID
 from joulefed.gateway.store.model_cache import load_cached_model
 from joulefed.gateway.wall_clock import WallClock
 from joulefed.isolation.loading import load_trainer
@@ -90,6 +92,23 @@ def store_observations(
         by_time[item.time_s] = first._replace(draw_plot_id=draw_plot_id)
     with suppress(OSError):  # An import from a read-only directory succeeds.
         replace_file(path, msgspec.json.encode(imports))
+
+
+def describe_withheld_results(gateway: GatewayConfig, store: FarmStore) -> list[str]:
+    """Return a note if stored observations have no label because a rename is unconfirmed."""
+    draw_plot_ids = store.read_draw_plot_ids()
+    plot_ids = [
+        plot_id
+        for plot_id, _, time_s in map(_identify_row, store.list_first_forms())
+        if draw_plot_ids.get((plot_id, time_s)) == NO_DRAW_PLOT_ID
+    ]
+    used_ids = set(map(normalize_id, store.list_plot_ids())).intersection(plot_ids)
+    if not used_ids or math.isinf(gateway.label_epsilon):
+        return []
+    return [
+        f"jobs do not get the earlier results of {len(used_ids)} plot(s), such as {min(used_ids)!r}, which "
+        "differ from those of their sensors' former plot_id: after a rename, import the former values first"
+    ]
 
 
 def _identify_row(item: Observation) -> tuple[str, bool, int]:

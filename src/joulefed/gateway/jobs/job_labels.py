@@ -12,6 +12,7 @@ from joulefed.csv_files.ids import normalize_id
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.farm_store import FarmStore, LabelKeyState, Retirement, SensorRecord
+from joulefed.gateway.store.inherited_draws import NO_DRAW_PLOT_ID
 from joulefed.learning.labels import (
     POLICY_FIXES,
     LabelKey,
@@ -99,7 +100,9 @@ class JobLabels:
                 own_id = normalize_id(plot_id)
                 plot_ids = [draw_plot_ids.get((own_id, time_s), own_id) for time_s in draw_times_s.tolist()]
                 labels = randomize_labels(drawn, plot_ids, key.secret, epsilons, value_range)
-                history = history._replace(values=labels.values)
+                # An infinite epsilon flips nothing, and the farm has opted out.
+                has_label = np.isinf(epsilons) | (np.array(plot_ids, object) != NO_DRAW_PLOT_ID)
+                history = Observations(history.times_s[has_label], labels.values[has_label])
             observations[plot_id] = history
         if unlimited_ids:
             with suppress(StorageError):  # The next load repeats it.

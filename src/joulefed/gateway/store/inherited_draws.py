@@ -2,7 +2,8 @@
 
 A renamed plot and a corrected `plot_id` look the same in an import of sensors. Two plots with equal draws
 would reveal where their results differ. So a row is pending, and has a `value`, until the observations under
-the new id show that they are the former id's. Both plot ids of a row are normalized.
+the new id show that they are the former id's. Neither draw is safe until then, so the observation has no
+label. Both plot ids of a row are normalized.
 """
 
 import sqlite3
@@ -11,6 +12,7 @@ from collections.abc import Mapping
 from joulefed.csv_files.ids import normalize_id
 
 COLUMNS = "plot_id, draw_time_s, draw_plot_id, value, max_epsilon"
+NO_DRAW_PLOT_ID = ""  # Stands for the `draw_plot_id` of a row that is pending on any gateway of the farm.
 
 DrawPlotIds = dict[tuple[str, int], str]  # By normalized plot id and draw time.
 
@@ -26,6 +28,11 @@ def record_renames(
     for former_id, key in sorted({(item, normalize_id(present[name])) for name, item in former.items()}):
         if key in former_keys or (former_key := normalize_id(former_id)) in present_keys:
             continue
+        connection.executemany(  # An observation that a job may have had under the new id keeps that draw.
+            "INSERT OR IGNORE INTO inherited_draws SELECT ?, COALESCE(local_time_s, time_s), ?, NULL, NULL "
+            "FROM observations WHERE plot_id = ? AND COALESCE(epsilon, max_epsilon) NOT NULL",
+            [(key, key, item) for item in _list_observed_ids(connection) if normalize_id(item) == key],
+        )
         connection.execute(
             "INSERT OR IGNORE INTO inherited_draws SELECT ?, draw_time_s, draw_plot_id, value, max_epsilon "
             "FROM inherited_draws WHERE plot_id = ? AND value NOT NULL",
@@ -43,19 +50,19 @@ def record_renames(
 
 
 def confirm_renames(connection: sqlite3.Connection) -> None:
-    """Confirm the pending rows that have an observation, or delete all of a plot's if a value differs."""
+    """Confirm the pending rows that have an observation, unless a value of their plot differs."""
     keys = {key for (key,) in connection.execute("SELECT plot_id FROM inherited_draws WHERE value NOT NULL")}
-    for (plot_id,) in connection.execute("SELECT DISTINCT plot_id FROM observations").fetchall():
+    for plot_id in _list_observed_ids(connection):
         if (key := normalize_id(plot_id)) not in keys:
             continue
         rows = connection.execute(
             "SELECT o.value = d.value, id, time_s, draw_time_s, d.max_epsilon "
             "FROM observations AS o JOIN inherited_draws AS d "
-            "ON d.plot_id = ? AND draw_time_s = COALESCE(local_time_s, time_s) WHERE o.plot_id = ?",
+            "ON d.plot_id = ? AND draw_time_s = COALESCE(local_time_s, time_s) "
+            "WHERE o.plot_id = ? AND d.value NOT NULL",
             (key, plot_id),
         ).fetchall()
         if not all(is_equal for is_equal, *_ in rows):
-            connection.execute("DELETE FROM inherited_draws WHERE plot_id = ? AND value NOT NULL", (key,))
             continue
         for _, row_id, time_s, draw_time_s, epsilon in rows:
             connection.execute(
@@ -72,14 +79,23 @@ def confirm_renames(connection: sqlite3.Connection) -> None:
 
 
 def read_draw_plot_ids(connection: sqlite3.Connection) -> DrawPlotIds:
-    query = "SELECT plot_id, draw_time_s, draw_plot_id FROM inherited_draws WHERE value IS NULL"
-    return {(key, time_s): draw_plot_id for key, time_s, draw_plot_id in connection.execute(query)}
+    rows = connection.execute(
+        "SELECT plot_id, draw_time_s, CASE WHEN value IS NULL THEN draw_plot_id ELSE ? END "
+        "FROM inherited_draws",
+        (NO_DRAW_PLOT_ID,),
+    )
+    return {(key, time_s): draw_plot_id for key, time_s, draw_plot_id in rows}
 
 
 def add_draw_plot_ids(connection: sqlite3.Connection, draw_plot_ids: DrawPlotIds) -> None:
-    """Store the confirmed rows of another gateway of the farm."""
+    """Store the rows of another gateway of the farm. Only a confirmed one replaces a stored row."""
     connection.executemany(
         "INSERT INTO inherited_draws VALUES (?, ?, ?, NULL, NULL) "
-        "ON CONFLICT (plot_id, draw_time_s) DO UPDATE SET draw_plot_id = excluded.draw_plot_id, value = NULL",
-        [(*key, draw_plot_id) for key, draw_plot_id in draw_plot_ids.items()],
+        "ON CONFLICT (plot_id, draw_time_s) DO UPDATE SET draw_plot_id = excluded.draw_plot_id, value = NULL "
+        "WHERE excluded.draw_plot_id != ?",
+        [(*key, draw_plot_id, NO_DRAW_PLOT_ID) for key, draw_plot_id in draw_plot_ids.items()],
     )
+
+
+def _list_observed_ids(connection: sqlite3.Connection) -> list[str]:
+    return [plot_id for (plot_id,) in connection.execute("SELECT DISTINCT plot_id FROM observations")]
