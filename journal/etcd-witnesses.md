@@ -17,7 +17,7 @@ A flipped value spread by snapshot and by `members.json`.
 
 ## Design
 
-- **Witness.** After a swap, another member must have the same entries at that revision, and the same cluster id. After a read, its newest entries count. The next witness is asked after 0.1 s.
+- **Witness.** After a swap, another member must have the same entries at that revision, and the same cluster id. After a read, its newest entries count. The next witness is asked after 0.1 s, or later if etcd is slow (`bug-slow-etcd-gets-each-request-once-per-member.md`).
   Watch events are not confirmed, which would cost a request per event and process. A worker process ends if a later read contradicts one.
 - **Comparison.** Every 2 s, a supervisor checks its member's checksums and compares its keys with each peer's. If one differs, it writes `barrier/<name>` and reads each member right after that write.
   A member is rebuilt if it fails a checksum, lacks a write of the other, or is outnumbered.
