@@ -6,6 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from joulefed.planner.ledger.batteries import BatteryKind
 from joulefed.protocol.messages import CheckIn, CheckIns
 from joulefed.protocol.outcomes import DecisionReason, Mode
 from tests.support.memory_log import GATEWAY, MemoryLog, build_segment, start_round
@@ -60,7 +61,8 @@ def test_each_check_in_is_answered_from_its_sensors_newest_report(groups):
         entries = candidates[row["sensor"]]
         item, _, farm, sender = max(entries, key=lambda entry: (entry[0].boot_count, entry[0].sequence))
         assert row["gateway"] == farm.gateways[sender.name].index
-        assert all(row[name] == getattr(item, name, 0) for name in row.dtype.names[2:-1])
+        defaults = {"battery_kind": BatteryKind.OMITTED}
+        assert all(row[name] == getattr(item, name, defaults.get(name, 0)) for name in row.dtype.names[2:-1])
         expected_bps = [item.goodput_bps.get(name, 0.0) for name in farm.gateways]
         assert goodput_bps.tolist() == [*expected_bps, 0.0][: len(goodput_bps)]
         assert {entry[1].budget_j for entry in entries} == {planned["budget_j"]}

@@ -241,10 +241,11 @@ def build_report_rows(check_ins: Sequence[CheckIn], unix_s: float = 0.0) -> Reco
 def _convert_check_ins(packed: Records, unix_s: float) -> Records:
     """Return the REPORT_DTYPE rows of `packed`. `unix_s` is the cluster's time."""
     end_unix_s = packed["service_end_unix_s"]
+    kinds = np.where(packed["has_battery"], BatteryKind.ORDINARY.value, BatteryKind.OMITTED.value)
     return build_records(
         REPORT_DTYPE,
         len(packed),
-        battery_kind=np.where(end_unix_s > 0, BatteryKind.CELL.value, packed["has_battery"]),
+        battery_kind=np.where(end_unix_s > 0, BatteryKind.CELL.value, kinds),
         remaining_life_s=np.maximum(end_unix_s - unix_s, 0.0),
         elapsed_life_fraction=compute_elapsed_life(end_unix_s - unix_s, packed["service_life_s"]),
         **{name: packed[name] for name in packed.dtype.names or () if name in (REPORT_DTYPE.names or ())},

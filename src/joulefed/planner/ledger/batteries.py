@@ -35,6 +35,7 @@ class BatteryKind(IntEnum):
     UNSTATED = 0  # The report leaves the recorded declaration in force.
     ORDINARY = 1
     CELL = 2  # A primary cell with a service life.
+    OMITTED = 3  # As UNSTATED, which logs have until release 0.3.0, but undeclared_cells.py applies too.
 
 
 class BatteryTable(Table):
@@ -105,7 +106,8 @@ class BatteryTable(Table):
             "service_end_unix_s": reports["service_end_unix_s"].copy(),
         }
         # A gateway that states no battery reports a cell's allowance by its own rule, not the charge.
-        if len(rows := (self.is_cell[sensors] & (kinds == BatteryKind.UNSTATED.value)).nonzero()[0]):
+        is_unstated = (kinds == BatteryKind.UNSTATED.value) | (kinds == BatteryKind.OMITTED.value)
+        if len(rows := (self.is_cell[sensors] & is_unstated).nonzero()[0]):
             for name, values in new.items():
                 values[rows] = getattr(self, name)[sensors[rows]]
         self._rescale_readings(sensors, new)
