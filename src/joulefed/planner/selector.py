@@ -97,8 +97,15 @@ class Selector:
             np.maximum.at(state.contacts.table.hold_until_s, jobs["gateway"], jobs["hold_until_s"])
         rows, job_rows = match_keys(sensors, jobs["sensor"])
         overwrite_records(decisions, rows, jobs.take(job_rows))
-        if len(holders := senders[ledger.gateways.takes_offers[senders]]) and state.arrivals.known_count:
-            plan = _add_offers(snapshot, admission, plan, holders)
+        holders = senders[ledger.gateways.takes_offers[senders]]
+        # A silent holder may have handed over any of its offers, so a sibling could serve none of its sensors.
+        has_sibling = ledger.gateways.count_siblings(holders) > 0
+        if not has_sibling.all() and state.arrivals.known_count:
+            plan = _add_offers(snapshot, admission, plan, holders[~has_sibling])
+        if len(held := ledger.find_held_offers(holders[has_sibling])):
+            plan = plan._replace(
+                cancelled=np.append(plan.cancelled, held[ledger.charges.resolver[held] >= 0])
+            )
         repeat_jobs(ledger, decisions, now_s)
         return plan
 
@@ -192,7 +199,7 @@ def _answer_check_ins(snapshot: Snapshot, admission: Admission, decisions: Recor
     state, ledger, now_s = snapshot.state, snapshot.state.ledger, admission.now_s
     jobless = (ledger.jobs.phase[decisions["sensor"]] <= JobPhase.OFFERED.value).nonzero()[0]
     balances = ledger.get_balances(decisions["sensor"][jobless], now_s)
-    is_bound = ledger.find_bound_sensors(balances.sensors, now_s)
+    is_bound = ledger.find_bound_sensors(balances.sensors)
     # A sensor leaves a gateway that does not answer, so its offer there waits until that gateway is heard.
     bound = balances.sensors[rows := is_bound.nonzero()[0]]
     holders = ledger.jobs.holder[bound]
@@ -240,7 +247,7 @@ def _add_offers(snapshot: Snapshot, admission: Admission, plan: Plan, holders: I
         queues = admission.queues.copy(admission.queues.free_slot_counts)  # Most offers never run.
         admission = Admission(queues, admission.farm_allowances, now_s)
         offers, cancelled = terms.offers.renew_offers(admission, holders, held, plan.decisions["sensor"])
-        if (is_conflicting := find_conflicting_offers(state.ledger, offers, now_s)).any():
+        if (is_conflicting := find_conflicting_offers(state.ledger, offers)).any():
             cancelled = np.union1d(cancelled, np.intersect1d(held, offers["sensor"][is_conflicting]))
             offers = offers.compress(~is_conflicting)
         # The farms' limit falls within a round if a new farm connects.

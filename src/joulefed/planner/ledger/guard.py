@@ -41,7 +41,7 @@ def check_plan(ledger: Ledger, plan: Plan, now_s: float, *, checks_retries: bool
         _require_all(ledger.jobs.phase[sensors] < JobPhase.RUNNING.value, jobs, "is the sensor's second job")
         _require_all((gateways >= 0) & (gateways < table.row_count), jobs, "names an undeclared gateway")
         _require_all(table.farm[gateways] == ledger.sensors.farm[sensors], jobs, "leaves the sensor's farm")
-        if checks_retries and len(bound := jobs.compress(ledger.find_bound_sensors(sensors, now_s))):
+        if checks_retries and len(bound := jobs.compress(ledger.find_bound_sensors(sensors))):
             offers = ledger.get_jobs(bound["sensor"])
             is_offered = (bound["mode"] == offers["mode"]) & (bound["gateway"] == offers["gateway"])
             _require_all(is_offered, bound, "differs from an offer that may have been handed over")

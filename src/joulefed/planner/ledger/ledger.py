@@ -9,8 +9,7 @@ therefore change columns only through `Table.write_rows`, which logs the old val
 A sensor runs at most one job in a round, but it can have had several offers: the owner replaces one when the
 links change, without knowing whether it was handed over. So the sensor is charged the largest limit, and
 keeps a slot at each gateway, until one holder can account for all. Only that holder knows whether to drop a
-replacement, so through any other gateway or connection the sensor can get only the job that it was offered,
-unless the holder is down.
+replacement, so through any other gateway or connection the sensor can get only the job that it was offered.
 """
 
 import zlib
@@ -55,7 +54,6 @@ from joulefed.protocol.sensor_energy import MQTT_BUDGET_J, MQTT_GOODPUT_BPS
 from joulefed.protocol.settings import RoundSettings
 
 DRAIN_HISTORY_LENGTH = 7
-HOLDER_TIMEOUT_S, MIN_MOVED_SENSOR_COUNT = 60.0, 2  # See `_find_orphaned_offers`.
 _DEFAULT_PERIOD_S = RoundSettings(quorum=1).period_s
 _PROFILE_FIELDS = SensorProfile.__struct_fields__
 _EXPLAINED_FIELDS = DECISION_DTYPE[["sensor", "mode", "reason", "gateway", "budget_j"]]
@@ -460,33 +458,14 @@ class Ledger:
         """Return which of `sensors` must be answered with the job that they already have."""
         return (self.jobs.phase[sensors] >= _RUNNING) & ~self.jobs.is_withdrawn[sensors]
 
-    def find_bound_sensors(self, sensors: Indexes, now_s: float) -> Mask:
+    def find_bound_sensors(self, sensors: Indexes) -> Mask:
         """Return which of `sensors` may have heard of their offer, and so may get no other job."""
         jobs = self.jobs
         is_bound: Mask = (jobs.update_slots[sensors] != 0) & (jobs.phase[sensors] < _RUNNING)
         is_bound &= self.charges.resolver[sensors] != self.reports.relay[sensors]
         if len(bound := sensors[is_bound]):
-            is_bound[is_bound] = ~(
-                self.find_obsolete_offers(bound) | self._find_orphaned_offers(bound, now_s)
-            )
+            is_bound[is_bound] = ~self.find_obsolete_offers(bound)
         return is_bound
-
-    def _find_orphaned_offers(self, sensors: Indexes, now_s: float) -> Mask:
-        """Return whose offers have a holder that is down, and so will never release them.
-
-        Silence alone may be a stalled backhaul, and one sensor at a sibling may only have lost a reply.
-        """
-        jobs, reports, table, holders = self.jobs, self.reports, self.gateways, self.jobs.holder[sensors]
-        has_moved = (jobs.holder >= 0) & (jobs.update_slots != 0) & (jobs.holder != reports.relay)
-        moved_counts = np.bincount(jobs.holder[has_moved], minlength=table.row_count)
-        is_down = moved_counts[holders] >= MIN_MOVED_SENSOR_COUNT
-        is_down |= reports.goodput_bps[sensors, table.slot[holders]] == 0
-        # Every gateway checks in for an MQTT sensor, and the holder runs its offer without any reply.
-        is_down &= ~find_mqtt_reports(reports.boot_count[sensors], reports.energy_j[sensors])
-        is_down &= ~self.find_settled_jobs(sensors)  # `last_job_round_id` proves the hand-over.
-        silence_s = now_s - np.maximum(table.contact_at_s[holders], reports.woke_at_s[sensors])
-        is_silent: Mask = silence_s >= min(HOLDER_TIMEOUT_S, self.expiries.deadline_s[-1] / 3)
-        return np.asarray(is_silent & is_down & has_moved[sensors])
 
     def find_obsolete_offers(self, sensors: Indexes) -> Mask:
         """Return whose offers a new profile, a lower capacity or a disabled gateway has overtaken."""

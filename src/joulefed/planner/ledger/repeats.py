@@ -17,11 +17,11 @@ from joulefed.protocol.outcomes import DecisionReason, Mode
 MIN_REPRICING_FACTOR = 1.1
 
 
-def find_conflicting_offers(ledger: Ledger, offers: Records, now_s: float) -> Mask:
+def find_conflicting_offers(ledger: Ledger, offers: Records) -> Mask:
     """Return which of the new `offers` differ from one that may have been handed over by another holder."""
     sensors, jobs = offers["sensor"].copy(), ledger.jobs
     differs: Mask = (offers["mode"] != jobs.mode[sensors]) | (offers["gateway"] != jobs.gateway[sensors])
-    return differs & ledger.find_bound_sensors(sensors, now_s)
+    return differs & ledger.find_bound_sensors(sensors)
 
 
 def repeat_jobs(ledger: Ledger, decisions: Records, now_s: float) -> None:

@@ -38,6 +38,13 @@ class GatewayTable(Table):
         counts: Indexes = np.maximum(self.capacity - self.job_count, 0)
         return counts
 
+    def count_siblings(self, gateways: Indexes) -> Floats:
+        """Return how many other gateways can serve jobs in the farm of each of `gateways`."""
+        is_enabled = ~self.is_disabled
+        farm_counts = np.bincount(self.farm + 1, is_enabled)
+        counts: Floats = farm_counts[self.farm[gateways] + 1] - is_enabled[gateways]
+        return counts
+
 
 class SensorTable(Table):
     farm: Indexes = add_column("i8", 0)
