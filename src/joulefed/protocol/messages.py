@@ -177,6 +177,9 @@ class Offer(Row, frozen=True):
     pending_round_id: int  # Of the newest earlier job.
     pending_j: float  # Of all unsettled earlier jobs. It lowers a budget that was measured before that job.
     min_energy_j: float = 0.0  # With a lower `energy_j`, the sensor is a last resort.
+    max_budget_j: float = (
+        0.0  # Of a cell: its recorded allowance, since `energy_j` is its charge. Otherwise 0.
+    )
 
 
 class OfferTerms(Row, frozen=True):

@@ -249,6 +249,7 @@ def _prepare_offers(partition: Partition, rows: Records) -> Callable[[slice], It
     cost_scales, profile_tags = ledger.get_cost_scales(sensors), ledger.sensors.profile_tag[sensors]
     min_energy_j = ledger.batteries.compute_last_resort_levels(sensors, ledger.sensors.idle_power_w)
     min_energy_j[rows["reason"] == DecisionReason.LAST_RESORT.value] = 0.0
+    max_budget_j = rows["budget_j"] * ledger.batteries.is_cell[sensors]
     gateway_ids = registry.gateway_ids.copy()  # The same segment may replace a gateway.
 
     def list_offers(part: slice) -> Iterator[Offer]:
@@ -264,7 +265,7 @@ def _prepare_offers(partition: Partition, rows: Records) -> Callable[[slice], It
             rows["headroom_j"][part].tolist(),
             profile_tags[part].tolist(),
             boot_counts[part].tolist(),
-            *(column[part].tolist() for column in (*charges, min_energy_j)),
+            *(column[part].tolist() for column in (*charges, min_energy_j, max_budget_j)),
         )
 
     return list_offers

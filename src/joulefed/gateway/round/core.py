@@ -299,7 +299,7 @@ class RoundCore:
         """Hand `offer` over and return its job, or else release it."""
         plan, known = self._plan, self._relay.profiles[report.sensor_id]
         price = self._compute_price(offer.mode, offer.gateway_id, report, offer.cost_scale)
-        budget_j = compute_budget(offer, report, known.profile)
+        budget_j = min(compute_budget(offer, report, known.profile), offer.max_budget_j or math.inf)
         verdict = judge_delivery(offer, price.cost_j, report, known, self._reserve_j)
         is_affordable = verdict is Verdict.DELIVERABLE
         plan.unaffordable_count = 0 if is_affordable else plan.unaffordable_count + 1
