@@ -28,7 +28,6 @@ def test_cheap_sensors_win_within_two_seconds_or_two_percent(policy, fast_s, che
     assert set(jobs["estimated_j"]) == {1.0 if is_cheap else 3.0}
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-equal-uploads-ignore-radio-power.md")
 def test_cheap_radios_win_among_equally_long_uploads(policy):
     sensors = np.arange(40)
     planner = create_planner(40, tx_power_w=np.where(sensors < 20, 0.2, 0.8))

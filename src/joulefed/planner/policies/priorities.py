@@ -63,6 +63,10 @@ def _prefer_fastest(
     end_at_s = min(float(np.partition(finish_at_s, needed_count - 1)[needed_count - 1]), state.limit_at_s)
     # The tolerance takes at most half of the time that is left.
     end_at_s += min(compute_tolerance(state.get_elapsed_time(end_at_s)), (state.limit_at_s - end_at_s) / 2)
+    if np.ptp(power_w := state.ledger.sensors.tx_power_w[options.sensors]):
+        ranking = Ranking(queues, now_s, now_s + high_s, DEFAULT_SUCCESS_RATE)
+        best = ranking.prefer_cheap_radios(options, best, power_w, now_s, np.ones(len(power_w)), end_at_s)
+        finish_at_s = np.minimum(*best)
     prefers_local = best.choose_modes(options.local_j < offload_j, end_at_s)
     costs_j = np.where(prefers_local, options.local_j, offload_j) * options.priority_scales
     return Choice(

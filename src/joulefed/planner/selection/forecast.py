@@ -5,6 +5,7 @@ candidates finish by it. That takes a pass over all sensors, so it is repeated o
 round. In between, `choose_jobs` decides on any sensor from the stored ranking.
 """
 
+import copy
 import math
 import weakref
 from functools import cached_property
@@ -15,7 +16,7 @@ from joulefed.planner.arrays import find_row_minimums, rank_within_groups
 from joulefed.planner.estimates.history import DEFAULT_ATTENDANCE
 from joulefed.planner.selection.admission import Choice
 from joulefed.planner.selection.options import Options
-from joulefed.planner.selection.ranking import FinishTimes, Ranking, compute_tolerance
+from joulefed.planner.selection.ranking import COUNT_TOLERANCE, FinishTimes, Ranking, compute_tolerance
 from joulefed.planner.selection.tally import Tally
 from joulefed.planner.selection.target import Target, TimeGrid
 from joulefed.planner.types import Floats, Indexes, Mask
@@ -65,8 +66,12 @@ class Forecast:
         spare_s = SPARE_S + SPARE_FRACTION * state.get_elapsed_time(target.limit_at_s)
         self.spare_limit_at_s = min(target.limit_at_s + spare_s, state.limit_at_s)
         self.is_limited_by_farms = bool(excess_at_s <= target.limit_at_s)
-        self.max_prices = self._find_max_prices()[state.ledger.gateways.farm]  # By gateway.
+        self.max_prices = self._find_max_prices(times, target.end_at_s)[
+            state.ledger.gateways.farm
+        ]  # By gateway.
         self.lossless_count = self._count_lossless_updates()
+        if len(power_w := state.ledger.sensors.tx_power_w.take(options.sensors)) and np.ptp(power_w):
+            self._exclude_expensive_radios(power_w)
         peers = [(peer.reachable_count, peer.lossless_count) for peer in tally.current_peers]
         # The quorum counts as reachable while a part of the fleet is unknown.
         self.is_reachable = (
@@ -134,12 +139,41 @@ class Forecast:
         local_at_s = np.maximum(local_at_s, target.end_at_s * ~is_local_cheap)
         return choice, FinishTimes(local_at_s, np.maximum(offload_at_s, target.end_at_s * ~is_cheap))
 
-    def _find_max_prices(self) -> Floats:
+    def _exclude_expensive_radios(self, power_w: Floats) -> None:
+        """Lower `max_prices` to those of a ranking by energy, and take the dearer jobs out of the queues.
+
+        The stored ranking stays one by airtime, since the terms and the gateways' channels follow that.
+        """
+        candidates, target, farms = self.tally.candidates, self.target, self.state.ledger.gateways.farm
+        options, ready_at_s, weights = candidates.options, candidates.ready_at_s, candidates.probabilities
+        ranking, limit_at_s = copy.copy(self.ranking), target.limit_at_s
+        times = ranking.prefer_cheap_radios(options, self.times, power_w, ready_at_s, weights, limit_at_s)
+        max_prices = np.minimum(self._find_max_prices(times, limit_at_s)[farms], self.max_prices)
+        prices = np.array((options.local_prices, options.select_home(options.offload_prices)))
+        is_cheap = prices <= max_prices[options.select_home(options.gateways)]
+        cheap_weights = weights * is_cheap.any(axis=0)
+        times = ranking.estimate_finish_times(
+            options, options.home_slots, ready_at_s, options.priority_scales, cheap_weights
+        )
+        cheap_times = FinishTimes(*np.where(is_cheap, times, np.inf))
+        if (
+            self._count_timely_updates(cheap_times) > self._count_timely_updates(self.times) - COUNT_TOLERANCE
+        ).all():
+            self.ranking, self.times, self.max_prices = ranking, times, max_prices
+
+    def _count_timely_updates(self, times: FinishTimes) -> Floats:
+        """Return the candidates' expected updates, up to the quota, by the target's end and by its limit."""
+        target = self.target
+        yields = self.tally.candidates.probabilities * self.tally.progress.estimate_yields(np.less(*times))
+        counts: Floats = yields @ (np.minimum(*times)[:, None] <= (target.end_at_s, target.limit_at_s))
+        return np.minimum(counts, target.quota)
+
+    def _find_max_prices(self, times: FinishTimes, end_at_s: float) -> Floats:
         """Return, by farm, the lowest price up to which the timely candidates fill the quota or its limit."""
         tally, target, options = self.tally, self.target, self.tally.candidates.options
-        rows = (np.minimum(*self.times) <= target.end_at_s).nonzero()[0]
+        rows = (np.minimum(*times) <= end_at_s).nonzero()[0]
         local_prices, prices = options.local_prices[rows], options.select_home(options.offload_prices)[rows]
-        times = FinishTimes(self.times.local_at_s[rows], self.times.offload_at_s[rows])
+        times = FinishTimes(times.local_at_s[rows], times.offload_at_s[rows])
         is_local = times.choose_modes(local_prices < prices, target.earliest_end_at_s)
         prices, weights = np.where(is_local, local_prices, prices), tally.candidates.probabilities[rows]
         yields = weights * tally.progress.estimate_yields(is_local)

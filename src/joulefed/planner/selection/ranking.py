@@ -9,6 +9,7 @@ goes behind the others. One by a sensor that could train locally in time goes la
 cores that the others leave spare.
 """
 
+import copy
 from typing import NamedTuple
 
 import numpy as np
@@ -18,6 +19,7 @@ from joulefed.planner.selection.options import Options, select_slots
 from joulefed.planner.types import Floats, Indexes, Mask
 
 TOLERANCE_S, TOLERANCE_FRACTION = 2.0, 0.02
+COUNT_TOLERANCE = 0.25  # Of expected jobs, since the probabilities of two sensors differ a little.
 # A sort key is the gateway, plus one of these offsets, plus less than KEY_RANGE for the airtime.
 LATE_OFFSET, SPARE_OFFSET, KEY_RANGE = 0.25, 0.5, 0.2
 
@@ -107,6 +109,25 @@ class Ranking:
         total_s = self._airtime_s[positions[rows]] - earlier_s[gateways] + airtime_s[rows]
         queued_at_s[rows] = self._estimate_offloads(gateways, counts[rows], total_s)
         return FinishTimes(local_at_s, np.maximum(offload_at_s, queued_at_s))
+
+    def prefer_cheap_radios(
+        self,
+        options: Options,
+        times: FinishTimes,
+        power_w: Floats,
+        ready_at_s: Floats | float,
+        probabilities: Floats,
+        end_at_s: float,
+    ) -> FinishTimes:
+        """Return `times`, but ranked by energy at each gateway where as many then finish by `end_at_s`."""
+        scales = options.priority_scales * (power_w / power_w.max()).clip(1e-3)
+        cheap = copy.copy(self).estimate_finish_times(
+            options, options.home_slots, ready_at_s, scales, probabilities
+        )
+        gains = 1.0 * (np.minimum(*cheap) <= end_at_s) - (np.minimum(*times) <= end_at_s)
+        gateways = np.maximum(options.select_home(options.gateways), 0)
+        is_as_fast = np.bincount(gateways, probabilities * gains) > -COUNT_TOLERANCE
+        return FinishTimes(*np.where(is_as_fast[gateways], cheap, times))
 
     def find_max_airtimes(self, is_in_time: Mask) -> Floats:
         """Return, by gateway, the scaled airtime of the competitor that follows the last one in time."""
