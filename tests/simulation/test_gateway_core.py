@@ -21,6 +21,7 @@ from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 from joulefed.simulation.virtual.partition import VirtualPartition
 from joulefed.simulation.virtual.report_forwarder import LOSS
 from joulefed.simulation.virtual.runner import RoundRunner, Simulation
+from tests.support.memory_farm import allow_offers_with_siblings
 from tests.support.messages import build_job_terms
 from tests.support.worlds import build_world
 
@@ -268,7 +269,8 @@ def observe_calls(target, name, record_call):
 
 @pytest.mark.parametrize("round_index", [0, 2])
 @pytest.mark.parametrize("variant", VARIANTS)
-def test_core_answers_and_reports_as_the_simulated_gateways_do(variant, round_index):
+def test_core_answers_and_reports_as_the_simulated_gateways_do(variant, round_index, monkeypatch):
+    allow_offers_with_siblings(monkeypatch)
     simulation = Simulation(build_world(FIELD, VARIANTS[variant]), planner=VirtualPartition(seed=1))
     for _ in range(round_index):
         simulation.run_round()
@@ -284,4 +286,4 @@ def test_core_and_simulated_gateways_agree_for_other_reply_step_counts(monkeypat
     for step_count in (2.0, 1.5, 3.0, 1.0):
         monkeypatch.setattr("joulefed.planner.selection.terms.REPLY_STEP_COUNT", step_count)
         for variant in ("slow_backhaul", "scarce_energy"):
-            test_core_answers_and_reports_as_the_simulated_gateways_do(variant, 0)
+            test_core_answers_and_reports_as_the_simulated_gateways_do(variant, 0, monkeypatch)

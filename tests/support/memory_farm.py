@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from joulefed.coordinator.state import rounds
 from joulefed.gateway.round.core import RoundCore
+from joulefed.planner.ledger.tables import GatewayTable
 from joulefed.protocol.codec import decode_reply, decode_request, encode_message
 from joulefed.protocol.messages import CheckIn
 from joulefed.protocol.outcomes import Mode
@@ -16,8 +17,18 @@ OFFLOAD_PROFILE = replace(SENSOR_PROFILE, train_j=50.0, raw_bytes=96_000, idle_p
 LOCAL_PROFILE = replace(SENSOR_PROFILE, train_j=2.5, raw_bytes=10**8, idle_power_w=0.0)
 
 
+def allow_offers_with_siblings(monkeypatch):
+    """Make offers in every farm, as release 0.3.0 did. The ledger and the gateways must still handle them."""
+    monkeypatch.setattr(GatewayTable, "count_siblings", lambda _, gateways: 0 * gateways)
+
+
 class MemoryFarm:
-    """Round 1 is open at first. The quorum is 1, and the reserve 2 J."""
+    """Round 1 is open at first. The quorum is 1, and the reserve 2 J.
+
+    With `has_late_sibling`, the sibling counts only after each announcement, so "g" gets offers.
+    """
+
+    has_late_sibling = True
 
     def __init__(self, profile, **fields):
         self.log, self.cores = MemoryLog(quorum=1), {}
@@ -39,9 +50,19 @@ class MemoryFarm:
         """Announce the next round, give the gateways their offers, and advance to the opening."""
         self.log.open_round(lead_s=20.0 * bool(self.log.entry.round_id))
         self.send_status()
-        for name in self.cores:
-            self.exchange_report(name)
+        self.request_offers()
+        self.exchange_report("sibling")
         self.log.now_s = self.log.entry.opened_at_s
+
+    def request_offers(self):
+        """Send the report of "g", and return the offers of its reply."""
+        control = self.log.control
+        if self.has_late_sibling:
+            serials = control.revoked_serials | {SENDERS["sibling"].serial}
+            self.log.control = replace(control, revoked_serials=serials)
+        offers = self.exchange_report("g").offers
+        self.log.control = control
+        return offers
 
     async def start_next_round(self):
         """End the round, in which the sensor has run a job and recharged, and open the next."""

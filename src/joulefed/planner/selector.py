@@ -98,7 +98,7 @@ class Selector:
         rows, job_rows = match_keys(sensors, jobs["sensor"])
         overwrite_records(decisions, rows, jobs.take(job_rows))
         holders = senders[ledger.gateways.takes_offers[senders]]
-        # A silent holder may have handed over any of its offers, so a sibling could serve none of its sensors.
+        # A silent holder may have handed over any offer, so its sibling could serve none of those sensors.
         has_sibling = ledger.gateways.count_siblings(holders) > 0
         if not has_sibling.all() and state.arrivals.known_count:
             plan = _add_offers(snapshot, admission, plan, holders[~has_sibling])

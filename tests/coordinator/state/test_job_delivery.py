@@ -200,8 +200,17 @@ def test_affordable_job_is_delivered_although_the_link_fades_slowly_at_every_pol
     assert cost_j <= decision.estimated_j * (1 + 1e-9) <= farm.get_charge() * (1 + 1e-6)
 
 
-async def test_sensor_gets_a_job_at_a_sibling_if_the_holder_of_its_offer_has_died():
-    farm = await start_with_offer(LOCAL_PROFILE)
+async def start_with_known_sibling():
+    """Return a farm in round 2, whose gateways were both known at the announcement."""
+    farm = MemoryFarm(LOCAL_PROFILE)
+    farm.has_late_sibling = False
+    assert farm.request_decision().gateway_id == "g"
+    await farm.start_next_round()
+    return farm
+
+
+async def test_sensor_gets_a_job_at_a_sibling_if_its_gateway_has_died_since_the_announcement():
+    farm = await start_with_known_sibling()
     assert farm.request_decision("sibling", goodput_bps={"sibling": 1e6}).gateway_id == "sibling"
 
 
@@ -212,48 +221,23 @@ async def test_sensor_that_has_run_its_offer_gets_no_second_job_if_the_holder_ha
     assert decision.mode is Mode.SIT_OUT
 
 
-async def retry_behind_stalled_backhaul():
-    """Return the farm, the job that "g" has handed over in a lost reply, and the answer of its sibling."""
-    farm = await start_with_offer(LOCAL_PROFILE)
-    first = farm.send_check_in()
-    return farm, first, farm.request_decision("sibling", goodput_bps={"sibling": 1e4})
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-retry-behind-silent-holder-gets-other-job.md"
-)
-async def test_retry_behind_a_stalled_backhaul_gets_no_other_job():
-    _, first, second = await retry_behind_stalled_backhaul()
-    assert second.gateway_id in (first.gateway_id, None)
-
-
-async def test_late_hand_over_does_not_lower_the_charge_of_the_job_that_replaced_it():
-    farm, first, second = await retry_behind_stalled_backhaul()
-    assert 0 < first.estimated_j < second.estimated_j
-    report = farm.take_report("g")
-    assert report.hand_overs
-    farm.exchange_report("g", report)
-    assert second.estimated_j <= farm.get_charge() <= farm.report.energy_j - farm.log.entry.settings.reserve_j
+@pytest.mark.parametrize("is_sibling_late", [False, True])
+async def test_retry_behind_a_stalled_backhaul_gets_no_other_job(is_sibling_late):
+    farm = await (start_with_offer(LOCAL_PROFILE) if is_sibling_late else start_with_known_sibling())
+    first = farm.request_decision()  # The radio loses this reply.
+    second = farm.request_decision("sibling", goodput_bps={"sibling": 1e4})
+    assert first.gateway_id == "g" and second.gateway_id in ("g", None)
+    assert first.estimated_j <= farm.get_charge()
     await farm.log.end_round()
     assert not (await audit_log(farm.log.read_blob, farm.log.view)).violations
 
 
-@pytest.mark.parametrize("moved_count", [1, 2])
-async def test_sensors_with_a_link_to_a_silent_holder_get_other_jobs_only_if_several_have_left_it(
-    moved_count,
-):
-    farm = MemoryFarm(LOCAL_PROFILE, goodput_bps={"g": 1e6, "sibling": 5e5})
-    for sensor_id in "ab":
-        farm.send_check_in(sensor_id=sensor_id)
-    farm.wait_for_assignment()
-    await farm.start_next_round()
-    assert list(farm.log.partition.ledger.jobs.phase) == [JobPhase.OFFERED] * 2
-
-    for sensor_id in "ab"[:moved_count]:
-        farm.send_check_in("sibling", sensor_id=sensor_id)
-    assert (farm.request_decision("sibling").gateway_id == "sibling") == (moved_count == 2)
-    await farm.log.end_round()
-    assert not (await audit_log(farm.log.read_blob, farm.log.view)).violations
+async def test_hand_over_to_a_cell_states_its_allowance_as_the_budget():
+    battery = Battery(3000.0, 0.0, MemoryFarm(LOCAL_PROFILE).log.entry.written_unix_s + 100 * 86400.0)
+    farm = await start_with_offer(LOCAL_PROFILE, energy_j=3000.0, battery=battery)
+    for _ in range(2):
+        job = farm.send_check_in()
+        assert job.mode is Mode.LOCAL and job.estimated_j + 2 <= job.budget_j <= 30
 
 
 @EACH_MODE

@@ -19,6 +19,7 @@ from joulefed.planner.ledger.ledger import Ledger
 from joulefed.protocol.codec import decode_reply, encode_message
 from joulefed.protocol.messages import Accepted, CheckIn, CheckIns, Declare, HandOver, Release
 from joulefed.protocol.outcomes import Mode, RefusalReason
+from tests.support.memory_farm import allow_offers_with_siblings
 from tests.support.memory_log import GATEWAY, MemoryLog, build_segment, start_round
 from tests.support.messages import (
     GATEWAY_PROFILE,
@@ -124,7 +125,10 @@ def test_restarted_gateway_gets_local_offers_instead_of_offloads_above_its_new_c
 
 
 @pytest.mark.parametrize("capacity", [0, 1, 3])
-async def test_holder_is_told_to_release_offloads_above_the_lowered_capacity_of_its_sibling(capacity):
+async def test_holder_is_told_to_release_offloads_above_the_lowered_capacity_of_its_sibling(
+    capacity, monkeypatch
+):
+    allow_offers_with_siblings(monkeypatch)
     log = MemoryLog(quorum=3)
     log.send_request(Declare(log.connect_gateway(), 1, replace(GATEWAY_PROFILE, capacity=0)))
     number = log.connect_gateway(SENDERS["sibling"])
@@ -139,6 +143,13 @@ async def test_holder_is_told_to_release_offloads_above_the_lowered_capacity_of_
     log.send_request(Declare(number, 1, replace(GATEWAY_PROFILE, capacity=capacity)), SENDERS["sibling"])
     kept_count = 3 - len(send_report(log, 2).cancelled_sensor_ids)
     assert kept_count <= capacity and (kept_count == 3) == (capacity == 3)
+
+
+def test_offers_are_cancelled_when_a_sibling_joins(log):
+    assert len(send_report(log, 1).offers) == 3
+    log.connect_gateway(SENDERS["sibling"])
+    reply = send_report(log, 2)
+    assert (reply.offers, reply.terms, set(reply.cancelled_sensor_ids)) == ((), None, set("abc"))
 
 
 class UnreliableFarm:
@@ -227,12 +238,14 @@ async def run_schedules(seeds):
     return event_counts
 
 
-async def test_every_job_that_a_gateway_hands_over_stays_charged():
+async def test_every_job_that_a_gateway_hands_over_stays_charged(monkeypatch):
+    allow_offers_with_siblings(monkeypatch)
     event_counts = await run_schedules(range(8))
     assert min(event_counts["hand_over"], event_counts["release"]) >= 10
 
 
 async def test_schedules_expose_a_ledger_that_accepts_every_release(monkeypatch):
+    allow_offers_with_siblings(monkeypatch)
     monkeypatch.setattr(Ledger, "find_releasable_offers", lambda _, sensors, *others: sensors >= 0)
     with pytest.raises(AssertionError):
         await run_schedules(range(8))

@@ -25,7 +25,7 @@ async def announce_after_pause(period_count, energy_j):
     log.entry = replace(log.entry, next_open_at_s=log.now_s + 20.0)
     log.open_round(lead_s=20.0)
     farm.send_status()
-    return farm, farm.exchange_report("g").offers
+    return farm, farm.request_offers()
 
 
 @pytest.mark.parametrize("period_count", [0, 2, 10])
