@@ -38,11 +38,11 @@ class GatewayTable(Table):
         counts: Indexes = np.maximum(self.capacity - self.job_count, 0)
         return counts
 
-    def count_siblings(self, gateways: Indexes) -> Floats:
+    def count_siblings(self, gateways: Indexes) -> Indexes:
         """Return how many other gateways can serve jobs in the farm of each of `gateways`."""
         is_enabled = ~self.is_disabled
-        farm_counts = np.bincount(self.farm + 1, is_enabled)
-        counts: Floats = farm_counts[self.farm[gateways] + 1] - is_enabled[gateways]
+        farm_counts = np.bincount(self.farm + 1, is_enabled).astype(np.int64)
+        counts: Indexes = farm_counts[self.farm[gateways] + 1] - is_enabled[gateways]
         return counts
 
 

@@ -22,9 +22,6 @@ Scalar = TypeVar("Scalar", bound=np.generic)
 
 # A gateway that takes 10% longer per job attracts 1.1 ** -12, about a third, as many sensors.
 AFFINITY_EXPONENT = 12.0
-# Only its own relay can test an offer against the real queues, so it attracts e ** 4 times as many sensors,
-# unless it relays this multiple of its share of the farm.
-RELAY_AFFINITY, MAX_RELAY_SHARE = 4.0, 1.5
 NEW_OBSERVATION_SCALE = 0.9
 FULL_STORAGE_SCALE = 0.2  # While energy is scarce, it is cheap in a full battery, which loses its harvest.
 BROWNOUT_PRICE = 10.0  # In multiples of the sensor's `storage_j`.
@@ -158,15 +155,11 @@ class Options:
         Equally good gateways share a farm's sensors in proportion to capacity, so sensors do not herd. The
         choice ignores last round's load, so it does not oscillate.
         """
-        table, gateways, relays = state.ledger.gateways, self.gateways, state.ledger.reports.relay
-        capacities, farms = np.maximum(table.capacity, 1), table.farm + 1
+        table, gateways = state.ledger.gateways, self.gateways
+        capacities = np.maximum(table.capacity, 1)
         service_s = self.offload_airtime_s + (table.job_cpu_s / table.core_count + 1e-6)[gateways]
         draws = -np.log(hash_to_unit_interval((self.sensors[:, None] << 8) + np.arange(gateways.shape[1]), 0))
         scores = AFFINITY_EXPONENT * np.log(service_s) + np.log(draws / capacities[gateways])
-        counts = np.bincount(relays + 1, None, len(farms) + 1)[1:]
-        shares = capacities * (np.bincount(farms, counts) / np.bincount(farms, capacities).clip(1))[farms]
-        affinities = RELAY_AFFINITY * (table.takes_offers & (counts <= MAX_RELAY_SHARE * shares))
-        scores -= affinities[gateways] * (gateways == relays[self.sensors, None])
         return np.asarray(scores.argmin(axis=1))
 
 
