@@ -70,7 +70,9 @@ class Forecast:
             state.ledger.gateways.farm
         ]  # By gateway.
         self.lossless_count = self._count_lossless_updates()
-        if len(power_w := state.ledger.sensors.tx_power_w.take(options.sensors)) and np.ptp(power_w):
+        power_w = state.ledger.sensors.tx_power_w.take(options.sensors)
+        # A copy that stands for an unknown sensor is no reason to turn a real one away.
+        if 0 < candidates.known_count == len(power_w) and np.ptp(power_w):
             self._exclude_expensive_radios(power_w)
         peers = [(peer.reachable_count, peer.lossless_count) for peer in tally.current_peers]
         # The quorum counts as reachable while a part of the fleet is unknown.
