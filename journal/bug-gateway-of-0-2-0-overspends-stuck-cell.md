@@ -1,12 +1,13 @@
 # A primary cell with a stuck gauge is overspent while only gateways of release 0.2.0 report it
 
-Status: open
+Status: fixed
 
 - **Found by:** reading the limits in the page on batteries. It was reproduced in the state machines, with that release's formula.
 - **Symptom:** a cell with an allowance of 5 J got jobs for 10 J in four rounds.
 - **Cause:** such a gateway reports the gauge's reading less the share of later days, and neither that the sensor is a cell nor its service life. With a stuck gauge, no job lowers that figure.
-- **Fix:** none yet; upgrading one gateway that reports the cell ends it. Left to try: such a cell's figure rises exactly linearly with time, whatever its jobs cost, so keep its jobs charged while it stays on that line.
-  A solar sensor with the same reports would be rationed too, but would go on training. Any other leaves the line, or is full.
-- **What failed first:** nothing was built. An earlier argument that no fix is possible took that rationing for a stop.
-- **Cost:** none.
-- **Test:** `tests/coordinator/state/test_undeclared_cells.py::test_jobs_of_an_undeclared_cell_with_a_stuck_gauge_stay_within_its_allowance`
+- **Fix:** with a stuck gauge, that figure rises linearly in time. Jobs now stay charged while the reports that state no battery lie on one rising line, within 60 s.
+  Reports off the line end it only after a quarter of its duration, or a day. The log marks such reports with a new value, so earlier logs replay as they were planned.
+- **What failed first:** the bug was judged unfixable, since a solar sensor can send the same reports. But its level leaves the line once it skips a round, and that of a full or mains sensor does not rise.
+- **Cost:** 41 bytes per sensor. In the state machines, a sensor with 8 J and an exactly constant harvest just above its job's cost trained in 6 of 8 rounds; mains, full, discharging and other solar sensors in all 8.
+  By reading: a gauge that has moved before gets one job before its line counts, which is charged afterwards, and a lasting clock step of over a minute starts a new line.
+- **Test:** `tests/coordinator/state/test_undeclared_cells.py::test_jobs_of_an_undeclared_cell_with_a_stuck_gauge_stay_within_its_allowance`, `tests/coordinator/state/test_undeclared_cells.py::test_sensor_with_a_working_gauge_goes_on_training`

@@ -1,15 +1,14 @@
 # If the radio loses the reply with a job, and that gateway then stays silent for a minute, the retry at its sibling gets another job
 
-Status: open
+Status: fixed
 
 - **Found by:** the fix for [a dead gateway's offers](bug-dead-gateway-offers-lose-round.md), and its independent review.
 - **Symptom:** a gateway hands over an offer in a reply that is lost, and its backhaul stalls. The sensor retries at the sibling, and gets a job there, although a retry should get the same job.
 - **Cause:** after 60 s of silence, the holder counts as down.
-- **Fix:** none yet. Left to try: make no offers in a farm with several gateways, as for gateways of 0.2.0, so that the coordinator knows every job. That costs polls and round time.
-  None is possible while gateways hand over offers without the backhaul. In one history the holder dies before the sensor wakes, and liveness demands a job at the sibling.
-  In the other it sends the lost reply first, and only the same job is allowed. The sensor, the sibling and the coordinator receive the same messages in both, and waiting or refusing loses the round in the first.
-  The sensor hears of only one job, and so runs only one: it records a job's round before its first step, and [a report of that round keeps it bound](bug-started-job-gets-second-job-at-sibling.md).
-  The dearer job is charged, also after the late report of the hand-over, and both gateways keep the slot.
-- **What failed first:** waiting for the holder's release, which lost the round.
-- **Cost:** by reading, `explain` names the first job once its hand-over has been reported.
-- **Test:** `tests/coordinator/state/test_job_delivery.py::test_retry_behind_a_stalled_backhaul_gets_no_other_job`, `tests/coordinator/state/test_job_delivery.py::test_late_hand_over_does_not_lower_the_charge_of_the_job_that_replaced_it`
+- **Fix:** a gateway gets no offers while another gateway of its farm can serve jobs. The coordinator then knows every job that a sensor may have heard of, and the holder's timeout is removed.
+  Offers from before a sibling joined are cancelled, and bind their sensors until the release.
+- **What failed first:** every rule that keeps the offers. The holder may have died before the sensor woke, or sent the lost reply first, and all others receive the same messages in both histories. Waiting loses the round in the first, and a timeout gives another job in the second.
+- **Cost:** such farms get no job in the first reply, and none during a backhaul outage. Simulated `herding` (three gateways per farm, 12 rounds, three seeds): the median round went from 46.1 to 46.5 s,
+  requests per gateway and round from 18 to 135, messages per sensor from 2.76 to 3.53, and an update from 0.210 to 0.229 J. 40 random scenarios published as many rounds on average, at a median of 53.0 s instead of 53.1 s.
+  If a farm's only gateway dies in the round in which a second one joins, the sensors with its offers sit out that round, as they would without the second.
+- **Test:** `tests/coordinator/state/test_job_delivery.py::test_retry_behind_a_stalled_backhaul_gets_no_other_job`, `tests/coordinator/state/test_offers.py::test_offers_are_cancelled_when_a_sibling_joins`
