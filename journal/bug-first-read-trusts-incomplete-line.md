@@ -3,7 +3,7 @@
 Status: open
 
 - **Found by:** the fix for [incomplete lines](bug-incomplete-line-stays-stored.md), and its independent test.
-- **Symptom:** An import, or `sensor run` at its start or after the file was replaced, takes `-9` of `-9999` for a reading. A truncated number stays too, if the sensor reads it in a replaced file, stops before its next job, and returns over 42 rows later.
+- **Symptom:** An import, or `sensor run` at its start or after the file was replaced, takes `-9` of `-9999` for a reading. A truncated number [is corrected](bug-replaced-file-correction-not-saved.md).
 - **Cause:** The bytes equal those of a complete file without a final newline.
 - **Fix:** None yet. `gateway readings delete` removes the row. Left to try: a message by which a sensor withdraws a reading.
 - **What failed first:** Rejected on paper: never reading such a line, which loses the last row of ordinary exports.

@@ -1,11 +1,11 @@
 # `Summer` or `adjusted` between a stated zone and a remark on local time makes rows in UTC count as local time
 
-Status: open
+Status: fixed
 
 - **Found by:** the independent test of [the fix for common words](bug-title-words-override-stated-zone.md).
 - **Symptom:** Under `TZ=Europe/Lisbon`, a summer row below `Time zone: UTC,Summer trial,local time is UTC+1` was read an hour early. Release 0.3.0 reads it correctly.
 - **Cause:** A season or a word of conversion counts anywhere before the remark, whatever it describes.
-- **Fix:** None yet. Left to try: refuse a title in which such a word is not next to the zone or the remark.
-- **What failed first:** No fix was tried.
-- **Cost:** None.
+- **Fix:** It counts only if its phrase is all that separates the two, as in `UTC converted to local time` or `Time zone: UTC (in summer local time is UTC+1)`. Any other title with such a word and two offsets is refused.
+- **What failed first:** Rejected on paper: reading those titles at the first offset, which misreads a conversion in other words.
+- **Cost:** Release 0.3.0 accepts these files. They now need the zone in the column's heading, or a title with one offset.
 - **Test:** `tests/csv_files/test_ambiguous_files.py::test_unrelated_season_or_adjustment_is_no_conversion`

@@ -440,9 +440,23 @@ def test_conversion_to_local_time_is_not_read_as_utc(find_offset_hours, title):
     assert find_offset_hours(f"{title}\ntime", "Europe/Lisbon") == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-title-season-overrides-stated-zone.md"
+@pytest.mark.parametrize("zone", ["UTC", "Europe/Lisbon"])
+@pytest.mark.parametrize(
+    "words",
+    [
+        "Summer trial",
+        "Summer",
+        "Trial in summer",
+        "April",
+        "pressure adjusted to sea level",
+        "Adjusted to sea level",
+        "units converted",
+        "no DST",
+    ],
 )
-@pytest.mark.parametrize("words", ["Summer trial", "pressure adjusted to sea level"])
-def test_unrelated_season_or_adjustment_is_no_conversion(find_offset_hours, words):
-    assert find_offset_hours(f"Time zone: UTC,{words},local time is UTC+1\ntime", "Europe/Lisbon") == 0
+def test_unrelated_season_or_adjustment_is_no_conversion(find_offset_hours, words, zone):
+    title = f"Time zone: UTC,{words},local time is UTC+1"
+    with pytest.raises(InputError, match="states several UTC offsets"):
+        find_offset_hours(f"{title}\ntime", zone)
+    assert find_offset_hours(f"{title}\nTime (UTC)", zone) == 0
+    assert find_offset_hours(f"{title}\nTime (UTC+1)", zone) == 1

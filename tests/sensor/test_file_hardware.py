@@ -143,3 +143,13 @@ def test_row_that_was_read_incomplete_is_sent_again_after_a_restart(tmp_path):
         hardware.save_state(hardware.load_state())  # As at every boot.
         times_s, values = decode_readings(hardware.read_recent_readings(), 1)
         assert (times_s[0], values[0, 0]) == (1750000000, expected_level)
+
+
+def test_incomplete_row_of_a_replaced_file_is_sent_again_after_a_restart(tmp_path):
+    hardware = create_hardware(tmp_path)
+    hardware.save_state(state := PersistentState(2**31 - 1, 7, {"gateway": 2}))
+    text = "time,level\n" + "".join(f"{1750000000 + index},81\n" for index in range(200))
+    assert write_and_read_rows(hardware, tmp_path, text[:23]) == {1750000000: 8}
+    restarted = create_hardware(tmp_path)
+    assert restarted.load_state() == state
+    assert write_and_read_rows(restarted, tmp_path, text).get(1750000000) == 81

@@ -48,6 +48,7 @@ def load_readings(
     known_ids: Iterable[str] = (),
     skip_unknown: bool = False,
     farm_id: str | None = None,
+    require_single_farm: bool = False,
     latest_s: float = MAX_TIME_S,
     allow_skipped_times: bool = False,
     notes: list[str] | None = None,
@@ -62,8 +63,14 @@ def load_readings(
     known_ids = set(known_ids)
     sheet = _read_sheet(path, trainer.channel_names, sources, known_ids, notes, content)
     sheet.keep_rows(select_farm_rows(sheet, farm_id))
+    farm_ids = set(map(normalize_id, set(sheet.get_texts("farm_id")))) - {""}
     sensor_ids = _select_sensors(sheet, default_sensor_id, known_ids, skip_unknown)
     _check_farms(sheet, sensor_ids)
+    if require_single_farm and len(farm_ids) > 1:
+        raise InputError(
+            f"{path}: has rows of farm_id={min(farm_ids)!r} and of {max(farm_ids)!r}: "
+            "set farm_id in the sensor's configuration, or run `sensor import` again"
+        )
     times_s = _parse_reading_times(sheet, sources, sensor_ids, latest_s, allow_skipped_times)
     row_lists = defaultdict(list)
     for row in times_s.argsort(kind="stable").tolist():
@@ -112,6 +119,7 @@ def load_sensor_readings(
         known_ids=[sensor_id],
         skip_unknown=True,
         farm_id=farm_id,
+        require_single_farm=True,  # Otherwise the only rows with `sensor_id` may be of another farm.
         content=content,
     )[sensor_id]
 

@@ -47,10 +47,16 @@ _REMARK_OFFSET = re.compile(
     + UTC_OFFSET.pattern,
     re.IGNORECASE,
 )
-# These four are searched in a statement whose UTC offset is replaced by `@`.
+# These five are searched in a statement whose UTC offset is replaced by `@`.
 _CONVERSION_OR_SEASON = re.compile(
     r"@.*\b(?:convert\w+|shifted|adjusted|summer|winter|DST|(?<!\d )(?:mar(?:ch)?|apr(?:il)?)(?! \d)"
     r"|(?:mar|apr)\w*\b.{1,12}\b(?:oct|nov)\w*)\b",
+    re.IGNORECASE,
+)
+# Such a word describes the times only if its phrase is all that separates the offset from the remark.
+_ADJACENT_CONVERSION_OR_SEASON = re.compile(
+    r"@\W*(?:converted|shifted|adjusted) (?:in)?to (?:the )?(?:\w+'s )?$"
+    r"|zone\W*@ ?\((?:(?:in|during) (?:the )?\w+|from \w+ to \w+)\W*$",
     re.IGNORECASE,
 )
 _LOCAL_ROWS = re.compile(
@@ -147,6 +153,11 @@ def check_stated_names(zone: tzinfo | None, names: Iterable[str], texts: Sequenc
     offsets = {offset for text in statements for offset in _parse_offsets(text)[0]}
     is_fitting = offsets <= seasons.keys() if offsets else any(seasons)
     for text in statements:
+        if _has_ambiguous_remark(text):
+            raise ValueError(
+                f"has no UTC offset, and {text.strip()!r} states several UTC offsets: "
+                "keep only that of the rows, or state it in the column's heading, as in 'Time (UTC)'"
+            )
         if _has_unknown_name(text, seasons.values()) and not (
             os.environ.get("TZ") and (is_fitting or (not any(seasons) and _UTC_NAME.search(text)))
         ):
@@ -164,6 +175,17 @@ def check_stated_names(zone: tzinfo | None, names: Iterable[str], texts: Sequenc
                 f"has no UTC offset, and the file's time zone {name[:80]!r} is not the local one: "
                 "set TZ to that zone, as in TZ=America/Los_Angeles, or state it as a UTC offset"
             )
+
+
+def _has_ambiguous_remark(text: str) -> bool:
+    """Return True if a season or conversion before a remark on local time may describe something else."""
+    if not (remark := _REMARK_OFFSET.search(text)) or len(_parse_offsets(text)[0]) < 2:
+        return False
+    remainder = UTC_OFFSET.sub("@", text[: remark.start()])
+    return bool(_CONVERSION_OR_SEASON.search(remainder)) and not (
+        _ADJACENT_CONVERSION_OR_SEASON.search(remainder)
+        or _LOCAL_ROWS.search(remainder + remark[0].split()[0])
+    )
 
 
 def _has_unknown_name(text: str, local_names: Container[str]) -> bool:

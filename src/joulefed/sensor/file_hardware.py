@@ -52,6 +52,7 @@ class FileHardware:
         self._file_version: tuple[int, int] | None = None
         self._recent_row_count = count_fitting_rows(MAX_RECENT_READINGS_BYTES, len(trainer.channel_names))
         self._corrected_times_s: Times = np.zeros(0, np.int64)
+        self._saved_times_s: Times | None = None  # `_corrected_times_s` at the last `save_state`.
         self._content = b""  # Of the last valid file.
         self._is_newline_required = False
         self._readings = self._load_readings()
@@ -82,7 +83,7 @@ class FileHardware:
         with translate_errors(OSError, f"cannot write state_file={path}", JoulefedError):
             path.parent.mkdir(parents=True, exist_ok=True)
             replace_file(path, content, path.with_name(f"{path.name}.tmp"))
-        self._state = state
+        self._state, self._saved_times_s = state, self._corrected_times_s
 
     async def sleep(self, duration_s: float) -> None:
         await self._clock.sleep(duration_s)
@@ -201,4 +202,14 @@ class FileHardware:
                 self._readings, self._file_version = readings, file_version
         except (OSError, InputError) as error:
             logger.warning("readings_not_reloaded", error=str(error))
+        self._save_corrected_times()
         return self._readings
+
+    def _save_corrected_times(self) -> None:
+        """Persist the time of a possibly incomplete row before the row is sent."""
+        if self._saved_times_s is None or np.array_equal(self._saved_times_s, self._corrected_times_s):
+            return
+        try:
+            self.save_state(self._state)
+        except JoulefedError as error:
+            logger.warning("corrected_times_not_saved", error=str(error))

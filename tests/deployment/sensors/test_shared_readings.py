@@ -47,12 +47,22 @@ def test_farm_id_is_written_only_for_a_file_with_another_farm():
     assert read_temperatures("south,s1", "North,s1") == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-file-gains-farm-after-import.md")
 def test_rows_of_a_farm_that_appears_after_the_import_are_not_read():
     assert read_temperatures("north,s1") == [0]
     hardware, path = FileHardware(load_config(CONFIG_PATH, FileSensorConfig), TRAINER), Path("readings.csv")
     path.write_text(path.read_text().replace("north,s1", "north,s2") + "south,s1,2025-06-01T00:00Z,9,80\n")
     assert 9 not in decode_readings(hardware.read_readings(), 2).values[:, 0]
+    with pytest.raises(InputError, match="set farm_id"):
+        FileHardware(load_config(CONFIG_PATH, FileSensorConfig), TRAINER)
+    assert read_temperatures("south,s1", "north,s1") == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-file-has-only-another-farm.md")
+def test_file_that_is_replaced_by_that_of_another_farm_is_not_read():
+    assert read_temperatures("north,s1") == [0]
+    hardware, path = FileHardware(load_config(CONFIG_PATH, FileSensorConfig), TRAINER), Path("readings.csv")
+    path.write_text(path.read_text().replace("north", "south").replace(",0,80", ",19,80"))
+    assert 19 not in decode_readings(hardware.read_readings(), 2).values[:, 0]
 
 
 def test_file_without_farms_is_not_parsed(monkeypatch):
