@@ -153,3 +153,10 @@ def test_incomplete_row_of_a_replaced_file_is_sent_again_after_a_restart(tmp_pat
     restarted = create_hardware(tmp_path)
     assert restarted.load_state() == state
     assert write_and_read_rows(restarted, tmp_path, text).get(1750000000) == 81
+
+
+def test_edited_row_older_than_a_check_in_is_sent_again(tmp_path):
+    hardware = create_hardware(tmp_path)
+    text = "time,level\n" + "".join(f"{1750000000 + index},81\n" for index in range(200))
+    assert 1750000000 not in write_and_read_rows(hardware, tmp_path, text)
+    assert write_and_read_rows(hardware, tmp_path, text.replace(",81", ",7", 1)).get(1750000000) == 7
