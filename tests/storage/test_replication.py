@@ -2,6 +2,8 @@
 
 import asyncio
 import errno
+import itertools
+import os
 import shutil
 import threading
 from collections.abc import AsyncIterator
@@ -311,6 +313,23 @@ async def test_retention_deletes_only_older_blobs_of_the_kinds_and_repair_leaves
 
     await replica.store.set_retention_floor([BlobKind.SEGMENT], 3)
     assert replica.store.get_round_sizes() == {}
+
+
+@pytest.mark.parametrize("removes_directory", [False, True])
+async def test_blob_deleted_from_an_old_round_is_copied_at_the_next_comparison(replicas, removes_directory):
+    replica, is_round_active = replicas[0], Mock(return_value=False)
+    refs = [store_blob(replicas, round_id, b"data") for round_id in range(repair.LIVE_ROUND_COUNT + 1)]
+    path = Path(replica.disk.get_path(refs[0]))
+    os.utime(path.parent, (0, 0))
+    replica.store._local.is_round_active = is_round_active
+    repair_task = asyncio.create_task(replica.store._repairer.run_anti_entropy())
+    await wait_until(lambda: is_round_active.called)
+    path.unlink()
+    if removes_directory:
+        path.parent.rmdir()
+    is_round_active.side_effect = itertools.cycle([True, False])
+    await wait_until(lambda: replica.has_blob(refs[0]))
+    repair_task.cancel()
 
 
 async def test_round_sizes_count_each_written_blob_once_without_a_local_copy(replicas):

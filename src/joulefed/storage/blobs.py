@@ -3,7 +3,7 @@
 A file's path is a string. `Path` interns its parts, and Python 3.12.1 never frees an interned string.
 """
 
-# ruff: noqa: PTH108, PTH119, PTH123, PTH202, PTH208
+# ruff: noqa: PTH108, PTH116, PTH119, PTH123, PTH202, PTH208
 
 import errno
 import itertools
@@ -112,6 +112,14 @@ class LocalBlobStore:
 
     def list_round_ids(self) -> list[int]:
         return sorted(int(name) for name in _list_directory(self._directory) if name.isdecimal())
+
+    def read_modification_times(self) -> dict[int, int]:
+        """Return `st_mtime_ns` of each round's directory, which changes when a file is added or deleted."""
+        times_ns = {}
+        for round_id in self.list_round_ids():
+            with suppress(OSError):
+                times_ns[round_id] = os.stat(f"{self._directory}/{round_id}").st_mtime_ns
+        return times_ns
 
     def list_file_names(self, round_id: int) -> list[str]:
         """Return the sorted names of the round's blobs, except those known to be corrupt."""

@@ -56,6 +56,9 @@ class LocalReplica:
     async def list_round_ids(self) -> list[int]:
         return await _run_in_thread(self._read_executor, self._store.list_round_ids)
 
+    async def read_modification_times(self) -> dict[int, int]:
+        return await _run_in_thread(self._read_executor, self._store.read_modification_times)
+
     async def list_file_names(self, round_ids: Iterable[int]) -> dict[int, list[str]]:
         return await _run_in_thread(
             self._read_executor,

@@ -9,6 +9,7 @@ import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Collection, Iterable, Sequence
 from contextlib import suppress
+from typing import NamedTuple
 
 import structlog
 
@@ -39,6 +40,13 @@ MIN_SCRUB_SLEEP_S = 10.0  # Waking an idle process costs more than verifying a s
 logger = structlog.get_logger()
 
 
+class _Comparison(NamedTuple):
+    """The result of a complete comparison with one peer."""
+
+    first_round_id: int  # Earlier rounds get no new blobs.
+    modification_times_ns: dict[int, int]  # Of the local directories, by round id, before the comparison.
+
+
 class Repairer:
     """Copies to `local` the blobs that it lacks."""
 
@@ -67,15 +75,15 @@ class Repairer:
         await self._copy_needed_blobs(needs_every_name=True)
 
     async def run_anti_entropy(self) -> None:
-        """Compare the rounds since the last complete comparison with each peer, and at times all rounds."""
+        """Compare the new and the locally modified rounds with each peer, and at times all rounds."""
         while True:
-            first_round_ids: dict[PeerReplica, int] = defaultdict(int)
+            comparisons: dict[PeerReplica, _Comparison] = defaultdict(lambda: _Comparison(0, {}))
             restart_at_s = time.monotonic() + FULL_COMPARISON_INTERVAL_S
             while time.monotonic() < restart_at_s:
                 self._has_differences = False
                 for peer in self._get_peers():
                     with suppress(UnavailableError):
-                        first_round_ids[peer] = await self._copy_missing_blobs(peer, first_round_ids[peer])
+                        comparisons[peer] = await self._copy_missing_blobs(peer, comparisons[peer])
                 await self._wait_for_comparison()
 
     async def run_scrub(self) -> None:
@@ -160,20 +168,25 @@ class Repairer:
             raise UnavailableError("; ".join(map(str, errors.values())))
         return {source: listings[source] for peer in peers for source in listings if source.name == peer.name}
 
-    async def _copy_missing_blobs(self, peer: PeerReplica, first_round_id: int) -> int:
-        """Copy what only `peer` lists from `first_round_id` on. Return the next call's `first_round_id`."""
-        recent_round_ids = [
-            round_id for round_id in (await self._list_rounds(peer)).round_ids if round_id >= first_round_id
+    async def _copy_missing_blobs(self, peer: PeerReplica, previous: _Comparison) -> _Comparison:
+        """Copy what only `peer` lists, in the rounds that may have changed since `previous`."""
+        peer_round_ids = (await self._list_rounds(peer)).round_ids
+        times_ns = await self._local.read_modification_times()
+        recent_round_ids = [round_id for round_id in peer_round_ids if round_id >= previous.first_round_id]
+        modified_round_ids = [
+            round_id
+            for round_id in peer_round_ids
+            if times_ns.get(round_id) != previous.modification_times_ns.get(round_id)
         ]
         live_round_ids = recent_round_ids[-LIVE_ROUND_COUNT:]
-        round_ids = self._local.get_corrupt_round_ids().union(recent_round_ids)
+        round_ids = self._local.get_corrupt_round_ids().union(recent_round_ids, modified_round_ids)
         async for round_id, local_names, holders in self._compare_rounds([peer], round_ids):
             refs = self._select_retained(round_id, holders.keys() - local_names)
             self._has_differences |= bool(refs)
             if refs and round_id in live_round_ids:
                 await asyncio.sleep(IN_FLIGHT_DELAY_S)  # Most of them are being written right now.
             await self._ensure_local_copies([peer], refs)
-        return min(live_round_ids, default=first_round_id)
+        return _Comparison(min(live_round_ids, default=previous.first_round_id), times_ns)
 
     async def _scrub_round(self, round_id: int) -> None:
         await self._local.delete_expired_blobs(round_id)  # A delayed write can arrive below the floor.
