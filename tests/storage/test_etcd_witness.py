@@ -1,6 +1,7 @@
 """`EtcdStore` uses no response that a second member has not confirmed. The members are fakes."""
 
 import asyncio
+import itertools
 import ssl
 from dataclasses import dataclass, field
 from types import SimpleNamespace
@@ -72,6 +73,29 @@ async def test_member_that_has_diverged_confirms_no_read_and_no_swap(members, st
         await store.read_snapshot(after_revision=1)
     with pytest.raises(UnavailableError, match="no second etcd member confirms"):
         await store.compare_and_swap({}, {}, after_revision=1)
+
+
+@pytest.mark.parametrize("member_count", [3, 4, 5, 6, 7])
+async def test_no_minority_of_stale_or_stopped_members_affects_a_read(store, monkeypatch, member_count):
+    addresses = [
+        ReplicaAddress(f"replica-{index}", "127.0.0.1", 10 * index + 1) for index in range(member_count)
+    ]
+    urls = [address.etcd_client_url for address in addresses]
+    store.set_urls(urls)
+    store.membership = Membership(partition_count=1, members=tuple(map(Member, addresses)))
+
+    async def send_request(session, url, timeout_s, body, **_):
+        if (member := members.get(url.partition("/v3")[0])) is None:
+            raise UnavailableError("connection refused")
+        return 200, msgspec.json.encode(member.read_range(msgspec.json.decode(body)))
+
+    monkeypatch.setattr(etcd_store, "send_http_request", send_request)
+    for minority in itertools.combinations(urls, (member_count - 1) // 2):
+        store._witness_priorities = dict.fromkeys(minority, 1)  # These are asked first.
+        members = {url: FakeMember([b"first", b"second"], stale_read_count=url in minority) for url in urls}
+        assert await store.read_snapshot() == {"round": Entry(b"second", 2)}
+        members = {url: FakeMember() for url in urls if url == urls[0] or url not in minority}
+        assert await store.read_snapshot() == {"round": Entry(b"first", 1)}
 
 
 async def test_one_diverged_witness_is_replaced_by_another(members, store):

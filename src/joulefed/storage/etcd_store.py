@@ -3,6 +3,7 @@
 One member's response is never enough. Its database may be corrupt, so that it also evaluates swaps wrongly.
 After a pause, it can answer a read from stale state. After a restore, its address may belong to another etcd
 cluster. So a second member, the *witness*, must have the same entries before a read or a swap returns.
+Any minority can be stale, so a read needs half of the members.
 """
 
 import asyncio
@@ -19,12 +20,12 @@ import msgspec
 from aiohttp.http import HttpProcessingError
 
 from joulefed.errors import UnavailableError
-from joulefed.protocol.membership import Membership
+from joulefed.protocol.membership import Membership, count_required_witnesses
 from joulefed.runtime.http import create_session, send_http_request
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.runtime.timeouts import limit_wait
 from joulefed.storage.etcd_records import Header, KeyRange, Record, append_checksum, build_snapshot
-from joulefed.storage.metadata import MEMBERS_KEY, Snapshot, SwapResult, parse_membership
+from joulefed.storage.metadata import MEMBERS_KEY, Snapshot, SwapResult, get_newest_revision, parse_membership
 
 # A proposal that a member forwards to a dead leader is dropped, and etcd reports that only after 5 s
 # plus two election timeouts.
@@ -86,7 +87,7 @@ class EtcdStore:
     ) -> None:
         self.membership = membership
         self._cluster_id = 0  # Of the first of `urls`, once it has responded.
-        self._witness_url = ""  # The last one that confirmed a response.
+        self._witness_priorities: dict[str, int] = {}  # By URL. The highest is asked first.
         self._witness_search_at_s = -math.inf
         self._urls = list(urls)
         self._url_index = 0
@@ -115,7 +116,7 @@ class EtcdStore:
 
         with self._use_member() as url:
             own = await self._read_range(url, after_revision)
-            return await self._confirm_response(url, own, confirm_read)
+            return await self._confirm_response(url, own, confirm_read, can_be_stale=True)
 
     async def compare_and_swap(
         self, expected: Mapping[str, int], values: Mapping[str, bytes], after_revision: int = 0
@@ -204,50 +205,73 @@ class EtcdStore:
         self._failing_since_s = None
 
     async def _confirm_response(
-        self, url: str, own: KeyRange, ask_witness: Callable[[str], Coroutine[Any, Any, KeyRange]]
+        self,
+        url: str,
+        own: KeyRange,
+        ask_witness: Callable[[str], Coroutine[Any, Any, KeyRange]],
+        can_be_stale: bool = False,
     ) -> Snapshot:
-        """Return the entries of the first `ask_witness` that succeeds. `own` is the response of `url`."""
+        """Return the newest entries from enough calls of `ask_witness`. `own` is the response of `url`."""
         self._check_cluster_id(url, own.header)
-        witness_urls = self._list_witness_urls(url, own)
+        memberships = self._list_memberships(own)
+        witness_urls = self._list_witness_urls(url, memberships)
         if not witness_urls:
             return build_snapshot(own.records)
+        member_count = count_required_witnesses(len(memberships[0].addresses))
+        witness_count = max(member_count - 1, 1) if can_be_stale else 1
+        snapshots: list[Snapshot] = []
         requests: dict[asyncio.Task[KeyRange], str] = {}
         errors = []
-        preferred_url = self._witness_url
+        preferred_urls = witness_urls[:witness_count]
         is_search = time.monotonic() >= self._witness_search_at_s + WITNESS_SEARCH_INTERVAL_S
         max_delay_s = NEXT_WITNESS_DELAY_S if is_search else MAX_NEXT_WITNESS_DELAY_S
+        request_count = witness_count
         while witness_urls or requests:  # A request is never cancelled, which would close its connection.
-            if witness_urls:
-                if is_search and requests:
+            while witness_urls and len(requests) + len(snapshots) < request_count:
+                if is_search and request_count > witness_count:
                     self._witness_search_at_s = time.monotonic()
                 witness_url = witness_urls.pop(0)
                 requests[self._tasks.start_task(ask_witness(witness_url))] = witness_url
             delay_s = self._compute_timeout(NEXT_WITNESS_DELAY_S, max_delay_s) if witness_urls else None
-            for task in (await asyncio.wait(requests, timeout=delay_s, return_when="FIRST_COMPLETED"))[0]:
+            completed, _ = await asyncio.wait(requests, timeout=delay_s, return_when="FIRST_COMPLETED")
+            request_count += not completed
+            for task in completed:
                 witness_url = requests.pop(task)
                 try:
-                    snapshot = build_snapshot(task.result().records)
+                    snapshots.append(build_snapshot(task.result().records))
                 except UnavailableError as error:
                     errors.append(str(error))
                 else:
-                    if witness_url != preferred_url:  # A concurrent search may have replaced that one.
-                        self._witness_url = witness_url
+                    if witness_url not in preferred_urls:  # A concurrent search may have replaced those.
+                        priorities = self._witness_priorities
+                        priorities[witness_url] = max(priorities.values(), default=0) + 1
+                if len(snapshots) == witness_count:
+                    snapshot = max(snapshots, key=get_newest_revision)
                     self.membership = parse_membership(snapshot) or self.membership
                     return snapshot
-        raise UnavailableError(f"no second etcd member confirms the response of {url}: {'; '.join(errors)}")
+        ordinal = "further" if snapshots else "second"
+        raise UnavailableError(
+            f"no {ordinal} etcd member confirms the response of {url}: {'; '.join(errors)}"
+        )
 
-    def _list_witness_urls(self, url: str, own: KeyRange) -> list[str]:
-        """Return none if `url` can be a quorum alone. The list in `own` may be newer, so it counts too."""
+    def _list_memberships(self, own: KeyRange) -> list[Membership]:
+        """Return the list in `own`, which may be newer, and then the known one."""
         if self.membership is None:
             return []
         memberships = [self.membership]
         with suppress(msgspec.DecodeError, UnicodeError):  # No witness will confirm such a value.
             snapshot = build_snapshot(item for item in own.records if item.key == MEMBERS_KEY.encode())
             memberships.insert(0, parse_membership(snapshot) or self.membership)
+        return memberships
+
+    def _list_witness_urls(self, url: str, memberships: Sequence[Membership]) -> list[str]:
+        """Return none if `url` can be a quorum alone."""
         if all(len(membership.owner_names) == 1 for membership in memberships):
             return []
         urls = dict.fromkeys(address.etcd_client_url for item in memberships for address in item.addresses)
-        return sorted((item for item in urls if item != url), key=lambda item: item != self._witness_url)
+        return sorted(
+            (item for item in urls if item != url), key=lambda item: -self._witness_priorities.get(item, 0)
+        )
 
     def _check_cluster_id(self, url: str, header: Header) -> None:
         if url == self._urls[0] or not self._cluster_id:
