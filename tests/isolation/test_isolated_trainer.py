@@ -70,3 +70,12 @@ async def test_crash_of_a_trainer_with_a_worker_process_is_detected_and_ends_the
 @pytest.mark.parametrize("trainer", [TRAINER, load_trainer(FAULTY_MODEL)], ids=["isolated", "local"])
 def test_update_in_place_gives_the_right_delta(trainer):
     assert (compute_update(trainer, MODEL_SLICE, create_readings(), None).delta == 0.25).all()
+
+
+async def test_timeout_of_a_trainer_with_a_worker_process_replaces_both():
+    worker = psutil.Process(TRAINER.start_worker(True))
+    process_id = TRAINER.get_process_id()
+    with pytest.raises(TrainerError, match="did not return"):
+        await run_faulty_job("hang", 0.1)
+    assert not psutil.pid_exists(process_id)
+    await wait_until(lambda: has_ended(worker))

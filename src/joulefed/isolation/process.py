@@ -65,7 +65,11 @@ class TrainerProcess:
         try:
             self._connection.send_bytes(pickle.dumps(call, PICKLE_PROTOCOL))
             if self._connection.poll(call.timeout_s + 2 * KILL_DELAY_S):
-                return pickle.loads(self._connection.recv_bytes())
+                result = pickle.loads(self._connection.recv_bytes())
+                is_timeout = isinstance(result, Failure) and result.cause == call.describe_timeout()
+                if is_timeout and self._has_children():  # A stuck worker would block all later calls.
+                    self.kill()
+                return result
         except (EOFError, OSError):
             pass
         exit_code = self.kill()
@@ -77,6 +81,14 @@ class TrainerProcess:
             cause = f"ended its process with exit code {exit_code}"
         traceback = self._traceback_file.read(MAX_TRACEBACK_BYTES) or b""
         return Failure(cause, traceback.decode(errors="replace"))
+
+    def _has_children(self) -> bool:
+        import psutil  # Here, because each trainer process imports this module.
+
+        try:
+            return bool(psutil.Process(self._process.pid).children())
+        except psutil.Error:
+            return False
 
     def kill(self) -> int:
         """End the process and those that the trainer has started, and return its exit code."""
