@@ -64,3 +64,12 @@ def test_first_import_after_the_loss_of_the_file_restores_the_retirements(tmp_pa
         store.remove_sensors([])  # As `gateway install --replace-sensors` does.
         enroll_sensors(store, "ridge", "a")
         assert store.read_retirements() == expected
+
+
+def test_file_that_is_moved_away_and_back_beside_an_open_store_keeps_its_rows(tmp_path):
+    with FarmStore(tmp_path) as running:
+        running.add_observations(("north", time_s, 0.0) for time_s in range(1000))
+        moved_path = (tmp_path / "farm.sqlite").rename(tmp_path / "moved.sqlite")
+        assert len(running.read_observations("north").times_s) == 0
+        moved_path.rename(tmp_path / "farm.sqlite")
+        assert len(running.read_observations("north").times_s) == 1000

@@ -86,17 +86,20 @@ class Database:
         *,
         is_shared: bool = True,
         is_replaceable: bool = False,
+        is_checkpointed: bool = False,
     ) -> None:
         """Open `path`, or a database in memory. The SQL script `migrations[n]` converts format n to n + 1.
 
         Each migration must change the schema, which tells a newer format from a damaged format version.
         If `is_shared`, other processes may write the file. If `is_replaceable`, they may also rename it with
         `rename_corrupt_files`: each transaction then uses the file that has `path` at its commit, or fails.
+        If `is_checkpointed`, each commit empties the journal, so that the file can be moved without it.
         """
         self._path = path
         self._migrations = tuple(migrations)
         self._is_shared = is_shared
         self._is_replaceable = is_replaceable
+        self._is_checkpointed = is_checkpointed
         self._lock = threading.Lock()
         self._connection: sqlite3.Connection | None = None
         self._connection_count = 0  # Of those that outlast a transaction.
@@ -259,6 +262,10 @@ class Database:
                 if self._is_replaced():
                     raise CorruptDatabaseError(f"{self._path} was replaced during a transaction")
                 connection.commit()
+                if self._is_checkpointed:  # It must not wait for a writer that needs the directory's lock.
+                    with suppress(sqlite3.Error):  # The commit is durable, and the next one tries again.
+                        connection.executescript("PRAGMA busy_timeout = 0; PRAGMA wal_checkpoint(TRUNCATE)")
+                    self._set_busy_timeout(connection)
 
     def _verify_schema(self, connection: sqlite3.Connection) -> None:
         schemas = _build_schemas(self._migrations)

@@ -39,7 +39,7 @@ def build_copy_indexes(table: str, columns: str) -> str:
 def open_repaired_database(path: Path, migrations: Sequence[str], fix: str) -> Database:
     """Open `path`, and keep a damaged file as `corrupt-*`. If a row may be lost, the error has `fix`."""
     try:
-        return open_verified_database(path, migrations, is_replaceable=True)
+        return open_verified_database(path, migrations, is_replaceable=True, is_checkpointed=True)
     except CorruptDatabaseError as error:
         try:
             with lock_directory(path, BUSY_TIMEOUT_S):
@@ -47,7 +47,7 @@ def open_repaired_database(path: Path, migrations: Sequence[str], fix: str) -> D
                     _replace_damaged_file(path, migrations, error, fix)
         except OSError as write_error:
             raise StorageError(f"{error}; its repair failed: {write_error}") from write_error
-    return open_verified_database(path, migrations, is_replaceable=True)
+    return open_verified_database(path, migrations, is_replaceable=True, is_checkpointed=True)
 
 
 def _replace_damaged_file(path: Path, migrations: Sequence[str], error: StorageError, fix: str) -> None:
