@@ -104,3 +104,21 @@ def test_replaced_cell_starts_a_count_although_its_service_life_ends_no_later(fi
     for day in range(50, 100):
         cell.report_level(day, 100, installed_unix_s=50 * DAY_S, service_life_days=50.0)
     assert 2900 < cell.used_j < 3000.01
+
+
+@pytest.mark.parametrize("future_days", [[50], range(0, 99, 2), range(1, 99, 2)])
+def test_installation_date_in_the_future_keeps_the_count(future_days):
+    cell = Cell()
+    for day in range(100):
+        cell.report_level(day, 50, installed_unix_s=365 * DAY_S * (day in future_days))
+    assert 1400 < cell.used_j < 1500.01
+
+
+def test_replacement_that_was_declared_in_advance_starts_a_count_on_its_date():
+    cell = Cell()
+    for day in range(50):
+        cell.report_level(day, 10, installed_unix_s=50 * DAY_S * (day >= 40))
+    cell.used_j = 0.0
+    for day in range(50, 150):
+        cell.report_level(day, 100, installed_unix_s=50 * DAY_S)
+    assert 2800 < cell.used_j < 3000.01

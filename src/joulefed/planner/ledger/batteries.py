@@ -57,7 +57,7 @@ class BatteryTable(Table):
     remaining_life_s: Floats = add_column("f4", 0.0)
     service_end_unix_s: Floats = add_column("f8", 0.0)
     counted_life_s: Floats = add_column("f8", 0.0)  # The remaining life by the elapsed times, not by a date.
-    installed_unix_s: Floats = add_column("f8", np.nan)  # The latest that any gateway has declared.
+    installed_unix_s: Floats = add_column("f8", np.nan)  # The latest declared date that has come.
     allowance_j: Floats = add_column("f8", 0.0)
     lowest_reading_j: Floats = add_column("f8", 0.0)
     counted_j: Floats = add_column("f8", 0.0)  # Used of `lowest_reading_j`.
@@ -192,9 +192,10 @@ class BatteryTable(Table):
         # A gateway of release 0.3.0 declares only the end.
         installed_s, latest_s = np.where(life_s > 0, end_s - life_s, np.nan), self.installed_unix_s[sensors]
         delay_s = np.where(np.isnan(installed_s - latest_s), extension_s, installed_s - latest_s)
-        is_new_cell = ~self.is_cell[sensors] | (delay_s > DAY_S)
-        is_future = (stated_s > 0) & (latest_s > end_s - stated_s + DAY_S)  # It would hide a replacement.
-        installed_s = np.where(is_new_cell | is_future, installed_s, np.fmax(installed_s, latest_s))
+        is_future = (life_s > 0) & (stated_s > life_s + DAY_S)  # Such a date counts once it has come.
+        is_new_cell = ~self.is_cell[sensors] | ((delay_s > DAY_S) & ~is_future)
+        installed_s[is_future] = np.nan
+        installed_s = np.where(is_new_cell, installed_s, np.fmax(installed_s, latest_s))
         initial_s = np.where(life_s > 0, np.minimum(stated_s, life_s), stated_s)
         counted_s = self.counted_life_s[sensors] + extension_s - elapsed_s
         counted_s = np.where(has_dates & ~is_new_cell, counted_s, initial_s)
