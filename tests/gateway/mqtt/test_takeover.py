@@ -105,7 +105,7 @@ async def test_uplinks_that_the_control_client_received_are_no_backlog(farm, mon
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-overloaded-clones-divide-uplinks.md"
+    strict=True, raises=AssertionError, reason="journal/bug-overloaded-clones-keep-one-client-id.md"
 )
 async def test_clone_that_reconnects_slowly_is_recognized(farm, monkeypatch):
     monkeypatch.setattr(BrokerClient, "start", lambda _: None)
@@ -121,3 +121,64 @@ async def test_clone_that_reconnects_slowly_is_recognized(farm, monkeypatch):
         client.on_closed(True)
     client.on_subscribed([])
     assert state.client_id != original_id
+
+
+@pytest.fixture
+async def running_subscriber(farm, monkeypatch):
+    """A subscriber whose clients have no connections, and whose topic is shared."""
+    for name in ("start", "stop"):
+        monkeypatch.setattr(BrokerClient, name, lambda _: None)
+    subscriber = farm.create_gateway(mqtt=MqttSettings(topics=("$share/farm/application/#",)))._subscriber
+    task = asyncio.create_task(subscriber.receive_uplinks())
+    await asyncio.sleep(0)
+    yield subscriber
+    task.cancel()
+    await asyncio.wait([task])
+
+
+async def wait_for_iteration(subscriber):
+    """Return after `receive_uplinks` has run one complete iteration."""
+    for _ in range(2):
+        subscriber._has_changes.set()
+        await wait_until(lambda: not subscriber._has_changes.is_set())
+
+
+@pytest.mark.parametrize("subscription_age_s", [None, 7.0, 3600.0])
+async def test_control_client_covers_early_and_late_closures(running_subscriber, subscription_age_s):
+    subscriber, client = running_subscriber, running_subscriber._client
+    original_id = client._client_id
+    for _ in range(TAKEOVER_COUNT):
+        if subscription_age_s:
+            client.on_subscribed([])
+            subscriber._subscribed_at_s -= subscription_age_s
+        client.on_closed(True)
+        await wait_for_iteration(subscriber)
+        assert subscriber._control_client
+        assert client._client_id == original_id
+    assert subscriber._control_client._settings.topics == ("application/#",)
+
+
+@pytest.mark.parametrize("ending", ["caught_up", "idle", "fault"])
+async def test_control_client_runs_until_its_queue_is_delivered(running_subscriber, ending):
+    subscriber, client = running_subscriber, running_subscriber._client
+    older, newer = MQTTMessage(topic=b"other"), MQTTMessage(topic=b"other")
+    newer.payload = b"newer"
+    client.on_subscribed([])
+    client.on_closed(True)
+    await wait_for_iteration(subscriber)
+    control_client = subscriber._control_client
+    control_client.on_subscribed([])
+    control_client.on_message(control_client, None, older)
+    client.on_subscribed([])
+    client.on_message(client, None, newer)
+    subscriber._subscribed_at_s -= 3600.0
+    await wait_for_iteration(subscriber)
+    assert subscriber._control_client is control_client
+    if ending == "caught_up":
+        control_client.on_message(control_client, None, newer)
+    elif ending == "idle":
+        subscriber._control_message_at_s -= 3600.0
+        subscriber._has_changes.set()
+    else:
+        control_client.on_fault(None)
+    await wait_until(lambda: subscriber._control_client is None, 5)

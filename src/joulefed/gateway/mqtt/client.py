@@ -23,7 +23,7 @@ class BrokerClient(Client):
 
     on_fault: Callable[[ConnectionFault], None]
     on_subscribed: Callable[[list[str]], None]  # With the topics that the broker accepted.
-    on_closed: Callable[[bool], None]  # With True if the broker closed the connection.
+    on_closed: Callable[[bool], None]  # With True if the broker accepted the connection, and closed it.
 
     def __init__(self, settings: MqttSettings, client_id: str, is_persistent: bool) -> None:
         """Unless `is_persistent`, the client acknowledges by itself, and leaves no session behind.
@@ -122,4 +122,4 @@ class BrokerClient(Client):
         if is_unexplained:
             error = "no response from the broker" if is_timeout else "the broker closed the connection"
             self._report_fault(classify_error("broker", error))
-        self.on_closed(is_unexplained and not is_timeout)
+        self.on_closed(self._has_answer and is_unexplained and not is_timeout)

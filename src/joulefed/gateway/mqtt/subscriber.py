@@ -10,6 +10,9 @@ link looks the same, so a second connection with a random id is opened as a cont
 does the gateway take a random id for good. That abandons the session, so it must have no backlog, and the
 control connection must receive the uplinks until the new session exists. A queued uplink that the control
 connection has received too is no backlog: the queue is in order, so it has received all later ones.
+
+A slow gateway can have a backlog for any length of time. So every closure by the broker opens the control
+connection, and it runs until the closures have ended and it has caught up with the session.
 """
 
 import asyncio
@@ -60,6 +63,7 @@ MAX_DETAIL_LENGTH = 300
 # This many subscriptions in a row that the broker ends so soon mean that another client has the same id.
 TAKEOVER_COUNT = 3
 TAKEOVER_INTERVAL_S = 6.0
+CONTROL_TIMEOUT_S = 60.0  # The age of a subscription from which the control connection may end.
 MAX_CONTROL_HASH_COUNT = 100_000
 _SHARE_PREFIX = re.compile(r"^\$(?:share/[^/]+|queue)/")  # Of a filter. A message's topic lacks it.
 
@@ -163,7 +167,9 @@ class UplinkSubscriber:
         self._subscribed_at_s: float | None = None
         self._takeover_count = 0
         self._control_client: BrokerClient | None = None
-        self._is_control_subscribed = False
+        self._is_control_needed = self._is_control_subscribed = False
+        self._control_message_at_s = -math.inf
+        self._session_hashes: set[int] = set()  # Of this connection's messages, while the control one runs.
         self._queued_hashes: set[int] = set()  # Of the messages that came ahead of this connection's SUBACK.
         self._control_hashes: set[int] = set()  # Of the messages since the control connection's SUBACK.
         self._new_client_id: str | None = None  # In use, but stored only once it has a subscription.
@@ -213,7 +219,9 @@ class UplinkSubscriber:
                 await self._session.save_changes()
                 if self._subscribed_at_s is not None and not self._is_subscription_new():
                     self._takeover_count = 0
-                await self._switch_control_client(is_needed=self._takeover_count > 0)
+                if self._is_control_needed and self._is_control_redundant():
+                    self._is_control_needed = False
+                await self._switch_control_client(self._is_control_needed)
         finally:
             await asyncio.to_thread(self._client.stop)
             await self._switch_control_client(is_needed=False)
@@ -221,9 +229,10 @@ class UplinkSubscriber:
     async def _switch_control_client(self, is_needed: bool) -> None:
         """It also receives the uplinks that go to the other gateway meanwhile."""
         if is_needed and self._control_client is None:
-            self._control_client = client = BrokerClient(
-                self._settings, create_client_id(), is_persistent=False
-            )
+            # As a member of a shared subscription, it would take uplinks away from the session.
+            topics = tuple(_SHARE_PREFIX.sub("", topic) for topic in self._settings.topics)
+            settings = msgspec.structs.replace(self._settings, topics=topics)
+            self._control_client = client = BrokerClient(settings, create_client_id(), is_persistent=False)
             client.on_fault = self._handle_control_fault
             client.on_subscribed = self._handle_control_subscription
             client.on_message = self._handle_message
@@ -235,11 +244,19 @@ class UplinkSubscriber:
     def _is_subscription_new(self) -> bool:
         return time.monotonic() < (self._subscribed_at_s or -math.inf) + TAKEOVER_INTERVAL_S
 
+    def _is_control_redundant(self) -> bool:
+        """Return True if the session is stable, and gets all that is still queued for the control client."""
+        cutoff_s = time.monotonic() - CONTROL_TIMEOUT_S
+        return (self._subscribed_at_s or math.inf) < cutoff_s and (
+            self._control_message_at_s < cutoff_s or not self._session_hashes.isdisjoint(self._control_hashes)
+        )
+
     def _handle_control_subscription(self, _: list[str]) -> None:
         self._control_hashes, self._is_control_subscribed = set(), True
 
     def _handle_control_fault(self, _: ConnectionFault) -> None:
-        self._takeover_count, self._is_control_subscribed = 0, False
+        self._takeover_count, self._is_control_needed, self._is_control_subscribed = 0, False, False
+        self._loop.call_soon_threadsafe(self._has_changes.set)
 
     def _find_delivery_fault(self) -> ConnectionFault | None:
         silence_s = time.monotonic() - max(self._stored_at_s.copy().values(), default=self._started_at_s)
@@ -280,21 +297,25 @@ class UplinkSubscriber:
         self._unacknowledged = []
         is_takeover = is_closed_by_broker and self._is_subscription_new()
         has_backlog = not self._queued_hashes <= self._control_hashes
-        # A backlog restarts the count at 1, which keeps the control client: a clone may get the uplinks.
+        if is_closed_by_broker:  # Also ahead of the SUBACK, which a backlog delays.
+            self._is_control_needed = True
         earlier_count = self._takeover_count if self._is_control_subscribed and not has_backlog else 0
-        self._subscribed_at_s, self._queued_hashes = None, set()
+        self._subscribed_at_s, self._queued_hashes, self._session_hashes = None, set(), set()
         self._takeover_count = earlier_count + 1 if is_takeover else 0
         self._new_client_id = create_client_id() if self._takeover_count == TAKEOVER_COUNT else None
         self._client.set_client_id(self._new_client_id or self._session.state.client_id)
         self._loop.call_soon_threadsafe(self._has_changes.set)
 
     def _record_message_hash(self, client: Client, message: MQTTMessage) -> None:
+        payload_hash = hash(bytes(message.payload))
         if client is not self._client:
-            if len(self._control_hashes) >= MAX_CONTROL_HASH_COUNT:
-                self._control_hashes = set()
-            self._control_hashes.add(hash(bytes(message.payload)))
-        elif self._subscribed_at_s is None and len(self._queued_hashes) <= MAX_CONTROL_HASH_COUNT:
-            self._queued_hashes.add(hash(bytes(message.payload)))
+            self._control_message_at_s = time.monotonic()
+            _add_recent_hash(self._control_hashes, payload_hash)
+            return
+        if self._is_control_needed:
+            _add_recent_hash(self._session_hashes, payload_hash)
+        if self._subscribed_at_s is None and len(self._queued_hashes) <= MAX_CONTROL_HASH_COUNT:
+            self._queued_hashes.add(payload_hash)
 
     def _handle_message(self, client: Client, _user: Any, message: MQTTMessage) -> None:
         if not message.retain:
@@ -390,6 +411,12 @@ class UplinkSubscriber:
         logger.warning(
             event, error=error, broker=f"{self._settings.host}:{self._settings.effective_port}", **fields
         )
+
+
+def _add_recent_hash(hashes: set[int], payload_hash: int) -> None:
+    if len(hashes) >= MAX_CONTROL_HASH_COUNT:
+        hashes.clear()
+    hashes.add(payload_hash)
 
 
 def _select_filters(filters: Iterable[str], topic: str) -> list[str]:
