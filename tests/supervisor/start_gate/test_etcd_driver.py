@@ -62,3 +62,19 @@ async def test_each_timeout_of_a_rebuild_doubles_the_poll_count_of_the_next_catc
         assert await etcd_driver.EtcdGateDriver._watch_peers(driver) is Signal.ETCD_FAILED
         poll_counts.append(driver.poll_peers.await_count)
     assert poll_counts == [20, 20, 20, 40, 80, 160, 320, 320]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug-slow-rebuild-restarts-without-end")
+async def test_rebuild_continues_while_the_raft_index_advances(monkeypatch):
+    monkeypatch.setattr(etcd_driver, "PEER_POLL_INTERVAL_S", 0.0)
+    statuses = PeerStatuses(dict.fromkeys(MEMBERSHIP.addresses[1:], Phase.SERVING))
+    driver, transfer_poll_count = Mock(_join_timeout_count=10, _check_etcd_peers=AsyncMock()), 400
+    driver.state, driver.poll_peers = GateState(0, Phase.JOINING), AsyncMock(return_value=statuses)
+
+    async def fetch_status(path, body):
+        raft_index = str(min(driver.poll_peers.await_count, transfer_poll_count))
+        return {"raftIndex": raft_index, "raftAppliedIndex": raft_index}
+
+    driver._admin.own_store.call_api = fetch_status
+    assert await etcd_driver.EtcdGateDriver._watch_peers(driver) is Signal.ETCD_FAILED
+    assert driver.poll_peers.await_count > transfer_poll_count
