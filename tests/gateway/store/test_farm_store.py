@@ -1,6 +1,9 @@
+import sqlite3
+
 import pytest
 
 from joulefed.errors import InputError
+from joulefed.gateway.store.database import Database, StorageError
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
 
 
@@ -73,3 +76,18 @@ def test_file_that_is_moved_away_and_back_beside_an_open_store_keeps_its_rows(tm
         assert len(running.read_observations("north").times_s) == 0
         moved_path.rename(tmp_path / "farm.sqlite")
         assert len(running.read_observations("north").times_s) == 1000
+
+
+def test_retirement_whose_commit_failed_is_not_restored(tmp_path, monkeypatch):
+    def fail_commit(*_):
+        raise sqlite3.OperationalError("database or disk is full")
+
+    sensor = SensorRecord(sensor_id="a", plot_id="north", blocks=b"", master_secret=b"")
+    with FarmStore(tmp_path) as store:
+        store.add_sensors([sensor])
+        with monkeypatch.context() as patch:
+            patch.setattr(Database, "_commit_transaction", fail_commit)
+            with pytest.raises(StorageError, match="disk is full"):
+                store.remove_sensors(["a"])
+        store.add_sensors([sensor])
+        assert store.read_retirements() == {}

@@ -5,6 +5,7 @@ import itertools
 import secrets
 import sqlite3
 from collections.abc import Collection, Iterable
+from contextlib import suppress
 from operator import itemgetter
 from pathlib import Path
 from typing import NamedTuple, Self
@@ -17,6 +18,7 @@ from joulefed.csv_files.ids import resolve_spellings
 from joulefed.csv_files.observations import Observation
 from joulefed.errors import InputError, translate_errors
 from joulefed.gateway.store import inherited_draws, retirements
+from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.inherited_draws import DrawPlotIds
 from joulefed.gateway.store.repair import build_copy_indexes, open_repaired_database
 from joulefed.gateway.store.retirements import Retirement as Retirement
@@ -189,7 +191,7 @@ class FarmStore:
                 "DO UPDATE SET record = excluded.record, may_have_plot_blocks = FALSE",
                 rows,
             )
-            retirements.write_copy(connection, self._data_directory)
+        self._copy_retirements()
         self.respell_plot_ids()
 
     def remove_sensors(self, sensor_ids: Iterable[str], retire_keys: bool = True) -> int:
@@ -205,7 +207,7 @@ class FarmStore:
             connection.executemany("DELETE FROM sensors WHERE sensor_id = ?", zip(removed_ids))
             digests = [enrolled[sensor_id].key_digest for sensor_id in removed_ids if retire_keys]
             connection.executemany("INSERT INTO retired_keys VALUES (NULL, ?)", zip(digests))
-            retirements.write_copy(connection, self._data_directory)
+        self._copy_retirements()
         return len(removed_ids)
 
     def read_retired_keys(self) -> set[bytes]:
@@ -227,9 +229,10 @@ class FarmStore:
         if clock.get_offset() is None:
             return False
         with self._database.begin_transaction() as connection:
-            if has_changed := retirements.confirm_retirements(connection, clock):
-                retirements.write_copy(connection, self._data_directory)
-            return has_changed
+            has_changed = retirements.confirm_retirements(connection, clock)
+        if has_changed:
+            self._copy_retirements()
+        return has_changed
 
     def list_plot_ids(self) -> set[str]:
         return {sensor.plot_id for sensor in self.list_sensors()}
@@ -412,6 +415,12 @@ class FarmStore:
     def read_data_version(self) -> int:
         """Return a number that changes whenever another FarmStore commits to the same file."""
         return self._database.read_data_version()
+
+    def _copy_retirements(self) -> None:
+        """Copy committed rows only. After a failure, the next import of sensors writes the file."""
+        with suppress(StorageError), self._database.begin_transaction() as connection:
+            connection.execute("BEGIN IMMEDIATE")
+            retirements.write_copy(connection, self._data_directory)
 
     def _record_retirements(self, connection: sqlite3.Connection, sensors: list[SensorRecord]) -> None:
         retirements.record_retirements(connection, self._data_directory, _get_plot_ids(sensors))

@@ -1,0 +1,11 @@
+# A retirement that failed on a full disk is recorded by the next import
+
+Status: fixed
+
+- **Found by:** the independent test of the last fixes.
+- **Symptom:** With 4 to 32 KiB free, a gateway's first retirement failed and the sensor stayed enrolled. After the next import of sensors it had a retirement, so its earlier readings counted as another device's.
+- **Cause:** [`retirements.json`](bug-lost-farm-store-forgets-retirements.md) was written before the commit, and an import fills an empty table from it.
+- **Fix:** A second transaction writes the file after the commit.
+- **What failed first:** Nothing.
+- **Cost:** After a crash between the two, the file lacks the change until the next import of sensors.
+- **Test:** `tests/gateway/store/test_farm_store.py::test_retirement_whose_commit_failed_is_not_restored`
