@@ -56,3 +56,5 @@ Their tests ran the checker almost without pause, and relayed all traffic throug
 The machine's speed varied too much to measure the gain. The restored schedule with two restores took 80 and 95 s. It [runs alone](review-of-weakened-checks.md#disk_from_before_restore), while the other workers wait between two files.
 
 Turning the garbage collector off shortened the start gate's exploration from 53 to 49 CPU-seconds, which was not worth a setting.
+
+`GOMAXPROCS=1` for etcd saved nothing: `test_untrusted_members.py` took 88.5 CPU-seconds with and without it. `.ci/run` now installs the Python packages and runs mypy beside `apt-get`.

@@ -200,6 +200,14 @@ def test_affordable_job_is_delivered_although_the_link_fades_slowly_at_every_pol
     assert cost_j <= decision.estimated_j * (1 + 1e-9) <= farm.get_charge() * (1 + 1e-6)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-new-sibling-lacks-dead-gateway-jobs.md"
+)
+async def test_sensor_gets_a_job_at_a_new_sibling_if_the_holder_of_its_offer_has_died():
+    farm = await start_with_offer(LOCAL_PROFILE)
+    assert farm.request_decision("sibling", goodput_bps={"sibling": 1e6}).gateway_id == "sibling"
+
+
 async def start_with_known_sibling():
     """Return a farm in round 2, whose gateways were both known at the announcement."""
     farm = MemoryFarm(LOCAL_PROFILE)
