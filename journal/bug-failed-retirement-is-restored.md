@@ -3,7 +3,7 @@
 Status: fixed
 
 - **Found by:** the independent test of the last fixes.
-- **Symptom:** With 4 to 32 KiB free, a gateway's first retirement failed and the sensor stayed enrolled. After the next import of sensors it had a retirement, so its earlier readings counted as another device's.
+- **Symptom:** With 4 to 32 KiB free, the first `FarmStore.remove_sensors` failed. After the next `add_sensors`, the sensor was still enrolled but had a retirement. It did not show through the commands, where the next `sensor import` completed the retirement.
 - **Cause:** [`retirements.json`](bug-lost-farm-store-forgets-retirements.md) was written before the commit, and an import fills an empty table from it.
 - **Fix:** A second transaction writes the file after the commit.
 - **What failed first:** Nothing.
