@@ -5,13 +5,14 @@ import errno
 import shutil
 from contextlib import contextmanager
 from pathlib import Path
-from unittest.mock import AsyncMock, patch
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 from msgspec.structs import replace
 
 from joulefed.cli.commands import certificate_renew
 from joulefed.cli.connection import load_client_config
+from joulefed.client.calls import RevocationsPendingError
 from joulefed.coordinator.log.high_water import read_high_water_mark
 from joulefed.deployment import access
 from joulefed.deployment.access import QuarantineRecord
@@ -113,3 +114,16 @@ async def test_revocation_on_a_full_disk_reaches_the_cluster_and_then_fails(depl
     await access.revoke_serials(authority, config, serials)
     for directory in (authority.directory, deployment.get_replica_config_path("replica-1").parent):
         assert read_high_water_mark(directory).revoked_serials == set(serials)
+
+
+async def test_revocation_completes_a_restore_that_follows_its_status_request(deployment, monkeypatch):
+    client = AsyncMock()
+    client.get_status.side_effect = [Mock(awaits_revocations=value, round_id=7) for value in (False, True)]
+    client.call_endpoint.side_effect = [RevocationsPendingError, None]
+    context = AsyncMock(**{"__aenter__.return_value": client, "__aexit__.return_value": False})
+    monkeypatch.setattr(access, "OperatorClient", lambda _: context)
+    monkeypatch.setattr(access, "_fetch_renewed_serials", AsyncMock(return_value={}))
+    monkeypatch.setattr(access, "_complete_restore", complete_restore := AsyncMock())
+    config = load_client_config(deployment.get_client_config_path())
+    await access.revoke_serials(deployment.authority, config, [])
+    complete_restore.assert_awaited_once()

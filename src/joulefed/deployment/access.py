@@ -86,20 +86,27 @@ async def revoke_serials(
     _record_revocations(authority, serials, [])
     with suppress(OSError, ValueError):  # A full disk or a damaged record must not delay a revocation.
         QuarantineRecord(authority).update_mark()
+
+    async def update_cluster(client: OperatorClient) -> None:
+        status = await client.get_status(include_replicas=False)
+        if not status.awaits_revocations:
+            await _send_revocations(authority, client)
+        elif roles[own_serial] is Role.OPERATOR:
+            client.authority_signature = authority.sign_statement(
+                build_restore_statement(own_serial, status.round_id)
+            )
+            await _complete_restore(authority, client)
+        else:
+            raise RevocationsPendingError
+        await _revoke_unrecorded_certificates(authority, client, gateway)
+        await send_replica_expiries(authority, client)
+
     try:
         async with OperatorClient(config) as client:
-            status = await client.get_status(include_replicas=False)
-            if not status.awaits_revocations:
-                await _send_revocations(authority, client)
-            elif roles[own_serial] is Role.OPERATOR:
-                client.authority_signature = authority.sign_statement(
-                    build_restore_statement(own_serial, status.round_id)
-                )
-                await _complete_restore(authority, client)
-            else:
-                raise RevocationsPendingError
-            await _revoke_unrecorded_certificates(authority, client, gateway)
-            await send_replica_expiries(authority, client)
+            try:
+                await update_cluster(client)
+            except RevocationsPendingError:  # A restore may have followed the status request.
+                await update_cluster(client)
     except UnavailableError as error:
         raise UnavailableError(f"{error}. The revocation is pending: repeat the command") from error
     _require_stored_marks(authority)
