@@ -1,6 +1,7 @@
 """TOML configuration of replicas and clients."""
 
 import re
+from codecs import BOM_UTF8
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated, Any, TypeVar
@@ -8,15 +9,20 @@ from typing import Annotated, Any, TypeVar
 import msgspec
 from msgspec import Meta
 
-from joulefed.errors import InputError
+from joulefed.errors import InputError, translate_errors
 from joulefed.protocol.fields import Name, Positive
 from joulefed.protocol.membership import MAX_REPLICA_COUNT, Member, Membership, PartitionCount
 from joulefed.protocol.membership import ReplicaAddress as ReplicaAddress
 from joulefed.protocol.settings import ModelSettings, RoundSettings, Settings, check_cluster_policy
 from joulefed.runtime.addresses import choose_bind_host
+from joulefed.runtime.fsync import sync_path
 from joulefed.runtime.output_files import write_output_file
 
 MAX_CONFIG_BYTES = 2**22
+DOWNGRADE_GUARD = b"""\
+# Keep this key. Releases before 0.4.0 refuse it, because their restore would lower the model version.
+forbids_downgrade_after_restore = true
+"""
 ConfigT = TypeVar("ConfigT", bound=msgspec.Struct)
 # tomllib's time and memory are quadratic in the number of parts of a dotted key.
 _DEEP_KEY = re.compile(rb"""(?:\.[ \t]*+(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')[ \t]*+){32}""")
@@ -63,6 +69,7 @@ class ReplicaConfig(ClientConfig, frozen=True, kw_only=True):
     commit_interval_s: Positive = 0.15  # Between a partition's commits; longer with many partitions.
     retention_s: Positive = 7 * 86400.0
     segment_quota_bytes: Annotated[int, Meta(gt=0)] = 20 * 2**30
+    forbids_downgrade_after_restore: bool | None = None  # See `forbid_downgrade`.
 
     def __post_init__(self) -> None:
         check_cluster_policy(self.round)
@@ -127,6 +134,17 @@ def convert_fields(fields: Mapping[str, Any], config_type: type[ConfigT]) -> Con
 
 def save_config(path: Path, config: msgspec.Struct) -> None:
     write_output_file(path, encode_config(config, path))
+
+
+def forbid_downgrade(path: Path) -> None:
+    """Add a key to the replica's file at `path`. Of a bundle, releases before 0.4.0 validate only this file.
+
+    They read no high-water mark, and skip fewer numbers than a restore by this release has skipped.
+    """
+    if load_config(path, ReplicaConfig).forbids_downgrade_after_restore is None:
+        with translate_errors(OSError, path):
+            write_output_file(path, DOWNGRADE_GUARD + path.read_bytes().removeprefix(BOM_UTF8))
+            sync_path(path.resolve().parent)
 
 
 def encode_config(config: msgspec.Struct, path: Path) -> bytes:

@@ -80,6 +80,8 @@ async def test_versions_rise_after_a_restore_under_a_fast_clock(pilot, tmp_path,
     monkeypatch.undo()
     versions = [await export_version(), (await pilot.restore_backup(tmp_path / "backup")).model_version]
     assert await export_version() == versions[1] > versions[0] > 1e7
+    for path in (pilot.get_replica_path(NAME), pilot.cluster_directory / "replicas" / NAME / "replica.toml"):
+        assert "forbids_downgrade_after_restore" in path.read_text()  # Earlier releases refuse the key.
 
     # Only the cluster directory knows of those two restores.
     await pilot.restore_backup(tmp_path / "backup", bundle_directory=tmp_path / "first-bundle")

@@ -19,7 +19,7 @@ from joulefed.coordinator.api.access import AccessControl
 from joulefed.coordinator.api.server import Server
 from joulefed.coordinator.worker.bootstrap import load_first_snapshot
 from joulefed.coordinator.worker.heartbeats import HeartbeatSender
-from joulefed.coordinator.worker.high_water import HighWaterWriter
+from joulefed.coordinator.worker.high_water import HighWaterWriter, guard_restored_numbers
 from joulefed.coordinator.worker.members import MemberFollower
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.coordinator.worker.views import ViewTracker
@@ -36,7 +36,9 @@ from joulefed.tls import create_client_context
 GC_ALLOCATION_THRESHOLD = 20_000
 
 
-async def run_workers(config: ReplicaConfig, partitions: Sequence[int], is_disk_complete: bool) -> None:
+async def run_workers(
+    config: ReplicaConfig, config_path: Path, partitions: Sequence[int], is_disk_complete: bool
+) -> None:
     """Run one worker for each of the ascending `partitions`. They share a view of the metadata store."""
     async with create_session(create_client_context(config.tls)) as session:
         access, metadata = AccessControl(), open_metadata_store(config)
@@ -60,6 +62,7 @@ async def run_workers(config: ReplicaConfig, partitions: Sequence[int], is_disk_
         mark_writers = [HighWaterWriter(config)] if 0 in partitions else []
         for writer in mark_writers:  # Before a client can see the number of a restored round.
             await writer.store_mark(tracker.view)
+            guard_restored_numbers(config_path, tracker.view)
         await asyncio.gather(
             *(writer.follow_view(tracker) for writer in mark_writers),
             tracker.follow_changes(),
@@ -115,7 +118,9 @@ def main() -> None:
     try:
         config = load_replica_config(arguments.config)
         configure_logging(replica=config.name)
-        uvloop.run(run_workers(config, sorted(arguments.partitions), arguments.complete_disk))
+        uvloop.run(
+            run_workers(config, arguments.config, sorted(arguments.partitions), arguments.complete_disk)
+        )
     except JoulefedError as error:
         sys.exit(f"error: {error}")
     except KeyboardInterrupt:

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from joulefed.audit.auditor import MissingBlobError, RemoteLog
 from joulefed.client.calls import RevocationsPendingError, UnknownEndpointError
 from joulefed.client.operator import OperatorClient
-from joulefed.config import ClientConfig
+from joulefed.config import ClientConfig, forbid_downgrade
 from joulefed.coordinator.api.renewals import RenewalPage
 from joulefed.coordinator.log.high_water import (
     HighWaterMark,
@@ -196,6 +196,10 @@ async def _complete_restore(authority: Authority, client: OperatorClient) -> Non
         await _send_unknown_key_farms(authority, client, view.control)
     round_id = await choose_final_round_id(authority, client, view.round.round_id, view.commands.count)
     _record_high_water_mark(authority, HighWaterMark(round_id, frozenset(authority.list_revoked_serials())))
+    if view.commands.count:  # A bundle here may replace a lost machine's.
+        for path in authority.directory.parent.glob("replicas/*/replica.toml"):
+            with suppress(InputError):  # A damaged bundle must not prevent a restore.
+                forbid_downgrade(path)
     serials = "\n".join(map(get_serial, authority.list_certificates()))
     with suppress(OSError):
         replace_file(_get_restore_record_path(authority, round_id), serials.encode())

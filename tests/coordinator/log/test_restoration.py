@@ -1,13 +1,17 @@
 import random
+from codecs import BOM_UTF8
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import asdict, replace
 
+from joulefed.config import DOWNGRADE_GUARD, ReplicaConfig, load_config
 from joulefed.coordinator.log import restoration
 from joulefed.coordinator.log.records import ROUND_KEY, BackupView, RoundEntry, decode_stored
+from joulefed.coordinator.worker.high_water import guard_restored_numbers
 from joulefed.storage.blobs import compute_digest
 from joulefed.storage.refs import BlobRef
+from tests.support.in_process_cli import run_for_json
 from tests.support.memory_log import MemoryLog
 
 
@@ -72,8 +76,16 @@ async def test_clock_in_the_year_2262_leaves_half_of_the_numbers(log, restore_ba
     assert 7 < (await restore_backup(backup, 2**63 / 1e9, 7)).round.version < 2**52
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-downgrade-after-restore-lowers-version.md")
-async def test_later_restore_by_release_0_3_0_does_not_lower_the_version(log, restore_backup):
-    age_s = 30 * 86400.0
-    restored = await restore_backup(BackupView(**asdict(log.view)), age_s)
-    assert 1000 + 2 * (age_s + 3600) > restored.round.version  # The number of that release, an hour later.
+@pytest.mark.parametrize("prefix", [b"", BOM_UTF8])
+async def test_only_a_restore_by_this_release_forbids_a_downgrade(log, tmp_path, prefix):
+    run_for_json("cluster", "init", tmp_path, "--replica=127.0.0.1:1000", "--sensors=4")
+    path = tmp_path / "replicas/replica-1/replica.toml"
+    path.write_bytes(prefix + (content := path.read_bytes()))
+    view = replace(log.view, commands=replace(log.view.commands, count=3))
+    guard_restored_numbers(path, view)
+    guard_restored_numbers(path, view := replace(view, control=replace(view.control, restored_round_id=1041)))
+    assert path.read_bytes() == prefix + content and b"downgrade" not in content
+    for _ in range(2):
+        guard_restored_numbers(path, replace(view, commands=replace(view.commands, count=1041)))
+    assert path.read_bytes() == DOWNGRADE_GUARD + content
+    assert load_config(path, ReplicaConfig).forbids_downgrade_after_restore

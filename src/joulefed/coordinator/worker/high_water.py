@@ -1,17 +1,27 @@
 """Keeps the high-water mark in a replica's bundle current."""
 
 import asyncio
+from pathlib import Path
 from typing import NoReturn
 
 import structlog
 
-from joulefed.config import ReplicaConfig
+from joulefed.config import ReplicaConfig, forbid_downgrade
 from joulefed.coordinator.log.high_water import HighWaterMark, raise_high_water_mark
 from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, View
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import InputError
 
 ROUNDS_PER_WRITE = 1000
+
+
+def guard_restored_numbers(config_path: Path, view: View) -> None:
+    """Forbid a downgrade if release 0.4.0 or later has restored the cluster of `view`."""
+    if 0 < view.control.restored_round_id <= view.commands.count:  # An earlier restore raises no count.
+        try:
+            forbid_downgrade(config_path)
+        except InputError as error:
+            structlog.get_logger().warning("downgrade_guard_not_stored", error=str(error))
 
 
 class HighWaterWriter:
