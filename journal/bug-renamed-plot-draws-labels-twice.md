@@ -7,5 +7,5 @@ Status: fixed
 - **Cause:** A draw is a function of the plot's id.
 - **Fix:** When a plot loses its last sensor to a plot that had none, the gateway lists the results that a job may have had. If the new plot has the same values at all the times that both have, those results keep the former id's draws and epsilons, and get no second score. `<farm>.labels.json` takes the former id to other gateways.
 - **What failed first:** Rejected: always inheriting the draws. A corrected `plot_id` looks like a rename, and two plots with equal draws reveal where their results differ. Also rejected: withholding those results, which would make the sensors sit out after each correction.
-- **Cost:** One more table in `farm.sqlite`. Results with a differing value are [now withheld](bug-rename-with-correction-draws-labels-twice.md). [An unrecorded rename](bug-unrecorded-rename-draws-labels-twice.md) and [a leak of the comparison](bug-corrected-plot-reveals-equal-results.md) remain.
-- **Test:** `tests/deployment/sensors/test_scouting_files.py::test_renamed_plot_keeps_its_labels_and_is_not_scored_again`, `tests/deployment/sensors/test_scouting_files.py::test_renamed_plot_keeps_its_labels_on_a_replacement`, `tests/deployment/sensors/test_scouting_files.py::test_plot_has_its_own_labels_if_no_job_can_have_had_those_of_its_sensors_former_plot`
+- **Cost:** One more table in `farm.sqlite`. Results with a differing value are [now withheld](bug-rename-with-correction-draws-labels-twice.md). The comparison [leaked, and was replaced](bug-corrected-plot-reveals-equal-results.md) by a rule that withholds a renamed plot's earlier results.
+- **Test:** `tests/deployment/sensors/test_scouting_files.py::test_renamed_plot_gets_no_second_labels_and_is_not_scored_again`, `tests/deployment/sensors/test_scouting_files.py::test_renamed_plot_gets_no_second_labels_on_a_replacement`

@@ -5,7 +5,6 @@ label. No draw depends on the value, so a corrected value reveals that it change
 """
 
 import math
-from collections.abc import Sequence
 from typing import Annotated
 
 import numpy as np
@@ -66,7 +65,7 @@ def choose_label_policy(trainer: Trainer, epsilon: float) -> LabelPolicy:
 
 def randomize_labels(
     observations: Observations,
-    plot_id: str | Sequence[str],
+    plot_id: str,
     key: bytes,
     epsilons: Floats | float,
     value_range: tuple[float, float],
@@ -76,11 +75,9 @@ def randomize_labels(
     A label is rounded at random to an end of `value_range`, flipped with probability 1 / (1 + e^epsilon), and
     then debiased, which puts it outside the range. It flips once per arrival of a Poisson process, which runs
     longer for a lower epsilon. So the labels of several epsilons reveal no more than that of the highest.
-    `plot_id` is one id, or one for each observation.
     """
     low, high = value_range
-    plot_ids = [plot_id] * len(observations.times_s) if isinstance(plot_id, str) else plot_id
-    draws = _draw_uniforms(key, plot_ids, observations.times_s)
+    draws = _draw_uniforms(key, plot_id, observations.times_s)
     is_high = low + draws[:, 0] * (high - low) < observations.values
     correlations = np.tanh(np.divide(epsilons, 2))  # 1 - 2 * flip probability.
     arrival_times = -np.log(draws[:, 1:]).cumsum(axis=1)
@@ -91,11 +88,11 @@ def randomize_labels(
     return Observations(observations.times_s, values.astype(np.float32))
 
 
-def _draw_uniforms(key: bytes, plot_ids: Sequence[str], times_s: Times) -> Floats:
+def _draw_uniforms(key: bytes, plot_id: str, times_s: Times) -> Floats:
     """Return float64 (len(times_s), _DRAW_COUNT) in (0, 1). Changing this would randomize labels twice."""
     digests = b"".join(
         blake3(f"{time_s}\0{plot_id}".encode(), key=key).digest(4 * _DRAW_COUNT)
-        for time_s, plot_id in zip(times_s.tolist(), plot_ids, strict=True)
+        for time_s in times_s.tolist()
     )
     uniforms: Floats = (np.frombuffer(digests, "<u4") + 0.5) / 2**32
     return uniforms.reshape(-1, _DRAW_COUNT)

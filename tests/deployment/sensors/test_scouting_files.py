@@ -1,5 +1,8 @@
 import asyncio
+import math
+import sqlite3
 import time
+from contextlib import closing
 from datetime import date
 from pathlib import Path
 
@@ -196,59 +199,125 @@ def load_labels(gateway, epsilon=2.0):
         return labels.values.tolist(), len(store.scores.record_new_labels(by_plot))
 
 
+@pytest.fixture
+def import_sensors(run_command):
+    def run_import(gateway, **plot_ids):
+        rows = [f"{sensor_id},{plot_id}\n" for sensor_id, plot_id in plot_ids.items()]
+        Path("sensors.csv").write_text("".join(["sensor_id,plot_id\n", *rows]))
+        run_command("sensor", "import", "sensors.csv", gateway=gateway)
+
+    return run_import
+
+
+def list_labeled_days(gateway):
+    config = load_config(Path(f"{gateway}.toml"), GatewayConfig)
+    with FarmStore(config.data_directory) as store:
+        by_plot = JobLabels(config, load_trainer(config.model), lambda *_: None).load_farm(store).observations
+    return {key: [time.gmtime(item).tm_mday for item in rows.times_s] for key, rows in by_plot.items()}
+
+
+def format_results(plot_ids, *days):
+    return "\n".join(f"{plot_id},2025-06-{day}T12:00Z,1" for plot_id in plot_ids.split() for day in days)
+
+
 @pytest.mark.parametrize("is_sensor_first", [True, False])
-def test_renamed_plot_keeps_its_labels_and_is_not_scored_again(import_plot, is_sensor_first):
+def test_renamed_plot_gets_no_second_labels_and_is_not_scored_again(import_plot, is_sensor_first):
     import_plot("a", "North")
     expected, _ = load_labels("a")
-    for plot_id in ("Creek", "ridge", "north"):
+    for plot_id, epsilon in (("Creek", 4.0), ("ridge", math.inf)):
         import_plot("a", plot_id, is_sensor_first=is_sensor_first)
-        assert load_labels("a", epsilon=4.0) == (expected, 0)
+        assert load_labels("a", epsilon) == ([], 0)
+    import_plot("a", "north", is_sensor_first=is_sensor_first)
+    assert load_labels("a", epsilon=4.0) == (expected, 0)
 
 
-def test_renamed_plot_keeps_its_labels_on_a_replacement(import_plot, run_command, monkeypatch):
+def test_renamed_plot_of_a_farm_that_has_opted_out_keeps_its_results_and_is_not_scored_again(import_plot):
+    for plot_id, scored_count in (("north", 96), ("creek", 0)):
+        import_plot("a", plot_id)
+        assert load_labels("a", math.inf) == ([1.0] * 96, scored_count)
+
+
+def test_renamed_plot_gets_no_second_labels_on_a_replacement(import_plot, run_command, monkeypatch):
     import_plot("a", "north")
-    expected, _ = load_labels("a")
-    Path("sensors.csv").write_text("sensor_id,plot_id\ns1,creek\n")
-    run_command("sensor", "import", "sensors.csv")
     run_command("gateway", "observations", "delete", "office/scouting.csv")
     import_plot("a", "creek")
-    monkeypatch.setenv("TZ", "Asia/Tokyo")
+    monkeypatch.setenv("TZ", "America/Denver")
     import_plot("spare", "creek")
-    assert load_labels("a")[0] == load_labels("spare")[0] == expected
+    assert load_labels("a") == load_labels("spare") == ([], 0)
 
 
-def test_renamed_plot_keeps_its_labels_if_its_results_are_in_several_files(
-    import_plot, import_observations, run_command
+def test_renamed_plot_has_labels_for_later_results_only(import_sensors, import_observations):
+    import_sensors("a", s1="north")
+    import_observations("a", rows=format_results("north", 10, 11))
+    import_sensors("a", s1="creek")
+    for gateway in ("a", "spare"):
+        for day in (10, 11, 12):
+            import_observations(gateway, rows=format_results("creek", day))
+        import_sensors(gateway, s1="creek")
+        assert list_labeled_days(gateway) == {"creek": [12]}
+
+
+def test_gateway_with_the_former_name_keeps_its_history_and_does_not_reverse_the_rename(
+    import_sensors, import_observations
 ):
+    for gateway in "ab":
+        import_sensors(gateway, s1="north")
+        import_observations(gateway, rows=format_results("north", 10))
+    import_sensors("a", s1="creek")
+    for gateway in "aba":
+        import_observations(gateway, rows=format_results("north creek", 10, 11))
+    assert (list_labeled_days("a"), list_labeled_days("b")) == ({"creek": [11]}, {"north": [10]})
+
+
+@pytest.mark.parametrize(
+    ("imports", "expected"),
+    [
+        ([{"s1": "p2", "s2": "p2", "s3": "p3"}], {"p2": [11], "p3": [11]}),
+        ([{"s1": "p3"}, {"s2": "p3"}], {"p2": [10, 11], "p3": [11]}),
+        ([{"s3": "p3", "s4": "p2", "s5": "p3"}], {"p1": [10, 11], "p2": [11], "p3": [11]}),
+        ([{"s1": "p2"}], {"p1": [10, 11], "p2": [10, 11]}),
+        ([{"s4": "p3"}], {"p1": [10, 11], "p2": [10, 11], "p3": [10, 11]}),
+    ],
+    ids=["renumbered", "two_imports", "reused_name", "corrected_sensor", "new_plot"],
+)
+def test_result_has_a_label_only_under_the_first_plot_id_of_a_sensor(
+    import_sensors, import_observations, imports, expected
+):
+    plot_ids = {"s1": "p1", "s2": "p1", "s3": "p2"}
+    import_sensors("a", **plot_ids)
+    import_observations("a", rows=format_results("p1 p2", 10))
+    for changes in imports:
+        import_sensors("a", **changes)
+        plot_ids |= changes
+    import_sensors("b", **plot_ids)
+    for gateway in "ba":
+        import_observations(gateway, rows=format_results("p1 p2 p3", 10, 11))
+        assert list_labeled_days(gateway) == expected
+
+
+@pytest.mark.parametrize(("plot_id", "expected"), [("north", [10]), ("creek", [])])
+def test_new_sensor_gets_the_labels_that_its_retired_predecessor_had(
+    import_sensors, import_observations, run_command, plot_id, expected
+):
+    for name in ("north", plot_id):
+        import_sensors("a", s1=name)
+        import_observations("a", rows=format_results(name, 10))
+    run_command("sensor", "retire", "s1")
+    for gateway in ("a", "spare"):
+        import_sensors(gateway, s2=plot_id)
+        import_observations(gateway, rows=format_results(plot_id, 10))
+        assert list_labeled_days(gateway) == {plot_id: expected}
+
+
+def test_store_of_an_earlier_release_keeps_its_labels_until_a_rename(import_plot):
     import_plot("a", "north")
     expected, _ = load_labels("a")
-    Path("sensors.csv").write_text("sensor_id,plot_id\ns1,creek\n")
-    run_command("sensor", "import", "sensors.csv")
-    import_observations("a", rows="creek,2025-06-10 00:00,1")
+    KEY_PATH.with_suffix(".json").unlink()
+    with closing(sqlite3.connect("a/farm.sqlite")) as connection, connection:
+        connection.execute("DELETE FROM label_periods")
+    assert load_labels("a")[0] == expected
     import_plot("a", "creek")
-    assert load_labels("a") == (expected, 0)
-
-
-def test_plot_with_other_results_gets_neither_the_former_plots_draws_nor_second_ones(
-    import_plot, import_observations
-):
-    import_plot("a", "north")
-    expected, _ = load_labels("a")
-    for gateway in ("a", "spare"):
-        import_plot(gateway, "creek", first_value=0)
-        assert load_labels(gateway) == ([], 0)
-        import_observations(gateway, rows="creek,2025-06-30,1")
-        assert len(load_labels(gateway)[0]) == 1
-    for gateway in ("a", "spare"):
-        import_plot(gateway, "creek")
-        assert load_labels(gateway)[0][:-1] == expected
-
-
-def test_plot_has_its_own_labels_if_no_job_can_have_had_those_of_its_sensors_former_plot(import_plot):
-    import_plot("b", "creek", first_value=0)
-    import_plot("a", "north")
-    import_plot("a", "creek", first_value=0)
-    assert load_labels("a")[0] == load_labels("b")[0]
+    assert load_labels("a")[0] == []
 
 
 @pytest.mark.parametrize("first_value", [0, 1])
@@ -262,7 +331,6 @@ def test_plot_keeps_its_labels_when_it_gets_the_sensor_of_another(import_plot, r
     assert load_labels("a")[0] == expected
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-unrecorded-rename-draws-labels-twice.md")
 @pytest.mark.parametrize("is_renamed_on_first_gateway", [True, False])
 def test_replacement_keeps_the_labels_of_an_unrecorded_rename(import_plot, is_renamed_on_first_gateway):
     import_plot("a", "north")
@@ -273,12 +341,22 @@ def test_replacement_keeps_the_labels_of_an_unrecorded_rename(import_plot, is_re
     assert load_labels("spare")[0] in (expected, [])
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-corrected-plot-reveals-equal-results.md")
-def test_corrected_plot_id_does_not_reveal_whether_both_plots_have_equal_results(import_plot):
-    outcomes = []
-    for gateway, first_value in (("a", 0), ("b", 1)):
-        import_plot(gateway, f"north-{gateway}")
-        former_labels, _ = load_labels(gateway)
-        import_plot(gateway, f"creek-{gateway}", first_value)
-        outcomes.append(load_labels(gateway)[0] == former_labels)
-    assert outcomes[0] == outcomes[1]
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-sensor-enrolled-after-import-hides-rename.md"
+)
+def test_replacement_detects_the_rename_of_a_plot_that_got_its_sensor_after_the_last_import(
+    import_sensors, import_observations
+):
+    import_observations("a", rows=format_results("north", 10))
+    import_sensors("a", s1="north")
+    import_sensors("spare", s1="creek")
+    import_observations("spare", rows=format_results("creek", 10))
+    assert list_labeled_days("a")["north"] + list_labeled_days("spare")["creek"] != [10, 10]
+
+
+@pytest.mark.parametrize("first_value", [0, 1])
+def test_corrected_plot_id_does_not_reveal_whether_both_plots_have_equal_results(import_plot, first_value):
+    import_plot("a", "north")
+    assert len(load_labels("a")[0]) == 96
+    import_plot("a", "creek", first_value)
+    assert load_labels("a") == ([], 0)

@@ -17,7 +17,7 @@ from joulefed.csv_files.observations import MAX_FUTURE_S, Observation, load_obse
 from joulefed.errors import InputError, translate_errors
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore
-from joulefed.gateway.store.inherited_draws import NO_DRAW_PLOT_ID
+from joulefed.gateway.store.label_periods import LabelPeriods, find_withheld_rows
 from joulefed.gateway.store.model_cache import load_cached_model
 from joulefed.gateway.wall_clock import WallClock
 from joulefed.isolation.loading import load_trainer
@@ -32,13 +32,13 @@ MAX_ZONE_ERROR_S = 86400  # How much earlier a gateway with another time zone ma
 class FirstImport(NamedTuple):
     local_time_s: int | None  # It determines the draw.
     version: int  # The gateway's. Any later one may have been trained on the observation.
-    draw_plot_id: str | None = None  # The normalized former id of a renamed plot.
-
-    def get_draw_time(self, time_s: int) -> int:
-        return time_s if self.local_time_s is None else self.local_time_s
 
 
-FirstImports = dict[str, dict[int, FirstImport]]  # By normalized plot id and time.
+class SharedImports(msgspec.Struct):
+    """The content of `<farm>.labels.json`."""
+
+    first_imports: dict[str, dict[int, FirstImport]] = {}  # By normalized plot id and time.
+    periods: LabelPeriods = msgspec.field(default_factory=LabelPeriods)
 
 
 def read_scouting_file(
@@ -61,10 +61,11 @@ def store_observations(
     One that has gained or lost its zone keeps its draw, because the store gets its first form first. One that
     another gateway had at an earlier version is not scored.
     """
-    path, imports = key_path.with_suffix(".json"), FirstImports()
+    path, shared = key_path.with_suffix(".json"), SharedImports()
     if path.exists():
         with translate_errors(msgspec.DecodeError, f"{path} is damaged, so restore or remove it"):
-            imports = msgspec.json.decode(path.read_bytes(), type=FirstImports)
+            shared = msgspec.json.decode(path.read_bytes(), type=SharedImports)
+    imports = shared.first_imports
     version = model.version if (model := load_cached_model(gateway.data_directory, gateway.model)) else 0
     known = {_identify_row(item) for item in (*store.list_first_forms(), *observations)}
     earlier, trained = [], []
@@ -77,37 +78,32 @@ def store_observations(
                 earlier.append(form)
             if first.version < version:
                 trained.append(item)
-    draw_plot_ids = {
-        (plot_id, first.get_draw_time(time_s)): first.draw_plot_id
-        for plot_id, by_time in imports.items()
-        for time_s, first in by_time.items()
-        if first.draw_plot_id is not None
-    }
-    store.add_observations(observations, trained, earlier, draw_plot_ids)
-    draw_plot_ids = store.read_draw_plot_ids()
+    store.add_observations(observations, trained, earlier, shared.periods)
     for item in store.list_first_forms():
-        by_time = imports.setdefault(plot_id := normalize_id(item.plot_id), {})
-        first = by_time.get(item.time_s) or FirstImport(item.local_time_s, version)
-        draw_plot_id = draw_plot_ids.get((plot_id, first.get_draw_time(item.time_s)))
-        by_time[item.time_s] = first._replace(draw_plot_id=draw_plot_id)
+        by_time = imports.setdefault(normalize_id(item.plot_id), {})
+        by_time.setdefault(item.time_s, FirstImport(item.local_time_s, version))
     with suppress(OSError):  # An import from a read-only directory succeeds.
-        replace_file(path, msgspec.json.encode(imports))
+        replace_file(path, msgspec.json.encode(SharedImports(imports, store.read_label_periods())))
 
 
 def describe_withheld_results(gateway: GatewayConfig, store: FarmStore) -> list[str]:
-    """Return a note if stored observations have no label because a rename is unconfirmed."""
-    draw_plot_ids = store.read_draw_plot_ids()
-    plot_ids = [
-        plot_id
-        for plot_id, _, time_s in map(_identify_row, store.list_first_forms())
-        if draw_plot_ids.get((plot_id, time_s)) == NO_DRAW_PLOT_ID
-    ]
-    used_ids = set(map(normalize_id, store.list_plot_ids())).intersection(plot_ids)
-    if not used_ids or math.isinf(gateway.label_epsilon):
+    """Return a note if stored observations have no label because a sensor's `plot_id` has changed."""
+    periods = store.read_label_periods()
+    if not periods.withheld_until_s or (math.isinf(gateway.label_epsilon) and not store.has_finite_epsilon()):
+        return []
+    plot_periods = periods.get_plot_periods({item.sensor_id: item.plot_id for item in store.list_sensors()})
+    plot_ids = []
+    for plot_id in store.list_plot_ids():
+        history = store.read_history(plot_id, 0)
+        if find_withheld_rows(
+            plot_periods, plot_id, history.observations.times_s, history.draw_times_s
+        ).any():
+            plot_ids.append(plot_id)
+    if not plot_ids:
         return []
     return [
-        f"jobs do not get the earlier results of {len(used_ids)} plot(s), such as {min(used_ids)!r}, which "
-        "differ from those of their sensors' former plot_id: after a rename, import the former values first"
+        f"jobs do not get the earlier results of {len(plot_ids)} plot(s), such as {min(plot_ids)!r}, which "
+        "may have been randomized under another plot_id: they return if the sensors get their former plot_id"
     ]
 
 

@@ -1,6 +1,7 @@
 """The labels of jobs and scores: the only path from the observations to the backhaul."""
 
 import asyncio
+import math
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -12,7 +13,7 @@ from joulefed.csv_files.ids import normalize_id
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.farm_store import FarmStore, LabelKeyState, Retirement, SensorRecord
-from joulefed.gateway.store.inherited_draws import NO_DRAW_PLOT_ID
+from joulefed.gateway.store.label_periods import find_withheld_rows
 from joulefed.learning.labels import (
     POLICY_FIXES,
     LabelKey,
@@ -87,7 +88,9 @@ class JobLabels:
             plot_id: store.read_history(plot_id, key.start_unix_s)
             for plot_id in {sensor.plot_id for sensor in sensors}
         }
-        draw_plot_ids = store.read_draw_plot_ids()  # Last, so that it covers a concurrent import's rows.
+        # Last, so that they cover a concurrent import's rows.
+        periods = store.read_label_periods().get_plot_periods({s.sensor_id: s.plot_id for s in sensors})
+        is_private = math.isfinite(epsilon) or store.has_finite_epsilon()
         for plot_id, (history, draw_times_s, epsilons, max_epsilons) in histories.items():
             is_unused = np.isnan(epsilons)
             epsilons[is_unused] = np.fmin(max_epsilons[is_unused], epsilon)
@@ -97,12 +100,14 @@ class JobLabels:
             # Any other trainer gets here only if the farm has opted out.
             if accepts_randomized_labels(self._trainer):
                 drawn, value_range = history._replace(times_s=draw_times_s), self._trainer.observation_range
-                own_id = normalize_id(plot_id)
-                plot_ids = [draw_plot_ids.get((own_id, time_s), own_id) for time_s in draw_times_s.tolist()]
-                labels = randomize_labels(drawn, plot_ids, key.secret, epsilons, value_range)
-                # An infinite epsilon flips nothing, and the farm has opted out.
-                has_label = np.isinf(epsilons) | (np.array(plot_ids, object) != NO_DRAW_PLOT_ID)
-                history = Observations(history.times_s[has_label], labels.values[has_label])
+                labels = randomize_labels(drawn, normalize_id(plot_id), key.secret, epsilons, value_range)
+                history = Observations(history.times_s, labels.values)
+            is_withheld = find_withheld_rows(periods, plot_id, history.times_s, draw_times_s)
+            if is_private:
+                history = Observations(history.times_s[~is_withheld], history.values[~is_withheld])
+            elif is_withheld.any():  # The model may have been trained on them under another plot id.
+                with suppress(StorageError):
+                    store.scores.skip_labels(plot_id, history.times_s[is_withheld].tolist())
             observations[plot_id] = history
         if unlimited_ids:
             with suppress(StorageError):  # The next load repeats it.

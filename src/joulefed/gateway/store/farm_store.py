@@ -2,6 +2,7 @@
 
 import hashlib
 import itertools
+import math
 import secrets
 import sqlite3
 from collections.abc import Collection, Iterable
@@ -17,9 +18,9 @@ from msgspec.structs import replace
 from joulefed.csv_files.ids import resolve_spellings
 from joulefed.csv_files.observations import Observation
 from joulefed.errors import InputError, translate_errors
-from joulefed.gateway.store import inherited_draws, retirements
+from joulefed.gateway.store import label_periods, retirements
 from joulefed.gateway.store.database import StorageError
-from joulefed.gateway.store.inherited_draws import DrawPlotIds
+from joulefed.gateway.store.label_periods import LabelPeriods
 from joulefed.gateway.store.repair import build_copy_indexes, open_repaired_database
 from joulefed.gateway.store.retirements import Retirement as Retirement
 from joulefed.gateway.store.scores import ScoreStore
@@ -95,12 +96,12 @@ CREATE TABLE scoring_start (id INTEGER PRIMARY KEY, time_s INTEGER);
     "CREATE TABLE retired_keys (id INTEGER PRIMARY KEY, digest BLOB NOT NULL);"
     + build_copy_indexes("retired_keys", "id, digest"),
     """
-CREATE TABLE inherited_draws (
-    plot_id TEXT NOT NULL, draw_time_s INTEGER NOT NULL, draw_plot_id TEXT NOT NULL, value REAL,
-    max_epsilon REAL, PRIMARY KEY (plot_id, draw_time_s)
+CREATE TABLE label_periods (
+    sensor_id TEXT NOT NULL, end_s INTEGER NOT NULL, plot_id TEXT NOT NULL,
+    PRIMARY KEY (sensor_id, end_s, plot_id)
 ) WITHOUT ROWID;
 """
-    + build_copy_indexes("inherited_draws", inherited_draws.COLUMNS),
+    + build_copy_indexes("label_periods", label_periods.COLUMNS),
 ]
 _BY_OBSERVATION = "FROM observations GROUP BY plot_id, local_time_s IS NULL, COALESCE(local_time_s, time_s)"
 
@@ -184,7 +185,8 @@ class FarmStore:
             self._record_retirements(connection, replaced)
             plot_ids = _get_plot_ids(enrolled.values())
             retirements.rename_plots(connection, plot_ids, plot_ids | _get_plot_ids(sensors))
-            inherited_draws.record_renames(connection, plot_ids, plot_ids | _get_plot_ids(sensors))
+            label_periods.update_periods(connection, plot_ids)
+            label_periods.update_periods(connection, plot_ids | _get_plot_ids(sensors))
             connection.executemany(
                 "INSERT INTO sensors VALUES (?, ?, ?, FALSE) "
                 "ON CONFLICT (sensor_id) "
@@ -202,6 +204,7 @@ class FarmStore:
         with self._database.begin_transaction() as connection:
             connection.execute("BEGIN IMMEDIATE")
             enrolled = _read_records(connection)
+            label_periods.update_periods(connection, _get_plot_ids(enrolled.values()))
             removed_ids = sorted(enrolled.keys() & set(sensor_ids))
             self._record_retirements(connection, [enrolled[sensor_id] for sensor_id in removed_ids])
             connection.executemany("DELETE FROM sensors WHERE sensor_id = ?", zip(removed_ids))
@@ -248,7 +251,7 @@ class FarmStore:
         observations: Iterable[Observation | tuple[str, int, float]],
         trained: Collection[Observation] = (),
         earlier_forms: Collection[Observation] = (),
-        draw_plot_ids: DrawPlotIds | None = None,
+        shared_periods: LabelPeriods | None = None,
     ) -> None:
         """Store `observations`. Each replaces the one of its plot with the same local time, or else time.
 
@@ -263,6 +266,9 @@ class FarmStore:
                 raise InputError(f"plot_id={plot_id!r}: time_s={time_s} or value={value} is out of range")
             rows.append((plot_id, int(time_s), float(value), local_time_s, len(rows) < len(earlier_forms)))
         with self._database.begin_transaction() as connection:
+            connection.execute("BEGIN IMMEDIATE")
+            plot_ids = _get_plot_ids(_read_records(connection).values())
+            label_periods.update_periods(connection, plot_ids)
             connection.executemany(
                 "INSERT INTO observations VALUES (NULL, ?, ?, ?, NULL, ?, NULL, NULL, ?)", rows
             )
@@ -273,18 +279,23 @@ class FarmStore:
                 [(spellings[item.plot_id], item.time_s) for item in trained],
             )
             _merge_observations(connection)
-            inherited_draws.confirm_renames(connection)
-            inherited_draws.add_draw_plot_ids(connection, draw_plot_ids or {})
+            label_periods.update_periods(connection, plot_ids, shared_periods)
 
-    def read_draw_plot_ids(self) -> DrawPlotIds:
-        """Return the former plot id that determines the draw of each observation of a renamed plot."""
+    def read_label_periods(self) -> LabelPeriods:
         with self._database.begin_transaction() as connection:
-            return inherited_draws.read_draw_plot_ids(connection)
+            return label_periods.read_periods(connection)
+
+    def has_finite_epsilon(self) -> bool:
+        """Return True if a job may have had a randomized label of a stored observation."""
+        with self._database.begin_transaction() as connection:
+            query = "SELECT 1 FROM observations WHERE COALESCE(epsilon, max_epsilon) < ? LIMIT 1"
+            return connection.execute(query, (math.inf,)).fetchone() is not None
 
     def remove_observations(self, observations: Collection[Observation]) -> int:
         """Remove the observations with the same plot and local time, or else time. Return their count."""
         with self._database.begin_transaction() as connection:
             connection.execute("BEGIN IMMEDIATE")
+            label_periods.update_periods(connection, _get_plot_ids(_read_records(connection).values()))
             _respell_plot_ids(connection)
             spellings = resolve_spellings(
                 (item.plot_id for item in observations), _list_observed_ids(connection)

@@ -52,6 +52,14 @@ class ScoreStore:
                 labels += [label for label in changed if known.get(label.time_s, 0.0) is not None]
         return [label for label in labels if label.time_s >= start_s]
 
+    def skip_labels(self, plot_id: str, times_s: Iterable[int]) -> None:
+        """Keep `record_new_labels` from returning those of the plot's labels that it has not stored."""
+        with self._database.begin_transaction() as connection:
+            connection.executemany(
+                "INSERT OR IGNORE INTO scores (plot_id, time_s) VALUES (?, ?)",
+                [(plot_id, time_s) for time_s in times_s],
+            )
+
     def add_losses(self, losses: Iterable[tuple[Label, float, float]], unix_s: float) -> None:
         """Store the loss of the shared model and of the untrained one on each label."""
         with self._database.begin_transaction() as connection:
