@@ -7,5 +7,5 @@ Status: fixed
 - **Cause:** `SIGALRM` interrupts only the trainer's own process. It was reused, with the stuck worker.
 - **Fix:** After a timeout, a process that has children is replaced, with its process group.
 - **What failed first:** Nothing.
-- **Cost:** Such a trainer is loaded again after each timeout. A stuck thread of a trainer is not detected.
+- **Cost:** Such a trainer is loaded again after each timeout. A stuck thread [had the same effect](bug-stuck-thread-fails-all-plots.md).
 - **Test:** `tests/isolation/test_isolated_trainer.py::test_timeout_of_a_trainer_with_a_worker_process_replaces_both`

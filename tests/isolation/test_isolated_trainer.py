@@ -28,6 +28,7 @@ def run_faulty_job(fault, timeout_s):
         ("exit", "raised SystemExit", True),
         ("hang", "did not return in 0.1 s", True),
         ("native_hang", "did not return in 0.1 s", False),
+        ("thread_hang", "did not return in 0.1 s", False),
         ("native_exit", "ended its process with exit code 3", False),
         ("crash", "crashed with signal 11", False),
     ],

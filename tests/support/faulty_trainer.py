@@ -5,6 +5,7 @@ import resource
 import signal
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
@@ -31,6 +32,7 @@ FAULTS = {
     "native_exit": lambda: os._exit(3),
     "crash": _crash,
     "surrogate": lambda: sys.exit(os.fsdecode(b"m\xfcller.csv")),
+    "thread_hang": lambda: ThreadPoolExecutor(1).submit(time.sleep, 3600).result(),
 }
 
 

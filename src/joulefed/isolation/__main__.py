@@ -5,6 +5,7 @@ import os
 import pickle
 import signal
 import sys
+import threading
 import traceback
 from contextlib import suppress
 from multiprocessing.connection import Connection
@@ -41,7 +42,8 @@ class _TrainerHost:
             finally:
                 signal.setitimer(signal.ITIMER_REAL, 0)
         except _Timeout:
-            return pickle.dumps(Failure(call.describe_timeout(), traceback.format_exc()))
+            has_threads = threading.active_count() > 1
+            return pickle.dumps(Failure(call.describe_timeout(), traceback.format_exc(), has_threads))
         except BaseException as error:
             return pickle.dumps(Failure(f"raised {type(error).__name__}: {error}", traceback.format_exc()))
         finally:

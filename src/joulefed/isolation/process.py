@@ -29,6 +29,7 @@ class Call(NamedTuple):
 class Failure(NamedTuple):
     cause: str
     traceback: str
+    has_threads: bool = False  # Other than the main one, after a timeout.
 
 
 class TrainerProcess:
@@ -67,8 +68,8 @@ class TrainerProcess:
             if self._connection.poll(call.timeout_s + 2 * KILL_DELAY_S):
                 result = pickle.loads(self._connection.recv_bytes())
                 is_timeout = isinstance(result, Failure) and result.cause == call.describe_timeout()
-                if is_timeout and self._has_children():  # A stuck worker would block all later calls.
-                    self.kill()
+                if is_timeout and (result.has_threads or self._has_children()):
+                    self.kill()  # A stuck worker would block all later calls.
                 return result
         except (EOFError, OSError):
             pass

@@ -93,7 +93,8 @@ class IsolatedTrainer:
         result = process.run_call(call)
         if isinstance(result, Failure):
             # A file name that is not UTF-8 has lone surrogates, which neither CBOR nor JSON can encode.
-            cause, traceback = (text.encode(errors="backslashreplace").decode() for text in result)
+            texts = (result.cause, result.traceback)
+            cause, traceback = (text.encode(errors="backslashreplace").decode() for text in texts)
             error = TrainerError(f"{call.method_name} of trainer {self._settings.trainer} {cause}")
             error.add_note(traceback)
             raise error
