@@ -38,8 +38,9 @@ dd { margin: 0 0 .5rem }
 """
 # A reload would replace the last forecast with the browser's error page while the gateway is down.
 # Timers and animations stop while a phone sleeps, and `Date.now` does not.
+# Failures of the trainer can delay a response by minutes, so up to five requests overlap.
 _SCRIPT = """
-let loadedAtMs = Date.now(), requestedAtMs = loadedAtMs;
+let loadedAtMs = Date.now(), requestedAtMs = loadedAtMs, requestCount = 0, shownRequestNumber = 0;
 function recordVersion() {
   const version = document.querySelector("h1").dataset.version;
   if (version && location.host) history.replaceState(null, "", `?min_version=${version}`);
@@ -50,10 +51,13 @@ setInterval(async () => {
   if (nowMs - loadedAtMs > 90000) document.getAnimations().forEach((animation) => animation.finish());
   if (Math.abs(nowMs - requestedAtMs) < 60000) return;
   requestedAtMs = nowMs;
+  const requestNumber = ++requestCount;
   try {
-    const response = await fetch(location.href, {signal: AbortSignal.timeout(55000)});
-    if (!response.ok) return;
-    document.body = new DOMParser().parseFromString(await response.text(), "text/html").body;
+    const response = await fetch(location.href, {signal: AbortSignal.timeout(295000)});
+    const text = await response.text();
+    if (!response.ok || requestNumber < shownRequestNumber) return;
+    document.body = new DOMParser().parseFromString(text, "text/html").body;
+    shownRequestNumber = requestNumber;
     loadedAtMs = nowMs;
     recordVersion();
   } catch {}
