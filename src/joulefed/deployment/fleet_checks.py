@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from joulefed.audit.auditor import RemoteLog
 from joulefed.client.operator import OperatorClient
+from joulefed.coordinator.log.history import find_record
 from joulefed.coordinator.log.records import View
 from joulefed.deployment.access import find_authority
 from joulefed.deployment.certificates import RENEWAL_DAYS, get_identity
@@ -73,20 +74,27 @@ async def check_fleet(client: OperatorClient, config_path: Path) -> list[Finding
     for problem, names in names_by_problem.items():
         listed = ", ".join(names[:MAX_NAME_COUNT]) + ", ..." * (len(names) > MAX_NAME_COUNT)
         findings.append(replace(problem, detail=f"{len(names)} with {problem.detail}: {listed}"))
-    if await _has_versions_before_cleanup(client, view):
-        fix = f"run `joulefed model prune --before {view.round.version}`, and replace older backups"
+    if version := await _find_version_after_cleanup(client, view):
+        fix = f"run `joulefed model prune --before {version}`, and replace older backups"
         findings.append(Finding("versions", Severity.WARNING, "old versions have plot blocks", fix))
     return findings or [
         Finding("gateways", Severity.OK, "none is silent, is outdated, expires soon, or reports a fault")
     ]
 
 
-async def _has_versions_before_cleanup(client: OperatorClient, view: View) -> bool:
+async def _find_version_after_cleanup(client: OperatorClient, view: View) -> int | None:
+    """Return the first version without plot blocks; None if no earlier one is readable."""
     if not view.control.pruned_round_id < view.round.cleanup_round_id <= view.round.model.round_id:
-        return False
+        return None
     # `pruned_round_id` is only that of the full copy on which the steps of `oldest_version` build.
     (preceding,) = await client.list_rounds(1, view.round.cleanup_round_id)
-    return view.control.oldest_version <= preceding.version
+    if view.control.oldest_version > preceding.version:
+        return None
+    version = preceding.version + 1  # A restore may have skipped this number.
+    record = await find_record(
+        RemoteLog(client).read_blob, view.round.record, lambda summary: summary.version > version
+    )
+    return version if record and record.summary.version == version else view.round.version
 
 
 def is_contact_unknown(gateway: GatewayLoad) -> bool:

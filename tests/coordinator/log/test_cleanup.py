@@ -40,9 +40,10 @@ async def test_blocks_of_outdated_gateways_are_removed_for_good(tmp_path):
             assert await list_used_blocks(operator, 2) == [0]
             reply = await gateway.send_request(FetchModel(1, base_id=old_id))
             assert (reply.version, reply.steps) == (3, ())  # A step would reveal the blocks that it removes.
-            assert [item.check for item in await check_fleet(operator, cluster.client_config_path)] == [
-                "versions"
-            ]
+            (finding,) = await check_fleet(operator, cluster.client_config_path)
+            assert (
+                finding.check == "versions" and "--before 2`" in finding.fix
+            )  # Version 2 has no such block.
 
             await operator.roll_back_model(1)
             assert await list_used_blocks(operator) == [0]
