@@ -88,6 +88,25 @@ def test_repeated_command_completes_a_bundle_after_a_full_disk(deployment, comma
     assert MembershipCache(load_client_config(deployment.directory / config_path)).membership == membership
 
 
+@pytest.mark.parametrize("file_name", ["client-root.key", "replica.toml", "alerts.yml"])
+def test_init_can_be_repeated_after_a_full_disk(tmp_path, file_name):
+    arguments = (
+        "cluster",
+        "init",
+        tmp_path,
+        "--sensors=4",
+        "--replica=127.0.0.1:1",
+        "--parameter-count=1024",
+    )
+    with expect_full_disk(file_name):
+        run_for_json(*arguments)
+    run_for_json(*arguments)
+    paths = set(tmp_path.rglob("*"))
+    with pytest.raises(InputError, match="is not empty"):
+        run_for_json(*arguments)
+    assert set(tmp_path.rglob("*")) == paths
+
+
 def test_renewal_without_gateway_bundles_sends_the_expiries(deployment):
     client = AsyncMock()
     with patch.multiple(

@@ -66,7 +66,19 @@ class Deployment:
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             if any(directory.iterdir()):
                 raise InputError(f"{directory} is not empty")
-            Authority.create(directory / "authority")
+            try:
+                return cls._write_directory(directory, specification)
+            except FileExistsError:  # Another process has created the authority.
+                raise
+            except BaseException:  # The repeated command needs an empty directory.
+                (directory / SPECIFICATION_FILE_NAME).unlink(missing_ok=True)
+                for name in ("replicas", "clients", "authority"):
+                    shutil.rmtree(directory / name, ignore_errors=True)
+                raise
+
+    @classmethod
+    def _write_directory(cls, directory: Path, specification: ClusterSpecification) -> Self:
+        Authority.create(directory / "authority")
         save_config(directory / SPECIFICATION_FILE_NAME, specification)
         deployment = cls(directory)
         for address in specification.replicas:
