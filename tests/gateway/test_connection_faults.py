@@ -1,6 +1,7 @@
 """`gateway run` names why it cannot reach the cluster."""
 
 import asyncio
+from unittest.mock import Mock
 
 import pytest
 import structlog.testing
@@ -8,9 +9,11 @@ from msgspec.structs import replace
 from prometheus_client import generate_latest
 
 from joulefed.cli.commands.gateway_run import _run_gateway
+from joulefed.client.gateway import CONNECT_DEFERRED_ERROR
 from joulefed.deployment import gateway_checks
 from joulefed.deployment.certificates import Authority
 from joulefed.errors import JoulefedError
+from joulefed.gateway.connection_faults import find_backhaul_fault
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.protocol.identity import Role
 from joulefed.protocol.sensor_messages import CheckInReply
@@ -72,6 +75,18 @@ async def test_refused_sensor_is_named_until_it_has_the_right_key(farm, monkeypa
     await wait_until(lambda: gateway_checks.check_sensors(gateway._config))
     await send_request(farm.open_channel("s"), CHECK_IN, CheckInReply)
     await wait_until(lambda: not gateway_checks.check_sensors(gateway._config))
+
+
+async def test_doctor_warns_while_the_cluster_does_not_admit_the_gateway(farm, monkeypatch):
+    monkeypatch.setattr("joulefed.gateway.health.CHECK_INTERVAL_S", 0.01)
+    monkeypatch.setattr("joulefed.gateway.connection_faults.find_certificate_fault", lambda _: None)
+    gateway, client = await farm.start_gateway(), Mock(last_error=CONNECT_DEFERRED_ERROR)
+    gateway.metrics.fault_sources["coordinator"] = lambda: find_backhaul_fault(client, gateway._config.tls)
+    await wait_until(lambda: gateway_checks.check_admission(gateway._config))
+    (finding,) = gateway_checks.check_admission(gateway._config)
+    assert finding.check == "coordinator" and "joulefed status" in finding.fix
+    client.last_error = "connection refused"  # `doctor` finds that by connecting.
+    await wait_until(lambda: not gateway_checks.check_admission(gateway._config))
 
 
 async def test_refusal_ends_with_the_import_or_retirement_of_its_sensor(farm, monkeypatch):

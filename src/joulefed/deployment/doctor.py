@@ -21,7 +21,7 @@ from joulefed.deployment.access import find_authority, resend_revocations
 from joulefed.deployment.certificates import RENEWAL_DAYS, get_identity, parse_host
 from joulefed.deployment.findings import Finding, Severity
 from joulefed.deployment.fleet_checks import check_fleet
-from joulefed.deployment.gateway_checks import check_broker, check_labels, check_sensors
+from joulefed.deployment.gateway_checks import check_admission, check_broker, check_labels, check_sensors
 from joulefed.deployment.growth import check_partition_count
 from joulefed.deployment.ports import check_port_is_free
 from joulefed.errors import InputError, JoulefedError, UnavailableError
@@ -73,7 +73,12 @@ def diagnose_config(path: Path) -> list[Finding]:
     if isinstance(config, ReplicaConfig):
         findings += [_check_ports(config), *_check_listen_host(config), *_check_metadata_store(config)]
     if isinstance(config, GatewayConfig):
-        findings += [*check_labels(config), *check_broker(config), *check_sensors(config)]
+        findings += [
+            *check_admission(config),
+            *check_labels(config),
+            *check_broker(config),
+            *check_sensors(config),
+        ]
     elif any(item.check.startswith("replica ") and item.status is Severity.OK for item in findings):
         findings += asyncio.run(_check_cluster(config, path))
     return findings

@@ -17,6 +17,7 @@ import msgspec
 import structlog
 
 from joulefed import __version__
+from joulefed.client.gateway import CONNECT_DEFERRED_ERROR
 from joulefed.errors import InputError
 from joulefed.gateway.backhaul.declarations import Declarer
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
@@ -78,8 +79,11 @@ class HealthMonitor:
 
     async def _store_faults(self) -> None:
         """Store what `doctor` cannot find by connecting itself. Only a new cause costs a write."""
-        sources = {peer: find for peer, find in self.fault_sources.items() if peer != "coordinator"}
-        faults = {peer: fault for peer, find_fault in sources.items() if (fault := find_fault())}
+        faults = {
+            peer: fault
+            for peer, find_fault in self.fault_sources.items()
+            if (fault := find_fault()) and (peer != "coordinator" or fault.error == CONNECT_DEFERRED_ERROR)
+        }
         if [item.cause for item in faults.values()] != [item.cause for item in self._stored_faults.values()]:
             with suppress(OSError):
                 await asyncio.to_thread(
