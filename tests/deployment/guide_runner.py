@@ -84,7 +84,10 @@ class GuideRunner:
                 return ""
             case ["scp", "-rp", source, destination]:
                 host, path = destination.split(":")
-                shutil.copytree(self.get_home(machine) / source, self.get_home(self._machines[host]) / path)
+                target = self.get_home(self._machines[host]) / path
+                if target.is_dir():  # scp copies into an existing directory.
+                    target /= Path(source).name
+                shutil.copytree(self.get_home(machine) / source, target, dirs_exist_ok=True)
                 return ""
             case [_, "gateway", "install", *options] if "--root" not in options:
                 self.run_line(machine, f"{line} --root /")

@@ -11,7 +11,7 @@ from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig, load_config
 from joulefed.learning.labels import LabelKey
 from joulefed.protocol.operator import RoundKind
-from tests.deployment.guide_runner import GATEWAY, WORKSTATION, read_blocks
+from tests.deployment.guide_runner import GATEWAY, GUIDE_HOSTS, WORKSTATION, GuideRunner, read_blocks
 from tests.deployment.guide_steps import (
     OPERATOR_CONFIG,
     deploy_cluster,
@@ -26,6 +26,49 @@ from tests.deployment.guide_steps import (
 def guide(tmp_path):
     with open_guide_runner(tmp_path) as runner:
         yield runner
+
+
+@pytest.fixture
+def idle_guide(tmp_path):
+    return GuideRunner(tmp_path, {})
+
+
+def run_file_commands(guide, page, heading):
+    """Run the section's `scp` and `mv` commands for replica-1, and return all of its lines."""
+    lines = "".join(read_blocks(page, heading)).splitlines()
+    for line in lines:
+        if line.startswith("scp ") and GUIDE_HOSTS["replica-1"] in line:
+            guide.run_line(WORKSTATION, line)
+        elif line.startswith("sudo mv "):
+            guide.run_line("replica-1", line)
+    return lines
+
+
+def write_files(directory, text, *names):
+    directory.mkdir(parents=True, exist_ok=True)
+    for name in names:
+        (directory / name).write_text(text)
+
+
+def test_each_restore_reads_the_backup_that_was_just_copied(idle_guide):
+    home = idle_guide.get_home("replica-1")
+    for text in "123":
+        write_files(idle_guide.get_home(WORKSTATION) / "hulda-backup", text, "manifest")
+        write_files(home.parent / "var/lib/joulefed/replica/data", text, "origin")
+        lines = run_file_commands(idle_guide, "recover.md", "Restore")
+        (path,) = (line.split()[4] for line in lines if "cluster restore" in line)
+        assert (home / path / "manifest").read_text() == text
+    assert sorted(path.read_text() for path in home.parent.rglob("origin")) == list("123")
+
+
+def test_each_renewal_installs_the_files_that_were_just_copied(idle_guide):
+    bundle = idle_guide.get_home("replica-1").parent / "var/lib/joulefed/replica"
+    bundle.mkdir()
+    for text in "12":
+        source = idle_guide.get_home(WORKSTATION) / "hulda/replicas/replica-1"
+        write_files(source, text, "certificate.pem", "key.pem")
+        run_file_commands(idle_guide, "manage-access.md", "Renew certificates")
+        assert [path.read_text() for path in bundle.iterdir()] == [text, text]
 
 
 async def revoke_and_replace_gateway(guide, operator):
