@@ -2,14 +2,19 @@ import asyncio
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
+from joulefed.gateway.coap import resources
+from joulefed.gateway.jobs.service import SensorService
+from joulefed.learning.series import decode_readings
 from joulefed.protocol.messages import CheckIns, Decision, Message, Offer, OfferTerms
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 from joulefed.protocol.sensor_keys import Algorithm
-from joulefed.protocol.sensor_messages import JobState, JobStatus
+from joulefed.protocol.sensor_messages import CheckInRequest, JobState, JobStatus
 from joulefed.protocol.settings import ModelSettings
-from tests.support.gateway_farm import MODEL, PROFILE, get_secret
+from joulefed.sensor.config import FileSensorConfig
+from joulefed.sensor.file_hardware import FileHardware
+from tests.support.gateway_farm import MODEL, PROFILE, TRAINER, get_secret
 from tests.support.scripted_hardware import ScriptedHardware
 from tests.support.waiting import wait_until
 
@@ -214,3 +219,31 @@ async def test_sensor_with_another_trainer_of_the_same_layout_sits_out(farm):
     hardware = await run_first_round(farm, "a", model=model)
     assert [reply.decision.reason for reply in hardware.replies] == [DecisionReason.LAYOUT_MISMATCH]
     assert not farm.coordinator.list_check_ins()
+
+
+@pytest.mark.parametrize(
+    ("farm_id", "has_resource", "expected_count"), [("Farm", True, 1), ("other", True, 0), ("farm", False, 1)]
+)
+async def test_file_is_sent_unless_the_gateway_names_another_farm(
+    farm, monkeypatch, farm_id, has_resource, expected_count
+):
+    handle_request, check_ins = SensorService.handle_request, []
+
+    def record_check_in(service, sensor, request):
+        reply = handle_request(service, sensor, request)
+        check_ins.extend([request] * isinstance(request, CheckInRequest))
+        return reply
+
+    monkeypatch.setattr(SensorService, "handle_request", record_check_in)
+    if not has_resource:  # As in release 0.3.0.
+        monkeypatch.delitem(resources._REQUEST_TYPES, ("v1", "farm"))
+    await farm.start_gateway()
+    path = farm.directory / "readings.csv"
+    path.write_text(f"farm_id,time,temperature_c,humidity_percent\n{farm_id},2025-06-01T00:00Z,19,80\n")
+    config = FileSensorConfig(
+        **asdict(farm.create_sensor_config("a")), readings_file=path, state_file=path.with_suffix(".state")
+    )
+    farm.start_sensor("a", FileHardware(config, TRAINER))
+    await wait_until(lambda: check_ins)
+    recent = check_ins[0].recent_readings
+    assert (len(decode_readings(recent, 2).times_s) if recent else 0) == expected_count

@@ -53,17 +53,21 @@ def load_readings(
     allow_skipped_times: bool = False,
     notes: list[str] | None = None,
     content: bytes | None = None,
+    found_farm_ids: set[str] | None = None,
 ) -> dict[str, Readings]:
     """Return each sensor's readings, with NaN for a missing value. `mappings` are those of `--column`.
 
     A file without a `sensor_id` column belongs to `default_sensor_id`. Ids take their spelling from
     `known_ids`, and `skip_unknown` leaves out the rows of other sensors. A row without a value is no reading.
+    The normalized farm ids of the rows that `farm_id` selects are added to `found_farm_ids`.
     """
     sources = parse_mappings(mappings, trainer.channel_names, _OTHER_TARGETS)
     known_ids = set(known_ids)
     sheet = _read_sheet(path, trainer.channel_names, sources, known_ids, notes, content)
     sheet.keep_rows(select_farm_rows(sheet, farm_id))
     farm_ids = set(map(normalize_id, set(sheet.get_texts("farm_id")))) - {""}
+    if found_farm_ids is not None:
+        found_farm_ids.update(farm_ids)
     sensor_ids = _select_sensors(sheet, default_sensor_id, known_ids, skip_unknown)
     _check_farms(sheet, sensor_ids)
     if require_single_farm and len(farm_ids) > 1:
@@ -110,6 +114,7 @@ def load_sensor_readings(
     mappings: Sequence[str] = (),
     farm_id: str | None = None,
     content: bytes | None = None,
+    found_farm_ids: set[str] | None = None,
 ) -> Readings:
     return load_readings(
         path,
@@ -121,6 +126,7 @@ def load_sensor_readings(
         farm_id=farm_id,
         require_single_farm=True,  # Otherwise the only rows with `sensor_id` may be of another farm.
         content=content,
+        found_farm_ids=found_farm_ids,
     )[sensor_id]
 
 

@@ -128,13 +128,29 @@ class StatusRequest(Row, frozen=True):
     round_id: Counter
 
 
+class FarmRequest(Row, frozen=True):
+    """An empty array."""
+
+
+class FarmReply(Row, frozen=True):
+    farm_id: str
+
+
 class KeyGenerationHint(Row, frozen=True):
     """The unauthenticated payload of the 4.00 response to a request that the gateway cannot decrypt."""
 
     key_generation: Count
 
 
-SensorRequest = CheckInRequest | AirtimeRequest | SliceRequest | ReadingsUpload | UpdateUpload | StatusRequest
+SensorRequest = (
+    CheckInRequest
+    | AirtimeRequest
+    | SliceRequest
+    | ReadingsUpload
+    | UpdateUpload
+    | StatusRequest
+    | FarmRequest
+)
 RESOURCE_NAMES: dict[type[SensorRequest], str] = {
     CheckInRequest: "check-in",
     AirtimeRequest: "airtime",
@@ -142,6 +158,7 @@ RESOURCE_NAMES: dict[type[SensorRequest], str] = {
     ReadingsUpload: "readings",
     UpdateUpload: "update",
     StatusRequest: "status",
+    FarmRequest: "farm",
 }
 
 

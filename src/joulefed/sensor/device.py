@@ -19,6 +19,8 @@ from joulefed.protocol.sensor_messages import (
     AirtimeRequest,
     CheckInReply,
     CheckInRequest,
+    FarmReply,
+    FarmRequest,
     JobRefusedError,
     JobState,
     JobStatus,
@@ -32,7 +34,13 @@ from joulefed.protocol.sensor_messages import (
 )
 from joulefed.runtime.timeouts import limit_wait
 from joulefed.sensor.config import SensorConfig
-from joulefed.sensor.hardware import IncrementalHardware, JobLostError, PowerLossError, SensorHardware
+from joulefed.sensor.hardware import (
+    IncrementalHardware,
+    JobLostError,
+    PowerLossError,
+    SensorHardware,
+    SharedSourceHardware,
+)
 from joulefed.sensor.requests import send_request
 from joulefed.sensor.retries import RetryDelays, RoundSchedule, estimate_charge
 from joulefed.sensor.secure_channel import SecureChannel
@@ -62,6 +70,7 @@ class Sensor:
         self._incremental_hardware: IncrementalHardware | None = None
         if config.incremental_uploads is not False and isinstance(hardware, IncrementalHardware):
             self._incremental_hardware = hardware
+        self._shared_source = hardware if isinstance(hardware, SharedSourceHardware) else None
 
     async def run(self) -> None:
         """Run until cancelled. Raises InputError if a gateway refuses a check-in as invalid."""
@@ -153,7 +162,16 @@ class Sensor:
         else:
             await self._hardware.sleep_until_round(round_id, opening_after_s)
 
+    async def _fetch_farm_id(self, gateway_id: str) -> str | None:
+        await self._hardware.send_message()
+        try:
+            return (await send_request(self._get_channel(gateway_id), FarmRequest(), FarmReply)).farm_id
+        except InputError:  # Releases before 0.4.0 answer 4.04.
+            return None
+
     async def _send_check_in(self, gateway_id: str, goodput_bps: dict[str, float]) -> CheckInReply:
+        if self._shared_source and self._shared_source.needs_farm_id():
+            self._shared_source.set_farm_id(await self._fetch_farm_id(gateway_id))
         recent_readings = self._hardware.read_recent_readings()  # Retries and polls can outlast many rounds.
         measurement = self._hardware.measure_energy()
         profile = self._hardware.get_profile()

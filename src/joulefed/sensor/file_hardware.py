@@ -9,6 +9,7 @@ import numpy as np
 import structlog
 
 from joulefed.clock import Clock
+from joulefed.csv_files.ids import normalize_id
 from joulefed.csv_files.readings import load_sensor_readings
 from joulefed.csv_files.spreadsheet import read_content
 from joulefed.errors import InputError, JoulefedError, translate_errors
@@ -55,6 +56,9 @@ class FileHardware:
         self._saved_times_s: Times | None = None  # `_corrected_times_s` at the last `save_state`.
         self._content = b""  # Of the last valid file.
         self._is_newline_required = False
+        self._farm_id = config.farm_id  # Otherwise the gateway's, if it has named one.
+        self._is_farm_id_final = config.farm_id is not None
+        self._file_farm_ids: set[str] = set()  # Normalized. A valid file has at most one.
         self._readings = self._load_readings()
 
     async def wait_for_power(self) -> None:
@@ -115,6 +119,14 @@ class FileHardware:
         rows = np.sort(by_priority[: self._recent_row_count])
         return encode_readings(Readings(times_s[rows], values[rows]))
 
+    def needs_farm_id(self) -> bool:
+        if not self._is_farm_id_final:
+            self._reload_readings()
+        return not self._is_farm_id_final and bool(self._file_farm_ids)
+
+    def set_farm_id(self, farm_id: str | None) -> None:
+        self._farm_id, self._is_farm_id_final = farm_id, True
+
     def count_upload_bytes(self, gateway_id: str, payload_bytes: int) -> int:
         return payload_bytes
 
@@ -152,6 +164,7 @@ class FileHardware:
         content = read_content(config.readings_file)
         is_newline_required = self._requires_newline(content)
         end = max(map(content.rfind, _LINE_BREAKS)) + 1 if is_newline_required else len(content)
+        farm_ids: set[str] = set()
         readings = load_sensor_readings(
             config.readings_file,
             self._trainer,
@@ -159,7 +172,9 @@ class FileHardware:
             config.columns or (),
             config.farm_id,
             content[:end],
+            farm_ids,
         )
+        self._file_farm_ids = farm_ids
         if end < len(content):
             logger.info("last_line_awaits_newline", readings_file=str(config.readings_file))
         elif not content.endswith(_LINE_BREAKS):  # The line may be completed while the sensor is stopped.
@@ -203,7 +218,19 @@ class FileHardware:
         except (OSError, InputError) as error:
             logger.warning("readings_not_reloaded", error=str(error))
         self._save_corrected_times()
-        return self._readings
+        return self._readings if self._is_own_farm() else self._readings.select_range(0, 0)
+
+    def _is_own_farm(self) -> bool:
+        """Return False if the file names another farm, or any farm before the gateway has answered."""
+        if self._farm_id is None:
+            return self._is_farm_id_final or not self._file_farm_ids
+        if other_ids := self._file_farm_ids - {normalize_id(self._farm_id)}:
+            logger.warning(
+                "readings_of_another_farm",
+                error=f"{self._config.readings_file} has farm_id={min(other_ids)!r}, expected the gateway's "
+                f"{self._farm_id!r}: replace the file, or set farm_id in the sensor's configuration",
+            )
+        return not other_ids
 
     def _save_corrected_times(self) -> None:
         """Persist the time of a possibly incomplete row before the row is sent."""

@@ -93,3 +93,14 @@ class IncrementalHardware(Protocol):
 
     def count_upload_bytes(self, gateway_id: str, payload_bytes: int) -> int:
         """Return the bytes that the radio sends for `payload_bytes` of encoded readings."""
+
+
+@runtime_checkable
+class SharedSourceHardware(Protocol):
+    """The optional part of a SensorHardware whose source of readings can have those of another farm."""
+
+    def needs_farm_id(self) -> bool:
+        """Called before each check-in."""
+
+    def set_farm_id(self, farm_id: str | None) -> None:
+        """Called with the gateway's answer, which is None for a release before 0.4.0."""

@@ -23,6 +23,13 @@ def enroll_gateway(tmp_path, monkeypatch):
     run_for_json("gateway", "enroll", "--farm=north", "--gateway=barn", "--cluster=cluster")
 
 
+def create_hardware():
+    hardware = FileHardware(load_config(CONFIG_PATH, FileSensorConfig), TRAINER)
+    if hardware.needs_farm_id():
+        hardware.set_farm_id("north")  # The gateway's answer.
+    return hardware
+
+
 def read_temperatures(*devices):
     """Each of `devices` is `farm_id,sensor_id`, and has one row with its index as the temperature."""
     lines = [f"{device},2025-06-01T00:00Z,{index},80\n" for index, device in enumerate(devices)]
@@ -31,8 +38,7 @@ def read_temperatures(*devices):
     )
     Path("sensors.csv").write_text("sensor_id\ns1")
     run_for_json("sensor", "import", "sensors.csv", "--cluster=cluster", "--readings=readings.csv")
-    hardware = FileHardware(load_config(CONFIG_PATH, FileSensorConfig), TRAINER)
-    return decode_readings(hardware.read_readings(), 2).values[:, 0].tolist()
+    return decode_readings(create_hardware().read_readings(), 2).values[:, 0].tolist()
 
 
 @pytest.mark.parametrize("devices", [("south,s1",), ("south,s1", "north,s2")])
@@ -49,7 +55,7 @@ def test_farm_id_is_written_only_for_a_file_with_another_farm():
 
 def test_rows_of_a_farm_that_appears_after_the_import_are_not_read():
     assert read_temperatures("north,s1") == [0]
-    hardware, path = FileHardware(load_config(CONFIG_PATH, FileSensorConfig), TRAINER), Path("readings.csv")
+    hardware, path = create_hardware(), Path("readings.csv")
     path.write_text(path.read_text().replace("north,s1", "north,s2") + "south,s1,2025-06-01T00:00Z,9,80\n")
     assert 9 not in decode_readings(hardware.read_readings(), 2).values[:, 0]
     with pytest.raises(InputError, match="set farm_id"):
@@ -57,12 +63,16 @@ def test_rows_of_a_farm_that_appears_after_the_import_are_not_read():
     assert read_temperatures("south,s1", "north,s1") == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-file-has-only-another-farm.md")
 def test_file_that_is_replaced_by_that_of_another_farm_is_not_read():
     assert read_temperatures("north,s1") == [0]
-    hardware, path = FileHardware(load_config(CONFIG_PATH, FileSensorConfig), TRAINER), Path("readings.csv")
+    running, path = create_hardware(), Path("readings.csv")
     path.write_text(path.read_text().replace("north", "south").replace(",0,80", ",19,80"))
-    assert 19 not in decode_readings(hardware.read_readings(), 2).values[:, 0]
+    unanswered = FileHardware(load_config(CONFIG_PATH, FileSensorConfig), TRAINER)
+    for hardware in (running, create_hardware(), unanswered):
+        for encoded in (hardware.read_readings(), hardware.read_recent_readings()):
+            assert decode_readings(encoded, 2).values.tolist() == []
+    path.write_text(path.read_text().replace("south", "North").replace(",19,80", ",7,80"))
+    assert decode_readings(running.read_readings(), 2).values.tolist() == [[7, 80]]
 
 
 def test_file_without_farms_is_not_parsed(monkeypatch):

@@ -32,6 +32,8 @@ from joulefed.protocol.sensor_messages import (
     AirtimeRequest,
     CheckInReply,
     CheckInRequest,
+    FarmReply,
+    FarmRequest,
     JobRefusedError,
     JobState,
     JobStatus,
@@ -92,6 +94,8 @@ class SensorService:
     def handle_request(self, sensor: SensorRecord, request: SensorRequest) -> Row:
         if isinstance(request, CheckInRequest):
             return self._handle_check_in(sensor, request)
+        if isinstance(request, FarmRequest):
+            return FarmReply(self.config.farm_id)
         if isinstance(request, StatusRequest):
             job = self.delivery.get_job_status(sensor.sensor_id)
             return job if job.round_id == request.round_id else JobStatus(request.round_id, JobState.UNKNOWN)
