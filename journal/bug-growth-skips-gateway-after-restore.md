@@ -12,7 +12,7 @@ Status: fixed
 - **Cause:** each gateway must hold up the growth, or be held back by the snapshot. The growth waited only for those that the cluster knew to have relayed a check-in, and a restore forgets them. Only a restarted single replica held back the others.
 - **Fix:** a growth waits for each unrevoked gateway, unless the cluster can prove that it has never connected. It cannot for one that was enrolled before the last restore, or whose farm has used all 16 slots.
   A cluster of one or two holds back the others after a restart of all its replicas, and at a first start that follows a reboot. Replicas pass a confirmation on to each other.
-  An entry of 0.1.0 has no serial number, so the authority says whether that gateway is revoked. The remaining cases [are open](bug-snapshot-admits-new-gateway.md), or [have no fix](bug-pilot-snapshot-serves-old-client.md).
+  An entry of 0.1.0 has no serial number, so the authority says whether that gateway is revoked. The remaining cases [were fixed later](bug-snapshot-admits-new-gateway.md), or [have no fix](bug-pilot-snapshot-serves-old-client.md).
 - **What failed first:**
 
   | option | result |
@@ -24,4 +24,4 @@ Status: fixed
 - **Cost:** after a restore, a gateway that was enrolled before it must connect or be revoked before a growth, even if it was never installed. `replica add` says so after 60 s, and registers nothing.
   A restarted cluster of two needs one operator's request before it admits a new one. The data directory has one more file, and the authority one for each restore.
 - **Test:** `tests/deployment/test_growth_bundles.py::test_growth_waits_for_a_gateway_that_a_restore_has_forgotten`, `tests/deployment/test_growth_bundles.py::test_growth_registers_nothing_until_the_gateway_is_revoked`,
-  `tests/coordinator/api/test_snapshot_admission.py::test_restart_holds_back_only_the_gateways_that_have_never_connected`, `tests/coordinator/api/test_snapshot_admission.py::test_first_start_is_unconfirmed_only_after_a_reboot`
+  `tests/coordinator/api/test_snapshot_admission.py::test_restart_holds_back_only_the_gateways_that_have_never_connected`, `tests/coordinator/api/test_snapshot_admission.py::test_first_start_is_unconfirmed_only_after_a_reboot_or_a_delay`

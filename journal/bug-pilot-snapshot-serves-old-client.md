@@ -16,7 +16,7 @@ Status: no fix possible
   | The snapshot includes release 0.3.0 or earlier, and a new gateway of such a release connects with no newer list. | Yes. | Neither runs code that a fix could change. |
 
   The first two, and the operator's old bundle, would be safe only if no pilot restarted without `cluster vouch`.
-  Of the cases that a narrower wait covers, [one is fixed](bug-revoked-gateway-confirms-snapshot.md), and [two are open](bug-snapshot-admits-new-gateway.md).
+  Of the cases that a narrower wait covers, [one is fixed](bug-revoked-gateway-confirms-snapshot.md), and [so are two more](bug-snapshot-admits-new-gateway.md).
   An operator's old bundle also ends the wait of new gateways.
   The same comparison shows why a restarted pilot admits a new gateway only after an operator's request: without one, the growth would have to wait for gateways that are not installed.
 - **Fix:** none that keeps both the pilot's restart and its growth. A client that keeps `members.json` gets the list with its first request, so once it has seen a version of the grown cluster, it never reads from the snapshot.

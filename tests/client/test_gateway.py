@@ -223,7 +223,7 @@ async def test_deferred_connect_is_a_fault_until_the_cluster_admits_the_gateway(
     client._adopt_membership(membership.build_successor(members=membership.members[:1]))
     owner.reply = Retry(RetryCause.UNAVAILABLE, 0.01)
     task = asyncio.create_task(client.send_request(CONNECT))
-    await wait_until(lambda: owner.requests.count(CONNECT) > 1)
+    await wait_until(lambda: sum(getattr(item, "unix_time_s", 0) > 0 for item in owner.requests) > 1)
     assert "joulefed status" in find_backhaul_fault(client, tls).fix
     owner.reply = FINAL_REPLY
     await task

@@ -27,6 +27,10 @@ def build_membership(generation, states):
     return Membership(generation=generation, partition_count=1, members=tuple(items))
 
 
+def build_active_membership(count):
+    return build_membership(count, dict.fromkeys(range(1, count + 1), "active"))
+
+
 def read_membership(config_path):
     return MembershipCache(load_client_config(config_path)).membership
 
@@ -135,6 +139,38 @@ async def test_growth_skips_an_uninstalled_gateway_only_if_enrolled_after_the_la
     with pytest.raises(InputError, match="must first store"):
         await members.add_replica(deployment, second, build_address(2))
     assert await members.add_replica(deployment, first, build_address(2)) == "replica-2"
+
+
+@pytest.mark.parametrize(
+    ("enrolled_count", "count", "is_refused"),
+    [(1, 1, False), (1, 2, False), (1, 3, False), (1, 4, True), (3, 4, False), (3, 6, True), (4, 6, False)],
+)
+async def test_growth_waits_for_an_uninstalled_gateway_that_could_trust_two_or_more_snapshots(
+    deployment, monkeypatch, enrolled_count, count, is_refused
+):
+    monkeypatch.setattr(members, "GATEWAY_TIMEOUT_S", 0.0)
+    deployment.record_membership(build_active_membership(enrolled_count))
+    deployment.enroll_gateways([GATEWAY_ROW])
+    client = build_pilot_client()
+    client.membership = build_active_membership(count)
+    client.add_replica.side_effect = InputError("requested")
+    with pytest.raises(InputError, match="must first store" if is_refused else "requested"):
+        await members.add_replica(deployment, client, build_address(count + 1))
+
+
+@pytest.mark.parametrize(("enrolled_count", "message"), [(1, "must first store"), (3, "requested")])
+async def test_replacement_waits_for_an_uninstalled_gateway_that_could_trust_the_removed_replica(
+    deployment, enrolled_count, message
+):
+    deployment.record_membership(build_active_membership(enrolled_count))
+    deployment.enroll_gateways([GATEWAY_ROW])
+    client = build_pilot_client()
+    client.membership, client.remove_replica.side_effect = build_active_membership(4), InputError("requested")
+    client.get_replicas.return_value = [
+        ReplicaStatus(item.name, True, "", "", (), item.state) for item in client.membership.members
+    ]
+    with pytest.raises(InputError, match=message):
+        await members.remove_replica(deployment, client, "replica-2", print)
 
 
 def test_change_of_members_adds_no_setting_that_an_earlier_release_would_refuse(deployment):

@@ -184,6 +184,8 @@ class GatewayClient(AsyncClosable, StreamObserver):
 
     async def _send_attempt(self, request: Request) -> Reply | None:
         """Send `request` to the primary once. Return None if no reply arrived."""
+        if isinstance(request, messages.Connect) and request.protocol_version >= 3:
+            request = replace(request, unix_time_s=max(int(time.time()), 0))
         router, sent_at_s, size_bytes = self._router, time.monotonic(), len(encode_message(request))
         replica, exchange = router.primary, _describe_exchange(request, size_bytes, sent_at_s)
         exchange.due_at_s = max(exchange.due_at_s, self._gathering_until_s)

@@ -5,6 +5,7 @@ import itertools
 import socket
 import ssl
 import struct
+import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
@@ -137,9 +138,8 @@ class Stream(OutgoingStream):
 
     def send_generations(self) -> None:
         observer = self._observer
-        self.send_frame(
-            MEMBERS_ID, struct.pack("<QQ", observer.member_generation, observer.stored_generation)
-        )
+        fields = (observer.member_generation, observer.stored_generation, max(int(time.time()), 0))
+        self.send_frame(MEMBERS_ID, struct.pack("<QQQ", *fields))
 
     async def exchange(self, request: bytes, timeout_s: float | None = None) -> memoryview:
         """Return the reply to `request`. Without `timeout_s`, wait for as long as the stream is open."""

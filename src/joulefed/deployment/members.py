@@ -130,13 +130,14 @@ async def _list_exposed_gateways(
     """Return, by description, the gateways that know so few of `names` that all could be old machines.
 
     Those would serve without the others. A gateway refuses them only if it has a newer member list.
-    `storage/pilot_marker.py` protects the gateways that have never connected.
+    `storage/pilot_marker.py` protects the gateways that have never connected, but only from a pilot.
     """
     fleet, generations = await client.get_fleet(), await client.fetch_gateway_generations()
     keys = _list_possibly_connected_gateways(deployment.authority, fleet)
     exposed, staying_names = {}, names - client.membership.select_names(*LEAVING_STATES)
     for farm_id, item in list_gateways(fleet, deployment.get_client_config_path()):
-        if (key := (farm_id, item.gateway_id)) in keys and not item.is_revoked:
+        key = (farm_id, item.gateway_id)
+        if not item.is_revoked and (key in keys or _can_outgrow_two_members(deployment, client, key, names)):
             generation = item.member_generation
             if key in generations:
                 generation = max(generation or 0, generations[key])
@@ -148,6 +149,19 @@ async def _list_exposed_gateways(
                     item, member_generation=generation
                 )
     return exposed
+
+
+def _can_outgrow_two_members(
+    deployment: Deployment, client: OperatorClient, key: tuple[str, str], names: set[str]
+) -> bool:
+    """Return whether gateway `key` may accept a list of two or more that has under half of `names`."""
+    membership, config = client.membership, deployment.read_gateway_config(*key)
+    known_removals = MembershipCache(config).membership.removed_names if config else frozenset()
+    leaving_names = {item.name for item in membership.members} - names
+    former_names = (membership.removed_names - known_removals) | leaving_names
+    return 2 - len(former_names | membership.select_names(*LEAVING_STATES)) < count_required_witnesses(
+        len(names)
+    )
 
 
 def _list_possibly_connected_gateways(authority: Authority, fleet: Fleet) -> set[tuple[str, str]]:

@@ -243,6 +243,7 @@ class Connect(Message, frozen=True):
     layout: ModelLayout
     protocol_version: PositiveCount = 1  # The newest version whose replies the gateway can decode.
     trainer: Annotated[str, Meta(max_length=1024)] | None = None
+    unix_time_s: Counter = 0  # Of the gateway's system clock at this attempt; 0 if it states none.
 
 
 class Connected(Message, frozen=True):

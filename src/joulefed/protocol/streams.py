@@ -13,6 +13,7 @@ RENEWAL_ID = 2**32 - 2  # A worker sends the gateway's renewed certificate, as D
 # A gateway whose member list has ever changed first sends its generation with this id, as 8 bytes. A worker
 # with a higher one sends its `Membership` with this id. One with a lower generation serves no request.
 # Since release 0.4.0, 8 more bytes have the generation on its disk, and it repeats both after each new list.
+# The last 8 bytes have its Unix time in seconds.
 MEMBERS_ID = 2**32 - 3
 # After an announcement, the owner commits nothing for this long, so that one plan answers most reports.
 GATHERING_S = 2.0

@@ -4,19 +4,21 @@ import asyncio
 import os
 import signal
 import sys
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Iterator
+from contextlib import ExitStack, asynccontextmanager, contextmanager
 from pathlib import Path
 
 from aiohttp import web
 
 from joulefed.config import ReplicaConfig
 from joulefed.errors import JoulefedError
+from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.streams import HANDSHAKE_TIMEOUT_S
 from joulefed.runtime.fsync import sync_file_system
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.runtime.tls_server import TlsAcceptor
 from joulefed.storage.factory import uses_etcd
+from joulefed.storage.pilot_marker import ClockGapDetector
 from joulefed.supervisor.directory_lock import lock_data_directory
 from joulefed.supervisor.etcd.member import EtcdMember
 from joulefed.supervisor.members.changes import MemberChanges
@@ -35,15 +37,17 @@ from joulefed.tls import create_server_context
 async def run_supervisor(config: ReplicaConfig, config_path: Path, stop_on_stdin_close: bool = False) -> None:
     """Run the replica until SIGTERM or SIGINT. The workers read `config` from `config_path`."""
     stop_requested = _create_stop_event(stop_on_stdin_close)
-    with lock_data_directory(config.data_directory) as lock_descriptor:
+    with lock_data_directory(config.data_directory) as lock_descriptor, ExitStack() as stack:
         # The files of a directory that was just copied count as stored, but may be only in the page cache.
         sync_file_system(lock_descriptor, config.data_directory)
         workers = WorkerGroup(config, config_path, lock_descriptor)
         member = EtcdMember(config, lock_descriptor)
+        detector = stack.enter_context(_monitor_clock(config))
         has_current_members = False
         while not uses_etcd(config):
             async with _serve_api(pilot := SqliteGateDriver(config, workers)):
                 pilot.has_current_members = has_current_members
+                detector.get_membership = lambda: pilot.membership
                 await wait_for_first(
                     pilot.run_until_stopped(stop_requested),
                     wait_for_other_voters(pilot),
@@ -57,7 +61,21 @@ async def run_supervisor(config: ReplicaConfig, config_path: Path, stop_on_stdin
             await convert_to_etcd(config, member)
         async with _serve_api(driver := EtcdGateDriver(config, config_path, workers, member)) as changes:
             driver.has_current_members = has_current_members
+            detector.get_membership = lambda: driver.membership
             await wait_for_first(driver.run_until_stopped(stop_requested), changes.run_steps())
+
+
+@contextmanager
+def _monitor_clock(config: ReplicaConfig) -> Iterator[ClockGapDetector]:
+    """Detect a snapshot also from a time at which no worker ran."""
+    membership = MembershipCache(config).membership
+    detector = ClockGapDetector(config, lambda: membership)
+    detector.unblock_gateways()  # After a restart, the gate waits for the registered replicas instead.
+    task = asyncio.create_task(detector.monitor_clock())
+    try:
+        yield detector
+    finally:
+        task.cancel()
 
 
 @asynccontextmanager

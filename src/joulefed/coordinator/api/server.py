@@ -96,6 +96,7 @@ class Server:
         self._apis = (GatewayApi(service, self._pacer), OperatorApi(worker, self._gateway_generations))
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._renewals.send_renewals(worker.tracker, worker.blobs.read_blob))
+            tasks.create_task(service.gap_detector.monitor_clock())
             await self._follow_view(worker, service)
 
     async def _follow_view(self, worker: Worker, service: GatewayService) -> None:
@@ -195,6 +196,7 @@ class Server:
         elif sender.role is Role.REPLICA:
             self._apis[0].service.submit_forwarded_message(message, send_reply)
         else:
+            self._apis[0].service.gap_detector.record_gateway_offset(sender.serial, stream.clock_offset_s)
             self._apis[0].service.submit_message(sender, message, send_reply, stream)
 
     async def _handle_operation(self, endpoint: Endpoint[Any, Any], request: web.Request) -> web.Response:

@@ -40,7 +40,7 @@ from joulefed.storage.metadata import (
     increment_epoch,
     parse_membership,
 )
-from joulefed.storage.pilot_marker import get_pilot_marker_path, has_rebooted_since_bootstrap
+from joulefed.storage.pilot_marker import get_pilot_marker_path, is_bootstrap_recent
 from joulefed.storage.sqlite_store import SqliteStore
 from joulefed.supervisor.disk_probe import find_disk_error
 from joulefed.supervisor.start_gate.client import GateClient, GateStatus, PeerStatuses
@@ -223,7 +223,7 @@ class GateDriver(ABC):
         """End a catch-up. Machines from before a growth permit each other's start, so ask the later ones."""
         is_restart = ROUND_KEY in await retry_until_available(self.read_metadata)
         is_current = self.has_current_members or self.state.is_disk_complete
-        may_be_snapshot = not is_current and (is_restart or has_rebooted_since_bootstrap(self.config))
+        may_be_snapshot = not is_current and (is_restart or not is_bootstrap_recent(self.config))
         # Three or more must serve every gateway after a total outage, with no operator.
         if may_be_snapshot and len(self.membership.owner_names) <= 2:
             get_pilot_marker_path(self.config).touch()

@@ -33,6 +33,7 @@ from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.messages import (
     Batch,
     CheckIns,
+    Connect,
     Declare,
     Declared,
     Expired,
@@ -48,7 +49,7 @@ from joulefed.protocol.outcomes import ErrorCode, RefusalReason
 from joulefed.protocol.streams import decode_forwarded_request
 from joulefed.runtime.frames import FrameProtocol
 from joulefed.runtime.tasks import BackgroundTasks
-from joulefed.storage.pilot_marker import get_pilot_marker_path
+from joulefed.storage.pilot_marker import ClockGapDetector, compute_clock_offset
 from joulefed.storage.refs import BlobRef
 
 MAX_REQUESTS_PER_GATEWAY = 64  # Unanswered at one time.
@@ -66,8 +67,7 @@ class GatewayService:
         self._receipts = BlobCache(partial(_read_receipts, worker.blobs.read_blob), capacity=4)
         self._registries = BlobCache(partial(_read_registry, worker.blobs.read_blob), capacity=1)
         self._request_counts: Counter[str] = Counter()
-        self._marker_path = get_pilot_marker_path(worker.config)
-        self._is_confirmed = False
+        self.gap_detector = ClockGapDetector(worker.config, lambda: worker.membership)
         self._waiting_serials: set[str] = set()
         self._watches = RoundWatches(worker.tracker, self._find_denial)
         self.forwarder = Forwarder(worker, self._route_request)
@@ -155,7 +155,7 @@ class GatewayService:
         index = compute_partition(sender.farm_id, len(view.heads))
         if denial := self._find_denial(sender):
             send_reply(denial)
-        elif (
+        elif self.gap_detector.is_gateway_blocked(sender.serial) or (
             owner is not None
             and index == self._worker.index
             and self._must_wait_for_witness(owner.partition.registry, sender, request)
@@ -184,21 +184,25 @@ class GatewayService:
 
     def _must_wait_for_witness(self, registry: Registry, sender: Identity, request: Request) -> bool:
         """Return whether `request` is a new gateway's write to a replica that may be an old snapshot."""
-        if self._is_confirmed:
-            return False
-        gateway = registry.find_gateway(sender.farm_id, sender.name)
+        gateway, detector = registry.find_gateway(sender.farm_id, sender.name), self.gap_detector
         # A growth does not wait for a later enrollment, which has another key.
         if gateway is not None and self._have_same_key(gateway.entry.serial, sender.serial):
-            return False  # It confirms nothing for others: a growth skips it if it was revoked since.
-        self._is_confirmed = not self._marker_path.exists()
-        must_wait = not self._is_confirmed and not isinstance(request, WatchRound | FetchModel)
+            # It confirms nothing for others: a growth skips it if it was revoked since.
+            must_wait = isinstance(request, CheckIns | Batch) and detector.is_gateway_unconfirmed(sender)
+        else:
+            if isinstance(request, Connect):
+                detector.record_gateway_offset(
+                    sender.serial, offset_s := compute_clock_offset(request.unix_time_s)
+                )
+                detector.record_first_offset(sender, offset_s)
+            must_wait = not isinstance(request, WatchRound | FetchModel) and detector.is_unconfirmed()
         if must_wait and sender.serial not in self._waiting_serials:
             self._waiting_serials.add(sender.serial)
             structlog.get_logger().warning(
                 "new_gateway_waits",
                 farm_id=sender.farm_id,
                 gateway_id=sender.name,
-                error="all replicas have restarted, and could be snapshots from before a growth",
+                error="after a restart or a gap in its clock, this could be a snapshot from before a growth",
                 fix="run `joulefed status` with the operator's bundle",
             )
         return must_wait

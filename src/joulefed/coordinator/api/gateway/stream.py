@@ -18,6 +18,7 @@ from joulefed.protocol.membership import Membership
 from joulefed.protocol.streams import MEMBERS_ID, NOTICE_ID
 from joulefed.runtime.frames import FRAME_HEADER, FrameProtocol
 from joulefed.runtime.http import split_chunks
+from joulefed.storage.pilot_marker import compute_clock_offset
 
 # A gateway that sends requests and reads no replies loses its stream.
 MAX_UNSENT_REPLY_COUNT = 4 * MAX_REQUESTS_PER_GATEWAY
@@ -36,6 +37,7 @@ class GatewayStream(FrameProtocol):
         super().__init__(self.max_request_bytes)
         self.member_generation = 0  # The newest that the other end has stated, or was sent.
         self.record_stored_generation: Callable[[int], None] = lambda _: None
+        self.clock_offset_s = 0.0  # How far the clock of the other end is ahead.
         self._handle_probe = handle_probe
         self._submit_message = submit_message
         self._add_transfer = add_transfer
@@ -63,6 +65,7 @@ class GatewayStream(FrameProtocol):
         elif request_id == MEMBERS_ID:
             self.member_generation = int.from_bytes(message[:8], "little")
             self.record_stored_generation(int.from_bytes(message[8:16] or message[:8], "little"))
+            self.clock_offset_s = compute_clock_offset(int.from_bytes(message[16:24], "little"))
         else:
             self._submit_message(message, partial(self._send_reply, request_id), self)
 

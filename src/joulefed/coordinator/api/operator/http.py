@@ -3,7 +3,6 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 from typing import Any
 
 import msgspec
@@ -24,7 +23,7 @@ from joulefed.protocol.endpoints import MIN_VERSION_HEADER, Endpoint
 from joulefed.protocol.fields import Counter
 from joulefed.protocol.identity import Identity, Role, build_restore_statement
 from joulefed.protocol.operator import Command, GatewayGenerations
-from joulefed.storage.pilot_marker import get_pilot_marker_path
+from joulefed.storage.pilot_marker import record_confirmation
 
 Operation = Callable[[Any, Any], Awaitable[Any]]
 
@@ -119,8 +118,7 @@ class OperatorApi:
         if outdated_reply := check_generation(generation, self._worker.membership):
             return outdated_reply
         if sender.role is Role.OPERATOR and generation >= 0:
-            with suppress(OSError):
-                get_pilot_marker_path(self._worker.config).unlink()
+            record_confirmation(self._worker.config)
         if self._tracker.view.control.awaits_revocations and endpoint not in _RESTORE_ENDPOINTS:
             self._require_authority(request, sender)
         is_query = endpoint.method == "GET" or endpoint in PEER_OPERATIONS
