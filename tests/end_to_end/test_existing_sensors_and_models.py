@@ -53,7 +53,7 @@ class Pilot(AsyncExitStack):
         self.import_rows(("sensor", "import", "--mqtt"), [("dev_eui", "plot_id"), *PLOTS.items()])
 
     def import_rows(self, command, rows):
-        Path("rows.csv").write_text("\n".join(",".join(map(str, row)) for row in rows))
+        Path("rows.csv").write_text("".join(",".join(map(str, row)) + "\n" for row in rows))
         run_in_process(*command, "rows.csv", "--config", GATEWAY)
 
     def import_observations(self, rows):

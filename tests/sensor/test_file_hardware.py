@@ -1,3 +1,4 @@
+import os
 import time
 from types import SimpleNamespace
 
@@ -18,6 +19,12 @@ readings_file = "readings.csv"
 state_file = "state.json"
 gateways = [{gateway_id = "gateway", uri = "coap://127.0.0.1"}]
 """
+
+
+def write_readings(path, text, age_s=3600):
+    """The default `age_s` is that of an export, or of a writer that has paused."""
+    path.write_bytes(text.encode())
+    os.utime(path, (time.time() - age_s,) * 2)
 
 
 def create_hardware(directory, config=CONFIG):
@@ -69,7 +76,7 @@ def test_row_that_was_read_incomplete_is_sent_again(tmp_path, row_count):
     hardware = create_hardware(tmp_path)
     times_s = [1_750_000_000 + 600 * index for index in range(row_count)]
     lines = ["time,level", *(f"{time_s},81" for time_s in times_s)]
-    (path := tmp_path / "readings.csv").write_text("\n".join(lines[:3])[:-1])
+    write_readings(path := tmp_path / "readings.csv", "\n".join(lines[:3])[:-1])
     assert decode_readings(hardware.read_recent_readings(), 1).values.ravel().tolist() == [81, 8]
     for end in (-1, None):  # The upload cursor withholds the row from the first check-in.
         path.write_text("\n".join(lines[:end]) + "\n")
@@ -80,8 +87,12 @@ def test_row_that_was_read_incomplete_is_sent_again(tmp_path, row_count):
         assert len(encoded) <= MAX_RECENT_READINGS_BYTES
 
 
-def write_and_read_rows(hardware, directory, text):
-    (directory / "readings.csv").write_bytes(text.encode())
+def write_and_read_rows(hardware, directory, text, age_s=3600):
+    write_readings(directory / "readings.csv", text, age_s)
+    return read_rows(hardware)
+
+
+def read_rows(hardware):
     times_s, values = decode_readings(hardware.read_recent_readings(), 1)
     return dict(zip(times_s.tolist(), values.ravel().tolist(), strict=True))
 
@@ -105,12 +116,35 @@ def test_incomplete_line_of_a_growing_file_is_not_read(tmp_path, complete_text, 
         assert write_and_read_rows(hardware, tmp_path, text) == {1750000000: 5}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-first-read-trusts-incomplete-line.md"
-)
 @INCOMPLETE_LINES
 def test_incomplete_line_of_a_new_file_is_not_read(tmp_path, complete_text, incomplete_line):
-    rows = write_and_read_rows(create_hardware(tmp_path), tmp_path, complete_text + incomplete_line)
+    rows = write_and_read_rows(create_hardware(tmp_path), tmp_path, complete_text + incomplete_line, age_s=0)
+    assert rows == {1750000000: 5}
+
+
+@pytest.mark.parametrize(("mode", "expected"), [("a", [5]), ("r", [5, -9])])
+def test_last_line_is_not_read_while_its_file_is_open_for_writing(tmp_path, mode, expected):
+    hardware = create_hardware(tmp_path)
+    with (tmp_path / "readings.csv").open(mode):
+        rows = write_and_read_rows(hardware, tmp_path, "time,level\n1750000000,5\n1750000600,-9")
+    assert (list(rows.values()), list(read_rows(hardware).values())) == (expected, [5, -9])
+
+
+def test_only_row_of_a_new_export_is_read_once_the_file_is_unchanged(tmp_path, monkeypatch):
+    create_hardware(tmp_path)
+    config, now_s = load_config(tmp_path / "sensor.toml", FileSensorConfig), time.time()
+    config.readings_file.write_text("time,level\n1750000000,5")
+    hardware = FileHardware(config, SimpleNamespace(channel_names=("level",)))
+    assert read_rows(hardware) == {}
+    monkeypatch.setattr(time, "time", lambda: now_s + 3600)
+    assert read_rows(hardware) == {1750000000: 5}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-paused-writer-leaves-incomplete-line.md"
+)
+def test_incomplete_line_of_a_paused_writer_that_has_closed_the_file_is_not_read(tmp_path):
+    rows = write_and_read_rows(create_hardware(tmp_path), tmp_path, "time,level\n1750000000,5\n1750000600,-9")
     assert rows == {1750000000: 5}
 
 
@@ -138,7 +172,7 @@ def test_row_that_was_read_incomplete_is_sent_again_after_a_restart(tmp_path):
     config = load_config(tmp_path / "sensor.toml", FileSensorConfig)
     text = "time,level\n" + "".join(f"{1750000000 + index},81\n" for index in range(200))
     for length, expected_level in ((23, 8), (None, 81), (None, 81)):
-        config.readings_file.write_text(text[:length])
+        write_readings(config.readings_file, text[:length])
         hardware = FileHardware(config, SimpleNamespace(channel_names=("level",)))
         hardware.save_state(hardware.load_state())  # As at every boot.
         times_s, values = decode_readings(hardware.read_recent_readings(), 1)

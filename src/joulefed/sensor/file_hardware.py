@@ -10,6 +10,7 @@ import structlog
 
 from joulefed.clock import Clock
 from joulefed.csv_files.ids import normalize_id
+from joulefed.csv_files.last_line import LINE_BREAKS, is_being_written, remove_unterminated_line
 from joulefed.csv_files.readings import load_sensor_readings
 from joulefed.csv_files.spreadsheet import read_content
 from joulefed.errors import InputError, JoulefedError, translate_errors
@@ -31,7 +32,7 @@ from joulefed.sensor.hardware import EnergyMeasurement, PersistentState
 FORMAT_VERSION = 1
 BOOT_COUNT_EPOCH_UNIX_S = 1_735_689_600  # 2025-01-01; seconds since then fit 31 bits until 2093.
 MAX_CORRECTED_ROW_COUNT = 4
-_LINE_BREAKS = (b"\n", b"\r")
+MIN_FILE_AGE_S = 10.0  # Real seconds without a change, after which a last line needs no newline.
 
 logger = structlog.get_logger()
 
@@ -56,6 +57,7 @@ class FileHardware:
         self._saved_times_s: Times | None = None  # `_corrected_times_s` at the last `save_state`.
         self._content = b""  # Of the last valid file.
         self._is_newline_required = False
+        self._is_writer_awaited = False  # The last line is left out until the file's writer has finished.
         self._farm_id = config.farm_id  # Otherwise the gateway's, if it has named one.
         self._is_farm_id_final = config.farm_id is not None
         self._file_farm_ids: set[str] = set()  # Normalized. A valid file has at most one.
@@ -160,10 +162,27 @@ class FileHardware:
         logger.info("job_ended", round_id=round_id, state=state.name.lower())
 
     def _load_readings(self) -> Readings:
+        path = self._config.readings_file
+        content = read_content(path)
+        is_newline_required, is_terminated = self._requires_newline(content), content.endswith(LINE_BREAKS)
+        is_awaited = not (is_terminated or is_newline_required) and is_being_written(path, MIN_FILE_AGE_S)
+        lines = remove_unterminated_line(content) if is_newline_required or is_awaited else content
+        try:
+            readings = self._parse_readings(lines)
+        except InputError:
+            if not is_awaited:
+                raise
+            readings = self._parse_readings(content).select_range(0, 0)  # That line has the only row.
+        if len(lines) < len(content):
+            logger.info("last_line_awaits_newline", readings_file=str(path))
+        elif not is_terminated:  # The line may be completed while the sensor is stopped.
+            self._add_corrected_times(readings.times_s[-1:])
+        self._content, self._is_newline_required = content, is_newline_required
+        self._is_writer_awaited = is_awaited
+        return readings
+
+    def _parse_readings(self, content: bytes) -> Readings:
         config = self._config
-        content = read_content(config.readings_file)
-        is_newline_required = self._requires_newline(content)
-        end = max(map(content.rfind, _LINE_BREAKS)) + 1 if is_newline_required else len(content)
         farm_ids: set[str] = set()
         readings = load_sensor_readings(
             config.readings_file,
@@ -171,15 +190,10 @@ class FileHardware:
             config.sensor_id,
             config.columns or (),
             config.farm_id,
-            content[:end],
+            content,
             farm_ids,
         )
         self._file_farm_ids = farm_ids
-        if end < len(content):
-            logger.info("last_line_awaits_newline", readings_file=str(config.readings_file))
-        elif not content.endswith(_LINE_BREAKS):  # The line may be completed while the sensor is stopped.
-            self._add_corrected_times(readings.times_s[-1:])
-        self._content, self._is_newline_required = content, is_newline_required
         return readings
 
     def _requires_newline(self, content: bytes) -> bool:
@@ -191,7 +205,7 @@ class FileHardware:
         if not shorter or not longer.startswith(shorter):
             return False
         next_byte = longer[len(shorter) : len(shorter) + 1]
-        return self._is_newline_required or next_byte not in (b"", *_LINE_BREAKS)
+        return self._is_newline_required or next_byte not in (b"", *LINE_BREAKS)
 
     def _record_corrections(self, readings: Readings) -> None:
         """Record the newest rows that have other values in `readings`, as a line that was incomplete has."""
@@ -211,7 +225,9 @@ class FileHardware:
         path = self._config.readings_file
         try:
             metadata = path.stat()
-            if (file_version := (metadata.st_mtime_ns, metadata.st_size)) != self._file_version:
+            if (file_version := (metadata.st_mtime_ns, metadata.st_size)) != self._file_version or (
+                self._is_writer_awaited and not is_being_written(path, MIN_FILE_AGE_S)
+            ):
                 readings = self._load_readings()
                 self._record_corrections(readings)
                 self._readings, self._file_version = readings, file_version

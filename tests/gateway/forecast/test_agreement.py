@@ -24,7 +24,7 @@ def write_readings(name, sensor_ids, readings):
         for sensor_id in sensor_ids
         for time_s, (temperature_c, humidity_percent) in zip(*readings, strict=True)
     ]
-    Path(name).write_text("\n".join(["sensor_id,time,temperature_c,humidity_percent", *lines]))
+    Path(name).write_text("\n".join(["sensor_id,time,temperature_c,humidity_percent", *lines, ""]))
     return name
 
 

@@ -1,11 +1,14 @@
 """`gateway readings import`."""
 
+import os
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
+from joulefed.csv_files import last_line
 from joulefed.deployment.sensors.readings_file import ReadingsFile
 from joulefed.errors import InputError
 from joulefed.gateway.store.readings import ReadingsStore
@@ -27,6 +30,7 @@ def import_text(run_command):
 
     def run_import(text, *options):
         Path("export.csv").write_text(text)
+        os.utime("export.csv", (0, 0))  # An import waits for the writer of a new file without a newline.
         return run_command("gateway", "readings", "import", "export.csv", *options)
 
     return run_import
@@ -56,6 +60,36 @@ def test_refused_file_stores_nothing(import_text, text, message):
     with pytest.raises(InputError, match=message):
         import_text(text)
     assert len(read_stored().times_s) == 0
+
+
+@pytest.mark.parametrize(
+    ("additions", "is_open", "expected", "is_skipped"),
+    [
+        ([""], False, [50, 8], False),
+        (["1\n"], False, [50, 81], False),
+        (["1", ""], False, [50, 81], False),
+        (["1", ".", "5"], False, [50], True),
+        ([""], True, [50], True),
+    ],
+    ids=["export", "completed_line", "completed_export", "still_growing", "paused_logger"],
+)
+def test_import_waits_for_the_writer_of_an_unterminated_line(
+    import_text, run_command, monkeypatch, capsys, additions, is_open, expected, is_skipped
+):
+    (path := Path("log.csv")).write_text(HEADER + "station,1750000000,10,50\nstation,1750000600,10,8")
+    pending = list(additions)
+
+    def write_instead_of_sleep(duration_s):
+        os.utime(path, (0, 0))
+        with path.open("a") as file:
+            file.write(pending.pop(0))
+
+    monkeypatch.setattr(last_line, "time", SimpleNamespace(time=time.time, sleep=write_instead_of_sleep))
+    monkeypatch.setattr(last_line, "IMPORT_MIN_AGE_S", 3600)
+    with path.open("a" if is_open else "r"):
+        run_command("gateway", "readings", "import", path)
+    assert (read_stored().values[:, 1].tolist(), pending) == (expected, [])
+    assert ("skipped the last line" in capsys.readouterr().err) == is_skipped
 
 
 def test_missing_or_implausible_value_never_replaces_a_stored_one(import_text, capsys):

@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 
 from joulefed.csv_files.ids import normalize_id, resolve_spellings
+from joulefed.csv_files.last_line import read_complete_lines
 from joulefed.csv_files.readings import NoKnownSensorError, load_readings
 from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig
@@ -41,9 +42,11 @@ class ReadingsFile:
                 if normalize_id(sensor_id) not in enrolled_keys
             }
         self._enrolled_ids = enrolled_ids
+        self._content: bytes | None = None
 
     def import_rows(self) -> dict[str, Readings]:
         """Store and return the readings. A missing or implausible value never replaces a usable one."""
+        self._content = read_complete_lines(self.path, self.notes)
         by_sensor, changed_count = self._remove_later_rows(self._load_rows(allow_skipped_times=False)), 0
         with self._store:
             for sensor_id, readings in by_sensor.items():
@@ -100,6 +103,7 @@ class ReadingsFile:
             latest_s=self._store.get_latest_time(),
             allow_skipped_times=allow_skipped_times,
             notes=self.notes,
+            content=self._content,
         )
         if not by_sensor.keys() <= known_ids:
             raise InputError(
