@@ -1,5 +1,7 @@
 """A job reaches its sensor only at a charged price that covers the fresh check-in, on every path."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
@@ -206,6 +208,22 @@ def test_affordable_job_is_delivered_although_the_link_fades_slowly_at_every_pol
 async def test_sensor_gets_a_job_at_a_new_sibling_if_the_holder_of_its_offer_has_died():
     farm = await start_with_offer(LOCAL_PROFILE)
     assert farm.request_decision("sibling", goodput_bps={"sibling": 1e6}).gateway_id == "sibling"
+
+
+async def test_new_sibling_cannot_tell_a_dead_holder_from_a_lost_hand_over():
+    """A job at the sibling would be right in the first history, and a second job in the other."""
+    histories = []
+    for is_holder_dead in (True, False):
+        farm = await start_with_offer(LOCAL_PROFILE)
+        farm.log.send_request = send_request = Mock(wraps=farm.log.send_request)
+        if is_holder_dead:
+            farm.report = replace(farm.report, sequence=farm.report.sequence + 1)  # It gets no reply.
+        else:
+            assert farm.send_check_in().gateway_id == "g"  # The radio loses this, and the backhaul stalls.
+        decision = farm.request_decision("sibling", goodput_bps={"sibling": 1e6})
+        assert send_request.called and decision.mode is Mode.SIT_OUT
+        histories.append((farm.report, send_request.call_args_list, farm.log.now_s, farm.log.blobs))
+    assert histories[0] == histories[1]
 
 
 async def start_with_known_sibling():
