@@ -9,7 +9,7 @@ Status: fixed
   The broker's log showed a takeover every 1 to 3 s, no control connection for up to 26 s, and no dropped message.
 - **Fix:** Every closure by the broker opens the control connection. It ends on a fault of its own, or once a subscription has lasted 60 s and it has caught up with the session or been idle as long.
   It joins no `$share` group, where it would take uplinks from the session. In the same two runs, the original then lacked 0 and 0, and the clone 0 and 1, of the first second.
-  The rule for a new id is unchanged, so [the two separate only after the overload](bug-overloaded-clones-keep-one-client-id.md).
+  The rule for a new id was unchanged, so [the two separated only after the overload](bug-overloaded-clones-keep-one-client-id.md).
   A fault of the control connection now also wakes the task that stops it. With `use_username_as_clientid` and no uplinks, a gateway's two connections had closed each other every second.
 - **What failed first:** The first guess was takeovers after more than 6 s, which no run showed. A delay of 700 ms in each fsync did not reproduce the bug.
 - **Cost:** After the broker closes a connection, the gateway receives each uplink twice for a minute or two, and keeps up to 100,000 more hashes in memory.

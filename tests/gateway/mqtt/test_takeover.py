@@ -3,7 +3,9 @@
 import asyncio
 
 import pytest
-from paho.mqtt.client import MQTTMessage
+from paho.mqtt.client import ConnectFlags, MQTTMessage
+from paho.mqtt.packettypes import PacketTypes
+from paho.mqtt.reasoncodes import ReasonCode
 
 from joulefed.gateway.config import MqttSettings
 from joulefed.gateway.mqtt.client import BrokerClient
@@ -104,23 +106,50 @@ async def test_uplinks_that_the_control_client_received_are_no_backlog(farm, mon
     assert (state.client_id != original_id) == (gap is None)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-overloaded-clones-keep-one-client-id.md"
-)
-async def test_clone_that_reconnects_slowly_is_recognized(farm, monkeypatch):
+SKIPPING_CONNECTIONS = ["ab", "de", "gh", "jk"]
+# Each letter is an uplink. The control connection receives "a" to "m" unless `control` says otherwise.
+SKIP_CASES = {
+    "closures_ahead_of_suback": {"is_clone": True},
+    "slow_reconnections": {"subscription_age_s": 7.0, "is_clone": True},
+    "clone_with_redelivery": {"connections": ["ab", "bc", "e", "", "g", "i"], "is_clone": True},
+    "clone_ahead_of_control": {"connections": ["a", "c", "e", "gxy"], "is_clone": True},
+    "bad_link": {"connections": ["abc", "bcd", "", "efg", "hi", "jk"], "subscription_age_s": 7.0},
+    "two_skips": {"connections": ["ab", "de", "gh", "ij"]},
+    "full_broker_queue": {"connections": ["a", "ce", "gi", "km"]},
+    "backlog_with_repeated_payloads": {"connections": ["aw", "cx", "ey", "gz"]},
+    "control_connection_lost_uplinks": {"control": "abcdefgijk"},
+    "qos_0": {"qos": 0},
+    "discarded_session": {"is_session_resumed": False},
+    "shared_subscription": {"topic": "$share/farm/#"},
+}
+
+
+@pytest.mark.parametrize("case", SKIP_CASES.values(), ids=SKIP_CASES)
+async def test_slow_clone_is_recognized_by_the_uplinks_that_it_takes(farm, monkeypatch, case):
+    def deliver_uplinks(receiver, letters):
+        for letter in letters:
+            message = MQTTMessage(topic=b"other")
+            message.payload, message.qos = letter.encode(), case.get("qos", 1)
+            receiver.on_message(receiver, None, message)
+
     monkeypatch.setattr(BrokerClient, "start", lambda _: None)
-    subscriber = farm.create_gateway(mqtt=MqttSettings())._subscriber
+    subscriber = farm.create_gateway(mqtt=MqttSettings(topics=(case.get("topic", "#"),)))._subscriber
     subscriber._loop = asyncio.get_running_loop()
     client, state = subscriber._client, subscriber._session.state
-    original_id = state.client_id
+    original_id, flags = state.client_id, ConnectFlags(case.get("is_session_resumed", True))
+    client.on_closed(True)
     await subscriber._switch_control_client(is_needed=True)
     subscriber._control_client.on_subscribed([])
-    for _ in range(TAKEOVER_COUNT):
-        client.on_subscribed([])
-        subscriber._subscribed_at_s -= 7.0
+    deliver_uplinks(subscriber._control_client, case.get("control", "abcdefghijklm"))
+    for letters in case.get("connections", SKIPPING_CONNECTIONS):
+        client.on_connect(client, None, flags, ReasonCode(PacketTypes.CONNACK), None)
+        deliver_uplinks(client, letters)
+        if subscription_age_s := case.get("subscription_age_s"):
+            client.on_subscribed([])
+            subscriber._subscribed_at_s -= subscription_age_s
         client.on_closed(True)
     client.on_subscribed([])
-    assert state.client_id != original_id
+    assert (state.client_id != original_id) == case.get("is_clone", False)
 
 
 @pytest.fixture

@@ -35,6 +35,7 @@ class BrokerClient(Client):
         self._is_persistent = is_persistent
         self._settings = settings
         self._has_answer = self._has_fault = False  # On the present connection.
+        self.is_session_resumed = False  # As the newest CONNACK states.
         self.disable_logger()
         self.username_pw_set(settings.username, settings.password)
         self.reconnect_delay_set(1, MAX_RECONNECT_DELAY_S)
@@ -90,7 +91,7 @@ class BrokerClient(Client):
     def _subscribe_to_topics(
         self, _client: Client, _user: Any, flags: ConnectFlags, reason: ReasonCode, _: Any
     ) -> None:
-        self._has_answer = True
+        self._has_answer, self.is_session_resumed = True, flags.session_present
         if reason.is_failure:
             error = f"the broker refused the connection: {reason}"
             fix = "check mqtt.username and its password"

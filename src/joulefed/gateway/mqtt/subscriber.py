@@ -12,7 +12,8 @@ control connection must receive the uplinks until the new session exists. A queu
 connection has received too is no backlog: the queue is in order, so it has received all later ones.
 
 A slow gateway can have a backlog for any length of time. So every closure by the broker opens the control
-connection, and it runs until the closures have ended and it has caught up with the session.
+connection, and it runs until the closures have ended and it has caught up with the session. Timing says
+nothing about such a gateway's closures. It takes a new id once they have repeatedly made it skip uplinks.
 """
 
 import asyncio
@@ -42,6 +43,7 @@ from joulefed.gateway.mqtt.client import BrokerClient
 from joulefed.gateway.mqtt.frames import record_frame
 from joulefed.gateway.mqtt.mapping import ChannelMapper
 from joulefed.gateway.mqtt.pending_values import PendingValues
+from joulefed.gateway.mqtt.skipped_uplinks import SkipDetector
 from joulefed.gateway.mqtt.uplinks import Uplink, identify_device, parse_uplink
 from joulefed.gateway.store import outbox
 from joulefed.gateway.store.database import read_format_version
@@ -172,6 +174,7 @@ class UplinkSubscriber:
         self._session_hashes: set[int] = set()  # Of this connection's messages, while the control one runs.
         self._queued_hashes: set[int] = set()  # Of the messages that came ahead of this connection's SUBACK.
         self._control_hashes: set[int] = set()  # Of the messages since the control connection's SUBACK.
+        self._skip_detector = SkipDetector()  # Since the control connection's SUBACK.
         self._new_client_id: str | None = None  # In use, but stored only once it has a subscription.
         self._started_at_s = time.monotonic()
         self._stored_at_s: dict[str, float] = {}  # By sensor.
@@ -252,6 +255,7 @@ class UplinkSubscriber:
         )
 
     def _handle_control_subscription(self, _: list[str]) -> None:
+        self._skip_detector = SkipDetector()
         self._control_hashes, self._is_control_subscribed = set(), True
 
     def _handle_control_fault(self, _: ConnectionFault) -> None:
@@ -286,7 +290,7 @@ class UplinkSubscriber:
             self._warn_once(
                 "mqtt_client_id_changed", "another client had the same id, as a copied gateway has"
             )
-            self._session.state.client_id = client_id
+            self._session.state.client_id, self._skip_detector = client_id, SkipDetector()
             self._loop.call_soon_threadsafe(self._has_changes.set)
         self._connection_fault, self._subscribed_at_s = None, time.monotonic()
         self._warnings.clear()
@@ -302,18 +306,34 @@ class UplinkSubscriber:
         earlier_count = self._takeover_count if self._is_control_subscribed and not has_backlog else 0
         self._subscribed_at_s, self._queued_hashes, self._session_hashes = None, set(), set()
         self._takeover_count = earlier_count + 1 if is_takeover else 0
+        if not self._client.is_session_resumed:  # The broker has discarded the queue itself.
+            self._skip_detector = SkipDetector()
+        self._skip_detector.record_disconnection()
+        if is_closed_by_broker and self._has_repeated_skips():
+            self._takeover_count = TAKEOVER_COUNT
         self._new_client_id = create_client_id() if self._takeover_count == TAKEOVER_COUNT else None
         self._client.set_client_id(self._new_client_id or self._session.state.client_id)
         self._loop.call_soon_threadsafe(self._has_changes.set)
 
+    def _has_repeated_skips(self) -> bool:
+        # While a member of a shared subscription is disconnected, the others get its uplinks.
+        if any(map(_SHARE_PREFIX.match, self._settings.topics)):
+            return False
+        skip_count = self._skip_detector.count_skips()
+        return skip_count >= TAKEOVER_COUNT and self._is_control_subscribed
+
     def _record_message_hash(self, client: Client, message: MQTTMessage) -> None:
         payload_hash = hash(bytes(message.payload))
         if client is not self._client:
+            if message.qos:
+                self._skip_detector.record_control_message(payload_hash)
             self._control_message_at_s = time.monotonic()
             _add_recent_hash(self._control_hashes, payload_hash)
             return
         if self._is_control_needed:
             _add_recent_hash(self._session_hashes, payload_hash)
+            if message.qos:
+                self._skip_detector.record_session_message(payload_hash)
         if self._subscribed_at_s is None and len(self._queued_hashes) <= MAX_CONTROL_HASH_COUNT:
             self._queued_hashes.add(payload_hash)
 
