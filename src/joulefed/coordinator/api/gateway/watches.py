@@ -20,7 +20,7 @@ from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import UnavailableError
 from joulefed.protocol.codec import encode_message
 from joulefed.protocol.identity import Identity
-from joulefed.protocol.messages import Reply, RoundChanged, WatchRound
+from joulefed.protocol.messages import MIN_PROTOCOL_VERSION, Reply, RoundChanged, WatchRound
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.runtime.frames import FrameProtocol
 from joulefed.runtime.tasks import BackgroundTasks
@@ -117,7 +117,9 @@ class RoundWatches:
             self._due.remove(watch)
             is_answerable = is_available and watch.request.min_version <= status.version
             failure = self._find_denial(watch.sender) if is_answerable else UNAVAILABLE_REPLY
-            watch.send_reply(failure or message)
+            # Release 0.1.0 cannot decode `precision_bits`. It would never get as far as its refusal.
+            is_outdated = watch.request.protocol_version < MIN_PROTOCOL_VERSION
+            watch.send_reply(failure or (RoundChanged(status) if is_outdated else message))
             if watch.stream is not None:
                 if failure or watch.stream.transport is None:
                     del self._subscriptions[watch.stream]
