@@ -87,6 +87,29 @@ def test_round_publishes_whatever_the_forecast_says_or_raises(monkeypatch, defec
     assert [seed for seed in range(SEED_COUNT) if find_lost_rounds(seed)] == []
 
 
+LOSSES_EXCEED_MARGIN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-scarce-round-ends-one-update-short.md"
+)
+
+
+@pytest.mark.parametrize("max_update_count", [9, pytest.param(8, marks=LOSSES_EXCEED_MARGIN)])
+def test_round_is_not_abandoned_beside_idle_sensors_whatever_is_lost(monkeypatch, max_update_count):
+    """A local job takes over half of the round, so no loss is known in time for a replacement."""
+    farm = Farm(30, capacity=0, train_s=320.0, window_s=30.0)
+    fleet = ScriptedFleet([farm], RoundSettings(quorum=9))
+    (partition,) = fleet.partitions
+    run_job = partition.run_job
+
+    def run_or_lose_job(job):
+        run_job(job)
+        del partition.results[max_update_count:]
+
+    monkeypatch.setattr(partition, "run_job", run_or_lose_job)
+    is_published = fleet.run_round()
+    idle_count = farm.sensor_count - fleet.count_jobs(farm)
+    assert is_published or idle_count < 1.5 * (9 - max_update_count) + 5
+
+
 def test_short_round_publishes_after_an_early_failover():
     farms = [Farm(count) for count in (400, 120, 50, 30)]
     fleet = ScriptedFleet(farms, RoundSettings(quorum=150, deadline_s=18, period_s=20), partition_count=2)
