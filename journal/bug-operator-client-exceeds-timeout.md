@@ -7,5 +7,5 @@ Status: fixed
 - **Cause:** The client checked its deadline only after a pass over all replicas, in which each attempt could take `timeout_s`.
 - **Fix:** An attempt ends at the deadline, or after 3 s if that is later. After the deadline, only a replica that has had no attempt gets one.
 - **What failed first:** Nothing. A strict deadline was rejected, because the client would never reach the majority behind three frozen replicas of seven.
-- **Cost:** If every replica needs over 6 s to begin its reply, a call with the default `timeout_s` now fails. So can one beside a frozen replica, if the others need over 3 s. Up to 10 s used to succeed, after the deadline.
+- **Cost:** Calls to slow replicas failed, until [a later fix](bug-frozen-replica-fails-slow-call.md).
 - **Test:** `tests/client/test_operator_timeouts.py::test_silent_replicas_exceed_the_timeout_by_at_most_one_short_attempt`

@@ -84,3 +84,16 @@ def test_silent_replicas_exceed_the_timeout_by_at_most_one_short_attempt(fetch_b
 
 def test_every_replica_gets_an_attempt(fetch_body):
     assert fetch_body(*[[math.inf]] * 6, [2, 0])[0] == b"x"
+
+
+@pytest.mark.parametrize(
+    ("header_delays_s", "expected_duration_s"),
+    [((4, math.inf, 4), 4), ((math.inf, 6.5, 6.5), 9.5), ((9, 9, 9), 9), ((9,), 9)],
+)
+def test_slow_reply_within_the_timeout_is_accepted(fetch_body, header_delays_s, expected_duration_s):
+    replicas = [[delay_s, 0] for delay_s in header_delays_s]
+    assert fetch_body(*replicas) == (b"x", pytest.approx(expected_duration_s))
+
+
+def test_no_attempt_starts_while_a_body_is_arriving(fetch_body):
+    assert fetch_body([0] + [1] * 20, [0, 0]) == (b"x" * 20, pytest.approx(20))

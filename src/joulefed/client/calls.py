@@ -1,6 +1,6 @@
 """Single calls of a worker's endpoints."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from http import HTTPStatus
 from typing import cast
@@ -61,6 +61,7 @@ async def call_endpoint(
     generation: int | None = None,
     extra_headers: Mapping[str, str] | None = None,
     idle_timeout_s: float | None = None,
+    on_headers: Callable[[], None] = lambda: None,
 ) -> ResultT:
     url, headers = worker_url + endpoint.path, {MIN_VERSION_HEADER: str(min_version), **(extra_headers or {})}
     if generation is not None:
@@ -69,7 +70,14 @@ async def call_endpoint(
     if endpoint.method == "POST":
         body, query = msgspec.json.encode(parameters), None
     status, content = await send_http_request(
-        session, url, timeout_s, body, params=query, headers=headers, idle_timeout_s=idle_timeout_s
+        session,
+        url,
+        timeout_s,
+        body,
+        params=query,
+        headers=headers,
+        idle_timeout_s=idle_timeout_s,
+        on_headers=on_headers,
     )
     if status == 200:
         if endpoint.result_type is bytes:

@@ -4,12 +4,14 @@ import asyncio
 import secrets
 import time
 from collections.abc import Iterable, Mapping
-from contextlib import suppress
+from contextlib import closing, suppress
+from functools import partial
 from typing import TYPE_CHECKING, Any
 
 import msgspec
 from msgspec.structs import astuple, replace
 
+from joulefed.client.attempts import Attempts
 from joulefed.client.calls import OutdatedCommandError, OutdatedMembershipError, call_endpoint
 from joulefed.client.replicas import inspect_replicas, list_lagging_replicas
 from joulefed.config import ClientConfig
@@ -107,48 +109,65 @@ class OperatorClient(AsyncClosable):
     ) -> ResultT:
         if self.authority_signature:
             headers = headers | {endpoints.SIGNATURE_HEADER: self.authority_signature}
+        attempts: Attempts[ResultT] = Attempts()
+        try:
+            with closing(attempts):
+                self._preferred_name, result = await self._run_attempts(
+                    attempts, endpoint, parameters, headers
+                )
+        except OutdatedMembershipError as error:
+            self._cache.adopt_membership(error.membership)
+        else:
+            if isinstance(result, Membership):
+                self._cache.adopt_membership(result)
+            if isinstance(result, ClusterStatus):
+                self._min_version = max(self._min_version, result.model_version)
+                self._command_count = result.command_count
+            return result
+        return await self._try_replicas(endpoint, parameters, headers)
+
+    async def _run_attempts(
+        self,
+        attempts: Attempts[ResultT],
+        endpoint: Endpoint[ParametersT, ResultT],
+        parameters: ParametersT,
+        headers: dict[str, str],
+    ) -> tuple[str, ResultT]:
+        """Return a replica's name and result. A slow attempt goes on, because the next may be frozen."""
         deadline_s = time.monotonic() + self._timeout_s
         timeout_s = FIRST_ATTEMPT_TIMEOUT_S
         partition = parameters.partition if isinstance(parameters, operator.BlobQuery) else 0
-        causes: dict[str, str] = {}  # By replica.
         while True:
             for replica in sorted(
                 self.membership.addresses, key=lambda item: item.name != self._preferred_name
             ):
                 url, started_at_s = replica.get_worker_url(partition), time.monotonic()
-                if started_at_s >= deadline_s and replica.name in causes:
+                if started_at_s >= deadline_s and replica.name in attempts.causes:
                     continue
                 if endpoint in (endpoints.ADD_REPLICA, endpoints.REMOVE_REPLICA):
                     url = replica.supervisor_url
-                try:
-                    result = await call_endpoint(
-                        self._session,
-                        url,
-                        endpoint,
-                        parameters,
-                        min(timeout_s, max(deadline_s - started_at_s, FIRST_ATTEMPT_TIMEOUT_S)),
-                        self._min_version,
-                        self.membership.generation,
-                        headers,
-                        max(self._timeout_s, FIRST_ATTEMPT_TIMEOUT_S),
-                    )
-                except OutdatedMembershipError as error:
-                    self._cache.adopt_membership(error.membership)
-                    return await self._try_replicas(endpoint, parameters, headers)
-                except UnavailableError as error:
-                    self._failed_attempt_count += 1
-                    causes[replica.name] = str(error)
-                    timeout_s = max(timeout_s, min(2 * (time.monotonic() - started_at_s), self._timeout_s))
-                    continue
-                self._preferred_name = replica.name
-                if isinstance(result, Membership):
-                    self._cache.adopt_membership(result)
-                if isinstance(result, ClusterStatus):
-                    self._min_version = max(self._min_version, result.model_version)
-                    self._command_count = result.command_count
-                return result
+                max_timeout_s = max(deadline_s - started_at_s, FIRST_ATTEMPT_TIMEOUT_S)
+                call = partial(
+                    call_endpoint,
+                    self._session,
+                    url,
+                    endpoint,
+                    parameters,
+                    max_timeout_s,
+                    self._min_version,
+                    self.membership.generation,
+                    headers,
+                    max(self._timeout_s, FIRST_ATTEMPT_TIMEOUT_S),
+                )
+                attempts.start_attempt(replica.name, call)
+                if reply := await attempts.wait_for_reply(timeout_s if timeout_s < max_timeout_s else None):
+                    return reply
+                self._failed_attempt_count += 1
+                timeout_s = max(timeout_s, min(2 * (time.monotonic() - started_at_s), self._timeout_s))
             if time.monotonic() >= deadline_s:
-                raise UnavailableError(f"no replica answered: {'; '.join(causes.values())}")
+                if reply := await attempts.wait_for_remaining():
+                    return reply
+                raise UnavailableError(f"no replica answered: {'; '.join(attempts.causes.values())}")
             if self.membership.select_names(MemberState.REGISTERED):
                 await self.get_replicas()  # They may have joined since, and then have a newer list.
             await asyncio.sleep(POLL_INTERVAL_S)

@@ -2,7 +2,7 @@
 
 import math
 import ssl
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import aiohttp
@@ -51,6 +51,7 @@ async def send_http_request(
     method: str = "POST",
     min_bytes_per_s: float = math.inf,
     idle_timeout_s: float | None = None,
+    on_headers: Callable[[], None] = lambda: None,
     **options: Any,
 ) -> tuple[int, bytes]:
     """GET `url`, or send `body` with `method`. Return the status and content, or raise `UnavailableError`.
@@ -62,6 +63,7 @@ async def send_http_request(
     try:
         async with limit_wait(timeout_s):
             response = await session.request(method, url, data=data, **options)
+        on_headers()
         if idle_timeout_s is not None:
             async with response:
                 return response.status, await _read_content(response, idle_timeout_s)
