@@ -342,6 +342,15 @@ async def test_round_sizes_count_each_written_blob_once_without_a_local_copy(rep
     assert store.get_round_sizes() == {2: 8}
 
 
+async def test_round_sizes_count_a_rewritten_blob_once(replicas):
+    local, ref = replicas[0].store._local, BlobRef(0, BlobKind.SEGMENT, 1, compute_digest(b"segment"))
+    await asyncio.gather(local.write_blob(ref, b"segment"), local.write_blob(ref, b"segment"))
+    assert replicas[0].store.get_round_sizes() == {1: 7}
+    Path(replicas[0].disk.get_path(ref)).write_bytes(b"corrupt")
+    await local.write_blob(ref, b"segment")
+    assert replicas[0].store.get_round_sizes() == {1: 7}
+
+
 @pytest.mark.parametrize(
     ("method", "path"),
     [

@@ -70,12 +70,14 @@ class LocalBlobStore:
     def get_path(self, ref: BlobRef) -> str:
         return f"{self._data_directory}/blobs/{ref.partition}/{ref.round_id}/{ref.file_name}"
 
-    def write_blob(self, ref: BlobRef, data: bytes | bytearray) -> None:
-        """Store `data` durably. An existing file may be corrupt or unsynced, so it is replaced."""
+    def write_blob(self, ref: BlobRef, data: bytes | bytearray) -> bool:
+        """Store `data` durably, and return whether the file is new. An old one may be corrupt or unsynced."""
         self._create_round_directory(ref.round_id)
+        is_new = not os.access(self.get_path(ref), os.F_OK)
         temporary_path = f"{self._directory}/{next(self._temporary_numbers)}{TEMPORARY_SUFFIX}"
         replace_file(self.get_path(ref), data, temporary_path)
         self.corrupt_refs.discard(ref)
+        return is_new
 
     def read_blob(self, ref: BlobRef) -> bytes:
         """Return the verified content of `ref`, which may belong to any partition."""

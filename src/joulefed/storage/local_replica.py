@@ -31,12 +31,13 @@ class LocalReplica:
         self.name = name
         self.is_complete = False  # It is known to have every blob that it ever acknowledged.
         self.partition = store.partition
-        self.round_sizes: dict[int, int] = {}  # A rewritten blob counts twice until `measure_round`.
+        self.round_sizes: dict[int, int] = {}
         self.is_round_active: Callable[[], bool] = lambda: False
         self._store = store
         self._backlog = Backlog(name)
         self._retention_floors = dict.fromkeys(BlobKind, 0)
         self._writes = BackgroundTasks()
+        self._pending_refs: set[BlobRef] = set()  # Concurrent writes of one blob would each find it new.
         # Separate pools, so that reads from the page cache do not queue behind slow fsyncs.
         self._write_executor = ThreadPoolExecutor(THREAD_COUNT, thread_name_prefix="blob-write")
         self._read_executor = ThreadPoolExecutor(THREAD_COUNT, thread_name_prefix="blob-read")
@@ -97,8 +98,13 @@ class LocalReplica:
 
     async def _write_blob(self, ref: BlobRef, data: bytes | bytearray) -> None:
         with self._backlog.admit_write(len(data)):
-            await _run_in_thread(self._write_executor, lambda: self._store.write_blob(ref, data))
-        if ref.kind in LOG_KINDS:
+            is_first = ref not in self._pending_refs
+            self._pending_refs.add(ref)
+            try:
+                is_new = await _run_in_thread(self._write_executor, lambda: self._store.write_blob(ref, data))
+            finally:
+                self._pending_refs.discard(ref)
+        if is_first and is_new and ref.kind in LOG_KINDS:
             self.round_sizes[ref.round_id] = self.round_sizes.get(ref.round_id, 0) + len(data)
 
 

@@ -240,6 +240,8 @@ class Repairer:
             return
         round_id = next(iter(refs)).round_id
         missing_refs = set(refs) - await self._local.sync_intact_blobs(round_id, refs)
+        if not missing_refs:
+            return
 
         async def copy_remaining_blobs() -> None:
             while missing_refs:
@@ -249,6 +251,8 @@ class Repairer:
             await asyncio.gather(*(copy_remaining_blobs() for _ in range(FETCH_CONCURRENCY)))
         finally:
             missing_refs.clear()  # After one failure, the other copies stop too.
+        with suppress(UnavailableError):
+            await self._local.measure_round(round_id)  # A file that was lost has been counted before.
 
     async def _copy_blob(self, peers: Sequence[PeerReplica], ref: BlobRef) -> None:
         if not self._local.is_retained(ref):
