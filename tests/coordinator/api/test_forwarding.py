@@ -9,11 +9,14 @@ from msgspec.structs import replace
 from joulefed.client.gateway import GatewayClient
 from joulefed.client.operator import OperatorClient
 from joulefed.client.stream import Stream
+from joulefed.coordinator.api.gateway.forwarding import UNAVAILABLE_REPLY
+from joulefed.deployment.certificates import get_serial
 from joulefed.protocol.codec import decode_reply
 from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.messages import Accepted, Connected
 from joulefed.protocol.outcomes import ErrorCode
 from joulefed.protocol.streams import PEER_PROTOCOL_NAME, ForwardedRequest
+from joulefed.supervisor.certificate_files import load_certificates
 from joulefed.tls import create_client_context
 from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
 from tests.support.messages import CONNECT
@@ -72,3 +75,15 @@ async def test_owner_accepts_only_a_valid_gateway_identity_and_only_from_a_repli
         await forward_connect(cluster.client_config.tls),
     ]
     assert {reply.code for reply in replies} == {ErrorCode.FORBIDDEN}
+
+
+async def test_refused_replica_gets_no_rejection_to_pass_on_to_a_gateway(cluster, operator, owner, tmp_path):
+    tls = cluster.authority.issue_certificate(tmp_path, Role.REPLICA, "removed", host=owner.host)
+    await operator.revoke_certificates([get_serial(load_certificates(tls.certificate)[0])])
+    await operator.get_fleet()  # The owner reads the revocation.
+    stream = PeerStream(create_client_context(tls, [PEER_PROTOCOL_NAME]), owner.get_worker_url(0))
+    request = ForwardedRequest(Identity(Role.GATEWAY, "g2", "farm", "abc"), CONNECT)
+    try:
+        assert decode_reply(await stream.exchange(msgspec.msgpack.encode(request), 60.0)) == UNAVAILABLE_REPLY
+    finally:
+        stream.close()

@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import partial
 from http import HTTPStatus
 from typing import Any
@@ -31,7 +32,7 @@ from joulefed.errors import InputError, JoulefedError, UnavailableError, transla
 from joulefed.protocol.endpoints import GATEWAY_PATH, STREAM_PROTOCOL_NAME, Endpoint
 from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.membership import Membership
-from joulefed.protocol.messages import Rejected
+from joulefed.protocol.messages import Rejected, Retry
 from joulefed.protocol.operator import GatewayGenerations
 from joulefed.protocol.outcomes import ErrorCode
 from joulefed.protocol.streams import HANDSHAKE_TIMEOUT_S, PEER_PROTOCOL_NAME
@@ -130,8 +131,11 @@ class Server:
         try:
             sender = self._access.authorize_stream(transport, role)
         except AccessDeniedError as error:
-            rejection = Rejected(ErrorCode.FORBIDDEN, str(error))
-            return GatewayStream(lambda _, send_reply, __: send_reply(rejection), lambda _: None)
+            reply: Rejected | Retry = Rejected(ErrorCode.FORBIDDEN, str(error))
+            with suppress(AccessDeniedError):
+                if self._access.get_identity(transport).role is role is Role.REPLICA:
+                    reply = UNAVAILABLE_REPLY  # A removed replica passes it on to an unrevoked gateway.
+            return GatewayStream(lambda _, send_reply, __: send_reply(reply), lambda _: None)
         stream_type = GatewayStream if role is Role.GATEWAY else ForwardingStream
         stream = stream_type(
             partial(self._submit_message, sender),
