@@ -1,5 +1,7 @@
 """Rule 1 of the start gate, with fake peers."""
 
+import os
+import socket
 from contextlib import nullcontext
 from unittest.mock import AsyncMock, Mock
 
@@ -9,7 +11,9 @@ from msgspec.structs import replace
 
 from joulefed.errors import UnavailableError
 from joulefed.storage.etcd_records import Header, KeyRange, Record
+from joulefed.supervisor.etcd import transfer
 from joulefed.supervisor.etcd.data import UnknownPositionError
+from joulefed.supervisor.etcd.member import EtcdMember
 from joulefed.supervisor.start_gate import etcd_driver
 from joulefed.supervisor.start_gate.client import PeerStatuses
 from joulefed.supervisor.start_gate.gate import Disk, GateState, Phase, Signal, apply_event
@@ -56,7 +60,7 @@ def test_founder_without_usable_data_does_not_advise_a_vouch():
 async def test_each_timeout_of_a_rebuild_doubles_the_poll_count_of_the_next_catch_up(monkeypatch):
     monkeypatch.setattr(etcd_driver, "PEER_POLL_INTERVAL_S", 0.0)
     statuses = PeerStatuses(dict.fromkeys(MEMBERSHIP.addresses[1:], Phase.SERVING))
-    driver, poll_counts = Mock(_join_timeout_count=0, _check_etcd_peers=AsyncMock()), []
+    driver, poll_counts = Mock(_join_timeout_count=0, _transfer=None, _check_etcd_peers=AsyncMock()), []
     for phase in [Phase.STARTING] * 2 + [Phase.JOINING] * 5 + [Phase.STARTING]:
         driver.state, driver.poll_peers = GateState(0, phase), AsyncMock(return_value=statuses)
         assert await etcd_driver.EtcdGateDriver._watch_peers(driver) is Signal.ETCD_FAILED
@@ -64,17 +68,53 @@ async def test_each_timeout_of_a_rebuild_doubles_the_poll_count_of_the_next_catc
     assert poll_counts == [20, 20, 20, 40, 80, 160, 320, 320]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug-slow-rebuild-restarts-without-end")
-async def test_rebuild_continues_while_the_raft_index_advances(monkeypatch):
-    monkeypatch.setattr(etcd_driver, "PEER_POLL_INTERVAL_S", 0.0)
+@pytest.mark.parametrize(
+    (
+        "read_bytes_per_s",
+        "written_bytes_per_s",
+        "transfer_s",
+        "expected_poll_count",
+        "expected_restart_polls",
+    ),
+    [
+        pytest.param(125_000, 125_000, 400, 420, [], id="snapshot"),
+        pytest.param(125_000, 5_000, 400, 420, [20, 60, 140, 300], id="copies"),
+        pytest.param(15_000, 15_000, 400, 20, [], id="heartbeats"),
+        pytest.param(125_000, 125_000, 10**6, 3620, [], id="endless"),
+    ],
+)
+async def test_rebuild_continues_while_its_learner_receives_data(
+    monkeypatch,
+    read_bytes_per_s,
+    written_bytes_per_s,
+    transfer_s,
+    expected_poll_count,
+    expected_restart_polls,
+):
+    """Each poll takes 1 s, and the learner stalls after `transfer_s`."""
+
+    def measure_io_bytes():
+        duration_s = min(driver.poll_peers.await_count, transfer_s)
+        return read_bytes_per_s * duration_s, written_bytes_per_s * duration_s
+
     statuses = PeerStatuses(dict.fromkeys(MEMBERSHIP.addresses[1:], Phase.SERVING))
-    driver, transfer_poll_count = Mock(_join_timeout_count=10, _check_etcd_peers=AsyncMock()), 400
+    driver, restart_polls = Mock(_join_timeout_count=0, _check_etcd_peers=AsyncMock()), []
     driver.state, driver.poll_peers = GateState(0, Phase.JOINING), AsyncMock(return_value=statuses)
-
-    async def fetch_status(path, body):
-        raft_index = str(min(driver.poll_peers.await_count, transfer_poll_count))
-        return {"raftIndex": raft_index, "raftAppliedIndex": raft_index}
-
-    driver._admin.own_store.call_api = fetch_status
+    monkeypatch.setattr(etcd_driver, "PEER_POLL_INTERVAL_S", 0.0)
+    monkeypatch.setattr(transfer, "time", Mock(monotonic=lambda: driver.poll_peers.await_count))
+    member = Mock(measure_io_bytes=measure_io_bytes)
+    member.discard_queued_messages = lambda: restart_polls.append(driver.poll_peers.await_count)
+    driver._transfer = transfer.TransferMonitor(member)
     assert await etcd_driver.EtcdGateDriver._watch_peers(driver) is Signal.ETCD_FAILED
-    assert driver.poll_peers.await_count > transfer_poll_count
+    assert (driver.poll_peers.await_count, restart_polls) == (expected_poll_count, expected_restart_polls)
+
+
+def test_io_bytes_of_a_member_include_its_sockets():
+    member, (sender, receiver) = Mock(_process=Mock(pid=os.getpid())), socket.socketpair()
+    with sender, receiver:
+        earlier_read_bytes, earlier_written_bytes = EtcdMember.measure_io_bytes(member)
+        sent_bytes = os.write(sender.fileno(), bytes(20_000))  # Go uses these system calls for sockets too.
+        received_bytes = len(os.read(receiver.fileno(), sent_bytes))
+        read_bytes, written_bytes = EtcdMember.measure_io_bytes(member)
+    assert read_bytes >= earlier_read_bytes + received_bytes
+    assert written_bytes >= earlier_written_bytes + sent_bytes

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Mapping
+from pathlib import Path
 from typing import NoReturn
 
 import structlog
@@ -86,6 +87,19 @@ class EtcdMember:
         """
         if not serials <= self.refused_serials:
             self._request_restart("restarting_etcd_for_revocation")
+
+    def discard_queued_messages(self) -> None:
+        """Restart the process on its data, as `close_connections` does, which empties the leader's queue."""
+        self._request_restart("restarting_etcd_for_transfer")
+
+    def measure_io_bytes(self) -> tuple[int, int]:
+        """Return the bytes that the process has read and written, on sockets and files; 0 if unknown."""
+        if self._process is not None:
+            with contextlib.suppress(OSError, KeyError):
+                words = Path(f"/proc/{self._process.pid}/io").read_text().split()
+                counters = dict(zip(words[::2], words[1::2], strict=False))
+                return int(counters["rchar:"]), int(counters["wchar:"])
+        return 0, 0
 
     def add_expiries(self, expiries_unix_s: frozenset[int]) -> None:
         if not expiries_unix_s <= self.expiries_unix_s:

@@ -46,6 +46,7 @@ from joulefed.supervisor.etcd.comparison import compare_members, may_copy_databa
 from joulefed.supervisor.etcd.data import UnknownPositionError
 from joulefed.supervisor.etcd.leadership import watch_leader
 from joulefed.supervisor.etcd.member import EtcdMember
+from joulefed.supervisor.etcd.transfer import TransferMonitor
 from joulefed.supervisor.members.steps import is_stored_on_majority
 from joulefed.supervisor.start_gate import gate
 from joulefed.supervisor.start_gate.client import GateClient, GateStatus, Grant, PeerStatuses, PositionReport
@@ -67,8 +68,10 @@ PEER_POLL_INTERVAL_S = 1.0
 IDLE_POLL_DIVISOR = 10  # With a quorum, the peers are polled only to pass on the member list.
 # Counted in polls, not in seconds, so that a paused or partitioned replica keeps its permission to run.
 MAX_CATCH_UP_POLL_COUNT = 20
-# A rebuild starts from nothing, so on a slow network each would time out. Each timeout doubles that count.
+# A rebuild starts from nothing, so that count restarts while it receives data, and doubles at each timeout.
 MAX_CATCH_UP_DOUBLING_COUNT = 4
+# Input is no proof of progress, and a learner keeps every other replica from joining.
+MAX_TRANSFER_POLL_COUNT = 3600
 SERVING_STOP_POLL_COUNT = 2  # After one poll, a peer's grant may still be in flight.
 STARTING_STOP_POLL_COUNT = 6  # With fewer etcd voters than replicas, a minority needs time to elect a leader.
 REINSPECT_INTERVAL_S = 20.0
@@ -99,6 +102,7 @@ class EtcdGateDriver(GateDriver):
         super().__init__(config, workers, self._admin.own_store)
         self.revoked_serials = member.read_revoked_serials()  # Until etcd has a quorum.
         self._failed_grant_count = self._unknown_count = self._join_timeout_count = 0
+        self._transfer: TransferMonitor | None = None  # During a rebuild.
         self._inspected_at_s = 0.0
         self._failing_since_s = math.inf
         self._inspected_disk = Disk()
@@ -107,6 +111,8 @@ class EtcdGateDriver(GateDriver):
         self._vouch_command = f"joulefed cluster vouch --config {shlex.quote(str(config_path))}"
 
     async def run_phase(self, state: GateState) -> Event:
+        # Not for STARTING: the leader may repeat entries forever to a member with an old log.
+        self._transfer = TransferMonitor(self._member) if state.phase is Phase.JOINING else None
         if state.phase in (Phase.STARTING, Phase.JOINING):
             self._known_position, self._unknown_count = None, 0
         if state.phase is not Phase.INSPECTING:  # It may still run until the inspection has stopped it.
@@ -495,6 +501,8 @@ class EtcdGateDriver(GateDriver):
             serving_peers = statuses.select_replicas(Phase.SERVING)
             can_restart = None not in phases or self._is_peer_majority(serving_peers)
             catch_up_poll_count = catch_up_poll_count + 1 if can_restart and not is_serving else 0
+            if self._transfer and poll_index < MAX_TRANSFER_POLL_COUNT and self._transfer.poll_transfer():
+                catch_up_poll_count = 0
             if catch_up_poll_count >= MAX_CATCH_UP_POLL_COUNT * 2**doubling_count:
                 if self.state.phase is Phase.JOINING:
                     self._join_timeout_count += 1
