@@ -92,6 +92,11 @@ def test_import_waits_for_the_writer_of_an_unterminated_line(
     assert ("skipped the last line" in capsys.readouterr().err) == is_skipped
 
 
+def test_error_names_the_skipped_line_if_it_has_the_only_row(import_text):
+    with Path("export.csv").open("a"), pytest.raises(InputError, match=r"no rows.*skipped the last line"):
+        import_text(HEADER + "station,1750000000,10,50")
+
+
 def test_missing_or_implausible_value_never_replaces_a_stored_one(import_text, capsys):
     import_text(HEADER + "".join(f"station,175000000{index},1{index},50\n" for index in range(3)))
     rows = ["1750000000,#N/A,#N/A", "1750000001,,60", "1750000002,-9999,-9999", "1750000003,,"]

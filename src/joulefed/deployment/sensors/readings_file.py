@@ -46,8 +46,7 @@ class ReadingsFile:
 
     def import_rows(self) -> dict[str, Readings]:
         """Store and return the readings. A missing or implausible value never replaces a usable one."""
-        self._content = read_complete_lines(self.path, self.notes)
-        by_sensor, changed_count = self._remove_later_rows(self._load_rows(allow_skipped_times=False)), 0
+        by_sensor, changed_count = self._remove_later_rows(self._load_complete_rows()), 0
         with self._store:
             for sensor_id, readings in by_sensor.items():
                 stored = self._read_stored_values(sensor_id, readings)
@@ -75,6 +74,18 @@ class ReadingsFile:
         with self._store:
             deleted_count = self._store.delete_readings(by_sensor)
         return deleted_count, _count_rows(by_sensor)
+
+    def _load_complete_rows(self) -> dict[str, Readings]:
+        """A skipped last line can be the cause of an error, after which no note is printed."""
+        line_notes: list[str] = []
+        self._content = read_complete_lines(self.path, line_notes)
+        self.notes += line_notes
+        try:
+            return self._load_rows(allow_skipped_times=False)
+        except InputError as error:
+            if not line_notes:
+                raise
+            raise InputError("; ".join([str(error), *line_notes])) from error
 
     def _load_rows(self, allow_skipped_times: bool) -> dict[str, Readings]:
         """A retired device may be broken, so its invalid rows must not refuse those of enrolled sensors."""
