@@ -10,5 +10,5 @@ Status: fixed
   - Always writing the key, which sensors of earlier releases refuse.
   - A further element in the check-in's reply. Firmware that follows the published CDDL refuses it, and the first check-in already carries readings.
   - Remembering the file's first farm, which may be the wrong one.
-- **Cost:** One small exchange per start of such a sensor. A file whose `farm_id` is another name for the sensor's own farm now needs that name in the configuration. A gateway of an earlier release answers 4.04, and the file is then read as before, until the sensor restarts.
+- **Cost:** One small exchange per start of such a sensor. A file whose `farm_id` is another name for the sensor's own farm now needs that name in the configuration. A gateway of an earlier release answers 4.04, and the file is then read as before, [until its upgrade](bug-sensor-ignores-upgraded-gateways-farm.md).
 - **Test:** `tests/deployment/sensors/test_shared_readings.py::test_file_that_is_replaced_by_that_of_another_farm_is_not_read`, `tests/sensor/test_device.py::test_file_is_sent_unless_the_gateway_names_another_farm`

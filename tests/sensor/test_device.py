@@ -13,6 +13,7 @@ from joulefed.protocol.sensor_keys import Algorithm
 from joulefed.protocol.sensor_messages import CheckInRequest, JobState, JobStatus
 from joulefed.protocol.settings import ModelSettings
 from joulefed.sensor.config import FileSensorConfig
+from joulefed.sensor.device import Sensor
 from joulefed.sensor.file_hardware import FileHardware
 from tests.support.gateway_farm import MODEL, PROFILE, TRAINER, get_secret
 from tests.support.scripted_hardware import ScriptedHardware
@@ -247,3 +248,26 @@ async def test_file_is_sent_unless_the_gateway_names_another_farm(
     await wait_until(lambda: check_ins)
     recent = check_ins[0].recent_readings
     assert (len(decode_readings(recent, 2).times_s) if recent else 0) == expected_count
+
+
+async def test_sensor_asks_for_the_farm_again_after_the_upgrade_of_its_gateway(farm, monkeypatch):
+    async def count_rows_after_check_ins():
+        for _ in range(2):  # The first shows that the gateway has restarted.
+            await sensor._check_in()
+        return len(decode_readings(hardware.read_readings(), 2).times_s)
+
+    await farm.start_gateway()
+    path = farm.directory / "readings.csv"
+    path.write_text("farm_id,time,temperature_c,humidity_percent\nother,2025-06-01T00:00Z,19,80\n")
+    config = FileSensorConfig(
+        **asdict(farm.create_sensor_config("a")), readings_file=path, state_file=path.with_suffix(".state")
+    )
+    sensor = Sensor(config, hardware := FileHardware(config, TRAINER), farm.transport, TRAINER)
+    sensor._boot_device()
+    with monkeypatch.context() as patch:  # As in release 0.3.0.
+        patch.delitem(resources._REQUEST_TYPES, ("v1", "farm"))
+        assert await count_rows_after_check_ins() == 1
+    assert await count_rows_after_check_ins() == 1  # No further request until a restart.
+    await farm.stop_device()
+    await farm.start_gateway()
+    assert await count_rows_after_check_ins() == 0

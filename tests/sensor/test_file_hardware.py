@@ -140,6 +140,27 @@ def test_only_row_of_a_new_export_is_read_once_the_file_is_unchanged(tmp_path, m
     assert read_rows(hardware) == {1750000000: 5}
 
 
+@pytest.mark.parametrize("mode", ["r", "a"])
+def test_only_row_is_read_if_each_replacement_omits_the_newline(tmp_path, mode):
+    hardware, header = create_hardware(tmp_path), "time,sensor_id,level\n1750000000,b,1\n"
+    with (tmp_path / "readings.csv").open(mode):
+        for line, expected in (
+            ("1750000000,a,5", {}),
+            ("1750000600,a,6", {1750000600: 6}),
+            ("1750000600,a,6", {1750000600: 6}),
+            ("1750001200,a,7\n", {1750001200: 7}),
+            ("1750001800,a,-9", {}),
+        ):
+            assert write_and_read_rows(hardware, tmp_path, header + line, age_s=0) == expected
+
+
+def test_only_row_after_the_rotation_of_a_growing_file_is_not_read(tmp_path):
+    hardware = create_hardware(tmp_path)
+    for lines in ("1750000000,5\n", "1750000000,5\n1750000600,6"):
+        assert write_and_read_rows(hardware, tmp_path, "time,level\n" + lines, age_s=0) == {1750000000: 5}
+    assert write_and_read_rows(hardware, tmp_path, "time,level\n1750001200,-9", age_s=0) == {}
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-paused-writer-leaves-incomplete-line.md"
 )

@@ -91,6 +91,7 @@ class Sensor:
         self._relay_gateway_id: str | None = None
         self._cursors = UploadCursors(len(self._trainer.channel_names))
         self._basic_gateway_ids: set[str] = set()  # They have refused the optional fields since their start.
+        self._farmless_gateway_ids: set[str] = set()  # They have refused /v1/farm since their start.
         self._min_version = 0
         self._schedule = RoundSchedule()
         self._declared_profile: SensorProfile | None = None
@@ -167,11 +168,13 @@ class Sensor:
         try:
             return (await send_request(self._get_channel(gateway_id), FarmRequest(), FarmReply)).farm_id
         except InputError:  # Releases before 0.4.0 answer 4.04.
+            self._farmless_gateway_ids.add(gateway_id)
             return None
 
     async def _send_check_in(self, gateway_id: str, goodput_bps: dict[str, float]) -> CheckInReply:
-        if self._shared_source and self._shared_source.needs_farm_id():
-            self._shared_source.set_farm_id(await self._fetch_farm_id(gateway_id))
+        source = self._shared_source
+        if source and gateway_id not in self._farmless_gateway_ids and source.needs_farm_id():
+            source.set_farm_id(await self._fetch_farm_id(gateway_id))
         recent_readings = self._hardware.read_recent_readings()  # Retries and polls can outlast many rounds.
         measurement = self._hardware.measure_energy()
         profile = self._hardware.get_profile()
@@ -342,6 +345,7 @@ class Sensor:
 
     async def _record_rekey(self, gateway_id: str, key_generation: int) -> None:
         self._basic_gateway_ids.discard(gateway_id)  # It has restarted, so it may have been upgraded.
+        self._farmless_gateway_ids.discard(gateway_id)
         generations = self._state.key_generations
         if key_generation > generations.get(gateway_id, 0):
             self._state = replace(self._state, key_generations=generations | {gateway_id: key_generation})

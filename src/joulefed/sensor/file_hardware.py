@@ -57,9 +57,10 @@ class FileHardware:
         self._saved_times_s: Times | None = None  # `_corrected_times_s` at the last `save_state`.
         self._content = b""  # Of the last valid file.
         self._is_newline_required = False
+        self._is_newline_omitted = False
         self._is_writer_awaited = False  # The last line is left out until the file's writer has finished.
         self._farm_id = config.farm_id  # Otherwise the gateway's, if it has named one.
-        self._is_farm_id_final = config.farm_id is not None
+        self._has_farm_reply = False
         self._file_farm_ids: set[str] = set()  # Normalized. A valid file has at most one.
         self._readings = self._load_readings()
 
@@ -122,12 +123,12 @@ class FileHardware:
         return encode_readings(Readings(times_s[rows], values[rows]))
 
     def needs_farm_id(self) -> bool:
-        if not self._is_farm_id_final:
+        if self._farm_id is None:
             self._reload_readings()
-        return not self._is_farm_id_final and bool(self._file_farm_ids)
+        return self._farm_id is None and bool(self._file_farm_ids)
 
     def set_farm_id(self, farm_id: str | None) -> None:
-        self._farm_id, self._is_farm_id_final = farm_id, True
+        self._farm_id, self._has_farm_reply = farm_id, True
 
     def count_upload_bytes(self, gateway_id: str, payload_bytes: int) -> int:
         return payload_bytes
@@ -165,20 +166,26 @@ class FileHardware:
         path = self._config.readings_file
         content = read_content(path)
         is_newline_required, is_terminated = self._requires_newline(content), content.endswith(LINE_BREAKS)
-        is_awaited = not (is_terminated or is_newline_required) and is_being_written(path, MIN_FILE_AGE_S)
+        is_undecided = not (is_terminated or is_newline_required)
+        is_newline_omitted = is_undecided and self._omits_newline(content)
+        is_awaited = is_undecided and is_being_written(path, MIN_FILE_AGE_S)
         lines = remove_unterminated_line(content) if is_newline_required or is_awaited else content
         try:
             readings = self._parse_readings(lines)
         except InputError:
             if not is_awaited:
                 raise
-            readings = self._parse_readings(content).select_range(0, 0)  # That line has the only row.
+            readings = self._parse_readings(content)  # That line has the only row.
+            if is_newline_omitted:  # The next replacement can come before MIN_FILE_AGE_S, every time.
+                lines, is_awaited = content, False
+            else:
+                readings = readings.select_range(0, 0)
         if len(lines) < len(content):
             logger.info("last_line_awaits_newline", readings_file=str(path))
         elif not is_terminated:  # The line may be completed while the sensor is stopped.
             self._add_corrected_times(readings.times_s[-1:])
         self._content, self._is_newline_required = content, is_newline_required
-        self._is_writer_awaited = is_awaited
+        self._is_writer_awaited, self._is_newline_omitted = is_awaited, is_newline_omitted
         return readings
 
     def _parse_readings(self, content: bytes) -> Readings:
@@ -206,6 +213,13 @@ class FileHardware:
             return False
         next_byte = longer[len(shorter) : len(shorter) + 1]
         return self._is_newline_required or next_byte not in (b"", *LINE_BREAKS)
+
+    def _omits_newline(self, content: bytes) -> bool:
+        """Return True if the unterminated `content` has replaced a file that was unterminated too."""
+        if self._is_newline_required or self._content.endswith(LINE_BREAKS):
+            return False
+        shorter, longer = sorted((self._content, content), key=len)
+        return self._is_newline_omitted or not longer.startswith(shorter)
 
     def _record_corrections(self, readings: Readings) -> None:
         """Record the newest rows that have other values in `readings`, as a line that was incomplete has."""
@@ -239,7 +253,7 @@ class FileHardware:
     def _is_own_farm(self) -> bool:
         """Return False if the file names another farm, or any farm before the gateway has answered."""
         if self._farm_id is None:
-            return self._is_farm_id_final or not self._file_farm_ids
+            return self._has_farm_reply or not self._file_farm_ids
         if other_ids := self._file_farm_ids - {normalize_id(self._farm_id)}:
             logger.warning(
                 "readings_of_another_farm",

@@ -100,7 +100,7 @@ class SharedSourceHardware(Protocol):
     """The optional part of a SensorHardware whose source of readings can have those of another farm."""
 
     def needs_farm_id(self) -> bool:
-        """Called before each check-in."""
+        """Called before each check-in at a gateway that may name its farm."""
 
     def set_farm_id(self, farm_id: str | None) -> None:
         """Called with the gateway's answer, which is None for a release before 0.4.0."""
