@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** The timeout is 295 s. Requests can now overlap, so the page ignores a response that arrives after that of a later request.
 - **What failed first:** Rejected: one request at a time, since one that is lost would delay the next by its timeout.
 - **Cost:** Up to five connections per page. With responses that take over 30 s, the notice still appears between them, 90 s after the request.
-- **Test:** `tests/gateway/forecast/test_page.py::test_page_shows_a_slow_response_unless_it_has_shown_that_of_a_later_request`
+- **Test:** `tests/gateway/forecast/test_page.py::test_page_outlasts_a_stopped_gateway_and_refreshes_when_it_returns`

@@ -43,6 +43,20 @@ async def test_page_fits_a_phone_defines_its_terms_and_marks_old_data(page, tmp_
     await expect(page.get_by_text("out of date")).to_be_visible()
 
 
+async def check_page_shows_a_slow_response_unless_it_has_shown_that_of_a_later_request(page):
+    routes = asyncio.Queue()
+    await page.route("**", routes.put)
+    for _ in range(3):
+        await page.clock.fast_forward(61_000)
+    first, second, third = [await routes.get() for _ in range(3)]
+    for route, version, expected_version in ((first, 2, 2), (third, 4, 4), (second, 3, 4)):
+        body = render_forecast_page("hillside", Forecast(1751300000, version, PLOTS), is_probability=True)
+        async with page.expect_event("requestfinished"):
+            await route.fulfill(body=body, content_type="text/html")
+        await page.clock.run_for(1000)
+        await expect(page.locator("h1")).to_have_attribute("data-version", str(expected_version))
+
+
 async def test_page_outlasts_a_stopped_gateway_and_refreshes_when_it_returns(page, tmp_path):
     await page.clock.install()
     async with GatewayFarm(tmp_path) as farm:
@@ -63,25 +77,4 @@ async def test_page_outlasts_a_stopped_gateway_and_refreshes_when_it_returns(pag
         async with ForecastServer(replace(gateway._config, forecast_port=port), gateway).serve_forecast():
             await page.clock.run_for(60_000)
             await expect(page.get_by_text("west", exact=True)).to_be_visible()
-
-
-async def test_page_shows_a_slow_response_unless_it_has_shown_that_of_a_later_request(page):
-    routes = asyncio.Queue()
-
-    async def fulfill_route(route, version):
-        body = render_forecast_page("hillside", Forecast(1751300000, version, PLOTS), is_probability=True)
-        await route.fulfill(body=body, content_type="text/html")
-
-    await page.clock.install()
-    await page.route("**", routes.put)
-    navigation = asyncio.create_task(page.goto("http://127.0.0.1:8080/"))
-    await fulfill_route(await routes.get(), 1)
-    await navigation
-    for _ in range(3):
-        await page.clock.fast_forward(61_000)
-    first, second, third = [await routes.get() for _ in range(3)]
-    for route, version, expected_version in ((first, 2, 2), (third, 4, 4), (second, 3, 4)):
-        async with page.expect_event("requestfinished"):
-            await fulfill_route(route, version)
-        await page.clock.run_for(1000)
-        await expect(page.locator("h1")).to_have_attribute("data-version", str(expected_version))
+    await check_page_shows_a_slow_response_unless_it_has_shown_that_of_a_later_request(page)
