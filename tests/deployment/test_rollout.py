@@ -76,6 +76,39 @@ def test_repeated_installation_tells_a_stranded_gateway_of_the_new_replicas():
     assert MembershipCache(load_config(INSTALLED / "gateway.toml", AnyConfig)).membership == expected
 
 
+@pytest.mark.parametrize(
+    "is_enrolled_by_bundle",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-bundled-sensor-hides-rename.md"
+            ),
+        ),
+    ],
+)
+def test_installed_bundle_withholds_the_earlier_results_of_a_renamed_plot(capsys, is_enrolled_by_bundle):
+    def import_results(config_option, plot_id):
+        Path("scouting.csv").write_text(f"plot_id,date,value\n{plot_id},2025-06-10,1\n")
+        run_for_json("gateway", "observations", "import", "scouting.csv", config_option)
+
+    barn, shed = f"--config={INSTALLED}/gateway.toml", f"--config=shed/{INSTALLED}/gateway.toml"
+    install_bundle("north/barn")
+    install_bundle("north/shed", "--root=shed/root")
+    import_results(barn, "ridge")
+    if is_enrolled_by_bundle:
+        import_sensors("farm_id,sensor_id,plot_id\nnorth,s1,ridge")
+        install_bundle("north/barn", "--replace-sensors")
+    else:
+        Path("sensors.csv").write_text("sensor_id,plot_id\ns1,ridge")
+        run_for_json("sensor", "import", "sensors.csv", barn)
+    import_sensors("farm_id,sensor_id,plot_id\nnorth,s1,creek")
+    install_bundle("north/shed", "--root=shed/root", "--replace-sensors")
+    import_results(shed, "creek")
+    assert "jobs do not get the earlier results of 1 plot(s), such as 'creek'" in capsys.readouterr().err
+
+
 def test_repeated_installation_takes_new_credentials_and_keeps_the_farms_data():
     import_sensors("farm_id,sensor_id\nnorth,old")
     install_bundle("north/barn")

@@ -196,7 +196,7 @@ def _replace_sensors(bundle: GatewayConfig, sensors: list[SensorRecord], target:
             "repeat `joulefed sensor retire` or `sensor replace` for the bundle first"
         )
     with FarmStore(bundle.data_directory) as source:
-        retired_keys = source.read_retired_keys()
+        retired_keys, periods = source.read_retired_keys(), source.read_label_periods()
     target.remove_sensors(
         sensor.sensor_id for sensor in installed_sensors if sensor.key_digest in retired_keys
     )
@@ -204,4 +204,4 @@ def _replace_sensors(bundle: GatewayConfig, sensors: list[SensorRecord], target:
         sensor.sensor_id for sensor in sensors
     }
     target.remove_sensors(omitted_ids, retire_keys=False)
-    target.add_sensors(sensors)
+    target.add_sensors(sensors, periods)

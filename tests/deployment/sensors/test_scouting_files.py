@@ -21,6 +21,7 @@ from joulefed.isolation.loading import load_trainer
 from joulefed.learning.labels import LabelKey
 
 KEY_PATH = Path("office/farm.labels.key")
+PERIODS_PATH = Path("sensors/farm/label-periods.json")
 
 
 @pytest.fixture
@@ -341,17 +342,39 @@ def test_replacement_keeps_the_labels_of_an_unrecorded_rename(import_plot, is_re
     assert load_labels("spare")[0] in (expected, [])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-sensor-enrolled-after-import-hides-rename.md"
-)
+@pytest.mark.parametrize("is_replaced", [False, True])
+@pytest.mark.parametrize(("plot_id", "expected"), [("north", [10, 11]), ("creek", [11])])
 def test_replacement_detects_the_rename_of_a_plot_that_got_its_sensor_after_the_last_import(
-    import_sensors, import_observations
+    import_sensors, import_observations, run_command, is_replaced, plot_id, expected
 ):
+    if is_replaced:
+        import_sensors("a", s0="north")
     import_observations("a", rows=format_results("north", 10))
+    if is_replaced:
+        run_command("sensor", "replace", "s0", "s1")
+    else:
+        import_sensors("a", s1="north")
+    assert list_labeled_days("a") == {"north": [10]}
+    import_sensors("spare", s1=plot_id)
+    import_observations("spare", rows=format_results(plot_id, 10, 11))
+    assert list_labeled_days("spare") == {plot_id: expected}
+
+
+def test_sensor_directory_does_not_change_the_periods_of_a_gateway(import_sensors, import_observations):
     import_sensors("a", s1="north")
-    import_sensors("spare", s1="creek")
-    import_observations("spare", rows=format_results("creek", 10))
-    assert list_labeled_days("a")["north"] + list_labeled_days("spare")["creek"] != [10, 10]
+    import_observations("a", rows=format_results("north", 10))
+    PERIODS_PATH.write_text('{"by_sensor": {"s1": [[1750000000, "creek"]]}}')
+    import_sensors("a", s1="north")
+    assert list_labeled_days("a") == {"north": [10]}
+
+
+def test_damaged_file_of_periods_is_refused_before_a_sensor_changes(import_sensors):
+    import_sensors("a", s1="north")
+    expected = Path("sensors/farm/s1.toml").read_text()
+    PERIODS_PATH.write_text('{"by_sensor": {')
+    with pytest.raises(InputError, match=r"label-periods\.json is damaged"):
+        import_sensors("a", s1="creek")
+    assert Path("sensors/farm/s1.toml").read_text() == expected
 
 
 @pytest.mark.parametrize("first_value", [0, 1])

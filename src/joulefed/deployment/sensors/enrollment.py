@@ -75,7 +75,7 @@ class Enrollment:
             key_generation = generation
         elif key_generation < generation:
             raise InputError(f"key_generation={key_generation} is below the gateway's {generation}")
-        trainer = load_trainer(self._gateway.model)
+        trainer, periods = load_trainer(self._gateway.model), self.files.read_label_periods()
         retired_ids = [record.sensor_id for record in self._records.values() if self._is_retired(record)]
         for sensor_id in retired_ids:
             del self._records[sensor_id]
@@ -110,7 +110,8 @@ class Enrollment:
                 "their earlier readings: if a device has moved, retire it on its former plot instead"
             )
         self.files.store_configs(configs)
-        self._store.add_sensors(records.values())
+        self._store.add_sensors(records.values(), periods)
+        self.files.store_label_periods(self._store.read_label_periods())
         if moved_ids:
             self.notes += describe_withheld_results(self._gateway, self._store)
         return sum(row.sensor_id not in self._records for row in rows)
@@ -145,8 +146,11 @@ class Enrollment:
             if config.readings_file == self._get_default_readings_file(old_id):
                 config = replace(config, readings_file=self._get_default_readings_file(new_id))
         config = replace(config, plot_id=record.plot_id, blocks=record.blocks)
+        periods = self.files.read_label_periods()
         self.files.store_config(config)
-        self._store.add_sensors([self._build_record(config, record.key_generation, storage, record.is_mqtt)])
+        new_record = self._build_record(config, record.key_generation, storage, record.is_mqtt)
+        self._store.add_sensors([new_record], periods)
+        self.files.store_label_periods(self._store.read_label_periods())
         return self.retire_sensors([old_id])
 
     def retire_sensors(self, sensor_ids: Sequence[str]) -> list[str]:

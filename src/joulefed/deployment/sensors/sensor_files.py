@@ -2,16 +2,22 @@
 
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from urllib.parse import unquote
 
+import msgspec
+
 from joulefed.config import encode_config, load_config
 from joulefed.errors import InputError, JoulefedError, translate_errors
+from joulefed.gateway.store.database import inherit_directory_owner
+from joulefed.gateway.store.label_periods import LabelPeriods
 from joulefed.runtime.filenames import encode_file_name
 from joulefed.runtime.fsync import replace_file, sync_path
 from joulefed.sensor.config import FileSensorConfig
 
 WRITER_COUNT = 32
+PERIODS_FILE_NAME = "label-periods.json"
 
 
 class SensorFiles:
@@ -56,6 +62,24 @@ class SensorFiles:
         is_distinct = len({config.sensor_id.casefold() for config in configs}) == len(configs)
         with ThreadPoolExecutor(WRITER_COUNT if is_distinct else 1) as executor:
             list(executor.map(self.store_config, configs))
+
+    def read_label_periods(self) -> LabelPeriods:
+        """Return the periods of the last enrollment, which `<farm>.labels.json` may lack."""
+        if not (path := self.directory / PERIODS_FILE_NAME).exists():
+            return LabelPeriods()
+        with (
+            translate_errors(OSError, path),
+            translate_errors(
+                (msgspec.DecodeError, UnicodeError), f"{path} is damaged, so restore or remove it"
+            ),
+        ):
+            return msgspec.json.decode(path.read_bytes(), type=LabelPeriods)
+
+    def store_label_periods(self, periods: LabelPeriods) -> None:
+        if periods != self.read_label_periods():
+            with suppress(OSError):  # An import of unchanged sensors from a read-only directory succeeds.
+                replace_file(path := self.directory / PERIODS_FILE_NAME, msgspec.json.encode(periods))
+                inherit_directory_owner(path)
 
     def retire_config(self, sensor_id: str) -> None:
         """Rename the sensor's file, if it has one, so that no later import enrolls its secret again."""

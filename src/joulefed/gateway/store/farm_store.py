@@ -163,7 +163,9 @@ class FarmStore:
     def __exit__(self, *_: object) -> None:
         self._database.close()
 
-    def add_sensors(self, sensors: Iterable[SensorRecord]) -> None:
+    def add_sensors(
+        self, sensors: Iterable[SensorRecord], fallback_periods: LabelPeriods | None = None
+    ) -> None:
         """Enroll `sensors`, replacing the records that have the same `sensor_id`."""
         rows, sensors = [], list(sensors)
         for sensor in sensors:
@@ -186,7 +188,9 @@ class FarmStore:
             plot_ids = _get_plot_ids(enrolled.values())
             retirements.rename_plots(connection, plot_ids, plot_ids | _get_plot_ids(sensors))
             label_periods.update_periods(connection, plot_ids)
-            label_periods.update_periods(connection, plot_ids | _get_plot_ids(sensors))
+            label_periods.update_periods(
+                connection, plot_ids | _get_plot_ids(sensors), fallback=fallback_periods
+            )
             connection.executemany(
                 "INSERT INTO sensors VALUES (?, ?, ?, FALSE) "
                 "ON CONFLICT (sensor_id) "

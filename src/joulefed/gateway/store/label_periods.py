@@ -36,7 +36,7 @@ class LabelPeriods(msgspec.Struct):
     withheld_until_s: dict[str, Counter] = {}
 
     def add_periods(self, shared: "LabelPeriods") -> None:
-        """Merge the periods of the farm's other gateways, which take precedence."""
+        """Merge the periods of `shared`, which take precedence."""
         for sensor_id, periods in shared.by_sensor.items():
             self.by_sensor[sensor_id] = _join_periods([*periods, *self.by_sensor.get(sensor_id, ())])
         for key, end_s in shared.withheld_until_s.items():
@@ -105,11 +105,15 @@ def read_periods(connection: sqlite3.Connection) -> LabelPeriods:
 
 
 def update_periods(
-    connection: sqlite3.Connection, plot_ids: Mapping[str, str], shared: LabelPeriods | None = None
+    connection: sqlite3.Connection,
+    plot_ids: Mapping[str, str],
+    shared: LabelPeriods | None = None,
+    fallback: LabelPeriods | None = None,
 ) -> None:
     """Store the periods of the present observations. `plot_ids` has the plot id of each enrolled sensor id.
 
     Call this after a change of either, and also before it, because earlier releases stored no periods.
+    The periods of `shared` take precedence over the stored ones, and those over the ones of `fallback`.
     """
     newest_times_s: dict[str, int] = defaultdict(int)
     for plot_id, time_s in connection.execute(  # The later time covers an import in any time zone.
@@ -117,11 +121,11 @@ def update_periods(
     ):
         key = normalize_id(plot_id)
         newest_times_s[key] = max(newest_times_s[key], time_s)
-    periods = read_periods(connection)
-    stored_rows = _build_rows(periods)
-    periods.add_periods(shared or LabelPeriods())
+    periods, stored = LabelPeriods(), read_periods(connection)
+    for source in (fallback, stored, shared):
+        periods.add_periods(source or LabelPeriods())
     periods.extend_periods(plot_ids, newest_times_s)
-    rows = _build_rows(periods)
+    rows, stored_rows = _build_rows(periods), _build_rows(stored)
     connection.executemany(f"DELETE FROM label_periods WHERE ({COLUMNS}) = (?, ?, ?)", stored_rows - rows)
     connection.executemany("INSERT INTO label_periods VALUES (?, ?, ?)", rows - stored_rows)
 
