@@ -17,5 +17,7 @@ Status: fixed
   A skip needs the other gateway to acknowledge uplinks, which is rare under such a load. So of three more runs with only 30 s of overload, two separated after it.
   A single gateway kept its id while a proxy closed its session's connection every 7.5 s: at full speed, stopped for 92% of the time, with QoS 0, and with an overflowing broker queue. It stored every uplink in the first two.
 - **What failed first:** Two changes were rejected without a run. Counting closures ahead of the SUBACK could abandon a backlog. A longer interval would take more bad links for clones.
-- **Cost:** Up to 200,000 more hashes in memory after a closure. A broker that drops the oldest uplinks of a full queue during three reconnections would look like a clone; Mosquitto drops the newest.
+- **Cost:** Up to 200,000 more hashes in memory after a closure. A queue that overflows during three reconnections, while the control connection stays up, can look like a clone.
+  With Mosquitto, which drops the newest uplinks, that also needs silence between the bursts. In the independent test of this fix, a single gateway took a new id with bursts of 150 and `max_queued_messages 100`, and stored every uplink.
+  It kept its id with the guide's 100000, and through nine restarts of the broker, nine crashes and nine half-open connections.
 - **Test:** `tests/gateway/mqtt/test_takeover.py::test_slow_clone_is_recognized_by_the_uplinks_that_it_takes`. It replaces a test without any uplinks, whose closures a bad link would also cause.
