@@ -52,8 +52,8 @@ def parse_replica_address(text: str, default_name: str) -> ReplicaAddress:
     with translate_errors(ValueError, f"replica {text[:MAX_ADDRESS_LENGTH]!r}"):
         if name and not re.match(REPLICA_NAME_PATTERN, name):
             raise ValueError("the name must have at most 64 letters, digits, hyphens and underscores")
-        parts = urlsplit(f"//{location}")
-        if not LOCATION_PATTERN.fullmatch(location) or not parts.hostname or parts.port == 0:
+        parts = urlsplit(f"//{location}") if LOCATION_PATTERN.fullmatch(location) else None
+        if not parts or not parts.hostname or parts.port == 0:
             raise ValueError("expected [NAME=]HOST[:PORT], with an IPv6 host in brackets")
         host = parts.hostname
         if not DNS_NAME_PATTERN.fullmatch(host) and ipaddress.ip_address(host).is_unspecified:
