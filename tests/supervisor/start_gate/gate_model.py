@@ -57,8 +57,23 @@ class Exploration(NamedTuple):
     unrecoverable_states: list[World]  # States from which fault-free steps never make all replicas serve.
 
 
+@functools.cache
+def intern_replica(replica: Replica) -> Replica:
+    """Return the first equal object. Its hash is cached, and tuples compare it by identity."""
+    return replica
+
+
+@functools.cache
+def replace_fields(replica: Replica, **changes: object) -> Replica:
+    return intern_replica(replace(replica, **changes))
+
+
+def set_replica(world: World, index: int, replica: Replica) -> World:
+    return (*world[:index], replica, *world[index + 1 :])
+
+
 def update_replica(world: World, index: int, **changes: object) -> World:
-    return (*world[:index], replace(world[index], **changes), *world[index + 1 :])
+    return set_replica(world, index, replace_fields(world[index], **changes))
 
 
 def read_disk(world: World, index: int) -> Disk:
@@ -81,7 +96,7 @@ def rescale_levels(replica: Replica, has_new_entry: bool) -> Replica:
         position = disk.position and replace(disk.position, term=min(disk.position.term, LAGGING))
         return replace(disk, position=position)
 
-    return replace(
+    return replace_fields(
         replica,
         log=COMPLETE if has_new_entry else min(replica.log, LAGGING),
         gate=replace(replica.gate, disk=lower_position(replica.gate.disk)),
@@ -106,7 +121,18 @@ def drop_void_tokens(world: World, holder: int) -> World:
 
 
 def clear_reports(world: World) -> World:
-    return tuple(replace(replica, report=None) if replica.report else replica for replica in world)
+    return tuple([replace_fields(replica, report=None) if replica.report else replica for replica in world])
+
+
+def restart_generation(replica: Replica, state: GateState) -> Replica:
+    """Drop what names the old generation, which keeps the counter at 0 and the model finite."""
+    report = replica.report and (replica.report[0], False)
+    return replace_fields(replica, gate=state, permissions=frozenset(), report=report)
+
+
+def insert_restarted_replica(world: World, index: int, replica: Replica) -> World:
+    world = drop_void_tokens(set_replica(world, index, replica), index)
+    return clear_reports(world) if index == COLLECTOR else world
 
 
 @dataclass
@@ -126,6 +152,7 @@ class GateModel:
 
     def __post_init__(self) -> None:
         self.apply_event = functools.cache(self.apply_event)
+        self._deliver_event = functools.cache(self._deliver_event)
 
     def explore_after_clean_stop(self) -> Exploration:
         serving = (Replica(GateState(0, Phase.SERVING), is_running=True),) * 3
@@ -152,10 +179,14 @@ class GateModel:
         return Exploration(state_count, list(predecessors))
 
     def _send_event(self, world: World, index: int, event: Event) -> World:
-        state = self.apply_event(world[index].gate, event, 0)
+        replica, has_new_generation = self._deliver_event(world[index], event)
+        return (insert_restarted_replica if has_new_generation else set_replica)(world, index, replica)
+
+    def _deliver_event(self, replica: Replica, event: Event) -> tuple[Replica, bool]:
+        state = self.apply_event(replica.gate, event, 0)
         if state.generation == 0:
-            return update_replica(world, index, gate=state)
-        return self._begin_generation(world, index, normalize_state(state))
+            return replace_fields(replica, gate=state), False
+        return restart_generation(replica, normalize_state(state)), True
 
     def _send_permission(self, world: World, index: int, signal: Signal) -> World:
         state = self.apply_event(world[index].gate, signal, 0)
@@ -164,11 +195,7 @@ class GateModel:
         return update_replica(world, index, permissions=world[index].permissions | {normalize_state(state)})
 
     def _begin_generation(self, world: World, index: int, state: GateState) -> World:
-        """Drop what names the old generation, which keeps the counter at 0 and the model finite."""
-        report = world[index].report and (world[index].report[0], False)
-        world = update_replica(world, index, gate=state, permissions=frozenset(), report=report)
-        world = drop_void_tokens(world, index)
-        return clear_reports(world) if index == COLLECTOR else world
+        return insert_restarted_replica(world, index, restart_generation(world[index], state))
 
     def _run_steps(self, world: World) -> Iterator[World]:
         for index in range(3):
