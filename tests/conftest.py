@@ -6,22 +6,27 @@ import os
 from pathlib import Path
 
 import pytest
+from xdist.scheduler import LoadFileScheduling
 
-# They take over a minute each, and are listed longest first. Started last, one would run on a single core.
+# These run clusters for half a minute or more, and are listed longest first.
 LONG_FILES = [
     "tests/faults/test_schedules.py",
-    "tests/deployment/test_upgrade.py",
     "tests/supervisor/test_supervisor.py",
-    "tests/faults/test_planted_bugs.py",
+    "tests/deployment/test_upgrade.py",
     "tests/supervisor/test_untrusted_members.py",
+    "tests/faults/test_planted_bugs.py",
     "tests/deployment/test_guides.py",
-    "tests/end_to_end/test_rounds.py",
-    "tests/end_to_end/test_lifecycle.py",
-    "tests/end_to_end/test_grower_guides.py",
     "tests/deployment/test_members.py",
+    "tests/end_to_end/test_grower_guides.py",
+    "tests/end_to_end/test_rounds.py",
+    "tests/deployment/test_repeated_restores.py",
+    "tests/dashboard/test_dashboard.py",
+    "tests/end_to_end/test_lifecycle.py",
+    "tests/deployment/test_outdated_pilot.py",
     "tests/supervisor/etcd/test_etcd_admin.py",
-    "tests/supervisor/start_gate/test_gate.py",
-    "tests/supervisor/start_gate/test_cluster_lives.py",
+    "tests/deployment/test_access_matrix.py",
+    "tests/coordinator/worker/test_failover.py",
+    "tests/compatibility/test_release_fixtures.py",
 ]
 # No other test runs beside these. A stage of this schedule needs over 60 s of CPU time, and may take 120 s.
 EXCLUSIVE_FILES = ["tests/faults/test_restore_schedule.py"]
@@ -31,6 +36,26 @@ _CPU_LOCK = pytest.StashKey()
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 # joulefed trusts only configured authorities, but importing aiohttp parses the system's in every process.
 os.environ["SSL_CERT_FILE"] = os.devnull
+os.environ["PYTHONPATH"] = os.pathsep.join(
+    filter(None, [str(Path(__file__).parent / "support/startup"), os.environ.get("PYTHONPATH")])
+)
+
+
+class TwoEndedScheduling(LoadFileScheduling):
+    """Gives the first worker the files from the end of the queue, and the others those from its start.
+
+    Fewer clusters then run at once. A cluster uses CPU for as long as it runs, also while it is starved.
+    """
+
+    def _assign_work_unit(self, node):
+        shared_files = [name for name in self.workqueue if name not in EXCLUSIVE_FILES]
+        if node.gateway.id == "gw0" and shared_files:
+            self.workqueue.move_to_end(shared_files[-1], last=False)
+        super()._assign_work_unit(node)
+
+
+def pytest_xdist_make_scheduler(config, log):
+    return TwoEndedScheduling(config, log) if config.getvalue("dist") == "loadfile" else None
 
 
 def pytest_collection_modifyitems(items):
