@@ -81,4 +81,6 @@ class DemoProcess:
     def run_command(self, *arguments: str | Path) -> dict[str, Any]:
         """Run an operator's command against the demo's cluster, and return its JSON."""
         options = ["--config", self.data_directory / "client.toml", "--json"]
-        return json.loads(subprocess.check_output([sys.executable, "-m", "joulefed", *arguments, *options]))
+        command = [sys.executable, "-m", "joulefed", *arguments, *options]
+        # Linux divides the CPU among sessions first. In pytest's, the command would compete with all workers.
+        return json.loads(subprocess.check_output(command, start_new_session=True))
