@@ -58,3 +58,44 @@ The machine's speed varied too much to measure the gain. The restored schedule w
 Turning the garbage collector off shortened the start gate's exploration from 53 to 49 CPU-seconds, which was not worth a setting.
 
 `GOMAXPROCS=1` for etcd saved nothing: `test_untrusted_members.py` took 88.5 CPU-seconds with and without it. `.ci/run` now installs the Python packages and runs mypy beside `apt-get`.
+
+## Before 0.4.0: the goal of 1,550 s is missed
+
+`.ci/run` took 1,731 s at 7c3ef5a and 2,139 s 78 commits later, of the 1,800 s that it may take. The machine's speed probably explains most of that: three long planner tests
+took 49 and 51 CPU-seconds at the two commits, side by side, and 32 on another machine. We did not compare the whole suite at the two commits.
+
+With five workers on four cores of a shared 32-core machine, the suite took 718 s, and the cores were idle for a tenth of it. Disk waits were 1%, so `syncfs` does not matter.
+
+| part | CPU-seconds |
+| --- | --- |
+| the pytest workers themselves | 761 |
+| 407 worker processes of replicas | 604 |
+| 345 supervisors | 411 |
+| 378 etcd processes | 267 |
+| commands, gateways, sensors and the rest | about 220 |
+
+| change | why | gain by itself |
+| --- | --- | --- |
+| `.ci/run` prefers Debian's Python 3.11.2 to pyenv's 3.11.7 | it has profile-guided optimization | the suite on two cores, side by side, one run each: 1,199 to 1,087 s |
+| one worker takes the short files, the others the long clusters | a starved cluster runs longer and uses more CPU, and daemons in pytest's session share one scheduler group | not isolated; on slowed cores with all changes, the deployment guide took 261 instead of 346 s |
+| replicas import neither `rich` nor `greenlet`, and workers collect no garbage during imports | structlog imports both if it can | a worker's imports: 0.81 to 0.71 s (medians of seven) |
+| the start gate's model caches its transitions | equal replicas were hashed and compared again and again | 46 to 32 CPU-seconds, for the same 308,130 states |
+| etcd and Mosquitto are installed beside mypy | they ran after it | not measured |
+
+To imitate the slow CI machine, a real-time process took about a third of each of two cores. pytest alone, side by side, one run each:
+
+| | tests | wall time, s | failures |
+| --- | --- | --- | --- |
+| before | 3,579 | 1,922 | three of `test_rounds.py` |
+| all changes | 3,593 | 1,779 | [a message that depends on Python's patch level](bug-address-error-omits-format.md), since corrected |
+
+The ratio is 0.93, which would turn 2,139 s into about 1,980. The cores were idle for 3% of the second run, so no other order can gain much.
+
+In the failure of `test_rounds.py`, `joulefed status` saw round 2 open, but the leader was killed only 4 s after the round's deadline. The command now has its own session, and so its own
+share of the CPU. We did not repeat the slowed run with that change.
+
+What did not help, or was not tried:
+
+- jemalloc, tcmalloc and huge pages were within the noise. conda-forge's Python was as fast as Debian's, and brings its own SQLite and OpenSSL.
+- A fork server could save most of the imports, about a fifth of all CPU time. It would change the parents and process groups on which the fault tests rely.
+- The longest files have no duplicate tests. Anything more needs fewer checks or a faster product.
