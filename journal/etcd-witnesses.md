@@ -28,5 +28,6 @@ Two members that differ only in a revision are both kept, and the third is admit
 ## Cost
 
 Each read and swap costs a second request, to a peer, and a third if another swap falls in between.
+If every disk is slow, those requests wait for fsyncs too, and [rounds take longer than in release 0.3.0](slow-disks.md).
 
 With two members running, of which one is corrupt, nothing is served until a third returns. If each of the two lacks a write of the other, the third is not admitted, and an operator must vouch for it.
