@@ -25,10 +25,10 @@ In every run, all replicas were ready within 3 s of the delay's end.
 
 ## Cause
 
-The first run's deadline was 8 s. A round needs several commits in sequence, and each waits for the fsyncs of a blob and of etcd's log. No election took place unless the test forced one.
+The first run's deadline was 8 s. A round needs several commits in sequence, and each waits for the fsyncs of a blob and of etcd's log. An election that the test forced at 350 ms ended within 8 s.
 At 900 ms, reads of etcd also took up to 8 s, and the gateway logged `backhaul_down`. [The witness](etcd-witnesses.md) adds such a read to each read and swap, which release 0.3.0 did not.
 
-`JoulefedPartitionUnowned` counts an owner only if its metadata is under 10 s old. `JoulefedCommitsSlow` counts only finished commits of gateways' requests, and these rounds had no check-ins.
+The alerts were not run again. By its rule, `JoulefedPartitionUnowned` counts an owner only if its metadata is under 10 s old. `JoulefedCommitsSlow` counts only finished commits of gateways' requests, and these rounds had no check-ins.
 
 ## Options
 
