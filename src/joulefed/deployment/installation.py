@@ -12,6 +12,7 @@ from msgspec.structs import asdict, replace
 
 from joulefed.config import TlsFiles, load_config
 from joulefed.csv_files.energy import update_storage
+from joulefed.deployment.sensors.scouting_files import describe_withheld_results
 from joulefed.deployment.service_files import write_systemd_unit
 from joulefed.errors import InputError, JoulefedError, translate_errors
 from joulefed.gateway.certificate import find_certificate_fault
@@ -117,6 +118,7 @@ def _update_installation(
         if replace_sensors:
             merged = _merge_settings(sensors, target, config_path.with_name(SETTINGS_FILE_NAME), notes)
             _replace_sensors(bundle, merged, target)
+            notes += describe_withheld_results(installed, target)
         elif sensors and sensors != target.list_sensors():
             notes.append("kept the enrolled sensors: --replace-sensors takes the bundle's, which differ")
     if _has_newer_credentials(installed.tls, bundle.tls):

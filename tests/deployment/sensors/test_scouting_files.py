@@ -310,6 +310,46 @@ def test_new_sensor_gets_the_labels_that_its_retired_predecessor_had(
         assert list_labeled_days(gateway) == {plot_id: expected}
 
 
+def test_new_device_with_a_retired_id_has_its_own_periods(import_sensors, import_observations, run_command):
+    for gateway in "ab":
+        import_sensors(gateway, s1="north")
+        import_observations(gateway, rows=format_results("north creek", 10))
+    run_command("sensor", "retire", "s1")
+    for gateway in ("a", "b"):
+        import_sensors(gateway, s1="creek")
+        import_observations(gateway, rows=format_results("creek", 10))
+        assert list_labeled_days(gateway) == {"creek": [10]}
+    import_sensors("spare", s1="ridge")
+    import_observations("spare", rows=format_results("ridge", 10, 11))
+    assert list_labeled_days("spare") == {"ridge": [11]}
+
+
+def test_id_that_an_earlier_release_has_reused_keeps_its_periods(
+    import_sensors, import_observations, run_command
+):
+    import_sensors("a", s1="north")
+    run_command("sensor", "retire", "s1")
+    import_sensors("a", s1="north")
+    Path("sensors/farm/s1.reused").unlink()
+    with FarmStore(Path("a")) as store:
+        (record,) = store.list_sensors()
+        store.remove_sensors(["s1"], retire_keys=False)
+        store.add_sensors([replace(record, enrollment_id="")])
+    import_observations("a", rows=format_results("north", 10))
+    import_sensors("spare", s1="creek")
+    import_observations("spare", rows=format_results("creek", 10, 11))
+    assert list_labeled_days("spare") == {"creek": [11]}
+
+
+def test_import_of_new_sensors_reports_withheld_results(import_sensors, import_observations, capsys):
+    import_sensors("a", s1="north")
+    for gateway, plot_id in (("a", "north"), ("spare", "creek")):
+        import_observations(gateway, rows=format_results(plot_id, 10))
+    capsys.readouterr()
+    import_sensors("spare", s1="creek")
+    assert "jobs do not get the earlier results of 1 plot(s), such as 'creek'" in capsys.readouterr().err
+
+
 def test_store_of_an_earlier_release_keeps_its_labels_until_a_rename(import_plot):
     import_plot("a", "north")
     expected, _ = load_labels("a")
@@ -322,10 +362,9 @@ def test_store_of_an_earlier_release_keeps_its_labels_until_a_rename(import_plot
 
 
 @pytest.mark.parametrize("first_value", [0, 1])
-def test_plot_keeps_its_labels_when_it_gets_the_sensor_of_another(import_plot, run_command, first_value):
+def test_plot_keeps_its_labels_when_it_gets_the_sensor_of_another(import_plot, first_value):
     import_plot("a", "creek", first_value)
     expected, _ = load_labels("a")
-    run_command("sensor", "retire", "s1")
     import_plot("a", "north")
     load_labels("a")
     import_plot("a", "creek", first_value)

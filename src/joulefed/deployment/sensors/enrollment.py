@@ -3,6 +3,7 @@
 A sensor's file is written before the gateway's record, so an interrupted operation can be repeated.
 """
 
+import hashlib
 import secrets
 from collections.abc import Collection, Sequence
 from functools import cached_property
@@ -112,7 +113,7 @@ class Enrollment:
         self.files.store_configs(configs)
         self._store.add_sensors(records.values(), periods)
         self.files.store_label_periods(self._store.read_label_periods())
-        if moved_ids:
+        if moved_ids or records.keys() - self._records.keys():
             self.notes += describe_withheld_results(self._gateway, self._store)
         return sum(row.sensor_id not in self._records for row in rows)
 
@@ -270,6 +271,7 @@ class Enrollment:
         if is_mqtt is None:
             is_mqtt = config.sensor_id in self._records and self._records[config.sensor_id].is_mqtt
         assert config.plot_id is not None and config.blocks is not None
+        is_reused = self.files.is_id_reused(config.sensor_id)
         return SensorRecord(
             sensor_id=config.sensor_id,
             plot_id=config.plot_id,
@@ -279,6 +281,7 @@ class Enrollment:
             algorithm=config.algorithm,
             energy=storage,
             is_mqtt=is_mqtt,
+            enrollment_id=hashlib.sha256(b"enrollment" + config.secret).hexdigest()[:16] if is_reused else "",
         )
 
 

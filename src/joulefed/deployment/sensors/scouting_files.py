@@ -16,7 +16,7 @@ from joulefed.csv_files.ids import normalize_id
 from joulefed.csv_files.observations import MAX_FUTURE_S, Observation, load_observations
 from joulefed.errors import InputError, translate_errors
 from joulefed.gateway.config import GatewayConfig
-from joulefed.gateway.store.farm_store import FarmStore
+from joulefed.gateway.store.farm_store import FarmStore, index_plot_ids
 from joulefed.gateway.store.label_periods import LabelPeriods, find_withheld_rows
 from joulefed.gateway.store.model_cache import load_cached_model
 from joulefed.gateway.wall_clock import WallClock
@@ -91,7 +91,7 @@ def describe_withheld_results(gateway: GatewayConfig, store: FarmStore) -> list[
     periods = store.read_label_periods()
     if not periods.withheld_until_s or (math.isinf(gateway.label_epsilon) and not store.has_finite_epsilon()):
         return []
-    plot_periods = periods.get_plot_periods({item.sensor_id: item.plot_id for item in store.list_sensors()})
+    plot_periods = periods.get_plot_periods(index_plot_ids(store.list_sensors()))
     plot_ids = []
     for plot_id in store.list_plot_ids():
         history = store.read_history(plot_id, 0)

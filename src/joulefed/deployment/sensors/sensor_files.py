@@ -48,6 +48,15 @@ class SensorFiles:
             raise InputError(f"{path} has sensor_id={config.sensor_id!r}, expected {sensor_id!r}")
         return config
 
+    def is_id_reused(self, sensor_id: str) -> bool:
+        """Return True if the sensor's present or next secret follows a retired one.
+
+        An id that release 0.3.0 or earlier has reused has no `.reused` file: its periods are under that id.
+        """
+        return self.get_path(sensor_id, ".reused").exists() or (
+            self.get_path(sensor_id, ".retired").exists() and not self.get_path(sensor_id).exists()
+        )
+
     def store_config(self, config: FileSensorConfig) -> None:
         """Write `config` atomically, durably and with mode 0600."""
         if self.find_config(config.sensor_id) == config:  # Also detects ids that the file system conflates.
@@ -55,6 +64,8 @@ class SensorFiles:
         path = self.get_path(config.sensor_id)
         with translate_errors(OSError, self.directory, JoulefedError):
             self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            if self.is_id_reused(config.sensor_id):
+                replace_file(self.get_path(config.sensor_id, ".reused"), b"")
             replace_file(path, encode_config(config, path))
 
     def store_configs(self, configs: Sequence[FileSensorConfig]) -> None:

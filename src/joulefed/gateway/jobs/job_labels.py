@@ -12,7 +12,13 @@ import structlog
 from joulefed.csv_files.ids import normalize_id
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.database import StorageError
-from joulefed.gateway.store.farm_store import FarmStore, LabelKeyState, Retirement, SensorRecord
+from joulefed.gateway.store.farm_store import (
+    FarmStore,
+    LabelKeyState,
+    Retirement,
+    SensorRecord,
+    index_plot_ids,
+)
 from joulefed.gateway.store.label_periods import find_withheld_rows
 from joulefed.learning.labels import (
     POLICY_FIXES,
@@ -89,7 +95,7 @@ class JobLabels:
             for plot_id in {sensor.plot_id for sensor in sensors}
         }
         # Last, so that they cover a concurrent import's rows.
-        periods = store.read_label_periods().get_plot_periods({s.sensor_id: s.plot_id for s in sensors})
+        periods = store.read_label_periods().get_plot_periods(index_plot_ids(sensors))
         is_private = math.isfinite(epsilon) or store.has_finite_epsilon()
         for plot_id, (history, draw_times_s, epsilons, max_epsilons) in histories.items():
             is_unused = np.isnan(epsilons)

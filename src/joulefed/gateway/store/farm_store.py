@@ -117,6 +117,12 @@ class SensorRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     algorithm: Algorithm = Algorithm.CCM
     energy: EnergyStorage = EnergyStorage()
     is_mqtt: bool = False  # The sensor speaks no CoAP: the gateway checks in for it and runs its jobs.
+    enrollment_id: str = ""  # Set if an earlier device had `sensor_id`. Equal on all gateways of the farm.
+
+    @property
+    def period_key(self) -> str:
+        """The device's key in `LabelPeriods.by_sensor`."""
+        return f"{self.sensor_id}\t{self.enrollment_id}" if self.enrollment_id else self.sensor_id
 
     @property
     def key_digest(self) -> bytes:
@@ -187,10 +193,12 @@ class FarmStore:
             self._record_retirements(connection, replaced)
             plot_ids = _get_plot_ids(enrolled.values())
             retirements.rename_plots(connection, plot_ids, plot_ids | _get_plot_ids(sensors))
-            label_periods.update_periods(connection, plot_ids)
-            label_periods.update_periods(
-                connection, plot_ids | _get_plot_ids(sensors), fallback=fallback_periods
-            )
+            label_periods.update_periods(connection, index_plot_ids(enrolled.values()))
+            present = index_plot_ids([*enrolled.values(), *sensors])
+            for sensor in sensors:  # An earlier release has enrolled it, or its `.reused` file is lost.
+                if (former := enrolled.get(sensor.sensor_id)) and former not in replaced:
+                    present[former.period_key] = sensor.plot_id
+            label_periods.update_periods(connection, present, fallback=fallback_periods)
             connection.executemany(
                 "INSERT INTO sensors VALUES (?, ?, ?, FALSE) "
                 "ON CONFLICT (sensor_id) "
@@ -208,7 +216,7 @@ class FarmStore:
         with self._database.begin_transaction() as connection:
             connection.execute("BEGIN IMMEDIATE")
             enrolled = _read_records(connection)
-            label_periods.update_periods(connection, _get_plot_ids(enrolled.values()))
+            label_periods.update_periods(connection, index_plot_ids(enrolled.values()))
             removed_ids = sorted(enrolled.keys() & set(sensor_ids))
             self._record_retirements(connection, [enrolled[sensor_id] for sensor_id in removed_ids])
             connection.executemany("DELETE FROM sensors WHERE sensor_id = ?", zip(removed_ids))
@@ -271,7 +279,7 @@ class FarmStore:
             rows.append((plot_id, int(time_s), float(value), local_time_s, len(rows) < len(earlier_forms)))
         with self._database.begin_transaction() as connection:
             connection.execute("BEGIN IMMEDIATE")
-            plot_ids = _get_plot_ids(_read_records(connection).values())
+            plot_ids = index_plot_ids(_read_records(connection).values())
             label_periods.update_periods(connection, plot_ids)
             connection.executemany(
                 "INSERT INTO observations VALUES (NULL, ?, ?, ?, NULL, ?, NULL, NULL, ?)", rows
@@ -299,7 +307,7 @@ class FarmStore:
         """Remove the observations with the same plot and local time, or else time. Return their count."""
         with self._database.begin_transaction() as connection:
             connection.execute("BEGIN IMMEDIATE")
-            label_periods.update_periods(connection, _get_plot_ids(_read_records(connection).values()))
+            label_periods.update_periods(connection, index_plot_ids(_read_records(connection).values()))
             _respell_plot_ids(connection)
             spellings = resolve_spellings(
                 (item.plot_id for item in observations), _list_observed_ids(connection)
@@ -439,6 +447,11 @@ class FarmStore:
 
     def _record_retirements(self, connection: sqlite3.Connection, sensors: list[SensorRecord]) -> None:
         retirements.record_retirements(connection, self._data_directory, _get_plot_ids(sensors))
+
+
+def index_plot_ids(sensors: Iterable[SensorRecord]) -> dict[str, str]:
+    """Return the plot id of each of `sensors` by its `period_key`."""
+    return {sensor.period_key: sensor.plot_id for sensor in sensors}
 
 
 def _get_plot_ids(sensors: Iterable[SensorRecord]) -> dict[str, str]:

@@ -3,6 +3,8 @@
 A draw depends on the plot id, and a rename looks like a corrected `plot_id`. New draws would randomize a
 renamed plot's results twice, and equal draws would reveal where two plots differ. So an observation has a
 label only under the plot id that its sensors had first for that time. No observation's value is read here.
+
+A sensor id here is a `SensorRecord.period_key`, so a new device with a retired id has its own periods.
 """
 
 import sqlite3
