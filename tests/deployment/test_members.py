@@ -7,6 +7,7 @@ import shutil
 from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
 from joulefed.audit.auditor import audit_cluster
 from joulefed.cli.connection import load_client_config
@@ -21,6 +22,7 @@ from joulefed.deployment.doctor import diagnose_config
 from joulefed.deployment.members import follow_change, remove_replica
 from joulefed.errors import InputError, UnavailableError
 from joulefed.membership_cache import MembershipCache
+from joulefed.protocol.membership import MemberState
 from joulefed.protocol.messages import Declare, Expired, Retry
 from joulefed.protocol.operator import Fleet, ReplicaStatus
 from joulefed.protocol.outcomes import LabelPolicy
@@ -201,6 +203,15 @@ async def test_adding_the_address_of_a_lost_member_says_that_it_is_down():
     client.get_replicas.return_value = [ReplicaStatus("replica-1", False, "unreachable", "", ())]
     await follow_change(client, "replica-1", lines.append)
     assert "is not ready (unreachable)" in lines[0]
+
+
+async def test_change_of_members_says_that_it_waits_for_a_cluster_that_is_down():
+    client, lines = AsyncMock(OperatorClient), []
+    down = ReplicaStatus("replica-1", False, "unreachable", "", (), MemberState.DRAINING)
+    ready = ReplicaStatus("replica-2", True, "serving", "", ())
+    client.get_replicas.side_effect = [[down, ready], [down, replace(ready, is_ready=False)], []]
+    await follow_change(client, "replica-1", lines.append)
+    assert ["no replica is ready" in line for line in lines] == [False, True]
 
 
 async def test_removal_strands_no_enrolled_gateway_that_the_cluster_does_not_know(tmp_path):

@@ -101,18 +101,22 @@ async def follow_change(
 ) -> ReplicaStatus | None:
     """Report each step until `name` is active, and return its status; or until it is gone."""
     reported_line = ""
-    while replica := next((item for item in await client.get_replicas() if item.name == name), None):
+    while True:
+        replicas = await client.get_replicas()
+        if (replica := next((item for item in replicas if item.name == name), None)) is None:
+            return None
         line = f"{name} is {replica.member_state}: {STEP_DESCRIPTIONS[replica.member_state]}"
         if replica.member_state is MemberState.ADDING and replica.state != "serving" and replica.detail:
             line += f" ({replica.detail})"
         if replica.member_state is MemberState.ACTIVE and not replica.is_ready:
             line += f", but is not ready ({replica.state})"
+        if not any(item.is_ready for item in replicas):
+            line += "; no replica is ready, see `joulefed status`"
         if line != reported_line:
             report_progress(reported_line := line)
         if replica.member_state is MemberState.ACTIVE:
-            break
+            return replica
         await asyncio.sleep(POLL_INTERVAL_S)
-    return replica
 
 
 def _choose_name(membership: Membership, address: ReplicaAddress, revoked_names: set[str]) -> str:
