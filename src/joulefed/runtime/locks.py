@@ -1,7 +1,11 @@
 """Exclusive file locks between processes."""
 
 import fcntl
+import os
 import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
 from typing import IO
 
 
@@ -16,3 +20,13 @@ def acquire_file_lock(file: IO[str] | int, timeout_s: float, poll_interval_s: fl
             if time.monotonic() >= deadline_s:
                 raise
             time.sleep(poll_interval_s)
+
+
+@contextmanager
+def lock_directory(directory: Path) -> Iterator[None]:
+    """Wait for an exclusive lock on `directory`. Without support in its file system, continue unlocked."""
+    with ExitStack() as stack:
+        with suppress(OSError):
+            stack.callback(os.close, descriptor := os.open(directory, os.O_RDONLY))
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield

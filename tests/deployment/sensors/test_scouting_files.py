@@ -1,5 +1,6 @@
 import asyncio
 import math
+import os
 import sqlite3
 import time
 from contextlib import closing
@@ -12,13 +13,17 @@ from msgspec.structs import replace
 from joulefed.config import load_config
 from joulefed.deployment.findings import Severity
 from joulefed.deployment.gateway_checks import check_labels
+from joulefed.deployment.sensors import scouting_files, sensor_files
 from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.jobs.job_labels import JobLabels
 from joulefed.gateway.store.farm_store import FarmStore
+from joulefed.gateway.store.label_periods import LabelPeriods, Period
 from joulefed.gateway.wall_clock import WallClock
 from joulefed.isolation.loading import load_trainer
 from joulefed.learning.labels import LabelKey
+from joulefed.runtime.fsync import replace_file
+from joulefed.runtime.locks import acquire_file_lock
 
 KEY_PATH = Path("office/farm.labels.key")
 PERIODS_PATH = Path("sensors/farm/label-periods.json")
@@ -405,6 +410,33 @@ def test_sensor_directory_does_not_change_the_periods_of_a_gateway(import_sensor
     PERIODS_PATH.write_text('{"by_sensor": {"s1": [[1750000000, "creek"]]}}')
     import_sensors("a", s1="north")
     assert list_labeled_days("a") == {"north": [10]}
+
+
+@pytest.mark.parametrize("module", [sensor_files, scouting_files])
+def test_shared_periods_are_written_under_a_lock(import_sensors, import_observations, monkeypatch, module):
+    def replace_locked_file(path, data):
+        if path.suffix == ".json":
+            descriptor = os.open(path.parent, os.O_RDONLY)
+            with pytest.raises(BlockingIOError):
+                acquire_file_lock(descriptor, 0, 0)
+            os.close(descriptor)
+            paths.append(path)
+        replace_file(path, data)
+
+    paths = []
+    monkeypatch.setattr(module, "replace_file", replace_locked_file)
+    import_observations("a")
+    import_sensors("a", s1="north")
+    assert len(paths) == 1
+
+
+def test_sensor_directory_keeps_the_periods_of_a_concurrent_import(tmp_path):
+    files = sensor_files.SensorFiles(tmp_path, "farm")
+    files.directory.mkdir()
+    expected = {"s1": [Period(10, "north")], "s2": [Period(10, "creek")]}
+    for sensor_id, periods in expected.items():
+        files.store_label_periods(LabelPeriods({sensor_id: periods}))
+    assert files.read_label_periods().by_sensor == expected
 
 
 def test_damaged_file_of_periods_is_refused_before_a_sensor_changes(import_sensors):

@@ -13,6 +13,7 @@ from joulefed.deployment.sensors import scouting_files
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.gateway.wall_clock import WallClock
+from joulefed.runtime.locks import lock_directory
 
 MAX_LISTED_PLOT_COUNT = 10
 
@@ -29,7 +30,8 @@ def run_command(
     """Store scouting results on a gateway, running or not. A row replaces one of the same plot and time."""
     gateway = load_config(config, GatewayConfig)
     notes: list[str] = []
-    with FarmStore(gateway.data_directory) as store:
+    # The farm's gateways share the label files beside `file`.
+    with FarmStore(gateway.data_directory) as store, lock_directory(file.parent):
         known_ids = store.list_plot_ids()
         observations = scouting_files.read_scouting_file(file, gateway, store, notes)
         key_path = scouting_files.get_key_path(file, gateway.farm_id)

@@ -14,6 +14,7 @@ from joulefed.gateway.store.database import inherit_directory_owner
 from joulefed.gateway.store.label_periods import LabelPeriods
 from joulefed.runtime.filenames import encode_file_name
 from joulefed.runtime.fsync import replace_file, sync_path
+from joulefed.runtime.locks import lock_directory
 from joulefed.sensor.config import FileSensorConfig
 
 WRITER_COUNT = 32
@@ -87,10 +88,15 @@ class SensorFiles:
             return msgspec.json.decode(path.read_bytes(), type=LabelPeriods)
 
     def store_label_periods(self, periods: LabelPeriods) -> None:
-        if periods != self.read_label_periods():
-            with suppress(OSError):  # An import of unchanged sensors from a read-only directory succeeds.
-                replace_file(path := self.directory / PERIODS_FILE_NAME, msgspec.json.encode(periods))
-                inherit_directory_owner(path)
+        """Merge `periods` into the file, which a concurrent import may have changed."""
+        with lock_directory(self.directory):
+            stored, merged = self.read_label_periods(), LabelPeriods()
+            for source in (stored, periods):
+                merged.add_periods(source)
+            if merged != stored:
+                with suppress(OSError):  # An import of unchanged sensors from a read-only directory succeeds.
+                    replace_file(path := self.directory / PERIODS_FILE_NAME, msgspec.json.encode(merged))
+                    inherit_directory_owner(path)
 
     def retire_config(self, sensor_id: str) -> None:
         """Rename the sensor's file, if it has one, so that no later import enrolls its secret again."""
