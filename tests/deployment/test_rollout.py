@@ -76,18 +76,7 @@ def test_repeated_installation_tells_a_stranded_gateway_of_the_new_replicas():
     assert MembershipCache(load_config(INSTALLED / "gateway.toml", AnyConfig)).membership == expected
 
 
-@pytest.mark.parametrize(
-    "is_enrolled_by_bundle",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-bundled-sensor-hides-rename.md"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_enrolled_by_bundle", [False, True])
 def test_installed_bundle_withholds_the_earlier_results_of_a_renamed_plot(capsys, is_enrolled_by_bundle):
     def import_results(config_option, plot_id):
         Path("scouting.csv").write_text(f"plot_id,date,value\n{plot_id},2025-06-10,1\n")

@@ -404,6 +404,29 @@ def test_replacement_detects_the_rename_of_a_plot_that_got_its_sensor_after_the_
     assert list_labeled_days("spare") == {plot_id: expected}
 
 
+@pytest.mark.parametrize("is_scouted_first", [False, True])
+def test_plot_id_that_is_corrected_before_the_gateway_has_results_withholds_none(
+    import_sensors, import_observations, is_scouted_first
+):
+    if is_scouted_first:
+        import_observations("b", rows=format_results("north creek", 10))
+    import_sensors("a", s1="nort", s2="north", s3="creek", s4="north")
+    import_sensors("a", s1="ridge", s2="creek")
+    for plot_id in ("north", "creek", "ridge"):
+        import_observations("a", rows=format_results(plot_id, 10))
+    assert list_labeled_days("a") == {"north": [10], "creek": [10], "ridge": [10]}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-bundled-sensor-hides-rename.md")
+def test_replacement_detects_a_rename_after_an_upgrade(import_sensors, import_observations):
+    import_sensors("a", s1="north")
+    import_observations("a", rows=format_results("north", 10))
+    KEY_PATH.with_suffix(".json").unlink()  # Releases 0.2.0 and 0.3.0 write only the key.
+    import_sensors("spare", s1="creek")
+    import_observations("spare", rows=format_results("creek", 10))
+    assert list_labeled_days("spare") == {"creek": []}
+
+
 def test_sensor_directory_does_not_change_the_periods_of_a_gateway(import_sensors, import_observations):
     import_sensors("a", s1="north")
     import_observations("a", rows=format_results("north", 10))

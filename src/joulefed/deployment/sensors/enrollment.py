@@ -23,7 +23,7 @@ from joulefed.deployment.sensors.sensor_files import SensorFiles
 from joulefed.deployment.sensors.sensor_rows import SensorRow
 from joulefed.errors import InputError, translate_errors
 from joulefed.gateway.config import GatewayConfig, format_coap_uri
-from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
+from joulefed.gateway.store.farm_store import FarmStore, SensorRecord, index_plot_ids
 from joulefed.isolation.loading import has_built_in_slices, load_trainer
 from joulefed.learning.blocks import BLOCK_DTYPE, VALUE_DTYPE, count_slice_blocks, parse_blocks
 from joulefed.learning.trainer import Trainer
@@ -80,8 +80,9 @@ class Enrollment:
         retired_ids = [record.sensor_id for record in self._records.values() if self._is_retired(record)]
         for sensor_id in retired_ids:
             del self._records[sensor_id]
+        former_configs = [self._build_config(row, uri, readings_file) for row in rows]
         configs = [
-            self._assign_slice(self._build_config(row, uri, readings_file), row, trainer) for row in rows
+            self._assign_slice(config, row, trainer) for config, row in zip(former_configs, rows, strict=True)
         ]
         records = {
             row.sensor_id: self._build_record(
@@ -110,6 +111,12 @@ class Enrollment:
                 f"{len(moved_ids)} sensor(s), such as {moved_ids[0]!r}, now have another plot_id, also for "
                 "their earlier readings: if a device has moved, retire it on its former plot instead"
             )
+        former_plot_ids = {
+            records[item.sensor_id].period_key: item.plot_id for item in former_configs if item.plot_id
+        }
+        if not former_plot_ids.items() <= index_plot_ids(records.values()).items():
+            periods.record_former_plots(index_plot_ids(self._records.values()) | former_plot_ids)
+            self.files.store_label_periods(periods)  # Before the sensors' files lose their former plot ids.
         self.files.store_configs(configs)
         self._store.add_sensors(records.values(), periods)
         self.files.store_label_periods(self._store.read_label_periods())

@@ -78,6 +78,12 @@ def store_observations(
                 earlier.append(form)
             if first.version < version:
                 trained.append(item)
+    newest_times_s = {
+        key: max((max(time_s, first.local_time_s or 0) for time_s, first in by_time.items()), default=0)
+        for key, by_time in imports.items()
+    }
+    # Another gateway may have got these sensors from a bundle, after its last import.
+    shared.periods.extend_empty_periods(store.read_label_periods(), newest_times_s)
     store.add_observations(observations, trained, earlier, shared.periods)
     for item in store.list_first_forms():
         by_time = imports.setdefault(normalize_id(item.plot_id), {})

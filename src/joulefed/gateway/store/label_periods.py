@@ -44,6 +44,18 @@ class LabelPeriods(msgspec.Struct):
         for key, end_s in shared.withheld_until_s.items():
             self._withhold_until(key, end_s)
 
+    def record_former_plots(self, plot_ids: Mapping[str, str]) -> None:
+        """Give each sensor id of `plot_ids` that has no period an empty one, which keeps its plot id."""
+        for sensor_id, plot_id in plot_ids.items():
+            self.by_sensor.setdefault(sensor_id, [Period(0, normalize_id(plot_id))])
+
+    def extend_empty_periods(self, stored: "LabelPeriods", newest_times_s: Mapping[str, int]) -> None:
+        """Add each unknown sensor id whose period in `stored` is empty, up to that plot's newest time."""
+        for sensor_id, periods in stored.by_sensor.items():
+            end_s, key = periods[-1]
+            if end_s == 0 and key in newest_times_s:
+                self.by_sensor.setdefault(sensor_id, [Period(newest_times_s[key], key)])
+
     def extend_periods(self, plot_ids: Mapping[str, str], newest_times_s: Mapping[str, int]) -> None:
         """Extend each sensor id of `plot_ids` to its plot's newest observation, keyed by normalized id."""
         groups = _group_sensors(plot_ids)
@@ -82,7 +94,7 @@ class LabelPeriods(msgspec.Struct):
         return {period for sensor_id in sensor_ids for period in self.by_sensor.get(sensor_id, ())}
 
     def _withhold_until(self, key: str, end_s: int) -> None:
-        if key != _NO_ID:
+        if key != _NO_ID and end_s:
             self.withheld_until_s[key] = max(end_s, self.withheld_until_s.get(key, 0))
 
 
