@@ -4,7 +4,8 @@ Status: no fix possible
 
 - **Found by:** the analysis of [the fix for such snapshots](bug-snapshot-admits-new-gateway.md). Only the test below shows it.
 - **Symptom:** the pilot has grown since the snapshot. It acknowledges the batch of a gateway that lacks the newer list, and loses it when a peer reaches it.
-  Its clock must resume where it stopped, and the gateway must state no time (release 0.3.0 or earlier), or have a clock that is slow by that gap.
+  Its clock must resume where it stopped, and the gateway must state no time (release 0.2.0), or have a clock that is slow by that gap.
+  Release 0.3.0 declares its offset, so the argument covers neither [a new gateway](bug-resumed-pilot-admits-new-old-gateway.md) of that release nor [a known one](bug-resumed-pilot-serves-known-old-gateway.md).
 - **Cause:** compare two executions, in both of which a gateway's bundle is enrolled and copied before time T.
   1. The pilot runs on, and never grows. The gateway is installed, and connects at T.
   2. The pilot's memory and disk are saved at T. It grows, and returns to that state with its clocks at T, cut off from the new replicas. The gateway is installed, and connects; if it states a time, its clock shows T.

@@ -173,6 +173,22 @@ async def test_replacement_waits_for_an_uninstalled_gateway_that_could_trust_the
         await members.remove_replica(deployment, client, "replica-2", print)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="removed-replica-joins-resumed-pilot")
+async def test_growth_waits_for_an_uninstalled_gateway_that_was_enrolled_before_a_removal(
+    deployment, monkeypatch
+):
+    monkeypatch.setattr(members, "GATEWAY_TIMEOUT_S", 0.0)
+    deployment.enroll_gateways([GATEWAY_ROW])
+    await members.add_replica(deployment, client := build_pilot_client(), build_address(2))
+    client.membership = client.add_replica.return_value.build_successor(
+        members=client.membership.members, removed_names=frozenset({"replica-2"})
+    )
+    deployment.record_membership(client.membership)
+    client.add_replica.return_value = build_membership(3, {1: "active", 3: "registered"})
+    with pytest.raises(InputError, match="must first store"):
+        await members.add_replica(deployment, client, build_address(3))
+
+
 def test_change_of_members_adds_no_setting_that_an_earlier_release_would_refuse(deployment):
     path = deployment.directory / "cluster.toml"
     path.write_text(path.read_text().replace("precision_bits", "# precision_bits"), "utf-8-sig")

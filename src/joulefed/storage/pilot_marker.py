@@ -73,6 +73,7 @@ class ClockGapDetector:
         self._checked_unix_s = time.time()
         self._max_offsets_s: dict[str, float] = {}  # By serial number, how far a gateway's clock is ahead.
         self._first_offsets_s: dict[str, float] = {}
+        self._unmeasured_serials: set[str] = set()  # Of the new gateways that have stated no time.
         self._pending_paths: set[Path] = set()  # Of the markers that could not be created yet.
         self._blocked_serials: set[str] = set()
         self._membership: Membership | None = None
@@ -83,17 +84,38 @@ class ClockGapDetector:
             self._check_clock()
             await asyncio.sleep(CLOCK_CHECK_INTERVAL_S)
 
-    def record_gateway_offset(self, serial: str, offset_s: float) -> None:
-        """An offset that was known before a growth began does not block the gateway."""
-        if _raise_offset(self._max_offsets_s, serial, offset_s) and self.get_membership().can_be_outgrown:
+    def record_gateway_offset(self, serial: str, offset_s: float, declared_offset_s: float = 0.0) -> None:
+        """An offset that was known before a growth began does not block the gateway.
+
+        `declared_offset_s` is the one in the log, which outlives this process.
+        """
+        is_gap = _raise_offset(self._max_offsets_s, serial, offset_s)
+        if self._max_offsets_s.get(serial, 0.0) <= declared_offset_s + MAX_CLOCK_GAP_S:
+            self._blocked_serials.discard(serial)
+        elif is_gap and self.get_membership().can_be_outgrown:
             self._blocked_serials.add(serial)
             _log_blocked_gateways(offset_s, serial)
 
-    def record_first_offset(self, sender: Identity, offset_s: float) -> None:
+    def record_first_time(self, sender: Identity, unix_time_s: int) -> None:
         """Of a gateway that has never connected. It may still connect, to correct a wrong clock."""
-        if _raise_offset(self._first_offsets_s, sender.serial, offset_s) and self._is_pilot():
-            self._pending_paths.add(self._get_gateway_marker_path(sender))
-            self._store_markers()
+        if not unix_time_s:
+            self._unmeasured_serials.add(sender.serial)
+        self.record_gateway_offset(sender.serial, offset_s := compute_clock_offset(unix_time_s))
+        if _raise_offset(self._first_offsets_s, sender.serial, offset_s):
+            self._add_gateway_marker(sender)
+
+    def record_declared_offset(self, sender: Identity, offset_s: float | None) -> None:
+        """A new gateway of release 0.3.0 declares None, and its offset as soon as that has a reply."""
+        if sender.serial not in self._unmeasured_serials:
+            return
+        if offset_s is not None:
+            self._unmeasured_serials.remove(sender.serial)
+        if offset_s is None or offset_s > MAX_CLOCK_GAP_S:
+            self._add_gateway_marker(sender)
+        else:
+            self._pending_paths.discard(path := self._get_gateway_marker_path(sender))
+            with suppress(OSError):
+                path.unlink()
 
     def is_gateway_unconfirmed(self, sender: Identity) -> bool:
         return self._is_pilot() and self._has_marker(self._get_gateway_marker_path(sender))
@@ -139,6 +161,11 @@ class ClockGapDetector:
     def _is_pilot(self) -> bool:
         """Larger lists rely on the checks in `deployment/members.py`."""
         return len(self.get_membership().owner_names) == 1
+
+    def _add_gateway_marker(self, sender: Identity) -> None:
+        if self._is_pilot():
+            self._pending_paths.add(self._get_gateway_marker_path(sender))
+            self._store_markers()
 
     def _get_gateway_marker_path(self, sender: Identity) -> Path:
         return self._gateway_markers_path / compute_digest(f"{sender.farm_id}\0{sender.name}".encode())

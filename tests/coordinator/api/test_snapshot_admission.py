@@ -16,7 +16,7 @@ from joulefed.coordinator.state.inspection import summarize_fleet
 from joulefed.deployment import members
 from joulefed.protocol.codec import encode_message
 from joulefed.protocol.membership import Member, MemberState, ReplicaAddress
-from joulefed.protocol.messages import Connected, Retry
+from joulefed.protocol.messages import Connected, Declare, Declared, GatewayHealth, Retry
 from joulefed.protocol.operator import Renewal
 from joulefed.protocol.streams import MEMBERS_ID
 from joulefed.storage import pilot_marker
@@ -25,7 +25,7 @@ from joulefed.supervisor.start_gate.driver import SqliteGateDriver
 from joulefed.supervisor.start_gate.gate import Phase
 from tests.support.live_cluster import create_cluster
 from tests.support.memory_log import GATEWAY
-from tests.support.messages import CONNECT, build_check_ins, build_constant_batch
+from tests.support.messages import CONNECT, GATEWAY_PROFILE, build_check_ins, build_constant_batch
 
 NEW_GATEWAY = replace(GATEWAY, name="new", serial="2")
 HAS_NO_FIX = pytest.mark.xfail(strict=True, raises=AssertionError, reason="pilot-snapshot-serves-old-client")
@@ -201,7 +201,7 @@ async def test_gap_during_a_growth_blocks_a_known_gateway_until_it_ends(
     if is_clock_behind:
         stream = GatewayStream(Mock(), Mock())
         stream.handle_message(MEMBERS_ID, memoryview(struct.pack("<QQQ", 1, 1, 1600)))
-        service.gap_detector.record_gateway_offset(GATEWAY.serial, stream.clock_offset_s)
+        service.record_clock_offset(GATEWAY, stream.clock_offset_s)
     else:
         clock.unix_time_s = 1600
     assert not await is_connected(service, GATEWAY)
@@ -211,3 +211,60 @@ async def test_gap_during_a_growth_blocks_a_known_gateway_until_it_ends(
     assert not await is_connected(service, GATEWAY)
     monkeypatch.setattr(worker, "_seed_membership", pilot)
     assert await is_connected(service, GATEWAY)
+
+
+async def send_request(service, sender, request):
+    service.submit_message(sender, encode_message(request), (reply := asyncio.Future()).set_result)
+    return await reply
+
+
+async def declare_offset(service, sender, sequence, offset_s):
+    request = Declare(1, sequence, GATEWAY_PROFILE, health=GatewayHealth("0.3.0", offset_s, 0, 0.0))
+    assert isinstance(await send_request(service, sender, request), Declared)
+
+
+async def is_batch_deferred(service, sender):
+    return isinstance(await send_request(service, sender, build_constant_batch(1, 0, ["s"])), Retry)
+
+
+def add_peer(worker, monkeypatch, state):
+    members = (*worker.membership.members, Member(ReplicaAddress("peer", "127.0.0.1", 1), state))
+    monkeypatch.setattr(worker, "_seed_membership", replace(worker.membership, members=members))
+
+
+async def test_only_an_offset_above_the_declared_one_blocks_a_gateway_during_a_growth(running, monkeypatch):
+    service = GatewayService(worker := running[0])
+    assert await is_connected(service, GATEWAY)
+    await declare_offset(service, GATEWAY, 1, 60.0)
+    record_confirmation(worker.config)
+    add_peer(worker, monkeypatch, MemberState.REGISTERED)
+    service = GatewayService(worker)  # After a restart.
+    with monkeypatch.context() as context:  # The gateway can arrive before the takeover.
+        context.setattr(worker, "owner", None)
+        service.record_clock_offset(GATEWAY, 61.0)
+    for offset_s, is_blocked in ((61.0, False), (600.0, True), (61.0, True)):
+        service.record_clock_offset(GATEWAY, offset_s)
+        assert await is_batch_deferred(service, GATEWAY) == is_blocked
+
+
+@pytest.mark.parametrize("offset_s", [1.0, 600.0])
+async def test_new_gateway_of_release_0_3_0_shows_the_gap_in_its_declaration(running, offset_s):
+    service = GatewayService(worker := running[0])
+    assert await is_connected(service, NEW_GATEWAY)
+    await declare_offset(service, NEW_GATEWAY, 1, None)
+    assert await is_batch_deferred(service, NEW_GATEWAY)
+    await declare_offset(service, NEW_GATEWAY, 2, offset_s)
+    assert await is_batch_deferred(service, NEW_GATEWAY) == (offset_s == 600.0)
+    record_confirmation(worker.config)
+    await declare_offset(service, NEW_GATEWAY, 3, 600.0)
+    assert not await is_batch_deferred(service, NEW_GATEWAY)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="resumed-pilot-serves-known-old-gateway")
+async def test_known_gateway_of_release_0_3_0_is_blocked_once_it_declares_a_gap(running, monkeypatch):
+    service = GatewayService(worker := running[0])
+    await is_connected(service, GATEWAY)
+    await declare_offset(service, GATEWAY, 1, 0.0)
+    add_peer(worker, monkeypatch, MemberState.REGISTERED)
+    await declare_offset(service, GATEWAY, 2, 600.0)
+    assert await is_batch_deferred(service, GATEWAY)

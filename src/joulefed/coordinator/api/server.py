@@ -200,7 +200,7 @@ class Server:
         elif sender.role is Role.REPLICA:
             self._apis[0].service.submit_forwarded_message(message, send_reply)
         else:
-            self._apis[0].service.gap_detector.record_gateway_offset(sender.serial, stream.clock_offset_s)
+            self._apis[0].service.record_clock_offset(sender, stream.clock_offset_s)
             self._apis[0].service.submit_message(sender, message, send_reply, stream)
 
     async def _handle_operation(self, endpoint: Endpoint[Any, Any], request: web.Request) -> web.Response:

@@ -49,7 +49,7 @@ from joulefed.protocol.outcomes import ErrorCode, RefusalReason
 from joulefed.protocol.streams import decode_forwarded_request
 from joulefed.runtime.frames import FrameProtocol
 from joulefed.runtime.tasks import BackgroundTasks
-from joulefed.storage.pilot_marker import ClockGapDetector, compute_clock_offset
+from joulefed.storage.pilot_marker import ClockGapDetector
 from joulefed.storage.refs import BlobRef
 
 MAX_REQUESTS_PER_GATEWAY = 64  # Unanswered at one time.
@@ -101,6 +101,13 @@ class GatewayService:
             self._watches.add_watch(sender, request, send_reply, stream)
         else:
             self._admit_request(sender, request, send_reply)
+
+    def record_clock_offset(self, sender: Identity, offset_s: float) -> None:
+        """Record how far the clock of a gateway's stream is ahead, before each of its requests."""
+        owner = self._worker.owner
+        gateway = owner and owner.partition.registry.find_gateway(sender.farm_id, sender.name)
+        declared_offset_s = gateway.entry.health.clock_offset_s if gateway and gateway.entry.health else None
+        self.gap_detector.record_gateway_offset(sender.serial, offset_s, declared_offset_s or 0.0)
 
     def submit_forwarded_message(self, data: memoryview, send_reply: ReplyCallback) -> None:
         """Like `submit_message`, for a `ForwardedRequest`. The caller has checked that a replica sent it."""
@@ -187,14 +194,13 @@ class GatewayService:
         gateway, detector = registry.find_gateway(sender.farm_id, sender.name), self.gap_detector
         # A growth does not wait for a later enrollment, which has another key.
         if gateway is not None and self._have_same_key(gateway.entry.serial, sender.serial):
+            if isinstance(request, Declare) and request.health is not None:
+                detector.record_declared_offset(sender, request.health.clock_offset_s)
             # It confirms nothing for others: a growth skips it if it was revoked since.
             must_wait = isinstance(request, CheckIns | Batch) and detector.is_gateway_unconfirmed(sender)
         else:
             if isinstance(request, Connect):
-                detector.record_gateway_offset(
-                    sender.serial, offset_s := compute_clock_offset(request.unix_time_s)
-                )
-                detector.record_first_offset(sender, offset_s)
+                detector.record_first_time(sender, request.unix_time_s)
             must_wait = not isinstance(request, WatchRound | FetchModel) and detector.is_unconfirmed()
         if must_wait and sender.serial not in self._waiting_serials:
             self._waiting_serials.add(sender.serial)
