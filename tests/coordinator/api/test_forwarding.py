@@ -12,6 +12,7 @@ from joulefed.client.stream import Stream
 from joulefed.coordinator.api.gateway.forwarding import UNAVAILABLE_REPLY
 from joulefed.deployment.certificates import get_serial
 from joulefed.protocol.codec import decode_reply
+from joulefed.protocol.endpoints import MAX_STREAM_REQUEST_BYTES
 from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.messages import Accepted, Connected
 from joulefed.protocol.outcomes import ErrorCode
@@ -85,5 +86,7 @@ async def test_refused_replica_gets_no_rejection_to_pass_on_to_a_gateway(cluster
     request = ForwardedRequest(Identity(Role.GATEWAY, "g2", "farm", "abc"), CONNECT)
     try:
         assert decode_reply(await stream.exchange(msgspec.msgpack.encode(request), 60.0)) == UNAVAILABLE_REPLY
+        reply = await stream.exchange(bytes(MAX_STREAM_REQUEST_BYTES + 1), 60.0)  # A large batch.
+        assert decode_reply(reply) == UNAVAILABLE_REPLY
     finally:
         stream.close()

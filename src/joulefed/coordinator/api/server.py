@@ -21,7 +21,7 @@ from joulefed.coordinator.api.gateway.http import GatewayApi, build_gateway_resp
 from joulefed.coordinator.api.gateway.link_pacing import LinkPacer
 from joulefed.coordinator.api.gateway.replies import ReplyCallback
 from joulefed.coordinator.api.gateway.service import GatewayService
-from joulefed.coordinator.api.gateway.stream import ForwardingStream, GatewayStream
+from joulefed.coordinator.api.gateway.stream import ForwardingStream, GatewayStream, RefusedStream
 from joulefed.coordinator.api.operator.http import OPERATIONS, OperatorApi
 from joulefed.coordinator.api.operator.openapi import build_openapi_description
 from joulefed.coordinator.api.preconditions import build_error_response, read_generation
@@ -135,7 +135,7 @@ class Server:
             with suppress(AccessDeniedError):
                 if self._access.get_identity(transport).role is role is Role.REPLICA:
                     reply = UNAVAILABLE_REPLY  # A removed replica passes it on to an unrevoked gateway.
-            return GatewayStream(lambda _, send_reply, __: send_reply(reply), lambda _: None)
+            return RefusedStream(reply)
         stream_type = GatewayStream if role is Role.GATEWAY else ForwardingStream
         stream = stream_type(
             partial(self._submit_message, sender),

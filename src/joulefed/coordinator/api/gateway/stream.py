@@ -123,3 +123,14 @@ class ForwardingStream(GatewayStream):
 
     max_request_bytes = MAX_STREAM_REPLY_BYTES
     max_unsent_count = math.inf
+
+
+class RefusedStream(GatewayStream):
+    """Sends `reply` to every request, also to one that exceeds `max_request_bytes`."""
+
+    def __init__(self, reply: ServiceReply) -> None:
+        super().__init__(lambda _, send_reply, __: send_reply(reply), lambda _: None)
+        self._reply = reply
+
+    def handle_oversized_message(self, request_id: int, size_bytes: int) -> None:
+        self._send_reply(request_id, self._reply)
