@@ -2,7 +2,7 @@
 
 Status: open
 
-- **Found by:** the analysis of [the fix for resumed snapshots](bug-snapshot-admits-new-gateway.md), and its independent test. Only the test below shows it.
+- **Found by:** the analysis of [the fix for resumed snapshots](bug-snapshot-admits-new-gateway.md), and its independent test. Real processes lost an acknowledged batch in one run, and kept it when the removed replica did not start.
 - **Symptom:** A pilot's memory is saved while a second replica is registered or joining. That replica is removed, and the pilot grows with others. The snapshot resumes with its old clock, and the removed replica starts and joins it.
   The two then serve a gateway whose bundle predates the removal, even if its clock shows the gap.
 - **Cause:** Only a list with one active replica compares clocks. The later growth does not wait for that gateway, because the workstation's copy of its bundle has learned of the removal, and an earlier copy has not.
