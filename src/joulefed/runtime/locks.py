@@ -23,10 +23,14 @@ def acquire_file_lock(file: IO[str] | int, timeout_s: float, poll_interval_s: fl
 
 
 @contextmanager
-def lock_directory(directory: Path) -> Iterator[None]:
-    """Wait for an exclusive lock on `directory`. Without support in its file system, continue unlocked."""
+def lock_directory(directory: Path, data_directory: Path | None = None) -> Iterator[None]:
+    """Wait for an exclusive lock on `directory`. Without support in its file system, continue unlocked.
+
+    Also continue unlocked if it is `data_directory`, which the caller's database locks for each commit.
+    """
     with ExitStack() as stack:
         with suppress(OSError):
-            stack.callback(os.close, descriptor := os.open(directory, os.O_RDONLY))
-            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            if data_directory is None or not directory.samefile(data_directory):
+                stack.callback(os.close, descriptor := os.open(directory, os.O_RDONLY))
+                fcntl.flock(descriptor, fcntl.LOCK_EX)
         yield

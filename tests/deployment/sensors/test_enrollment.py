@@ -1,3 +1,4 @@
+import os
 from pathlib import Path
 
 import pytest
@@ -7,6 +8,7 @@ from joulefed.deployment.sensors.sensor_files import SensorFiles
 from joulefed.errors import InputError
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.protocol.sensor_keys import Algorithm, derive_master_secret
+from joulefed.runtime.locks import acquire_file_lock
 
 FILES = SensorFiles(Path("sensors"), "farm")
 SENSOR_ROWS = "dev_eui;Farm ID;plot_id\n007;farm;north\n1E5;farm;south\nx;other;north\n"
@@ -195,3 +197,28 @@ def test_replacement_gets_the_algorithm_that_libcoap_supports(import_sensors, ru
     FILES.store_config(replace(FILES.find_config("old"), algorithm=Algorithm.GCM))
     run_command("sensor", "replace", "old", "new")
     assert read_records()["new"].algorithm is FILES.find_config("new").algorithm is Algorithm.CCM
+
+
+@pytest.mark.parametrize(
+    ("name", "expected_count"), [("list_ids", 3), ("store_config", 2), ("retire_config", 2)]
+)
+def test_sensor_files_are_used_under_a_lock(import_sensors, run_command, monkeypatch, name, expected_count):
+    def call_locked_method(*arguments):
+        descriptor = os.open("sensors", os.O_RDONLY)
+        with pytest.raises(BlockingIOError):
+            acquire_file_lock(descriptor, 0, 0)
+        os.close(descriptor)
+        calls.append(arguments)
+        return method(*arguments)
+
+    method, calls = getattr(SensorFiles, name), []
+    monkeypatch.setattr(SensorFiles, name, call_locked_method)
+    import_sensors(text="sensor_id\ns1\n")
+    run_command("sensor", "replace", "s1", "s2")
+    run_command("sensor", "retire", "s2")
+    assert len(calls) == expected_count
+
+
+def test_sensor_directory_can_be_the_data_directory(import_sensors, monkeypatch):
+    monkeypatch.setattr("joulefed.gateway.store.database.BUSY_TIMEOUT_S", 1.0)
+    assert import_sensors("--sensor-directory", "a")["new_count"] == 2

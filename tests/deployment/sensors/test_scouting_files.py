@@ -453,6 +453,13 @@ def test_shared_periods_are_written_under_a_lock(import_sensors, import_observat
     assert len(paths) == 1
 
 
+def test_scouting_file_can_be_in_the_data_directory(import_sensors, import_observations, monkeypatch):
+    monkeypatch.setattr("joulefed.gateway.store.database.BUSY_TIMEOUT_S", 1.0)
+    import_sensors("a", s1="north")
+    import_observations("a", Path("a").absolute(), rows=format_results("north", 10))
+    assert list_labeled_days("a") == {"north": [10]}
+
+
 def test_sensor_directory_keeps_the_periods_of_a_concurrent_import(tmp_path):
     files = sensor_files.SensorFiles(tmp_path, "farm")
     files.directory.mkdir()

@@ -31,7 +31,7 @@ def run_command(
     gateway = load_config(config, GatewayConfig)
     notes: list[str] = []
     # The farm's gateways share the label files beside `file`.
-    with FarmStore(gateway.data_directory) as store, lock_directory(file.parent):
+    with FarmStore(gateway.data_directory) as store, lock_directory(file.parent, gateway.data_directory):
         known_ids = store.list_plot_ids()
         observations = scouting_files.read_scouting_file(file, gateway, store, notes)
         key_path = scouting_files.get_key_path(file, gateway.farm_id)

@@ -1,5 +1,6 @@
 """`joulefed sensor import`."""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -18,6 +19,7 @@ from joulefed.deployment.sensors.sensor_rows import Inventory
 from joulefed.errors import InputError, translate_errors
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore
+from joulefed.runtime.locks import lock_directory
 from joulefed.sensor.config import GatewayAddress
 
 
@@ -66,9 +68,15 @@ def run_command(
         raise InputError("--gateway-uri cannot describe several gateways of one farm: pass --config")
     revoked_gateways = Deployment(cluster).list_gateways(is_revoked=True) if cluster else []
     new_counts = dict.fromkeys(farm_rows, 0)
+    with suppress(OSError):  # The lock needs the directory. Writing a sensor's file reports the error.
+        sensor_directory.mkdir(parents=True, exist_ok=True)
     for gateway in gateways:
         name = f"gateway {gateway.gateway_id!r} of farm {gateway.farm_id!r}"
-        with FarmStore(gateway.data_directory) as store, translate_errors(InputError, name):
+        with (
+            FarmStore(gateway.data_directory) as store,
+            lock_directory(sensor_directory, gateway.data_directory),
+            translate_errors(InputError, name),
+        ):
             revoked_ids = {item.gateway_id for item in revoked_gateways if item.farm_id == gateway.farm_id}
             enrollment = Enrollment(gateway, store, sensor_directory, revoked_ids)
             rows = inventory.parse_rows(farm_rows[gateway.farm_id], enrollment.known_ids, enrollment.plot_ids)

@@ -16,6 +16,7 @@ from joulefed.deployment.sensors.enrollment import Enrollment
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.gateway.wall_clock import WallClock
+from joulefed.runtime.locks import lock_directory
 
 
 def run_command(
@@ -27,7 +28,7 @@ def run_command(
 ) -> None:
     """Retire a sensor, and enroll another with a new key and the same plot and model slice."""
     gateway = load_config(config, GatewayConfig)
-    with FarmStore(gateway.data_directory) as store:
+    with FarmStore(gateway.data_directory) as store, lock_directory(sensor_directory, gateway.data_directory):
         enrollment = Enrollment(gateway, store, sensor_directory)
         old_id, new_id = enrollment.resolve_ids([old_id, new_id])
         other_gateways = enrollment.replace_sensor(

@@ -16,6 +16,7 @@ from joulefed.config import load_config
 from joulefed.deployment.sensors.enrollment import Enrollment
 from joulefed.gateway.config import GatewayConfig
 from joulefed.gateway.store.farm_store import FarmStore
+from joulefed.runtime.locks import lock_directory
 
 
 def run_command(
@@ -26,7 +27,7 @@ def run_command(
 ) -> None:
     """Remove sensors' keys from a gateway. Their plots' observations stay."""
     gateway = load_config(config, GatewayConfig)
-    with FarmStore(gateway.data_directory) as store:
+    with FarmStore(gateway.data_directory) as store, lock_directory(sensor_directory, gateway.data_directory):
         enrollment = Enrollment(gateway, store, sensor_directory)
         sensor_ids = enrollment.resolve_ids(sensor_ids)
         other_gateways = enrollment.retire_sensors(sensor_ids)
