@@ -222,3 +222,25 @@ def test_sensor_files_are_used_under_a_lock(import_sensors, run_command, monkeyp
 def test_sensor_directory_can_be_the_data_directory(import_sensors, monkeypatch):
     monkeypatch.setattr("joulefed.gateway.store.database.BUSY_TIMEOUT_S", 1.0)
     assert import_sensors("--sensor-directory", "a")["new_count"] == 2
+
+
+def test_repeated_retirement_keeps_the_new_secret_of_a_reused_id(import_sensors, run_command):
+    for gateway in "ab":
+        import_sensors(gateway=gateway)
+    former_secret = FILES.find_config("007").secret
+    for gateway in "ab":
+        run_command("sensor", "retire", "007", gateway=gateway)
+        import_sensors(gateway=gateway)
+    secret = FILES.find_config("007").secret
+    assert FILES.find_retired_config("007").secret == former_secret != secret
+    for gateway in "ab":
+        assert read_records(gateway)["007"].master_secret == derive_master_secret(secret, gateway, 0)
+
+
+def test_retirement_removes_a_restored_file_of_the_retired_secret(import_sensors, run_command):
+    for gateway in "ab":
+        import_sensors(gateway=gateway)
+    run_command("sensor", "retire", "007")
+    FILES.get_path("007").write_bytes(FILES.get_path("007", ".retired").read_bytes())
+    run_command("sensor", "retire", "007", gateway="b")
+    assert FILES.find_config("007") is None

@@ -376,6 +376,16 @@ def test_plot_keeps_its_labels_when_it_gets_the_sensor_of_another(import_plot, f
     assert load_labels("a")[0] == expected
 
 
+@pytest.mark.parametrize("first_value", [0, 1])
+def test_plot_gets_no_labels_with_a_reused_id_of_another_plot(import_plot, run_command, first_value):
+    import_plot("a", "creek", first_value)
+    run_command("sensor", "retire", "s1")
+    import_plot("a", "north")
+    assert len(load_labels("a")[0]) == 96
+    import_plot("a", "creek", first_value)
+    assert load_labels("a") == ([], 0)
+
+
 @pytest.mark.parametrize("is_renamed_on_first_gateway", [True, False])
 def test_replacement_keeps_the_labels_of_an_unrecorded_rename(import_plot, is_renamed_on_first_gateway):
     import_plot("a", "north")
@@ -484,3 +494,11 @@ def test_corrected_plot_id_does_not_reveal_whether_both_plots_have_equal_results
     assert len(load_labels("a")[0]) == 96
     import_plot("a", "creek", first_value)
     assert load_labels("a") == ([], 0)
+
+
+def test_import_as_root_gives_the_shared_file_to_the_directory_owner(import_observations, monkeypatch):
+    owners = {}
+    monkeypatch.setattr(os, "geteuid", lambda: 0)
+    monkeypatch.setattr(os, "chown", lambda path, uid, *_, **__: owners.update({path: uid}))
+    import_observations("a")
+    assert owners.get(KEY_PATH.with_suffix(".json")) == KEY_PATH.parent.stat().st_uid

@@ -169,7 +169,8 @@ class Enrollment:
             if config := self.files.find_config(sensor_id, include_retired=True):
                 gateway_ids.update(address.gateway_id for address in config.gateways)
         for sensor_id in sensor_ids:
-            self.files.retire_config(sensor_id)
+            if not self._has_successor(self._records[sensor_id]):
+                self.files.retire_config(sensor_id)
         self._store.remove_sensors(sensor_ids)
         return sorted(gateway_ids - {self._gateway.gateway_id})
 
@@ -184,6 +185,13 @@ class Enrollment:
         return config is not None and record.master_secret == self._derive_secret(
             config, record.key_generation
         )
+
+    def _has_successor(self, record: SensorRecord) -> bool:
+        """Return True if the secret of `record` is retired, and its id has got another one since."""
+        if (config := self.files.find_config(record.sensor_id)) is None:
+            return False
+        is_new = record.master_secret != self._derive_secret(config, record.key_generation)
+        return is_new and self._is_retired(record)
 
     def _merge_storage(self, config: FileSensorConfig, changes: StorageChanges) -> EnergyStorage:
         record = self._records.get(config.sensor_id)

@@ -16,6 +16,7 @@ from joulefed.csv_files.ids import normalize_id
 from joulefed.csv_files.observations import MAX_FUTURE_S, Observation, load_observations
 from joulefed.errors import InputError, translate_errors
 from joulefed.gateway.config import GatewayConfig
+from joulefed.gateway.store.database import inherit_directory_owner
 from joulefed.gateway.store.farm_store import FarmStore, index_plot_ids
 from joulefed.gateway.store.label_periods import LabelPeriods, find_withheld_rows
 from joulefed.gateway.store.model_cache import load_cached_model
@@ -90,6 +91,7 @@ def store_observations(
         by_time.setdefault(item.time_s, FirstImport(item.local_time_s, version))
     with suppress(OSError):  # An import from a read-only directory succeeds.
         replace_file(path, msgspec.json.encode(SharedImports(imports, store.read_label_periods())))
+        inherit_directory_owner(path)
 
 
 def describe_withheld_results(gateway: GatewayConfig, store: FarmStore) -> list[str]:
