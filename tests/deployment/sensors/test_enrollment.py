@@ -244,3 +244,15 @@ def test_retirement_removes_a_restored_file_of_the_retired_secret(import_sensors
     FILES.get_path("007").write_bytes(FILES.get_path("007", ".retired").read_bytes())
     run_command("sensor", "retire", "007", gateway="b")
     assert FILES.find_config("007") is None
+
+
+@pytest.mark.parametrize("arguments", [("retire", "007"), ("replace", "007", "new")])
+def test_retirement_reports_a_newer_secret_that_stays_valid(import_sensors, run_command, capsys, arguments):
+    for gateway in "ab":
+        import_sensors(gateway=gateway)
+    run_command("sensor", "retire", "007")
+    import_sensors()
+    for gateway in "ba":
+        run_command("sensor", *arguments, gateway=gateway)
+        assert ("newer secret of '007', which stays valid" in capsys.readouterr().err) == (gateway == "b")
+    assert FILES.find_config("007") is None

@@ -169,7 +169,13 @@ class Enrollment:
             if config := self.files.find_config(sensor_id, include_retired=True):
                 gateway_ids.update(address.gateway_id for address in config.gateways)
         for sensor_id in sensor_ids:
-            if not self._has_successor(self._records[sensor_id]):
+            if self._has_successor(self._records[sensor_id]):
+                self.notes.append(
+                    f"{self.files.get_path(sensor_id)} has a newer secret of {sensor_id!r}, which stays "
+                    "valid: to retire it too, run this command on a gateway that has it, before you import "
+                    "sensors on this one"
+                )
+            else:
                 self.files.retire_config(sensor_id)
         self._store.remove_sensors(sensor_ids)
         return sorted(gateway_ids - {self._gateway.gateway_id})
