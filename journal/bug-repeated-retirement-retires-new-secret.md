@@ -8,5 +8,5 @@ Status: fixed
 - **Fix:** The file stays if the gateway's key is that of the `.retired` file, and the file has another secret.
 - **What failed first:** Nothing.
 - **Cost:** Only a gateway that has the new device's key can retire its file. A gateway that has missed two retirements of one id still retires the newest file.
-  If a gateway has missed the first retirement and the new device is stolen, retiring and importing there first enrolls the stolen secret until the retirement is repeated there. The commands equal those of the symptom, so they only print a note.
-- **Test:** `tests/deployment/sensors/test_enrollment.py::test_repeated_retirement_keeps_the_new_secret_of_a_reused_id`, `tests/deployment/sensors/test_enrollment.py::test_retirement_removes_a_restored_file_of_the_retired_secret`, `tests/deployment/sensors/test_enrollment.py::test_retirement_reports_a_newer_secret_that_stays_valid`
+  The same commands could mean a stolen new device, so the second retirement [fails with that question](bug-retirement-confirms-with-newer-secret-valid.md).
+- **Test:** `tests/deployment/sensors/test_enrollment.py::test_repeated_retirement_keeps_the_new_secret_of_a_reused_id`, `tests/deployment/sensors/test_enrollment.py::test_retirement_removes_a_restored_file_of_the_retired_secret`

@@ -228,9 +228,11 @@ def test_repeated_retirement_keeps_the_new_secret_of_a_reused_id(import_sensors,
     for gateway in "ab":
         import_sensors(gateway=gateway)
     former_secret = FILES.find_config("007").secret
-    for gateway in "ab":
-        run_command("sensor", "retire", "007", gateway=gateway)
-        import_sensors(gateway=gateway)
+    run_command("sensor", "retire", "007")
+    import_sensors()
+    with pytest.raises(InputError, match="newer secret"):
+        run_command("sensor", "retire", "007", gateway="b")
+    import_sensors(gateway="b")
     secret = FILES.find_config("007").secret
     assert FILES.find_retired_config("007").secret == former_secret != secret
     for gateway in "ab":
@@ -247,12 +249,13 @@ def test_retirement_removes_a_restored_file_of_the_retired_secret(import_sensors
 
 
 @pytest.mark.parametrize("arguments", [("retire", "007"), ("replace", "007", "new")])
-def test_retirement_reports_a_newer_secret_that_stays_valid(import_sensors, run_command, capsys, arguments):
+def test_retirement_fails_if_a_newer_secret_stays_valid(import_sensors, run_command, arguments):
     for gateway in "ab":
         import_sensors(gateway=gateway)
     run_command("sensor", "retire", "007")
     import_sensors()
-    for gateway in "ba":
-        run_command("sensor", *arguments, gateway=gateway)
-        assert ("newer secret of '007', which stays valid" in capsys.readouterr().err) == (gateway == "b")
+    with pytest.raises(InputError, match="newer secret of '007' stays valid"):
+        run_command("sensor", *arguments, gateway="b")
+    assert "007" not in read_records("b")
+    run_command("sensor", *arguments)
     assert FILES.find_config("007") is None

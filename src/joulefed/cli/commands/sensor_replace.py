@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from joulefed.cli.output import JsonOption, print_json, print_notes
+from joulefed.cli.output import JsonOption, print_json
 from joulefed.cli.sensor_options import (
     DEFAULT_SENSOR_DIRECTORY,
     GatewayConfigOption,
@@ -34,7 +34,6 @@ def run_command(
         other_gateways = enrollment.replace_sensor(
             old_id, new_id, WallClock(gateway.data_directory).get_unix_time()
         )
-    print_notes(enrollment.notes)
     path = enrollment.files.get_path(new_id)
     if as_json:
         print_json({"sensor_id": new_id, "file": path, "other_gateways": other_gateways})

@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from joulefed.cli.output import JsonOption, print_json, print_notes
+from joulefed.cli.output import JsonOption, print_json
 from joulefed.cli.sensor_options import (
     DEFAULT_SENSOR_DIRECTORY,
     GatewayConfigOption,
@@ -31,7 +31,6 @@ def run_command(
         enrollment = Enrollment(gateway, store, sensor_directory)
         sensor_ids = enrollment.resolve_ids(sensor_ids)
         other_gateways = enrollment.retire_sensors(sensor_ids)
-    print_notes(enrollment.notes)
     for sensor_id in sensor_ids:
         if enrollment.files.find_config(sensor_id, include_retired=True) is None:
             print(

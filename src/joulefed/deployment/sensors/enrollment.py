@@ -168,16 +168,17 @@ class Enrollment:
             self._get_record(sensor_id)
             if config := self.files.find_config(sensor_id, include_retired=True):
                 gateway_ids.update(address.gateway_id for address in config.gateways)
+        reused_ids = [sensor_id for sensor_id in sensor_ids if self._has_successor(self._records[sensor_id])]
         for sensor_id in sensor_ids:
-            if self._has_successor(self._records[sensor_id]):
-                self.notes.append(
-                    f"{self.files.get_path(sensor_id)} has a newer secret of {sensor_id!r}, which stays "
-                    "valid: to retire it too, run this command on a gateway that has it, before you import "
-                    "sensors on this one"
-                )
-            else:
+            if sensor_id not in reused_ids:
                 self.files.retire_config(sensor_id)
         self._store.remove_sensors(sensor_ids)
+        if reused_ids:  # The command may mean the former device or the present one.
+            raise InputError(
+                f"this gateway's keys are removed, but a newer secret of {', '.join(map(repr, reused_ids))} "
+                f"stays valid in {self.files.directory}. If that device is lost or stolen, retire it on a "
+                "gateway that has it, before you import sensors on this one. Otherwise run `sensor import`"
+            )
         return sorted(gateway_ids - {self._gateway.gateway_id})
 
     def _get_record(self, sensor_id: str) -> SensorRecord:
