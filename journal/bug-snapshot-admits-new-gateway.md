@@ -31,7 +31,7 @@ Status: fixed
 - **Cost:** a pilot needs one operator's request before it admits a new gateway also after a pause or a forward step of its clock, and after a first start over 10 s after the bootstrap. A new gateway whose clock is over 10 s ahead of the pilot's needs one before it trains.
   Between `replica add` and the start of that replica, the same stops known gateways. `Connect` and the frame with the member generation have one more field.
   A fifth or seventh replica, or a removal, needs each uninstalled gateway that knows fewer than half of the members to connect, or to be revoked and enrolled again.
-  That check trusts the removals in the workstation's copy of the bundle. So it misses [a replica that was removed before it had joined a pilot](bug-removed-replica-joins-resumed-pilot.md).
+  That check counts every removal, because of [a replica that was removed before it had joined a pilot](bug-removed-replica-joins-resumed-pilot.md).
 - **Test:** `tests/coordinator/api/test_snapshot_admission.py::test_snapshot_whose_clock_is_behind_takes_no_work_of_a_new_gateway`,
   `tests/coordinator/api/test_snapshot_admission.py::test_snapshot_with_the_memory_does_not_admit_a_new_gateway`, `tests/coordinator/api/test_snapshot_admission.py::test_gap_during_a_growth_blocks_a_known_gateway_until_it_ends`,
   `tests/coordinator/api/test_snapshot_admission.py::test_first_start_is_unconfirmed_only_after_a_reboot_or_a_delay`, `tests/deployment/test_growth_bundles.py::test_growth_waits_for_an_uninstalled_gateway_that_could_trust_two_or_more_snapshots`,

@@ -13,6 +13,7 @@ from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.identity import Role
 from joulefed.protocol.membership import Member, Membership, MemberState, ReplicaAddress
 from joulefed.protocol.operator import FarmStatus, Fleet, GatewayLoad, ReplicaStatus
+from joulefed.supervisor.members.steps import begin_removal
 from tests.support.in_process_cli import run_for_json
 
 GATEWAY_ROW = {"farm_id": "farm", "gateway_id": "g"}
@@ -173,7 +174,6 @@ async def test_replacement_waits_for_an_uninstalled_gateway_that_could_trust_the
         await members.remove_replica(deployment, client, "replica-2", print)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="removed-replica-joins-resumed-pilot")
 async def test_growth_waits_for_an_uninstalled_gateway_that_was_enrolled_before_a_removal(
     deployment, monkeypatch
 ):
@@ -187,6 +187,49 @@ async def test_growth_waits_for_an_uninstalled_gateway_that_was_enrolled_before_
     client.add_replica.return_value = build_membership(3, {1: "active", 3: "registered"})
     with pytest.raises(InputError, match="must first store"):
         await members.add_replica(deployment, client, build_address(3))
+    deployment.authority.record_revocation(*access.find_gateway_serials(deployment.authority, "farm", "g"))
+    assert await members.add_replica(deployment, client, build_address(3)) == "replica-3"
+
+
+@pytest.mark.parametrize(
+    ("count", "has_bundle", "message"),
+    [(2, True, "requested"), (3, False, "requested"), (3, True, "must first store")],
+)
+async def test_uninstalled_gateway_holds_up_the_removal_of_a_registered_replica_if_another_stays(
+    deployment, count, has_bundle, message
+):
+    deployment.enroll_gateways([GATEWAY_ROW])
+    client = build_pilot_client()
+    client.membership = build_membership(2, {1: "active"} | dict.fromkeys(range(2, count + 1), "registered"))
+    deployment.record_membership(client.membership)
+    if has_bundle:
+        deployment.write_added_replica_bundle(build_address(2), client.membership)
+    client.remove_replica.side_effect = InputError("requested")
+    client.get_replicas.return_value = [
+        ReplicaStatus(item.name, False, "", "", (), item.state) for item in client.membership.members
+    ]
+    with pytest.raises(InputError, match=message):
+        await members.remove_replica(deployment, client, "replica-2", print)
+
+
+def test_list_after_a_removal_is_newer_than_that_of_a_snapshot_that_the_replica_has_joined():
+    snapshot = build_membership(1, {1: "active", 2: "registered"})
+    joined_generation = snapshot.generation + len(["etcd", "adding", "copying", "active"])
+    assert begin_removal(snapshot, "replica-2", {}).generation > joined_generation
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="removed-replica-serves-known-gateway")
+async def test_removal_of_one_of_two_registered_replicas_waits_for_an_offline_gateway(deployment):
+    client = build_pilot_client([GatewayLoad("g", 1, 0, last_contact_s=1e6, member_generation=2)])
+    client.membership = build_membership(2, {1: "active", 2: "registered", 3: "registered"})
+    deployment.record_membership(client.membership)
+    deployment.write_added_replica_bundle(build_address(2), client.membership)
+    client.remove_replica.side_effect = InputError("requested")
+    client.get_replicas.return_value = [
+        ReplicaStatus(item.name, False, "", "", (), item.state) for item in client.membership.members
+    ]
+    with pytest.raises(InputError, match="must first store"):
+        await members.remove_replica(deployment, client, "replica-2", print)
 
 
 def test_change_of_members_adds_no_setting_that_an_earlier_release_would_refuse(deployment):

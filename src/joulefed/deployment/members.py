@@ -81,6 +81,8 @@ async def remove_replica(
             await _check_gateways(deployment, client, name, remaining_names)
     if name in replicas and replicas[name].member_state in CHECKED_REMOVAL_STATES:
         await _require_known_members(deployment, client, name, replicas.keys() - {name})
+    elif name in client.membership.select_names(MemberState.REGISTERED):
+        await _require_connected_gateways(deployment, client, name, replicas.keys() - {name})
     identities = map(get_identity, deployment.authority.list_certificates())
     serials = [item.serial for item in identities if (item.role, item.name) == (Role.REPLICA, name)]
     await client.remove_replica(name, serials)
@@ -141,7 +143,7 @@ async def _list_exposed_gateways(
     exposed, staying_names = {}, names - client.membership.select_names(*LEAVING_STATES)
     for farm_id, item in list_gateways(fleet, deployment.get_client_config_path()):
         key = (farm_id, item.gateway_id)
-        if not item.is_revoked and (key in keys or _can_outgrow_two_members(deployment, client, key, names)):
+        if not item.is_revoked and (key in keys or _can_outgrow_two_members(client.membership, names)):
             generation = item.member_generation
             if key in generations:
                 generation = max(generation or 0, generations[key])
@@ -155,17 +157,16 @@ async def _list_exposed_gateways(
     return exposed
 
 
-def _can_outgrow_two_members(
-    deployment: Deployment, client: OperatorClient, key: tuple[str, str], names: set[str]
-) -> bool:
-    """Return whether gateway `key` may accept a list of two or more that has under half of `names`."""
-    membership, config = client.membership, deployment.read_gateway_config(*key)
-    known_removals = MembershipCache(config).membership.removed_names if config else frozenset()
-    leaving_names = {item.name for item in membership.members} - names
-    former_names = (membership.removed_names - known_removals) | leaving_names
-    return 2 - len(former_names | membership.select_names(*LEAVING_STATES)) < count_required_witnesses(
-        len(names)
+def _can_outgrow_two_members(membership: Membership, names: set[str]) -> bool:
+    """Return whether a list of two or more can have under half of `names`.
+
+    Every removed replica counts: it can join a snapshot of the pilot, and a copy of a gateway's bundle may
+    not know of its removal.
+    """
+    leaving_names = ({item.name for item in membership.members} - names) | membership.select_names(
+        *LEAVING_STATES
     )
+    return 2 - len(membership.removed_names | leaving_names) < count_required_witnesses(len(names))
 
 
 def _list_possibly_connected_gateways(authority: Authority, fleet: Fleet) -> set[tuple[str, str]]:
@@ -204,9 +205,7 @@ async def _require_contact(
         gateways = await _list_exposed_gateways(deployment, client, names)
         unable = [key for key, item in gateways.items() if _is_silent_or_too_old(item)]
         absent = [  # Just after a restore, these may still be reconnecting.
-            key
-            for key, item in gateways.items()
-            if item.last_contact_s is None and item.member_generation is None and key not in unable
+            key for key, item in gateways.items() if _has_never_connected(item) and key not in unable
         ]
         if unable or (absent and time.monotonic() >= deadline_s):
             raise InputError(f"cannot add {name}: {_describe_uninformed_gateways(unable + absent)}")
@@ -240,6 +239,20 @@ async def _require_known_members(
     exposed = await _list_exposed_gateways(deployment, client, remaining_names)
     if outdated := _select_outdated(exposed, client.membership):
         raise InputError(f"cannot remove {name}: {_describe_uninformed_gateways(outdated)}")
+
+
+async def _require_connected_gateways(
+    deployment: Deployment, client: OperatorClient, name: str, remaining_names: set[str]
+) -> None:
+    """With its bundle, the registered replica `name` can join a snapshot of the pilot after its removal."""
+    if deployment.get_replica_config_path(name).exists():
+        exposed = await _list_exposed_gateways(deployment, client, remaining_names)
+        if absent := [key for key, item in exposed.items() if _has_never_connected(item)]:
+            raise InputError(f"cannot remove {name}: {_describe_uninformed_gateways(absent)}")
+
+
+def _has_never_connected(gateway: GatewayLoad) -> bool:
+    return gateway.last_contact_s is None and gateway.member_generation is None
 
 
 def _select_outdated(gateways: dict[str, GatewayLoad], membership: Membership) -> list[str]:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from joulefed.errors import InputError, UnavailableError, translate_errors
 from joulefed.protocol.membership import (
+    MAX_REPLICA_COUNT,
     Member,
     Membership,
     MemberState,
@@ -18,6 +19,8 @@ from joulefed.protocol.membership import (
     check_addresses,
     is_majority,
 )
+
+MAX_GROWTH_STEP_COUNT = 3 * MAX_REPLICA_COUNT  # Bounds the move to etcd and three steps of each new member.
 
 
 class MemberReport(NamedTuple):
@@ -119,4 +122,7 @@ def _set_state(membership: Membership, name: str, state: MemberState) -> Members
 
 def _delete_member(membership: Membership, name: str) -> Membership:
     members = tuple(member for member in membership.members if member.name != name)
-    return membership.build_successor(members=members, removed_names=membership.removed_names | {name})
+    successor = membership.build_successor(members=members, removed_names=membership.removed_names | {name})
+    if len(membership.owner_names) == 1:  # `name` can still join a snapshot, whose lists must stay older.
+        return replace(successor, generation=successor.generation + MAX_GROWTH_STEP_COUNT)
+    return successor
