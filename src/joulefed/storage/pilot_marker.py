@@ -79,10 +79,6 @@ class ClockGapDetector:
         self._membership: Membership | None = None
         self._is_growing = True
 
-    @property
-    def is_growing(self) -> bool:
-        return self._is_growing
-
     async def monitor_clock(self) -> NoReturn:
         while True:
             self._check_clock()

@@ -53,7 +53,6 @@ from joulefed.storage.pilot_marker import ClockGapDetector
 from joulefed.storage.refs import BlobRef
 
 MAX_REQUESTS_PER_GATEWAY = 64  # Unanswered at one time.
-RELEASE_WITHOUT_STREAM_TIME = "0.3.0"  # Earlier releases prevent a growth.
 _DECODE_ERRORS = (msgspec.DecodeError, ValueError, OverflowError, RecursionError)
 _FAILURE_TYPES = (Retry, Rejected, Refused)
 
@@ -70,7 +69,6 @@ class GatewayService:
         self._request_counts: Counter[str] = Counter()
         self.gap_detector = ClockGapDetector(worker.config, lambda: worker.membership)
         self._waiting_serials: set[str] = set()
-        self._old_release_serials: set[str] = set()
         self._watches = RoundWatches(worker.tracker, self._find_denial)
         self.forwarder = Forwarder(worker, self._route_request)
         self._get_forwarder = cache(partial(Forwarder, worker, self._route_request))  # By other partition.
@@ -167,10 +165,7 @@ class GatewayService:
         elif self.gap_detector.is_gateway_blocked(sender.serial) or (
             owner is not None
             and index == self._worker.index
-            and (
-                self._must_wait_for_witness(owner.partition.registry, sender, request)
-                or self._must_wait_for_growth(owner.partition.registry, sender, request)
-            )
+            and self._must_wait_for_witness(owner.partition.registry, sender, request)
         ):
             send_reply(UNAVAILABLE_REPLY)
         elif isinstance(request, FetchModel):
@@ -217,24 +212,6 @@ class GatewayService:
                 fix="run `joulefed status` with the operator's bundle",
             )
         return must_wait
-
-    def _must_wait_for_growth(self, registry: Registry, sender: Identity, request: Request) -> bool:
-        """Return whether `request` is work, during a growth, of a gateway that cannot show a clock gap."""
-        if not (isinstance(request, CheckIns | Batch) and self.gap_detector.is_growing):
-            return False
-        gateway = registry.find_gateway(sender.farm_id, sender.name)
-        health = gateway.entry.health if gateway else None
-        if health is None or health.release != RELEASE_WITHOUT_STREAM_TIME:
-            return False
-        if sender.serial not in self._old_release_serials:
-            self._old_release_serials.add(sender.serial)
-            structlog.get_logger().warning(
-                "gateways_wait_for_growth",
-                serial=sender.serial,
-                error=f"release {health.release} states no time, so this machine could be a resumed snapshot",
-                fix="start or remove the registered replicas, or upgrade the gateway",
-            )
-        return True
 
     def _reroute_if_released(
         self, sender: Identity, request: CompactRequest, send_reply: ReplyCallback, reply: ServiceReply
