@@ -238,3 +238,18 @@ def test_change_of_members_adds_no_setting_that_an_earlier_release_would_refuse(
     Deployment(deployment.directory).record_membership(build_membership(9, {2: "active"}))
     assert "precision_bits" not in path.read_text()
     assert Deployment(deployment.directory).specification.replicas == (build_address(2),)
+
+
+async def test_refused_removal_of_the_lost_pilot_gives_an_uninstalled_gateway_the_other_replicas(deployment):
+    (bundle,) = deployment.enroll_gateways([GATEWAY_ROW])
+    growing = build_membership(2, {1: "active", 2: "registered", 3: "registered"})
+    MembershipCache(load_client_config(bundle.config)).adopt_membership(growing)  # As `replica add` does.
+    client = build_pilot_client()
+    client.membership = build_active_membership(3)
+    client.get_replicas.return_value = [
+        ReplicaStatus(item.name, item.name != "replica-1", "", "", (), item.state)
+        for item in client.membership.members
+    ]
+    with pytest.raises(InputError, match="must first store"):
+        await members.remove_replica(deployment, client, "replica-1", print)
+    assert read_membership(bundle.config).addresses == client.membership.addresses

@@ -238,6 +238,7 @@ async def _require_known_members(
 ) -> None:
     exposed = await _list_exposed_gateways(deployment, client, remaining_names)
     if outdated := _select_outdated(exposed, client.membership):
+        deployment.record_membership(client.membership)  # An uninstalled bundle may list only `name`.
         raise InputError(f"cannot remove {name}: {_describe_uninformed_gateways(outdated)}")
 
 
@@ -248,6 +249,7 @@ async def _require_connected_gateways(
     if deployment.get_replica_config_path(name).exists():
         exposed = await _list_exposed_gateways(deployment, client, remaining_names)
         if absent := [key for key, item in exposed.items() if _has_never_connected(item)]:
+            deployment.record_membership(client.membership)
             raise InputError(f"cannot remove {name}: {_describe_uninformed_gateways(absent)}")
 
 
