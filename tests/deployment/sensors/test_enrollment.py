@@ -254,8 +254,8 @@ def test_retirement_fails_if_a_newer_secret_stays_valid(import_sensors, run_comm
         import_sensors(gateway=gateway)
     run_command("sensor", "retire", "007")
     import_sensors()
-    with pytest.raises(InputError, match="newer secret of '007' stays valid"):
+    with pytest.raises(InputError, match=r"newer secret of '007' stays valid.*other gateways"):
         run_command("sensor", *arguments, gateway="b")
-    assert "007" not in read_records("b")
+    assert not {"007", "new"} & read_records("b").keys()
     run_command("sensor", *arguments)
     assert FILES.find_config("007") is None

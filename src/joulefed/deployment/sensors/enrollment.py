@@ -132,6 +132,8 @@ class Enrollment:
         enrolled = self._records.get(new_id, record)
         if new_id == old_id or (enrolled.plot_id, enrolled.blocks) != (record.plot_id, record.blocks):
             raise InputError(f"sensor {new_id!r} is already enrolled on plot {enrolled.plot_id!r}")
+        if self._has_successor(record):  # This raises. `record` has the former device's plot.
+            return self.retire_sensors([old_id])
         storage = record.energy
         if new_id in self._records:  # As after an interrupted replacement.
             storage = enrolled.energy
@@ -177,7 +179,8 @@ class Enrollment:
             raise InputError(
                 f"this gateway's keys are removed, but a newer secret of {', '.join(map(repr, reused_ids))} "
                 f"stays valid in {self.files.directory}. If that device is lost or stolen, retire it on a "
-                "gateway that has it, before you import sensors on this one. Otherwise run `sensor import`"
+                "gateway that has it, before you import sensors on this one. Otherwise run `sensor import`. "
+                "Any other sensor of this command must still be retired on the other gateways"
             )
         return sorted(gateway_ids - {self._gateway.gateway_id})
 
