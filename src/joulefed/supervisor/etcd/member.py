@@ -33,6 +33,7 @@ LOG_TAIL_BYTES = 65536
 # again: 40% of an idle member's CPU time (journal/quiet-cluster.md). Go itself tolerates polls 10 ms apart.
 TIMER_SLACK_S = 0.005
 EXPIRY_POLL_INTERVAL_S = 2.0  # The wall clock can step.
+LIST_POLL_INTERVAL_S = 2.0
 MAX_ISSUING_S = 60  # `cluster init` issues every replica's certificate within this time.
 
 logger = structlog.get_logger()
@@ -59,25 +60,44 @@ class EtcdMember:
         self._peer_list_path = config.data_directory.absolute() / "refused-peers.crl"
         self._isolated_serials: frozenset[str] = frozenset()
         self._revoked_serials: frozenset[str] | None = None
+        self._list_contents: dict[Path, bytes] = {}  # By path, the revocation list that was last written.
         self.refused_serials: frozenset[str] = frozenset()  # The process has no connection from these.
         self._is_restarting = False
         self._peer_urls: Mapping[str, str] | None = None
 
     def read_revoked_serials(self) -> frozenset[str]:
-        return read_revocation_list(self._revocation_list_path)
+        return read_revocation_list(self._revocation_list_path) | (self._revoked_serials or frozenset())
 
     def revoke_certificates(self, serials: frozenset[str]) -> None:
         """Refuse new connections from `serials`, such as a removed replica's. etcd rereads the file."""
         if serials != self._revoked_serials:
-            replace_file(self._revocation_list_path, encode_revocation_list(serials))
-            replace_file(self._peer_list_path, encode_revocation_list(serials | self._isolated_serials))
-            self._revoked_serials = serials
+            self._write_lists(serials)
+
+    def _write_lists(self, serials: frozenset[str]) -> None:
+        self._revoked_serials = None  # After a failed write, the next call writes again.
+        for path, items in (
+            (self._revocation_list_path, serials),
+            (self._peer_list_path, serials | self._isolated_serials),
+        ):
+            replace_file(path, content := encode_revocation_list(items))
+            self._list_contents[path] = content
+        self._revoked_serials = serials
+
+    async def _repair_lists(self) -> NoReturn:
+        """etcd refuses every new connection while its revocation list is damaged."""
+        while True:
+            for path, content in self._list_contents.items():
+                with contextlib.suppress(OSError):  # The next poll tries again.
+                    if not path.exists() or path.read_bytes() != content:
+                        replace_file(path, content)
+                        logger.warning("revocation_list_repaired", path=str(path))
+            await asyncio.sleep(LIST_POLL_INTERVAL_S)
 
     def isolate_from(self, serials: frozenset[str]) -> None:
         """Until the next call, also refuse new Raft connections from `serials`."""
         if serials != self._isolated_serials:
-            self._isolated_serials, self._revoked_serials = serials, None
-            self.revoke_certificates(self.read_revoked_serials())
+            self._isolated_serials = serials
+            self._write_lists(self.read_revoked_serials())
 
     def close_connections(self, serials: frozenset[str]) -> None:
         """End any connection from `serials`, which `revoke_certificates` has been given.
@@ -134,8 +154,8 @@ class EtcdMember:
 
     async def _start_process(self, peer_urls: Mapping[str, str] | None) -> None:
         self.data.record_start()
-        self._revoked_serials, self._peer_urls = None, peer_urls
-        self.revoke_certificates(serials := self.read_revoked_serials())
+        self._peer_urls = peer_urls
+        self._write_lists(serials := self.read_revoked_serials())
         trusted_root = self.data.directory / "replica-root.pem"
         trusted_root.write_bytes(read_replica_root(self._config.tls))
         with contextlib.suppress(InputError):  # etcd's own failure reports an unreadable certificate.
@@ -169,7 +189,9 @@ class EtcdMember:
     async def wait_for_exit(self) -> Signal:
         """Read the running member's log until it exits, and return what the exit means for the gate."""
         while True:
-            exit_code = await wait_for_first(self._read_log(), self._close_expired_connections())
+            exit_code = await wait_for_first(
+                self._read_log(), self._close_expired_connections(), self._repair_lists()
+            )
             if not self._is_restarting:
                 break
             await self._start_process(self._peer_urls)
