@@ -218,9 +218,23 @@ def test_list_after_a_removal_is_newer_than_that_of_a_snapshot_that_the_replica_
     assert begin_removal(snapshot, "replica-2", {}).generation > joined_generation
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="removed-replica-serves-known-gateway")
-async def test_removal_of_one_of_two_registered_replicas_waits_for_an_offline_gateway(deployment):
-    client = build_pilot_client([GatewayLoad("g", 1, 0, last_contact_s=1e6, member_generation=2)])
+HAS_JUST_LEFT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="removed-replica-serves-known-gateway"
+)
+
+
+@pytest.mark.parametrize(
+    ("silence_s", "message"),
+    [
+        (1e6, "must first store"),
+        (0.0, "requested"),
+        pytest.param(20.0, "must first store", marks=HAS_JUST_LEFT),
+    ],
+)
+async def test_removal_of_one_of_two_registered_replicas_waits_for_an_offline_gateway(
+    deployment, silence_s, message
+):
+    client = build_pilot_client([GatewayLoad("g", 1, 0, last_contact_s=silence_s, member_generation=2)])
     client.membership = build_membership(2, {1: "active", 2: "registered", 3: "registered"})
     deployment.record_membership(client.membership)
     deployment.write_added_replica_bundle(build_address(2), client.membership)
@@ -228,7 +242,7 @@ async def test_removal_of_one_of_two_registered_replicas_waits_for_an_offline_ga
     client.get_replicas.return_value = [
         ReplicaStatus(item.name, False, "", "", (), item.state) for item in client.membership.members
     ]
-    with pytest.raises(InputError, match="must first store"):
+    with pytest.raises(InputError, match=message):
         await members.remove_replica(deployment, client, "replica-2", print)
 
 

@@ -248,7 +248,9 @@ async def _require_connected_gateways(
     """With its bundle, the registered replica `name` can join a snapshot of the pilot after its removal."""
     if deployment.get_replica_config_path(name).exists():
         exposed = await _list_exposed_gateways(deployment, client, remaining_names)
-        if absent := [key for key, item in exposed.items() if _has_never_connected(item)]:
+        if absent := [
+            key for key, item in exposed.items() if _has_never_connected(item) or _is_silent_or_too_old(item)
+        ]:
             deployment.record_membership(client.membership)
             raise InputError(f"cannot remove {name}: {_describe_uninformed_gateways(absent)}")
 
