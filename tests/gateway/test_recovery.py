@@ -3,7 +3,6 @@
 import shutil
 import sqlite3
 from contextlib import closing
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -11,6 +10,7 @@ from msgspec.structs import replace
 
 from joulefed.client.gateway import RequestRejectedError
 from joulefed.errors import InputError, JoulefedError
+from joulefed.gateway.store.database import Database
 from joulefed.gateway.store.model_cache import load_cached_model
 from joulefed.gateway.store.outbox import Outbox, OutboxChanges, SealRequest, StoredUpdate
 from joulefed.learning.aggregation import Update
@@ -146,26 +146,29 @@ async def test_damaged_outbox_sends_nothing_wrong_and_the_gateway_goes_on(farm, 
     ids=["full", "read_only"],
 )
 async def test_updates_are_delivered_while_the_disk_cannot_be_written(farm, monkeypatch, fault, repair):
-    connections, connect = {}, sqlite3.connect
+    databases, initialize = {}, Database.__init__
 
-    def record_connection(path, **options):
-        connection = connect(path, **options)
-        connections.setdefault(Path(path).name, connection)
-        return connection
+    def record_database(database, path, *arguments, **options):
+        initialize(database, path, *arguments, **options)
+        databases.setdefault(path and path.name, database)
+
+    def set_pragma(pragma):
+        with (database := databases["outbox.sqlite"])._lock:  # The gateway uses it in another thread.
+            database._connection.execute(f"PRAGMA {pragma}").fetchall()
 
     for sensor_id in "abc":
         farm.coordinator.assign_job(sensor_id, Mode.LOCAL)
     store_batch(farm, {"a": 0.125, "unassigned": 0.25})  # Sealing "a" again needs its stored update.
-    monkeypatch.setattr(sqlite3, "connect", record_connection)
+    monkeypatch.setattr(Database, "__init__", record_database)
     monkeypatch.setattr("joulefed.gateway.store.outbox.DISK_RETRY_INTERVAL_S", 0.0, raising=False)
     farm.coordinator.set_outage(Batch)
     await (await farm.start_gateway()).is_declared.wait()
-    connections["outbox.sqlite"].execute(f"PRAGMA {fault}").fetchall()
+    set_pragma(fault)
     await send_request(farm.open_channel("b"), create_update(), JobStatus)
     farm.coordinator.set_outage()
     await wait_until(lambda: farm.coordinator.list_saved_sensors() == ["a", "b"])
 
-    connections["outbox.sqlite"].execute(f"PRAGMA {repair}").fetchall()
+    set_pragma(repair)
     farm.coordinator.set_outage(Batch)
     await send_request(farm.open_channel("c"), create_update(), JobStatus)
     await wait_until(lambda: farm.coordinator.list_requests(Batch)[-1].members[0].sensor_id == "c")

@@ -32,6 +32,16 @@ async def test_only_a_cluster_with_the_known_member_list_permits_a_rebuild(monke
         assert signal is Signal.REBUILD_PERMITTED
 
 
+def test_cause_of_unreadable_data_is_shown_during_the_next_inspection():
+    driver = Mock(state=GateState(0, Phase.UNREADABLE), detail="disk full")
+    unreadable, outcomes = Disk(is_unknown=True, can_start=False), []
+    for event in (Signal.RESTART_NEEDED, unreadable, Signal.RESTART_NEEDED, Disk()):
+        etcd_driver.EtcdGateDriver.submit_event(driver, event, driver.state.generation)
+        outcomes.append((driver.state.phase, driver.detail))
+    phases = (Phase.INSPECTING, Phase.UNREADABLE, Phase.INSPECTING)
+    assert outcomes == [*((phase, "disk full") for phase in phases), (Phase.WAITING, "")]
+
+
 def test_unknown_position_permits_a_rebuild_only_after_consecutive_inspections():
     driver, phases = Mock(_unknown_count=0, _member=Mock(crash_count=0)), []
     killed = UnknownPositionError("signal 9")

@@ -119,7 +119,9 @@ class GateDriver(ABC):
         if self.state is previous:
             return False
         if self.state.phase is not previous.phase:
-            self.detail = ""
+            # The cause of unreadable data holds until an inspection succeeds.
+            if {previous.phase, self.state.phase} != {Phase.UNREADABLE, Phase.INSPECTING}:
+                self.detail = ""
             logger.info("gate_changed", state=self.state.phase.value, cause=str(event))
         self._state_changed.set()
         return True
