@@ -43,6 +43,7 @@ def encode_revocation_list(serials: Iterable[str]) -> bytes:
 def read_revocation_list(path: Path) -> frozenset[str]:
     """Return the serial numbers in the CRL at `path`; none if it is absent or damaged."""
     try:
-        return frozenset(f"{item.serial_number:x}" for item in x509.load_der_x509_crl(path.read_bytes()))
-    except (OSError, ValueError):
+        numbers = [item.serial_number for item in x509.load_der_x509_crl(path.read_bytes())]
+    except (OSError, ValueError, x509.InvalidVersion):
         return frozenset()
+    return frozenset(f"{number:x}" for number in numbers if 0 < number < 2**159)  # Others cannot be encoded.

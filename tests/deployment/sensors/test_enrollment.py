@@ -259,3 +259,16 @@ def test_retirement_fails_if_a_newer_secret_stays_valid(import_sensors, run_comm
     assert not {"007", "new"} & read_records("b").keys()
     run_command("sensor", *arguments)
     assert FILES.find_config("007") is None
+
+
+def test_replacement_does_not_take_the_plot_of_a_former_device(import_sensors, run_command):
+    for gateway in "ab":
+        import_sensors(gateway=gateway)
+    run_command("sensor", "retire", "007")
+    import_sensors()
+    FILES.store_config(replace(FILES.find_config("007"), plot_id="moved"))
+    run_command("sensor", "replace", "007", "new")
+    expected = FILES.find_config("new")
+    with pytest.raises(InputError, match="former device"):
+        run_command("sensor", "replace", "007", "new", gateway="b")
+    assert FILES.find_config("new") == expected

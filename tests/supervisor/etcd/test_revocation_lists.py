@@ -3,7 +3,7 @@ from unittest.mock import MagicMock
 
 import pytest
 
-from joulefed.supervisor.certificate_files import read_revocation_list
+from joulefed.supervisor.certificate_files import encode_revocation_list, read_revocation_list
 from joulefed.supervisor.etcd.member import EtcdMember
 
 
@@ -30,3 +30,12 @@ def test_isolation_keeps_the_serials_of_a_damaged_revocation_list(tmp_path):
     (tmp_path / "revoked.crl").write_bytes(b"")
     member.isolate_from(frozenset({"cd"}))
     assert read_revocation_list(tmp_path / "refused-peers.crl") == {"ab", "cd"}
+
+
+def test_no_flipped_bit_of_a_revocation_list_stops_the_start(tmp_path):
+    member = EtcdMember(MagicMock(data_directory=tmp_path), -1)
+    content = encode_revocation_list({"ab"})
+    for index in range(8 * len(content)):
+        damaged = (int.from_bytes(content) ^ 1 << index).to_bytes(len(content))
+        (tmp_path / "revoked.crl").write_bytes(damaged)
+        assert encode_revocation_list(member.read_revoked_serials())

@@ -134,6 +134,16 @@ class Enrollment:
             raise InputError(f"sensor {new_id!r} is already enrolled on plot {enrolled.plot_id!r}")
         if self._has_successor(record):  # This raises. `record` has the former device's plot.
             return self.retire_sensors([old_id])
+        old_config = self.files.find_config(old_id, include_retired=True)
+        if (
+            old_config
+            and old_config.plot_id not in (None, record.plot_id)
+            and record.master_secret != self._derive_secret(old_config, record.key_generation)
+        ):
+            raise InputError(
+                f"this gateway has a former device with the id {old_id!r}, on plot {record.plot_id!r}: "
+                f"run `sensor retire` for it, and `sensor import` for {new_id!r}"
+            )
         storage = record.energy
         if new_id in self._records:  # As after an interrupted replacement.
             storage = enrolled.energy
@@ -149,7 +159,6 @@ class Enrollment:
             storage = replace(storage, installed_unix_s=now_s)
         config = self._find_config(new_id)  # It exists if another gateway of the farm came first.
         if config is None:
-            old_config = self.files.find_config(old_id, include_retired=True)
             if old_config is None:
                 raise InputError(f"{self.files.get_path(old_id)} does not exist: check --sensor-directory")
             config = replace(old_config, algorithm=Algorithm.CCM, **self._create_identity(new_id))

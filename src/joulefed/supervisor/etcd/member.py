@@ -87,10 +87,12 @@ class EtcdMember:
         """etcd refuses every new connection while its revocation list is damaged."""
         while True:
             for path, content in self._list_contents.items():
+                with contextlib.suppress(OSError):
+                    if path.read_bytes() == content:
+                        continue
                 with contextlib.suppress(OSError):  # The next poll tries again.
-                    if not path.exists() or path.read_bytes() != content:
-                        replace_file(path, content)
-                        logger.warning("revocation_list_repaired", path=str(path))
+                    replace_file(path, content)
+                    logger.warning("revocation_list_repaired", path=str(path))
             await asyncio.sleep(LIST_POLL_INTERVAL_S)
 
     def isolate_from(self, serials: frozenset[str]) -> None:
