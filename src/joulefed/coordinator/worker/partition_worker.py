@@ -64,6 +64,7 @@ from joulefed.storage.replication import ReplicatedBlobStore
 CLAIM_ATTEMPT_COUNT = 5
 FIGURES_TIMEOUT_S = 2.0
 REPEATED_FAILURE_WINDOW_S = 120.0
+HUNG_STEP_TIMEOUT_S = 2.0  # A replaced owner's last step may end by itself within this time.
 BACKOFF_FACTOR = 3.0  # Failover timeouts: enough for a heartbeat request and a standby's takeover.
 LINK_TEST_FACTOR = 2.0  # Failover timeouts.
 LINK_RATE_FACTOR = 2.0  # Of the rate at which the largest retained round takes the whole deadline.
@@ -360,9 +361,19 @@ class Worker:
             self._backoff_until_s = time_s + BACKOFF_FACTOR * self.config.failover_timeout_s
         self._failed_at_s = time_s
 
+    async def _watch_ownership(self) -> None:
+        """`run_commits` notices a successor only between its steps. A hung step would keep its requests."""
+        with self.tracker.subscribe_event(has_changed := asyncio.Event(), self._head_key):
+            while self.tracker.view.heads[self.index].owner == self.config.name:
+                has_changed.clear()
+                await has_changed.wait()
+        await asyncio.sleep(HUNG_STEP_TIMEOUT_S)
+        raise OwnershipLostError
+
     async def _run_owner(self, owner: PartitionOwner) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(owner.run_commits())
+            group.create_task(self._watch_ownership())
             group.create_task(self._watch_link())
             if self.index == 0:
                 monitor = QualityMonitor(self.tracker, self._fetch_figures)
