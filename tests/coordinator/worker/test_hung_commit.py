@@ -6,7 +6,7 @@ from joulefed.coordinator.api.gateway.service import GatewayService
 from joulefed.coordinator.log.records import get_head_key
 from joulefed.coordinator.worker import partition_worker
 from joulefed.protocol.codec import encode_message
-from joulefed.protocol.messages import Retry
+from joulefed.protocol.messages import Connected
 from tests.support.memory_log import GATEWAY
 from tests.support.messages import CONNECT
 
@@ -26,4 +26,5 @@ async def test_replaced_owner_releases_the_requests_of_a_hung_commit(running, mo
     await is_committing.wait()
     view, key = worker.tracker.view, get_head_key(0)
     await worker.tracker.swap_values(view.select_revisions(key), {key: replace(view.heads[0], owner="other")})
-    assert isinstance(await asyncio.wait_for(reply, 30), Retry)
+    # The released request goes to the next owner, which is this worker again: `other` is no member.
+    assert isinstance(await asyncio.wait_for(reply, 30), Connected)
