@@ -16,5 +16,6 @@ The releases did not run alternately, or on the same day, so differences under 4
 | `soak.py` | a075c72 | equal. Its check of the history was again stopped unfinished |
 | `offload_bytes.py` | a075c72, 4b8e52f | 601 bytes (413). We suspected a fix, but 0.3.0 now gave 601 too: with the default period of 6 s, the sensor polls once |
 | `precision_loss.py`, `forecast_quality.py` | 4b8e52f | equal |
-| `member_changes.py`, `fault_schedules.py` | 6e10ce5 | rounds of 46 to 52 s (47 to 73) |
+| `member_changes.py` | 6e10ce5 | rounds of 46 to 52 s (47 to 73) |
+| `fault_schedules.py` | 1f9f120 | 95 of 96. Other seeds: 96 of 96 at 2be5b16; 77 of 78 at 46e9741, where [one failure](bug-hung-owner-keeps-requests.md) ended the sweep |
 | `scenario_measures.py`, `simulate hulda --compare` | 6e10ce5 | `herding` has no offers any more; see also [the earlier comparison](scenarios-0.4.0.md) |

@@ -94,6 +94,8 @@ The ratio is 0.93, which would turn 2,139 s into about 1,980. The cores were idl
 In the failure of `test_rounds.py`, `joulefed status` saw round 2 open, but the leader was killed only 4 s after the round's deadline. The command now has its own session, and so its own
 share of the CPU. We did not repeat the slowed run with that change.
 
+At commit 37faf1d, `.ci/run` took 21.5 minutes in a fresh clone on two otherwise idle cores, whose speed varies between runs.
+
 What did not help, or was not tried:
 
 - jemalloc, tcmalloc and huge pages were within the noise. conda-forge's Python was as fast as Debian's, and brings its own SQLite and OpenSSL.
