@@ -54,3 +54,22 @@ def test_scouting_of_every_plot_does_not_fill_the_round_with_slow_uploads():
         reports = build_reports(SENSORS, GOODPUT_BPS, observation_tag=min(round_id, 2))
         jobs = run_round(planner, round_id, 12, reports).assignments
     assert 0 < np.count_nonzero(jobs["reason"] == DecisionReason.FAIRNESS) <= 4
+
+
+MISSES_THE_TARGET = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="new-observation-waits-in-short-rounds"
+)
+
+
+@pytest.mark.parametrize("train_s", [10.0, pytest.param(20.0, marks=MISSES_THE_TARGET)])
+def test_new_observation_gets_a_job_that_can_finish_before_the_last_close(train_s):
+    is_last = SENSORS == 59
+    planner = create_planner(
+        60, capacity=0, train_j=1.0 + 2 * is_last, train_s=np.where(is_last, train_s, 10.0)
+    )
+    job_count = 0
+    for round_id in range(1, 6):
+        reports = build_reports(SENSORS, 1e9, observation_tag=1 + is_last * (round_id >= 3))
+        jobs = run_round(planner, round_id, 12, reports).assignments
+        job_count += round_id >= 3 and 59 in jobs["sensor"]
+    assert job_count > 0
