@@ -1,3 +1,3 @@
 """Replicated coordinator for energy-budgeted federated learning on sensor fleets."""
 
-__version__ = "0.4.0"
+__version__ = "0.5.0"

@@ -27,7 +27,7 @@ from joulefed.protocol.outcomes import (
 from joulefed.protocol.settings import ModelLayout, PrecisionBits
 
 MIN_PROTOCOL_VERSION = 2  # Version 1 is release 0.1.0.
-PROTOCOL_VERSION = 3  # Version 2 is releases 0.2.0 and 0.3.0.
+PROTOCOL_VERSION = 4  # Version 2 is releases 0.2.0 and 0.3.0, and version 3 is release 0.4.0.
 MAX_GATEWAYS_PER_FARM = 16
 MAX_SENSORS_PER_FARM = 100_000
 MAX_ITEMS_PER_REQUEST = 4096
