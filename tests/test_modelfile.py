@@ -94,6 +94,41 @@ def test_named_tensors_are_joined_by_name_and_saved_with_their_shapes(tmp_path, 
     np.testing.assert_equal(load_model(tmp_path / name), (weights, 3))
 
 
+POSITIONAL_NAMES = [f"arr_{index}" for index in range(12)]
+
+
+@pytest.mark.parametrize(
+    ("input_name", "names"),
+    [
+        ("in.npz", POSITIONAL_NAMES),
+        ("in.npz", ["scale", *POSITIONAL_NAMES]),
+        ("in.npz", ["input.weight", "input.bias", "head.weight", "head.bias"]),
+        ("in.safetensors", [f"layer{index}" for index in range(12)]),
+    ],
+)
+def test_exported_npz_keeps_the_order_of_the_initial_file(tmp_path, input_name, names):
+    tensors = {name: np.full(2, index, "f4") for index, name in enumerate(names)}
+    path = tmp_path / input_name
+    if path.suffix == ".npz":
+        np.savez(path, **tensors)
+    else:
+        safetensors.numpy.save_file(tensors, path)
+    settings = ModelSettings(parameter_count=2 * len(names), block_size=2, initial_weights=str(path))
+    weights = create_initial_weights(settings)
+    assert weights[:, 0].tolist() == [names.index(name) for name in sorted(names)]
+    save_model(tmp_path / "out.npz", weights, 0, read_tensor_shapes(settings))
+    with np.load(tmp_path / "out.npz") as exported:
+        assert list(exported) == names
+        assert [array[0] for array in exported.values()] == list(range(len(names)))
+
+
+def test_positional_names_that_a_cluster_stored_sorted_are_exported_by_index(tmp_path):
+    shapes = dict.fromkeys(sorted(POSITIONAL_NAMES), (1,))
+    save_model(tmp_path / "out.npz", np.zeros((6, 2)), 0, shapes)
+    with np.load(tmp_path / "out.npz") as exported:
+        assert list(exported) == POSITIONAL_NAMES
+
+
 def test_npz_header_with_an_empty_dtype_is_refused(tmp_path):
     with zipfile.ZipFile(tmp_path / "model.npz", "w") as archive, archive.open("weights.npy", "w") as member:
         np.lib.format.write_array_header_1_0(member, {"descr": (), "fortran_order": False, "shape": ()})

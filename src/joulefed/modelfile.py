@@ -1,12 +1,14 @@
 """Model weights in .safetensors and .npz files: one array, or several named tensors.
 
 Named tensors are flattened in C order and concatenated in the order of their sorted names. Zeros fill the
-rest of the last block.
+rest of the last block. `TensorShapes` keeps the order of the file, which an exported .npz file repeats,
+because programs also read its arrays by position.
 """
 
 import io
 import json
 import math
+import re
 import tokenize
 import zipfile
 import zlib
@@ -33,6 +35,7 @@ MAX_FILE_BYTES = 8 * MAX_PARAMETER_COUNT + 2**20  # The largest model as float64
 MAX_SHAPES_BYTES = 2**16  # The names and shapes are part of the cluster's metadata.
 
 _WEIGHTS_KEY = "weights"
+_POSITIONAL_NAME = re.compile(r"arr_[0-9]+")
 _NPZ_COMPRESSION_METHODS = {zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED}  # Those that NumPy writes.
 _SAFETENSORS_DTYPES = {"F64": "<f8", "F32": "<f4", "F16": "<f2", "BF16": "<u2", "I64": "<i8", "I32": "<i4"}
 # MemoryError: an array's header states a shape that is far larger than the file.
@@ -72,10 +75,11 @@ def check_model_suffix(path: Path) -> None:
 
 
 def split_tensors(weights: Values, shapes: Mapping[str, tuple[int, ...]]) -> dict[str, Values]:
-    """Return the named tensors of a whole model, as views if `weights` is contiguous."""
+    """Return a whole model's tensors in the order of `shapes`, as views if `weights` is contiguous."""
     names = sorted(shapes)
     *parts, _padding = np.split(weights.ravel(), np.cumsum([math.prod(shapes[name]) for name in names]))
-    return {name: part.reshape(shapes[name]) for name, part in zip(names, parts, strict=True)}
+    flat_tensors = dict(zip(names, parts, strict=True))
+    return {name: flat_tensors[name].reshape(shape) for name, shape in shapes.items()}
 
 
 def save_model(
@@ -91,7 +95,7 @@ def save_model(
         metadata["joulefed_trainer"] = trainer
     tensors = {_WEIGHTS_KEY: np.ascontiguousarray(weights, np.float32)}
     if shapes:
-        tensors = split_tensors(tensors[_WEIGHTS_KEY], shapes)
+        tensors = split_tensors(tensors[_WEIGHTS_KEY], _order_positional_names(shapes))
         metadata["block_size"] = str(weights.shape[1])
     if path.suffix.lower() == ".npz":
         buffer = io.BytesIO()
@@ -155,6 +159,21 @@ def create_initial_weights(settings: ModelSettings) -> Values:
     return _reshape_weights(weights, settings.layout, source)
 
 
+def _order_positional_names(shapes: TensorShapes) -> TensorShapes:
+    """Sort the names that `np.savez` gives to positional arrays by index.
+
+    A cluster created before release 0.5.0 stores `arr_10` before `arr_2`.
+    """
+    positional_names = iter(sorted(filter(_POSITIONAL_NAME.fullmatch, shapes), key=_get_natural_key))
+    names = [next(positional_names) if _POSITIONAL_NAME.fullmatch(name) else name for name in shapes]
+    return {name: shapes[name] for name in names}
+
+
+def _get_natural_key(name: str) -> str:
+    """Return a sort key under which `layer2` precedes `layer10`."""
+    return re.sub(r"[0-9]+", lambda match: match[0].zfill(20), name)
+
+
 def _reshape_weights(weights: Values, layout: ModelLayout, source: str) -> Values:
     """Return `weights`, a flat vector or an array of the layout's shape, in that shape."""
     shape = (layout.block_count, layout.block_size)
@@ -173,7 +192,7 @@ def _join_tensors(tensors: Mapping[str, NDArray[Any]], block_size: int, path: Pa
         _convert_weights(
             tensor * 1.0 if tensor.dtype.kind == "i" else tensor, source=f"{path}: tensor {name!r}"
         )
-        for name, tensor in tensors.items()
+        for name, tensor in sorted(tensors.items())
     ]
     flat = np.concatenate(parts, axis=None)
     if not 0 < block_size <= MAX_PARAMETER_COUNT:
@@ -192,7 +211,7 @@ def _convert_weights(weights: NDArray[Any], *, source: str) -> Values:
 
 
 def _read_tensors(path: Path, layout: ModelLayout | None) -> tuple[dict[str, NDArray[Any]], _Metadata]:
-    """Return the tensors in order of name. An array named `weights` that is the whole model stands alone."""
+    """Return the tensors in file order. An array named `weights` that is the whole model stands alone."""
     check_model_suffix(path)
     try:
         _check_size(path.stat().st_size)
@@ -218,7 +237,7 @@ def _read_tensors(path: Path, layout: ModelLayout | None) -> tuple[dict[str, NDA
         )
         if is_whole:
             return {_WEIGHTS_KEY: weights}, metadata
-    return {name: arrays[name] for name in sorted(arrays)}, metadata
+    return arrays, metadata
 
 
 def _check_size(byte_count: int) -> None:
@@ -256,5 +275,7 @@ def _read_safetensors(path: Path) -> tuple[dict[str, NDArray[Any]], object]:
         if dtype == "BF16":  # The upper half of a float32. NumPy lacks the type.
             array = (array.astype("<u4") << 16).view("<f4")
         arrays[name] = array.reshape(tensor["shape"])
+    # The format has no order of its own: its writer sorts the tensors by dtype and name.
+    ordered_names = sorted(sorted(arrays), key=_get_natural_key)
     with safetensors.safe_open(path, framework="numpy") as file:
-        return arrays, file.metadata() or {}
+        return {name: arrays[name] for name in ordered_names}, file.metadata() or {}
