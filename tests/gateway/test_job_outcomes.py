@@ -8,6 +8,7 @@ from contextlib import closing
 
 import pytest
 
+from joulefed.deployment.gateway_checks import check_jobs
 from joulefed.isolation.trainer import IsolatedTrainer
 from joulefed.learning.series import encode_readings
 from joulefed.protocol.outcomes import Mode, RoundPhase
@@ -46,6 +47,26 @@ async def test_job_behind_a_stuck_one_is_saved(farm):
     await send_request(farm.open_channel("b"), ReadingsUpload(1, READINGS), JobStatus)
     assert await wait_for_final_state(farm.open_channel("b")) is JobState.SAVED
     assert gateway._service.delivery.get_job_status("a").state is JobState.RECEIVED
+
+
+async def test_doctor_fails_from_the_third_failed_job_until_one_succeeds(farm, monkeypatch):
+    monkeypatch.setattr("joulefed.gateway.health.CHECK_INTERVAL_S", 0.05)
+    farm.enroll_sensors("a", "b", "c", "d")
+    gateway = await farm.start_gateway(model=FAULTY_MODEL)
+    failing_readings = encode_readings(select_fault(create_readings(), "raise"))
+
+    async def run_job(sensor_id, readings):
+        farm.coordinator.assign_job(sensor_id, Mode.OFFLOAD)
+        await send_request(farm.open_channel(sensor_id), ReadingsUpload(1, readings), JobStatus)
+        return await wait_for_final_state(farm.open_channel(sensor_id))
+
+    for sensor_id in "abc":
+        assert gateway._health.fault_sources["trainer"]() is None
+        assert await run_job(sensor_id, failing_readings) is JobState.INVALID_UPDATE
+    await wait_until(lambda: check_jobs(gateway._config))
+    assert "ZeroDivisionError" in check_jobs(gateway._config)[0].detail
+    assert await run_job("d", READINGS) is JobState.SAVED
+    await wait_until(lambda: not check_jobs(gateway._config))
 
 
 def test_trainer_process_starts_without_a_writable_directory(monkeypatch):

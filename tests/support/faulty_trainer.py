@@ -57,6 +57,9 @@ class FaultyTrainer:
     def get_process_id(self):
         return os.getpid()
 
+    def run_source(self, source):
+        exec(source, {"self": self})
+
     def start_worker(self, has_exec):
         """Return the id of a child process that sleeps for a minute."""
         if has_exec:

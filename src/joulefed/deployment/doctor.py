@@ -21,7 +21,13 @@ from joulefed.deployment.access import find_authority, resend_revocations
 from joulefed.deployment.certificates import RENEWAL_DAYS, get_identity, parse_host
 from joulefed.deployment.findings import Finding, Severity
 from joulefed.deployment.fleet_checks import check_fleet
-from joulefed.deployment.gateway_checks import check_admission, check_broker, check_labels, check_sensors
+from joulefed.deployment.gateway_checks import (
+    check_admission,
+    check_broker,
+    check_jobs,
+    check_labels,
+    check_sensors,
+)
 from joulefed.deployment.growth import check_partition_count
 from joulefed.deployment.ports import check_port_is_free
 from joulefed.errors import InputError, JoulefedError, UnavailableError
@@ -78,6 +84,7 @@ def diagnose_config(path: Path) -> list[Finding]:
             *check_labels(config),
             *check_broker(config),
             *check_sensors(config),
+            *check_jobs(config),
         ]
     elif any(item.check.startswith("replica ") and item.status is Severity.OK for item in findings):
         findings += asyncio.run(_check_cluster(config, path))

@@ -48,6 +48,11 @@ def check_sensors(config: GatewayConfig) -> list[Finding]:
     return [Finding("sensors", Severity.WARNING, fault.error, fault.fix)] if fault else []
 
 
+def check_jobs(config: GatewayConfig) -> list[Finding]:
+    fault = read_faults(config.data_directory).get("trainer")
+    return [Finding("jobs", Severity.FAILED, fault.error, fault.fix)] if fault else []
+
+
 def check_admission(config: GatewayConfig) -> list[Finding]:
     fault = read_faults(config.data_directory).get("coordinator")
     return [Finding("coordinator", Severity.WARNING, fault.error, fault.fix)] if fault else []

@@ -31,6 +31,7 @@ class FaultCause(StrEnum):
     UPLINKS_IGNORED = "uplinks_ignored"
     WRONG_KEY = "wrong_key"
     UNKNOWN_SENSOR = "unknown_sensor"
+    JOBS_FAILING = "jobs_failing"
 
 
 class ConnectionFault(msgspec.Struct, frozen=True):

@@ -3,7 +3,6 @@
 import faulthandler
 import os
 import pickle
-import signal
 import sys
 import threading
 import traceback
@@ -11,37 +10,25 @@ from contextlib import suppress
 from multiprocessing.connection import Connection
 from typing import Any
 
+from joulefed.isolation.call_timer import CallTimeout, CallTimer
 from joulefed.isolation.loading import load_trainer
-from joulefed.isolation.process import KILL_DELAY_S, LOAD_METHOD_NAME, PICKLE_PROTOCOL, Call, Failure
-
-
-class _Timeout(BaseException):
-    """Not an Exception, so that a trainer's own handlers let it pass."""
-
-
-def _raise_timeout(*_: object) -> None:
-    raise _Timeout
+from joulefed.isolation.process import IMPORT_NOTICE, LOAD_METHOD_NAME, PICKLE_PROTOCOL, Call, Failure
 
 
 class _TrainerHost:
-    def __init__(self, traceback_descriptor: int) -> None:
-        self._traceback_descriptor = traceback_descriptor
+    def __init__(self, connection: Connection, traceback_descriptor: int) -> None:
         faulthandler.enable(traceback_descriptor)
-        signal.signal(signal.SIGALRM, _raise_timeout)
+        self._timer = CallTimer(traceback_descriptor, lambda: connection.send_bytes(IMPORT_NOTICE))
 
     def run_call(self, call: Call) -> bytes:
         """Return the pickled result of `call`, or a pickled Failure."""
-        # The signal interrupts Python code and keeps the instance. The watchdog ends stuck native code.
-        faulthandler.dump_traceback_later(
-            call.timeout_s + KILL_DELAY_S, file=self._traceback_descriptor, exit=True
-        )
         try:
             try:
-                signal.setitimer(signal.ITIMER_REAL, call.timeout_s)
+                self._timer.start(call)
                 return pickle.dumps(self._call_method(call), PICKLE_PROTOCOL)
             finally:
-                signal.setitimer(signal.ITIMER_REAL, 0)
-        except _Timeout:
+                self._timer.disarm_signal()
+        except CallTimeout:
             has_threads = threading.active_count() > 1
             return pickle.dumps(Failure(call.describe_timeout(), traceback.format_exc(), has_threads))
         except BaseException as error:
@@ -57,7 +44,8 @@ class _TrainerHost:
 
 
 def serve_calls(connection_descriptor: int, traceback_descriptor: int) -> None:
-    connection, host = Connection(connection_descriptor), _TrainerHost(traceback_descriptor)
+    connection = Connection(connection_descriptor)
+    host = _TrainerHost(connection, traceback_descriptor)
     # The parent detects a crash by the end of the connection, which a trainer's workers must not hold open.
     os.set_inheritable(connection_descriptor, False)
     os.register_at_fork(after_in_child=connection.close)

@@ -15,12 +15,16 @@ LOAD_METHOD_NAME = "__init__"  # The first call, whose argument is the ModelSett
 KILL_DELAY_S = 1.0  # From a timeout until a process that has not answered is ended.
 PICKLE_PROTOCOL = 4  # Protocol 5 would keep an array read-only.
 MAX_TRACEBACK_BYTES = 8192
+IMPORT_TIMEOUT_S = 120.0
+IMPORT_NOTICE = b""  # Precedes the result of a call that imports a module.
+_WATCHDOG_EXIT_CODE = 1  # Of `faulthandler.dump_traceback_later`.
 
 
 class Call(NamedTuple):
     method_name: str
     arguments: tuple[Any, ...]
-    timeout_s: float  # Real seconds; positive.
+    timeout_s: float  # Real seconds; positive. The duration of imports does not count.
+    import_timeout_s: float = IMPORT_TIMEOUT_S  # From the start of the call to the end of its imports.
 
     def describe_timeout(self) -> str:
         return f"did not return in {self.timeout_s:.3g} s"
@@ -37,6 +41,7 @@ class TrainerProcess:
 
     def __init__(self) -> None:
         self._is_killed = False
+        self._was_interrupted = False
         # A pipe needs no writable disk. Neither end blocks, so a long traceback is truncated.
         reader, writer = os.pipe()
         os.set_blocking(reader, False)
@@ -63,18 +68,29 @@ class TrainerProcess:
     def run_call(self, call: Call) -> object:
         """Return the result of `call`, or a Failure."""
         start_s = time.monotonic()
+        max_duration_s = call.timeout_s
+        has_imported = False
         try:
             self._connection.send_bytes(pickle.dumps(call, PICKLE_PROTOCOL))
-            if self._connection.poll(call.timeout_s + 2 * KILL_DELAY_S):
-                result = pickle.loads(self._connection.recv_bytes())
-                is_timeout = isinstance(result, Failure) and result.cause == call.describe_timeout()
-                if is_timeout and (result.has_threads or self._has_children()):
-                    self.kill()  # A stuck worker would block all later calls.
+            while self._connection.poll(
+                max(start_s + max_duration_s + 2 * KILL_DELAY_S - time.monotonic(), 0)
+            ):
+                message = self._connection.recv_bytes()
+                if message == IMPORT_NOTICE:
+                    has_imported = True
+                    max_duration_s = call.timeout_s + call.import_timeout_s
+                    continue
+                result = pickle.loads(message)
+                if isinstance(result, Failure):
+                    self._kill_if_unusable(call, result, has_imported)
                 return result
         except (EOFError, OSError):
             pass
         exit_code = self.kill()
-        if time.monotonic() - start_s >= call.timeout_s:
+        duration_s = time.monotonic() - start_s
+        if has_imported and duration_s >= call.import_timeout_s:
+            cause = f"did not finish its imports and return in {call.import_timeout_s:.3g} s"
+        elif duration_s >= call.timeout_s and exit_code in (_WATCHDOG_EXIT_CODE, -signal.SIGKILL):
             cause = call.describe_timeout()
         elif exit_code < 0:
             cause = f"crashed with signal {-exit_code} ({signal.strsignal(-exit_code)})"
@@ -82,6 +98,14 @@ class TrainerProcess:
             cause = f"ended its process with exit code {exit_code}"
         traceback = self._traceback_file.read(MAX_TRACEBACK_BYTES) or b""
         return Failure(cause, traceback.decode(errors="replace"))
+
+    def _kill_if_unusable(self, call: Call, failure: Failure, has_imported: bool) -> None:
+        if failure.cause == call.describe_timeout():
+            self._was_interrupted = True
+            if failure.has_threads or self._has_children():
+                self.kill()  # A stuck worker would block all later calls.
+        elif self._was_interrupted or has_imported:
+            self.kill()  # The trainer's state, or a module, may be half initialized.
 
     def _has_children(self) -> bool:
         import psutil  # Here, because each trainer process imports this module.

@@ -12,12 +12,13 @@ from joulefed.errors import InputError
 from joulefed.gateway.backhaul.delivery import UpdateDelivery
 from joulefed.gateway.backhaul.reports import ReportSender
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
+from joulefed.gateway.connection_faults import ConnectionFault, FaultCause
 from joulefed.gateway.hooks import GatewayHooks
 from joulefed.gateway.store.model_cache import ModelCache
 from joulefed.isolation.trainer import MAX_OVERDUE_JOB_COUNT, run_in_trainer_thread
 from joulefed.learning.aggregation import Update, clip_update
 from joulefed.learning.blocks import Blocks, ModelSlice
-from joulefed.learning.trainer import Trainer, run_job
+from joulefed.learning.trainer import Trainer, TrainerError, run_job
 from joulefed.protocol.messages import RoundStatus
 from joulefed.protocol.sensor_messages import JobState, JobStatus
 
@@ -25,6 +26,7 @@ MAX_DETAIL_LENGTH = 100
 # A job is overdue after this multiple of `job_cpu_s`, or of the last successful job's duration if longer.
 OVERDUE_FACTOR = 1.5
 MIN_OVERDUE_S = 1.0  # Real seconds.
+MIN_REPORTED_FAILURE_COUNT = 3  # Consecutive jobs that failed in the trainer.
 
 logger = structlog.get_logger()
 
@@ -52,12 +54,20 @@ class JobPool:
     _round_id: int = 0
     _unfinished_count: int = 0
     _last_duration_s: float = 0.0  # Real seconds.
+    _failure_count: int = 0  # Of the trainer, since its last successful job.
+    _last_error: str = ""
     _overdue_slots: asyncio.Semaphore = field(
         default_factory=lambda: asyncio.Semaphore(MAX_OVERDUE_JOB_COUNT)
     )
 
     def count_unfinished_jobs(self, round_id: int) -> int:
         return self._unfinished_count if round_id == self._round_id else 0
+
+    def find_fault(self) -> ConnectionFault | None:
+        if self._failure_count < MIN_REPORTED_FAILURE_COUNT:
+            return None
+        error = f"at least {MIN_REPORTED_FAILURE_COUNT} consecutive jobs failed: {self._last_error}"
+        return ConnectionFault(FaultCause.JOBS_FAILING, error, "see `job_failed` in the gateway's log")
 
     def submit_job(self, job: OffloadedJob) -> None:
         """Queue `job`, which belongs to the newest round."""
@@ -111,6 +121,7 @@ class JobPool:
             timer.cancel()
         if not isinstance(result, JobStatus):
             self._last_duration_s = time.monotonic() - start_s
+            self._failure_count = 0
         return result
 
     async def _release_core_when_overdue(self, is_core_free: asyncio.Event) -> None:
@@ -126,6 +137,9 @@ class JobPool:
             update = run_job(self.trainer, model_slice, job.readings, job.observations)
             return clip_update(update, job.status.clip_norm, job.status.max_weight)
         except Exception as error:  # A fault in the user's trainer fails one job, not the gateway.
+            if isinstance(error, TrainerError):
+                self._last_error = str(error)
+                self._failure_count += 1
             is_unexpected = not isinstance(error, InputError)
             logger.warning("job_failed", sensor_id=job.sensor_id, error=str(error), exc_info=is_unexpected)
             return JobStatus(job.status.round_id, JobState.INVALID_UPDATE, str(error)[:MAX_DETAIL_LENGTH])
