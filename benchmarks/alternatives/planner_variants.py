@@ -12,7 +12,7 @@ from joulefed.planner.selection.options import select_slots
 from joulefed.planner.selection.ranking import FinishTimes, Ranking
 from joulefed.planner.selection.terms import Terms
 from joulefed.planner.types import OFFER_DTYPE
-from joulefed.simulation.virtual.backhaul import VirtualBackhaul
+from joulefed.simulation.virtual.report_forwarder import ReportForwarder
 from tests.support.partitioned_planner import PartitionedPlanner
 
 QUEUE_FRACTION = 1 / 3
@@ -51,15 +51,11 @@ def grow_batch_intervals():
         yield
 
 
-def limit_offers_to(period):
-    """Return a backhaul on which only every `period`-th gateway takes offers, and the others are of 0.2.0."""
-
-    def create_backhaul(world):
-        backhaul = VirtualBackhaul(world)
-        backhaul.takes_offers[:] = np.arange(len(backhaul.takes_offers)) % period == period - 1
-        return backhaul
-
-    return partial(patch, "joulefed.simulation.virtual.runner.VirtualBackhaul", create_backhaul)
+def collect_reports_without_offers(forwarder, until_s, collect_reports=ReportForwarder.collect_reports):
+    """No gateway takes offers, so each relays every check-in at once."""
+    batch = collect_reports(forwarder, until_s)
+    batch.reports.takes_offers[:] = False
+    return batch
 
 
 def choose_nearest_slots(state, balances, gateways, airtime_s):
@@ -73,8 +69,7 @@ def replace_attribute(name: str, value: object) -> Callable[[], AbstractContextM
 VARIANTS = {
     "product": nullcontext,
     "growing_batch_interval": grow_batch_intervals,
-    "no_offers": limit_offers_to(2**31),
-    "mixed_releases": limit_offers_to(2),
+    "no_offers": partial(patch.object, ReportForwarder, "collect_reports", collect_reports_without_offers),
     "first_come_first_served": replace_attribute(
         "selection.ranking.Ranking.estimate_finish_times", rank_without_competition
     ),

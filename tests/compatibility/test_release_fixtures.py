@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from joulefed.archive.export import export_fleet
 from joulefed.archive.reader import explain_round, explain_sensor_in_round
 from joulefed.audit.auditor import audit_cluster
-from joulefed.client.gateway import GatewayClient
+from joulefed.client.gateway import GatewayClient, RequestRejectedError
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig, ReplicaConfig, load_config
 from joulefed.deployment.access import revoke_serials
@@ -204,9 +204,11 @@ def start_crashed_replica(release, directory):
     )
 
 
-async def check_requests_of_0_2_0(gateway, release):
-    """A gateway of 0.2.0 gets replies of the recorded types, and the jobs that `release` assigned."""
-    connected = await gateway.send_request(load_message("Connect"))
+async def check_recorded_requests(gateway, release):
+    """An upgraded gateway gets replies of the recorded types, and the jobs that `release` assigned."""
+    with pytest.raises(RequestRejectedError, match="upgrade the gateway"):
+        await gateway.send_request(load_message("Connect"))
+    connected = await gateway.send_request(replace(load_message("Connect"), protocol_version=3))
     declaration = replace(load_message("Declare"), connection_number=connected.connection_number)
     assert (await gateway.send_request(declaration)).label_key_id == load_message("Declared").label_key_id
     status = (await gateway.send_request(load_message("WatchRound"))).status
@@ -231,7 +233,7 @@ async def test_replica_finishes_the_round_that_the_release_opened(release, relea
         start_crashed_replica(release, release_directory) as (cluster, operator),
         GatewayClient(cluster.issue_gateway_config("farm", "g"), "farm") as gateway,
     ):
-        await check_requests_of_0_2_0(gateway, release)
+        await check_recorded_requests(gateway, release)
         for prefix in {"0.1.0": ("published", "saved")}.get(release, ("published", "rounded", "saved")):
             batch = load_message(f"{prefix}_batch", release)
             receipt = load_message(f"{prefix}_reply", release).receipt
@@ -265,7 +267,9 @@ async def test_operator_api_keeps_its_keys_and_shows_the_recorded_budgets(releas
     for farm, expected in zip(results["fleet"]["farms"], recorded["fleet"]["farms"], strict=True):
         gateways, expected_gateways = farm.pop("gateways"), expected.pop("gateways")
         assert farm | times == expected | times
-        assert [item | times for item in gateways] == [item | times for item in expected_gateways]
+        assert [item | times for item in gateways] == [
+            item | times | {"is_outdated": True} for item in expected_gateways
+        ]
     for sensor, expected in zip(results["sensors"], recorded["sensors"], strict=True):
         for key in ("reported_j", "budget_j", "local_j", "cost_scale", "has_saved_update"):
             # The idle drain of a minute is 0.018 J, and the charge of the lost job over 1 J.
@@ -301,7 +305,7 @@ async def test_every_round_is_explained_with_its_counts_or_refused(release, rele
         start_crashed_replica(release, release_directory) as (cluster, operator),
         GatewayClient(cluster.issue_gateway_config("farm", "g"), "farm") as gateway,
     ):
-        await check_requests_of_0_2_0(gateway, release)
+        await check_recorded_requests(gateway, release)
         await gateway.send_request(batch := load_message("unsent_batch", release))
         await wait_for_phase(gateway, RoundPhase.PUBLISHED)
         for round_id in (1, 2, 4):

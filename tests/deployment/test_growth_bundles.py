@@ -114,7 +114,7 @@ def build_pilot_client(gateways=(), **fleet_fields):
         pytest.param([], True, id="restore"),
         pytest.param([GatewayLoad(str(n), 1, 0, is_revoked=True) for n in range(16)], False, id="full farm"),
         pytest.param([GatewayLoad("g", 1, 0)], False, id="entry without time or serial"),
-        pytest.param([GatewayLoad("g", 1, 0, last_contact_s=1.0, protocol_version=2)], False, id="0.2.0"),
+        pytest.param([GatewayLoad("g", 1, 0, last_contact_s=1.0, protocol_version=2)], False, id="0.3.0"),
     ],
 )
 async def test_growth_registers_nothing_until_the_gateway_is_revoked(

@@ -128,8 +128,6 @@ async def test_pilot_grows_only_once_no_gateway_would_trust_its_snapshot(tmp_pat
             await add_replica()
         assert not (machines.cluster_directory / "replicas/replica-2").exists()
 
-        # Like one of release 0.3.0, this client states its generation only on a new stream.
-        monkeypatch.setattr(GatewayTransport, "send_generations", lambda _: None)
         gateway = await stack.enter_async_context(GatewayClient(gateway_config, "farm"))
         addition = asyncio.create_task(add_replica())
         while not (await asyncio.wait([addition], timeout=0.2))[0]:

@@ -18,7 +18,7 @@ from tests.deployment.guide_runner import GATEWAY, REPLICA_NAMES, WORKSTATION, r
 from tests.deployment.guide_steps import OPERATOR_CONFIG, SUBSTITUTIONS, deploy_cluster, open_guide_runner
 from tests.support.guide_shell import REPOSITORY
 
-RELEASE_COMMITS = {"0.1.0": "7053786", "0.2.0": "e5677ab", "0.3.0": "c74a410"}
+RELEASE_COMMITS = {"0.1.0": "7053786", "0.2.0": "e5677ab", "0.3.0": "c74a410", "0.4.0": "201b5ab"}
 SENSOR_IDS = ("s1", "s2")
 READINGS, GATEWAY_CONFIG = "../../workstation/home/readings.csv", "/var/lib/joulefed/gateway/gateway.toml"
 # With one offloaded job per round, the quorum needs s1 to train locally and s2 to offload.
@@ -116,21 +116,35 @@ async def wait_for_sit_out(guide, operator, log_path):
 
 
 @pytest.mark.timeout(600)
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
-async def test_release_is_upgraded_whole_while_its_gateway_and_sensors_of_0_1_0_train(tmp_path, release):
-    async with deploy_release(release, tmp_path) as (guide, operator):
-        await upgrade_replicas(guide, operator, release)
+async def test_gateway_of_0_4_0_and_sensors_of_0_1_0_train_on_the_upgraded_cluster(tmp_path):
+    async with deploy_release("0.4.0", tmp_path) as (guide, operator):
+        await upgrade_replicas(guide, operator, "0.4.0")
         assert list(guide.source_directories) == [GATEWAY, *SENSOR_IDS]
         await wait_for_training_round(operator)
 
         await operator.quarantine_farm("hillside")
         await wait_for_sit_out(guide, operator, tmp_path / "s1.log")
+        await operator.release_farm("hillside")
+        guide.run_blocks(*read_blocks("upgrade.md", "Upgrade a gateway"))
+        assert list(guide.source_directories) == list(SENSOR_IDS)
+        await wait_for_training_round(operator)
+
+
+async def wait_for_refusal(operator, log_path):
+    """Wait until the outdated gateway has decoded its refusal, and the cluster names the gateway."""
+    async with asyncio.timeout(120):
+        while b"upgrade the gateway" not in log_path.read_bytes():
+            await asyncio.sleep(0.2)
+    (farm,) = (await operator.get_fleet()).farms
+    assert [gateway.is_outdated for gateway in farm.gateways] == [True]
 
 
 @pytest.mark.timeout(600)
-async def test_0_1_0_is_upgraded_whole_and_its_sensors_train_through_the_upgraded_gateway(tmp_path):
-    async with deploy_release("0.1.0", tmp_path) as (guide, operator):
-        await upgrade_replicas(guide, operator, "0.1.0")
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
+async def test_release_is_upgraded_whole_and_its_gateway_is_refused_until_its_upgrade(tmp_path, release):
+    async with deploy_release(release, tmp_path) as (guide, operator):
+        await upgrade_replicas(guide, operator, release)
+        await wait_for_refusal(operator, tmp_path / f"{GATEWAY}.log")
         await operator.quarantine_farm("hillside")
         guide.run_blocks(*read_blocks("upgrade.md", "Upgrade a gateway"))
         assert list(guide.source_directories) == list(SENSOR_IDS)

@@ -1,7 +1,6 @@
 """What offers and terms achieve, in the simulator. The first two rounds only teach the planner the fleet."""
 
 import gc
-from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -9,7 +8,6 @@ import pytest
 from joulefed.planner.selection.snapshot import Snapshot
 from joulefed.planner.selector import Selector
 from joulefed.simulation.reporting.measures import MeasureRecorder
-from joulefed.simulation.virtual.backhaul import VirtualBackhaul
 from joulefed.simulation.virtual.partition import VirtualPartition
 from joulefed.simulation.virtual.runner import Simulation
 from tests.support.partitioned_planner import PartitionedPlanner
@@ -81,18 +79,6 @@ def test_new_owner_does_not_wait_for_absent_sensors(baseline):
 
     measures, _ = measure_third_round(planner=FailingPartition())
     assert measures.round_delay_p50_s < baseline.round_delay_p50_s + 4
-
-
-def test_gateways_without_offers_get_their_share_of_the_jobs(baseline):
-    def create_backhaul(world):
-        backhaul = VirtualBackhaul(world)
-        backhaul.takes_offers[::2] = False
-        return backhaul
-
-    with patch("joulefed.simulation.virtual.runner.VirtualBackhaul", create_backhaul):
-        measures, jobs = measure_third_round()
-    assert np.mean(jobs["gateway"] % 2) == pytest.approx(0.5, abs=0.05)
-    assert measures.round_delay_p50_s < 1.1 * baseline.round_delay_p50_s
 
 
 def test_offers_on_outdated_links_are_replaced_within_the_round():

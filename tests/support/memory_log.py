@@ -14,13 +14,13 @@ from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.segments import build_registration, propose_segment
 from joulefed.planner.types import RoundSpec
 from joulefed.protocol.identity import Identity, Role
-from joulefed.protocol.messages import Connect, Declare
+from joulefed.protocol.messages import Declare
 from joulefed.protocol.operator import RoundKind, RoundSummary
 from joulefed.protocol.outcomes import Mode, RoundPhase
 from joulefed.protocol.settings import RoundSettings
 from joulefed.storage.blobs import compute_digest
 from joulefed.storage.refs import BlobKind, BlobRef
-from tests.support.messages import GATEWAY_PROFILE, MODEL, build_check_ins
+from tests.support.messages import CONNECT, GATEWAY_PROFILE, MODEL, build_check_ins
 
 GATEWAY = Identity(Role.GATEWAY, "g", "farm", "1")
 
@@ -102,7 +102,7 @@ class MemoryLog:
         return self.send_requests([request], sender)[0]
 
     def connect_gateway(self, sender=GATEWAY):
-        number = self.send_request(Connect(MODEL.layout, 2), sender).connection_number
+        number = self.send_request(CONNECT, sender).connection_number
         self.send_request(Declare(number, 0, GATEWAY_PROFILE), sender)
         return number
 

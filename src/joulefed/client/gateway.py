@@ -184,7 +184,7 @@ class GatewayClient(AsyncClosable, StreamObserver):
 
     async def _send_attempt(self, request: Request) -> Reply | None:
         """Send `request` to the primary once. Return None if no reply arrived."""
-        if isinstance(request, messages.Connect) and request.protocol_version >= 3:
+        if isinstance(request, messages.Connect):
             request = replace(request, unix_time_s=max(int(time.time()), 0))
         router, sent_at_s, size_bytes = self._router, time.monotonic(), len(encode_message(request))
         replica, exchange = router.primary, _describe_exchange(request, size_bytes, sent_at_s)

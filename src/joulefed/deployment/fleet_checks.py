@@ -119,7 +119,7 @@ def find_gateway_problems(gateway: GatewayLoad, is_restored: bool = False) -> It
         fix = "install it, or check its power and backhaul; revoke one that is out of service"
         yield build_warning(f"no contact in the last {format_duration(MAX_SILENCE_S)}", fix)
     if gateway.is_outdated:
-        yield build_warning("release 0.1.0, which is refused because it trains on true labels", "upgrade it")
+        yield build_warning("a release before 0.4.0, which is refused", "upgrade it")
     if describe_offset(gateway.clock_offset_s):
         yield build_warning("a wrong clock", "enable NTP there")
     if gateway.free_disk_bytes is not None and gateway.free_disk_bytes < LOW_DISK_BYTES:

@@ -16,7 +16,7 @@ from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.identity import Role
 from joulefed.protocol.membership import Membership, MemberState, ReplicaAddress, count_required_witnesses
-from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM
+from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM, MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
 from joulefed.protocol.operator import Fleet, GatewayLoad, ReplicaStatus
 
 POLL_INTERVAL_S = 0.3
@@ -215,9 +215,8 @@ async def _require_contact(
 
 
 def _is_silent_or_too_old(gateway: GatewayLoad) -> bool:
-    """Release 0.3.0 is the first to store a list. It has the protocol of 0.2.0, but declares its release."""
-    is_too_old = gateway.protocol_version in (1, 2) and not (gateway.release or gateway.member_generation)
-    return is_too_old or gateway.is_outdated or (gateway.last_contact_s or 0.0) > MAX_SILENCE_S
+    is_too_old = gateway.is_outdated or (gateway.protocol_version or PROTOCOL_VERSION) < MIN_PROTOCOL_VERSION
+    return is_too_old or (gateway.last_contact_s or 0.0) > MAX_SILENCE_S
 
 
 async def _wait_for_gateways(
@@ -267,7 +266,7 @@ def _describe_uninformed_gateways(descriptions: list[str]) -> str:
     return (
         f"{len(descriptions)} gateway(s) must first store the new member list, or they would trust a "
         f"snapshot of earlier members: {', '.join(descriptions[:MAX_LISTED_GATEWAY_COUNT])}. "
-        "Let each connect with release 0.3.0 or later, or revoke it and enroll it again after the change. "
+        "Let each connect with release 0.4.0 or later, or revoke it and enroll it again after the change. "
         "Then repeat this command"
     )
 
@@ -279,7 +278,7 @@ async def _check_gateways(
         f"{gateway.gateway_id!r} of farm {farm_id!r}"
         for farm_id, gateway in list_gateways(await client.get_fleet(), deployment.get_client_config_path())
         if not gateway.is_revoked
-        # A gateway of release 0.2.0 knows only the replicas of its configuration file.
+        # A gateway that has declared no list knows only the replicas of its configuration file.
         and (
             known_names := gateway.replica_names or deployment.read_gateway_seeds(farm_id, gateway.gateway_id)
         )
@@ -289,5 +288,5 @@ async def _check_gateways(
         raise InputError(
             f"removing {name} would strand {len(stranded)} gateway(s) that know no other ready replica, "
             f"such as {', '.join(stranded[:MAX_LISTED_GATEWAY_COUNT])}. Let each connect with "
-            "release 0.3.0 or later, or revoke it"
+            "release 0.4.0 or later, or revoke it"
         )

@@ -26,8 +26,8 @@ from joulefed.protocol.outcomes import (
 )
 from joulefed.protocol.settings import ModelLayout, PrecisionBits
 
-MIN_PROTOCOL_VERSION = 2  # Version 1 is release 0.1.0.
-PROTOCOL_VERSION = 4  # Version 2 is releases 0.2.0 and 0.3.0, and version 3 is release 0.4.0.
+MIN_PROTOCOL_VERSION = 3  # Release 0.4.0.
+PROTOCOL_VERSION = 4
 MAX_GATEWAYS_PER_FARM = 16
 MAX_SENSORS_PER_FARM = 100_000
 MAX_ITEMS_PER_REQUEST = 4096
@@ -54,7 +54,7 @@ class GatewayProfile(Row, frozen=True):
     capacity: Count
     core_count: PositiveCount
     job_cpu_s: NonNegative
-    max_readings_bytes: Count = 0  # Of an offload. 0 if unknown, as until release 0.3.0.
+    max_readings_bytes: Count = 0  # Of an offload. 0 for no limit.
 
 
 class GatewayHealth(Row, frozen=True):
@@ -69,7 +69,7 @@ class GatewayHealth(Row, frozen=True):
     # As its reports and batches have shown them; None before the first batch.
     backhaul_bps: Positive | None = None
     backhaul_rtt_s: NonNegative | None = None
-    member_generation: Counter | None = None  # Of the list in its bundle. None before release 0.4.0.
+    member_generation: Counter | None = None  # Of the list in its bundle.
 
 
 class LossSums(Row, frozen=True):
@@ -133,8 +133,7 @@ class CheckIn(Row, frozen=True):
     # The size of an offload to the sending gateway, which holds the other readings. 0 stands for `raw_bytes`.
     missing_bytes: Count = 0
     observation_tag: Count = 0  # Changes when the plot gets an observation, whatever its value. 0 if unknown.
-    # With it, `energy_j` is the real charge. Without, it may be only the part of a cell that jobs may use.
-    battery: Battery | None = None
+    battery: Battery | None = None  # None leaves the recorded declaration in force.
     waited_s: NonNegative = 0.0  # Since the sensor's request.
     poll_after_s: NonNegative = 0.0  # Until its next request. 0 if it is waiting for this message's reply.
 

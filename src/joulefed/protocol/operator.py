@@ -301,7 +301,7 @@ class GatewayLoad(Result, frozen=True):
     capacity: int
     job_count: int  # Offloaded jobs of the current or last round.
     label_policy: LabelPolicy | None = None
-    is_outdated: bool = False  # It last connected with release 0.1.0, which is refused.
+    is_outdated: bool = False  # It last connected with a release before 0.4.0, which is refused.
     last_contact_s: float | None = None  # Time since its last check-in or declaration.
     # The certificate with which it last declared itself.
     certificate_serial: str | None = None

@@ -10,10 +10,9 @@ PEER_PROTOCOL_NAME = "joulefed-peer/1"  # The ALPN protocol of a stream from one
 # An empty frame with this id is a probe. A stream that has sent one receives notices with this id.
 NOTICE_ID = 2**32 - 1
 RENEWAL_ID = 2**32 - 2  # A worker sends the gateway's renewed certificate, as DER, with this id.
-# A gateway whose member list has ever changed first sends its generation with this id, as 8 bytes. A worker
-# with a higher one sends its `Membership` with this id. One with a lower generation serves no request.
-# Since release 0.4.0, 8 more bytes have the generation on its disk, and it repeats both after each new list.
-# The last 8 bytes have its Unix time in seconds.
+# With this id, a gateway sends three uint64: the generation of its member list, the generation on its disk,
+# and its Unix time in seconds. It does so on each new stream once the list has changed, and after each list.
+# A worker with a higher generation sends its `Membership`. One with a lower generation serves no request.
 MEMBERS_ID = 2**32 - 3
 # After an announcement, the owner commits nothing for this long, so that one plan answers most reports.
 GATHERING_S = 2.0

@@ -73,7 +73,6 @@ class ClockGapDetector:
         self._checked_unix_s = time.time()
         self._max_offsets_s: dict[str, float] = {}  # By serial number, how far a gateway's clock is ahead.
         self._first_offsets_s: dict[str, float] = {}
-        self._unmeasured_serials: set[str] = set()  # Of the new gateways that have stated no time.
         self._pending_paths: set[Path] = set()  # Of the markers that could not be created yet.
         self._blocked_serials: set[str] = set()
         self._membership: Membership | None = None
@@ -98,24 +97,9 @@ class ClockGapDetector:
 
     def record_first_time(self, sender: Identity, unix_time_s: int) -> None:
         """Of a gateway that has never connected. It may still connect, to correct a wrong clock."""
-        if not unix_time_s:
-            self._unmeasured_serials.add(sender.serial)
         self.record_gateway_offset(sender.serial, offset_s := compute_clock_offset(unix_time_s))
         if _raise_offset(self._first_offsets_s, sender.serial, offset_s):
             self._add_gateway_marker(sender)
-
-    def record_declared_offset(self, sender: Identity, offset_s: float | None) -> None:
-        """A new gateway of release 0.3.0 declares None, and its offset as soon as that has a reply."""
-        if sender.serial not in self._unmeasured_serials:
-            return
-        if offset_s is not None:
-            self._unmeasured_serials.remove(sender.serial)
-        if offset_s is None or offset_s > MAX_CLOCK_GAP_S:
-            self._add_gateway_marker(sender)
-        else:
-            self._pending_paths.discard(path := self._get_gateway_marker_path(sender))
-            with suppress(OSError):
-                path.unlink()
 
     def is_gateway_unconfirmed(self, sender: Identity) -> bool:
         return self._is_pilot() and self._has_marker(self._get_gateway_marker_path(sender))

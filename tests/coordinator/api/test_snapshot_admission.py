@@ -219,7 +219,7 @@ async def send_request(service, sender, request):
 
 
 async def declare_offset(service, sender, sequence, offset_s):
-    request = Declare(1, sequence, GATEWAY_PROFILE, health=GatewayHealth("0.3.0", offset_s, 0, 0.0))
+    request = Declare(1, sequence, GATEWAY_PROFILE, health=GatewayHealth("0.4.0", offset_s, 0, 0.0))
     assert isinstance(await send_request(service, sender, request), Declared)
 
 
@@ -245,26 +245,3 @@ async def test_only_an_offset_above_the_declared_one_blocks_a_gateway_during_a_g
     for offset_s, is_blocked in ((61.0, False), (600.0, True), (61.0, True)):
         service.record_clock_offset(GATEWAY, offset_s)
         assert await is_batch_deferred(service, GATEWAY) == is_blocked
-
-
-@pytest.mark.parametrize("offset_s", [1.0, 600.0])
-async def test_new_gateway_of_release_0_3_0_shows_the_gap_in_its_declaration(running, offset_s):
-    service = GatewayService(worker := running[0])
-    assert await is_connected(service, NEW_GATEWAY)
-    await declare_offset(service, NEW_GATEWAY, 1, None)
-    assert await is_batch_deferred(service, NEW_GATEWAY)
-    await declare_offset(service, NEW_GATEWAY, 2, offset_s)
-    assert await is_batch_deferred(service, NEW_GATEWAY) == (offset_s == 600.0)
-    record_confirmation(worker.config)
-    await declare_offset(service, NEW_GATEWAY, 3, 600.0)
-    assert not await is_batch_deferred(service, NEW_GATEWAY)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="resumed-pilot-serves-known-old-gateway")
-async def test_known_gateway_of_release_0_3_0_is_blocked_once_it_declares_a_gap(running, monkeypatch):
-    service = GatewayService(worker := running[0])
-    await is_connected(service, GATEWAY)
-    await declare_offset(service, GATEWAY, 1, 0.0)
-    add_peer(worker, monkeypatch, MemberState.REGISTERED)
-    await declare_offset(service, GATEWAY, 2, 600.0)
-    assert await is_batch_deferred(service, GATEWAY)

@@ -63,11 +63,11 @@ async def test_revocation_ends_a_subscription(watcher):
     assert subscription.empty()
 
 
-async def test_gateway_of_0_1_0_gets_no_field_that_it_cannot_decode(watcher):
+async def test_outdated_gateway_gets_no_field_that_it_cannot_decode(watcher):
     await watcher.change_round(settings=replace(watcher.tracker.view.round.settings, precision_bits=4))
     polls = [watcher.add_watch(timeout_s=0.0, protocol_version=version) for version in (1, 2, 3)]
     replies = [msgspec.msgpack.decode(encode_message(await poll.get())) for poll in polls]
-    assert [reply.get("precision_bits") for reply in replies] == [None, 4, 4]
+    assert [reply.get("precision_bits") for reply in replies] == [None, None, 4]
 
 
 async def test_watch_is_never_answered_from_a_lower_version(watcher):

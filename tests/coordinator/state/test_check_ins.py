@@ -61,7 +61,7 @@ def test_each_check_in_is_answered_from_its_sensors_newest_report(groups):
         entries = candidates[row["sensor"]]
         item, _, farm, sender = max(entries, key=lambda entry: (entry[0].boot_count, entry[0].sequence))
         assert row["gateway"] == farm.gateways[sender.name].index
-        defaults = {"battery_kind": BatteryKind.OMITTED}
+        defaults = {"battery_kind": BatteryKind.UNSTATED}
         assert all(row[name] == getattr(item, name, defaults.get(name, 0)) for name in row.dtype.names[2:-1])
         expected_bps = [item.goodput_bps.get(name, 0.0) for name in farm.gateways]
         assert goodput_bps.tolist() == [*expected_bps, 0.0][: len(goodput_bps)]

@@ -3,30 +3,40 @@ from msgspec.structs import replace
 
 from joulefed.coordinator.state.inspection import summarize_farms
 from joulefed.protocol.messages import Accepted, Connect, Declare
-from joulefed.protocol.outcomes import ErrorCode, Mode
+from joulefed.protocol.outcomes import ErrorCode, LabelPolicy, Mode
 from tests.support.memory_log import GATEWAY, start_round
 from tests.support.messages import GATEWAY_PROFILE, MODEL, build_check_ins, build_constant_batch
 
 BATCH = build_constant_batch(1, 0, "a")
 
 
-@pytest.fixture
-def log():
-    """An open round, with a gateway whose last `Connect` came from release 0.1.0."""
+@pytest.fixture(params=[(1, None), (2, LabelPolicy.RANDOMIZED)], ids=["0.1.0", "0.3.0"])
+def log(request):
+    """An open round, with a gateway whose last `Connect` came from a release before 0.4.0."""
     log = start_round()
+    protocol_version, label_policy = request.param
     entry = log.partition.registry.find_gateway(GATEWAY.farm_id, GATEWAY.name).entry
-    log.commit_fields(gateways=(replace(entry, protocol_version=1, label_policy=None),))
+    log.commit_fields(
+        gateways=(replace(entry, protocol_version=protocol_version, label_policy=label_policy),)
+    )
     return log
 
 
 @pytest.mark.parametrize(
-    "message", [Connect(MODEL.layout), Declare(1, 1, GATEWAY_PROFILE), build_check_ins("z"), BATCH]
+    "message",
+    [
+        Connect(MODEL.layout),
+        Connect(MODEL.layout, 2),
+        Declare(1, 1, GATEWAY_PROFILE),
+        build_check_ins("z"),
+        BATCH,
+    ],
 )
-def test_gateway_of_the_first_release_is_refused_with_the_reason(log, message):
+def test_outdated_gateway_is_refused_with_the_upgrade_step(log, message):
     position = log.partition.position
     reply = log.send_request(message)
     assert reply.code is ErrorCode.FORBIDDEN
-    assert "release 0.1.0" in reply.detail and "true labels" in reply.detail
+    assert "before release 0.4.0" in reply.detail and "upgrade the gateway" in reply.detail
     assert log.partition.position == position
 
 

@@ -99,7 +99,7 @@ def sample_worker(
             "Earliest expiry of a certificate that an owned gateway uses.",
             min(filter(None, expiries_s), default=math.inf),
         ),
-        ("outdated_gateway", "An owned gateway that sends plot blocks and trains on true labels.", outdated),
+        ("outdated_gateway", "An owned gateway that is refused until its upgrade.", outdated),
         ("partition_owned", "1 if this worker owns its partition.", farms is not None),
         (*_METADATA_AGE, view_age_s),
         ("disk_free_ratio", "Free fraction of the data directory's file system.", disk.free / disk.total),

@@ -1,13 +1,12 @@
 """A worker's TLS server. It serves its peers from the start, and clients once it has caught up."""
 
 import asyncio
-from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 from http import HTTPStatus
 from typing import Any
-from weakref import WeakKeyDictionary
+from weakref import WeakSet
 
 import msgspec
 from aiohttp import web
@@ -42,7 +41,6 @@ from joulefed.tls import VERIFY_NO_CHECK_TIME, create_server_context, has_expire
 
 LISTEN_BACKLOG = 4096
 EXPIRED_STREAM_TIMEOUT_S = 60.0
-CONFIRMATION_TIMEOUT_S = 3.0  # It doubles with each reconnection of a gateway, whose link may be slow.
 MAX_JSON_BYTES = 2**20
 STREAM_ROLES = {STREAM_PROTOCOL_NAME: Role.GATEWAY, PEER_PROTOCOL_NAME: Role.REPLICA}  # By ALPN protocol.
 
@@ -52,9 +50,8 @@ class Server:
         self._access = access
         self._renewals = RenewalSender()
         self._pacer = LinkPacer()
-        self._gateway_streams: WeakKeyDictionary[GatewayStream, Identity] = WeakKeyDictionary()
+        self._gateway_streams: WeakSet[GatewayStream] = WeakSet()
         self._gateway_generations = GatewayGenerations({})
-        self._reconnection_counts: Counter[str] = Counter()  # By serial number.
         self._membership: Membership | None = None
         self._apis: tuple[GatewayApi, OperatorApi] | None = None
 
@@ -109,9 +106,8 @@ class Server:
                 self._access.is_restricted_to_members = view.control.awaits_revocations
                 self._renewals.has_changes.set()
                 self._membership = worker.membership
-                self._reconnection_counts.clear()
                 for stream in list(self._gateway_streams):
-                    self._send_membership(stream, worker.membership)
+                    stream.send_newer_membership(worker.membership)
             service.forwarder.follow_owner()
             await worker.tracker.wait_for_change(
                 worker.tracker.view, ROUND_KEY, CONTROL_KEY, MEMBERS_KEY, get_head_key(worker.index)
@@ -144,7 +140,7 @@ class Server:
         )
         self._renewals.add_stream(stream, sender.serial)
         if role is Role.GATEWAY:
-            self._gateway_streams[stream] = sender
+            self._gateway_streams.add(stream)
             # No gateway states generation 0.
             self._gateway_generations.farms.setdefault(sender.farm_id, {}).setdefault(sender.name, 0)
             stream.record_stored_generation = partial(self._record_generation, sender)
@@ -152,21 +148,6 @@ class Server:
 
     def _record_generation(self, sender: Identity, generation: int) -> None:
         self._gateway_generations.farms.setdefault(sender.farm_id, {})[sender.name] = generation
-
-    def _send_membership(self, stream: GatewayStream, membership: Membership) -> None:
-        """A gateway of release 0.3.0 states its generation only on a new stream, so a growth ends it."""
-        sender = self._gateway_streams[stream]
-
-        def end_unconfirmed_stream() -> None:
-            generation = self._gateway_generations.farms.get(sender.farm_id, {}).get(sender.name, 0)
-            if generation < membership.generation and stream.transport is not None:
-                self._reconnection_counts[sender.serial] += 1
-                stream.abort_connection()
-
-        if membership.can_be_outgrown and stream.member_generation < membership.generation:
-            timeout_s = CONFIRMATION_TIMEOUT_S * 2 ** self._reconnection_counts[sender.serial]
-            asyncio.get_running_loop().call_later(timeout_s, end_unconfirmed_stream)
-        stream.send_newer_membership(membership)
 
     def _handle_expired_connection(
         self, transport: TlsTransport, role: Role | None
@@ -184,7 +165,7 @@ class Server:
 
     def _handle_probe(self, stream: GatewayStream) -> None:
         if self._membership is not None and stream in self._gateway_streams:
-            self._send_membership(stream, self._membership)
+            stream.send_newer_membership(self._membership)
         if self._apis is not None and not self._is_behind(stream.member_generation):
             self._apis[0].service.forwarder.handle_probe(stream)
 

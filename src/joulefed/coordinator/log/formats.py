@@ -76,14 +76,17 @@ class GatewayEntry(Row, frozen=True):
 
     @property
     def is_outdated(self) -> bool:
-        """Whether the gateway runs release 0.1.0, whose updates reveal its scouting results."""
-        return self.protocol_version < MIN_PROTOCOL_VERSION and self.label_policy is None
+        """Whether the gateway is refused until its upgrade. Replay must not depend on this."""
+        return self.protocol_version < MIN_PROTOCOL_VERSION
 
     @property
     def can_serve_jobs(self) -> bool:
         """A job gets its labels from the gateway that serves it, whichever relayed the check-in."""
-        has_labels = self.label_policy is None or self.label_policy.has_labels
-        return self.profile is not None and has_labels and not self.is_outdated
+        if self.profile is None:
+            return False
+        if self.label_policy is None:
+            return self.protocol_version > 1  # Release 0.1.0 trains on true labels.
+        return self.label_policy.has_labels
 
 
 class SensorEntry(Row, frozen=True):

@@ -115,8 +115,9 @@ def plan_check_ins(
 
 def _disable_excluded_gateways(partition: Partition, control: Control) -> None:
     ledger, list_gateways = partition.ledger, partition.registry.list_excluded_gateways
-    revoked = np.array(list_gateways(replace(control, quarantined_farm_ids=frozenset())), np.int64)
-    ledger.gateways.write_rows(revoked, is_disabled=True)
+    revoked = list_gateways(replace(control, quarantined_farm_ids=frozenset()))
+    refused = np.array(revoked + partition.registry.outdated_gateways, np.int64)
+    ledger.gateways.write_rows(refused, is_disabled=True)
     quarantined = np.array(list_gateways(replace(control, revoked_serials=frozenset())), np.int64)
     ledger.quarantined_gateways = quarantined[~ledger.gateways.is_disabled[quarantined]]
     ledger.gateways.write_rows(ledger.quarantined_gateways, is_disabled=True)

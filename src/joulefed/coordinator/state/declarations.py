@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from joulefed import __version__
 from joulefed.coordinator.log.formats import GatewayEntry, SensorEntry
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import MAX_SILENCE_S, Registry, build_profile_rows
@@ -34,8 +35,8 @@ from joulefed.protocol.settings import ModelSettings
 UNKNOWN_KEY_ID = 0  # Stands for a label key that a restore may have forgotten.
 OUTDATED_REJECTION = Rejected(
     ErrorCode.FORBIDDEN,
-    f"protocol_version is below {MIN_PROTOCOL_VERSION}: a gateway of release 0.1.0 is refused, because its "
-    "updates disclose the farm's true labels; upgrade the gateway",
+    f"protocol_version is below {MIN_PROTOCOL_VERSION}: a gateway before release 0.4.0 is refused, because "
+    f"it can deliver a job that its sensor cannot afford; upgrade the gateway to release {__version__}",
 )
 
 

@@ -78,7 +78,6 @@ def _add_refused_gateways(
             certificate_serial=sender.serial,
             certificate_expiry_unix_s=sender.expiry_unix_s or None,
             is_revoked=False,
-            release="0.1.0",
         )
         farms_by_id[sender.farm_id] = replace(farm, gateways=list(loads.values()))
     return list(farms_by_id.values())

@@ -89,7 +89,7 @@ def choose_stale_poll_times(ledger: Ledger, sensors: Indexes, now_s: float, rest
 def _bound_send_time(ledger: Ledger, view: View, request: ResolvedCheckIns) -> float:
     """Return a time before which `request` was not sent."""
     table, gateway, number = ledger.gateways, request.gateway, request.report_number
-    if number == 0:  # A gateway of release 0.2.0 numbers no report, so its messages count as ordered.
+    if number == 0:  # Reports without a `sequence` count as ordered.
         return float(table.contact_at_s[gateway])
     # A restore's version equals its round id. A sender without it may have addressed the former cluster.
     if request.min_version < min(view.control.restored_round_id, view.round.version):

@@ -77,7 +77,7 @@ class Partition:
         self.retained_rounds: dict[int, RetainedRound] = {}
         self.update_sizes = UpdateSizes(layout)
         self.segment_count = 0  # Since the last checkpoint.
-        # When this process last refused each gateway of release 0.1.0. The log holds no refused request.
+        # When this process last refused each outdated gateway. The log holds no refused request.
         self.refused_at_s: dict[Identity, float] = {}
         # While the owner commits a plan: its segment, whose inputs the ledger's trial holds, and its arrays.
         self.proposal: tuple[StoredSegment, tuple[Reports, Plan]] | None = None

@@ -78,6 +78,11 @@ class Registry(msgspec.Struct, dict=True):
         return {item.index: name for farm in self.farms.values() for name, item in farm.gateways.items()}
 
     @cached_property
+    def outdated_gateways(self) -> list[int]:
+        gateways = (gateway for farm in self.farms.values() for gateway in farm.gateways.values())
+        return [gateway.index for gateway in gateways if gateway.entry.is_outdated]
+
+    @cached_property
     def sensor_ids(self) -> list[str]:
         """By index. Only an owner that makes offers needs them."""
         names = [""] * self.sensor_index_count
@@ -125,6 +130,7 @@ class Registry(msgspec.Struct, dict=True):
     def register_gateways(self, entries: Sequence[GatewayEntry]) -> Records:
         """Insert or update `entries`, and return their GATEWAY_DTYPE rows."""
         vars(self).pop("gateway_ids", None)
+        vars(self).pop("outdated_gateways", None)
         rows = []
         for entry in entries:
             farm = self.farms.setdefault(entry.farm_id, RegisteredFarm(len(self.farms)))

@@ -102,7 +102,7 @@ class ResolvedCheckIns(msgspec.Struct, frozen=True, gc=False):
     farm: RegisteredFarm
     gateway: int
     entry: GatewayEntry
-    # As in `Reports`. 0 if the gateway takes no offers, and -1 for a request of an earlier connection.
+    # As in `Reports`. 0 for a report without a `sequence`, and -1 for a request of an earlier connection.
     report_number: int
     min_version: int
     check_in_count: int
@@ -241,7 +241,7 @@ def build_report_rows(check_ins: Sequence[CheckIn], unix_s: float = 0.0) -> Reco
 def _convert_check_ins(packed: Records, unix_s: float) -> Records:
     """Return the REPORT_DTYPE rows of `packed`. `unix_s` is the cluster's time."""
     end_unix_s = packed["service_end_unix_s"]
-    kinds = np.where(packed["has_battery"], BatteryKind.ORDINARY.value, BatteryKind.OMITTED.value)
+    kinds = np.where(packed["has_battery"], BatteryKind.ORDINARY.value, BatteryKind.UNSTATED.value)
     return build_records(
         REPORT_DTYPE,
         len(packed),
@@ -295,7 +295,8 @@ def _build_goodputs(control: Control, requests: Sequence[ResolvedCheckIns], row_
     for request in requests:
         start, end = end, end + request.check_in_count
         for gateway, column in zip(request.farm.gateways.values(), request.goodputs_bps, strict=True):
-            if gateway.entry.can_serve_jobs and gateway.entry.serial not in control.revoked_serials:
+            entry = gateway.entry
+            if entry.can_serve_jobs and not entry.is_outdated and entry.serial not in control.revoked_serials:
                 goodputs_bps[start:end, gateway.slot] = column
     return goodputs_bps
 

@@ -69,7 +69,7 @@ groups:
         annotations:
           summary: >-
             Gateway {{ $labels.gateway }} of farm {{ $labels.farm }} is refused, because it runs
-            release 0.1.0.
+            a release before 0.4.0.
       - alert: JoulefedFarmStandsOut
         expr: max by (farm, cause) (joulefed_outlier_farm) == 1
         labels: {severity: warning}

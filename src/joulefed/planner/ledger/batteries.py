@@ -35,7 +35,7 @@ class BatteryKind(IntEnum):
     UNSTATED = 0  # The report leaves the recorded declaration in force.
     ORDINARY = 1
     CELL = 2  # A primary cell with a service life.
-    OMITTED = 3  # As UNSTATED, which logs have until release 0.3.0, but undeclared_cells.py applies too.
+    OMITTED = 3  # The same as UNSTATED. Only logs of release 0.4.0 have it.
 
 
 class BatteryTable(Table):
@@ -105,7 +105,7 @@ class BatteryTable(Table):
             "remaining_life_s": reports["remaining_life_s"].copy(),
             "service_end_unix_s": reports["service_end_unix_s"].copy(),
         }
-        # A gateway that states no battery reports a cell's allowance by its own rule, not the charge.
+        # In old logs, the report of a cell without a battery has an allowance instead of the charge.
         is_unstated = (kinds == BatteryKind.UNSTATED.value) | (kinds == BatteryKind.OMITTED.value)
         if len(rows := (self.is_cell[sensors] & is_unstated).nonzero()[0]):
             for name, values in new.items():
@@ -189,7 +189,7 @@ class BatteryTable(Table):
         has_dates = (end_s > 0) & (former_end_s > 0)  # The logs of release 0.3.0 have none.
         stated_s = new["remaining_life_s"]
         extension_s = np.where(has_dates, end_s - former_end_s, stated_s - self.remaining_life_s[sensors])
-        # A gateway of release 0.3.0 declares only the end.
+        # `life_s` is 0 if the report states only the end.
         installed_s, latest_s = np.where(life_s > 0, end_s - life_s, np.nan), self.installed_unix_s[sensors]
         delay_s = np.where(np.isnan(installed_s - latest_s), extension_s, installed_s - latest_s)
         is_future = (life_s > 0) & (stated_s > life_s + DAY_S)  # Such a date counts once it has come.

@@ -20,7 +20,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from joulefed.planner.ledger.batteries import BatteryKind, BatteryTable, compute_standing_power
+from joulefed.planner.ledger.batteries import BatteryTable, compute_standing_power
 from joulefed.planner.ledger.charges import EXPIRY_ROUND_COUNT, ROUND_HISTORY_LENGTH, ChargeTable, ExpiryTable
 from joulefed.planner.ledger.costs import compute_upload_bytes
 from joulefed.planner.ledger.energy import EnergyTable
@@ -33,7 +33,6 @@ from joulefed.planner.ledger.tables import (
     ReportTable,
     SensorTable,
 )
-from joulefed.planner.ledger.undeclared_cells import UndeclaredCellTable
 from joulefed.planner.table import Table, UndoLog
 from joulefed.planner.types import (
     DECISION_DTYPE,
@@ -93,21 +92,12 @@ class Ledger:
         self.jobs = JobTable()
         self.energy = EnergyTable()
         self.batteries = BatteryTable()
-        self.undeclared_cells = UndeclaredCellTable()
 
     def get_tables(self) -> dict[str, Table]:
         return {name: value for name, value in vars(self).items() if isinstance(value, Table)}
 
     def get_sensor_tables(self) -> tuple[Table, ...]:
-        return (
-            self.sensors,
-            self.reports,
-            self.charges,
-            self.jobs,
-            self.energy,
-            self.batteries,
-            self.undeclared_cells,
-        )
+        return (self.sensors, self.reports, self.charges, self.jobs, self.energy, self.batteries)
 
     @property
     def farm_count(self) -> int:
@@ -264,7 +254,7 @@ class Ledger:
         budget_j: Floats = (
             table.energy_j[sensors] - np.maximum(table.pending_j[sensors] - offered_j, 0) - idle_j
         )
-        return budget_j - self.undeclared_cells.get_charges(sensors)
+        return budget_j
 
     def get_job_budgets(self, sensors: Indexes, now_s: float) -> Floats:
         """Return what the started jobs of `sensors` may cost: the budgets before those jobs' own charges."""
@@ -398,12 +388,6 @@ class Ledger:
             standing_w=self.compute_standing_power(sensors),
             storage_j=self.sensors.storage_j[sensors],
         )
-        is_omitted = (rows["battery_kind"] == BatteryKind.OMITTED.value) & ~self.batteries.is_cell[sensors]
-        self.undeclared_cells.discard_lines(sensors[~is_omitted])
-        if is_omitted.any():
-            self.undeclared_cells.record_levels(
-                sensors[is_omitted], energy_j[is_omitted], now_s - age_s[is_omitted], job_j[is_omitted]
-            )
         table.write_records(sensors, rows[["boot_count", "sequence", "last_job_round_id"]])
         table.write_rows(sensors, energy_j=energy_j, pending_j=pending_j, recorded_round_id=self.round_id)
         table.write_rows(sensors, measured_at_s=now_s - age_s, age_s=age_s)

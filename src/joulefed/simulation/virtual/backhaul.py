@@ -27,7 +27,6 @@ class VirtualBackhaul:
         self.acknowledgement_delay_s = scenario.coordinator.commit_s + self.latency_s
         self.decision_latency_s = np.full(gateway_count, INITIAL_LATENCY_S)  # Each gateway's own estimate.
         self.model_ready_s: Floats = np.zeros(gateway_count)  # When each holds the newest version.
-        self.takes_offers = np.ones(gateway_count, bool)  # False for a gateway of release 0.2.0.
         self.report_numbers = np.zeros(gateway_count, np.int64)
         self.request_count = 0  # In the current period.
         self._uplink_free_s = np.zeros(gateway_count)

@@ -188,7 +188,7 @@ class ReportForwarder:
             rows,
             self._world.get_goodput(sensors, self._round_index, asked_s),
             senders,
-            self._backhaul.takes_offers[senders],
+            np.ones(len(senders), bool),
             self.holders.build_hand_overs(hand_overs.sensors),
             releases.sensors,
             self._backhaul.report_numbers[senders],

@@ -194,8 +194,6 @@ class GatewayService:
         gateway, detector = registry.find_gateway(sender.farm_id, sender.name), self.gap_detector
         # A growth does not wait for a later enrollment, which has another key.
         if gateway is not None and self._have_same_key(gateway.entry.serial, sender.serial):
-            if isinstance(request, Declare) and request.health is not None:
-                detector.record_declared_offset(sender, request.health.clock_offset_s)
             # It confirms nothing for others: a growth skips it if it was revoked since.
             must_wait = isinstance(request, CheckIns | Batch) and detector.is_gateway_unconfirmed(sender)
         else:

@@ -64,7 +64,7 @@ class GatewayStream(FrameProtocol):
             self._handle_probe(self)
         elif request_id == MEMBERS_ID:
             self.member_generation = int.from_bytes(message[:8], "little")
-            self.record_stored_generation(int.from_bytes(message[8:16] or message[:8], "little"))
+            self.record_stored_generation(int.from_bytes(message[8:16], "little"))
             self.clock_offset_s = compute_clock_offset(int.from_bytes(message[16:24], "little"))
         else:
             self._submit_message(message, partial(self._send_reply, request_id), self)

@@ -117,7 +117,7 @@ class RoundWatches:
             self._due.remove(watch)
             is_answerable = is_available and watch.request.min_version <= status.version
             failure = self._find_denial(watch.sender) if is_answerable else UNAVAILABLE_REPLY
-            # Release 0.1.0 cannot decode `precision_bits`. It would never get as far as its refusal.
+            # An outdated gateway could fail on an unknown field before its `Connect` gets the refusal.
             is_outdated = watch.request.protocol_version < MIN_PROTOCOL_VERSION
             watch.send_reply(failure or (RoundChanged(status) if is_outdated else message))
             if watch.stream is not None:
