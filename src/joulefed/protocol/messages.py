@@ -342,6 +342,7 @@ class Batch(Message, frozen=True):
     weights: bytes  # float64 (k,): total weight of the members that touch each block.
     sums: bytes  # float32 (k, block_size): sum of weight * update.
     precision_bits: PrecisionBits = 32  # Below 32, `sums` has all three arrays (learning/block_sums.py).
+    noise_std: NonNegative = 0.0  # Of the Gaussian noise in each value of the mean (learning/noise.py).
 
 
 class Accepted(Message, frozen=True):
@@ -377,9 +378,17 @@ class WatchRound(Message, frozen=True):
             )
 
 
+class ModelTerms(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """What a gateway must know about one model in a round. Every gateway gets it in every round."""
+
+    name: str = "default"
+    noise_std: float | None = None  # The setting `round.noise_std`.
+
+
 class RoundChanged(Message, frozen=True):
     status: RoundStatus
     precision_bits: PrecisionBits = 32  # Of the batches of `status.round_id`.
+    models: tuple[ModelTerms, ...] = ()  # Of `status.round_id`. A model with default terms may be omitted.
 
 
 class FetchModel(Message, frozen=True):

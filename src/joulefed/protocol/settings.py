@@ -10,6 +10,7 @@ from joulefed.protocol.outcomes import PolicyName
 
 MAX_PARAMETER_COUNT = 2**22
 CLOSE_FRACTION = 0.95  # Of the deadline.
+MAX_DERIVED_NOISE_STD = 0.1
 PrecisionBits = Literal[32, 8, 4]
 RoundDuration = Annotated[float, Meta(ge=0.001, le=MAX_QUANTITY)]  # The planner divides by it.
 
@@ -31,6 +32,8 @@ class RoundSettings(Settings, frozen=True, kw_only=True):
     clip_norm: Positive = 10.0  # Upper bound on the L2 norm of one sensor's update.
     max_weight: Positive = 1000.0  # Upper bound on the weight of one sensor's update.
     precision_bits: PrecisionBits = 4  # Per parameter, of a batch's sums and of a version's step.
+    # Per parameter of a farm's mean update. Default: what the gateway derives from the model's weights.
+    noise_std: Positive | None = None
 
     def __post_init__(self) -> None:
         if self.lowest_quorum > self.quorum:
@@ -41,6 +44,10 @@ class RoundSettings(Settings, frozen=True, kw_only=True):
     @property
     def lowest_quorum(self) -> int:
         return self.min_quorum or self.quorum
+
+    @property
+    def max_noise_std(self) -> float:
+        return self.noise_std or MAX_DERIVED_NOISE_STD
 
     @property
     def close_after_s(self) -> float:
