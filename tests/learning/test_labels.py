@@ -3,7 +3,12 @@ import math
 import numpy as np
 import pytest
 
-from joulefed.learning.labels import MIN_LABEL_EPSILON, randomize_labels
+from joulefed.learning.labels import (
+    MIN_LABEL_EPSILON,
+    compute_bit_losses,
+    decode_label_bits,
+    randomize_labels,
+)
 from joulefed.learning.series import Observations
 
 COUNT = 8000
@@ -52,3 +57,26 @@ def test_infinite_epsilon_keeps_only_its_own_label():
 
 def test_draws_are_those_of_every_earlier_release():
     assert np.flatnonzero(randomize(0) > 0.5)[:8].tolist() == [18, 41, 56, 68, 73, 74, 85, 88]
+
+
+@pytest.mark.parametrize("epsilon", [MIN_LABEL_EPSILON, 2.0, 8.0])
+@pytest.mark.parametrize("value_range", [(0, 1), (-10, 20)])
+def test_labels_decode_to_their_bits_and_flip_probability(epsilon, value_range):
+    labels = randomize(value_range[1], epsilon, value_range=value_range)
+    bits, flip_probabilities = decode_label_bits(labels.astype(np.float32), value_range)
+    assert bits.tolist() == (labels > value_range[1]).tolist()
+    assert flip_probabilities == pytest.approx(1 / (1 + math.exp(epsilon)), rel=1e-3)
+
+
+def test_true_labels_decode_to_fractions_without_flips():
+    bits, flip_probabilities = decode_label_bits(np.float32([-10, 5, 20]), (-10, 20))
+    assert (bits.tolist(), flip_probabilities.tolist()) == ([0, 0.5, 1], [0, 0, 0])
+
+
+@pytest.mark.parametrize("epsilon", [1.0, 2.0, math.inf])
+def test_bit_loss_is_bounded_and_lowest_at_the_true_risk(epsilon):
+    labels = decode_label_bits(randomize(0.3, epsilon).astype(np.float32))
+    risks = [-5, 0, 0.1, 0.3, 0.5, 1, math.inf]
+    losses = np.array([compute_bit_losses(np.full(COUNT, risk), labels) for risk in risks])
+    assert risks[losses.mean(axis=1).argmin()] == 0.3
+    assert 0 <= losses.min() <= losses.max() <= 4.61

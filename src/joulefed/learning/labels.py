@@ -5,13 +5,13 @@ label. No draw depends on the value, so a corrected value reveals that it change
 """
 
 import math
-from typing import Annotated
+from typing import Annotated, Any, NamedTuple
 
 import numpy as np
 from blake3 import blake3
 from msgspec import Meta
 
-from joulefed.learning.blocks import Floats
+from joulefed.learning.blocks import Floats, Values
 from joulefed.learning.series import Observations, Times
 from joulefed.learning.trainer import Trainer
 from joulefed.protocol.fields import Counter
@@ -37,6 +37,7 @@ POLICY_FIXES = {
 # One rounds the label, and the others are the gaps between arrivals. At MIN_LABEL_EPSILON, more arrivals than
 # that have a probability of 1e-10.
 _DRAW_COUNT = 16
+MIN_BIT_PROBABILITY = 0.01  # Bounds the loss of a label that was not randomized.
 
 
 class LabelKey(Settings, frozen=True):
@@ -51,6 +52,13 @@ class LabelKey(Settings, frozen=True):
     def key_id(self) -> int:
         """48 bits that tell keys apart. They reveal no draw, whose input starts with a number."""
         return int.from_bytes(blake3(b"key id", key=self.secret).digest(6), "little")
+
+
+class LabelBits(NamedTuple):
+    """Labels as the outcomes of randomized response. Both arrays are float32 (m,)."""
+
+    bits: Values  # 1 for the high end of the range and 0 for the low end. A true label may lie between.
+    flip_probabilities: Values  # 0 for a true label.
 
 
 def accepts_randomized_labels(trainer: Trainer) -> bool:
@@ -86,6 +94,34 @@ def randomize_labels(
     debiased = (low + high) / 2 + signs * (high - low) / 2 / correlations
     values = np.where(np.isinf(epsilons), observations.values, debiased)
     return Observations(observations.times_s, values.astype(np.float32))
+
+
+def decode_label_bits(labels: Values, value_range: tuple[float, float] = (0.0, 1.0)) -> LabelBits:
+    """Undo the debiasing of `randomize_labels`. `value_range` is the trainer's `observation_range`.
+
+    A label's side of the range is its bit, and its distance from the range gives its flip probability.
+    """
+    low, high = value_range
+    fractions = (labels - np.float32(low)) / np.float32(high - low)
+    inverse_correlations = np.maximum(np.abs(2 * fractions - 1), 1)
+    return LabelBits(fractions.clip(0, 1), (1 - 1 / inverse_correlations) / 2)
+
+
+def compute_bit_probabilities(risks: Any, flip_probabilities: Any) -> Any:
+    """Return the probability of a bit of 1, if the true label is 1 with the probability `risks`.
+
+    Its cross-entropy with the bits is their negative log likelihood. The arguments are both NumPy arrays,
+    or both tensors of a library such as PyTorch, which can then differentiate the result.
+    """
+    return flip_probabilities + (1 - 2 * flip_probabilities) * risks
+
+
+def compute_bit_losses(risks: Floats, labels: LabelBits) -> Floats:
+    """Return the negative log likelihood of each bit, from 0 to -log(MIN_BIT_PROBABILITY)."""
+    probabilities = compute_bit_probabilities(risks.clip(0, 1), labels.flip_probabilities)
+    probabilities = probabilities.clip(MIN_BIT_PROBABILITY, 1 - MIN_BIT_PROBABILITY)
+    losses: Floats = -labels.bits * np.log(probabilities) - (1 - labels.bits) * np.log1p(-probabilities)
+    return losses
 
 
 def _draw_uniforms(key: bytes, plot_id: str, times_s: Times) -> Floats:

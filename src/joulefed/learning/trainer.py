@@ -30,7 +30,8 @@ class Trainer(Protocol):
     """A model. Gateways and sensors call its methods in child processes, each with its own instance.
 
     The optional attribute `channel_ranges` maps channel names to a `ChannelRange` of plausible values.
-    With `accepts_randomized_labels = True`, it takes the labels of `labels.randomize_labels`.
+    With `accepts_randomized_labels = True`, it takes the labels of `labels.randomize_labels`, and
+    `labels.decode_label_bits` gives it their bits and flip probabilities.
     The optional method `fit_corrections` maps `corrections.PlotExamples` to `corrections.Corrections`.
     """
 
