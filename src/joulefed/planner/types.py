@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from joulefed.protocol.messages import SensorProfile
+from joulefed.protocol.messages import Cohort, SensorProfile
 from joulefed.protocol.settings import RoundSettings
 
 Records = NDArray[np.void]
@@ -30,6 +30,10 @@ GATEWAY_DTYPE = np.dtype(
         ("core_count", "<i8"),
         ("job_cpu_s", "<f8"),
         ("max_readings_bytes", "<i8"),
+        ("sensor_count", "<i8"),
+        ("slice_parameter_count", "<i8"),
+        ("backhaul_bps", "<f8"),
+        ("position", "<f8"),
     ]
 )
 # The log stores reports and decisions. A field that a stored row lacks reads as 0.
@@ -111,6 +115,7 @@ TERMS_DTYPE = np.dtype(  # See `OfferTerms`.
         ("poll_at_s", "<f8", (4,)),
     ]
 )
+HOLD_DTYPE = np.dtype([("gateway", "<i8"), ("hold_until_s", "<f8"), ("gap_s", "<f8")])
 SEQUENCE_BITS = 32
 
 
@@ -131,9 +136,11 @@ class Plan(NamedTuple):
     assignments: Records  # DECISION_DTYPE: the new jobs, which may go to sensors outside the batch.
     decisions: Records  # DECISION_DTYPE (n,): the answer to each report. It repeats an existing job.
     offers: Records = np.empty(0, OFFER_DTYPE)
-    # These two only advise the gateways, so the log keeps nothing of them but `hold_until_s`.
+    # The rest only advises the gateways, so the log keeps nothing of them but `hold_until_s`.
     cancelled: Indexes = np.empty(0, np.int64)  # Sensors with an offer.
     terms: Records = np.empty(0, TERMS_DTYPE)
+    holds: Records = np.empty(0, HOLD_DTYPE)  # For the senders whose batches are large.
+    called: Indexes = np.empty(0, np.int64)  # Senders that take part in the next round, whatever its cohort.
 
 
 class RoundSpec(msgspec.Struct, frozen=True):
@@ -141,6 +148,7 @@ class RoundSpec(msgspec.Struct, frozen=True):
     opened_at_s: float
     quorum: int  # Over all partitions.
     settings: RoundSettings
+    cohort: Cohort | None = None
 
 
 class PartitionForecast(msgspec.Struct, frozen=True, array_like=True):
@@ -166,3 +174,6 @@ class PartitionForecast(msgspec.Struct, frozen=True, array_like=True):
     healthy_update_count: float = 0.0  # If every sensor but the last resorts gets a job.
     last_resort_count: int = 0
     raised_update_counts: tuple[float, ...] = ()  # Added to `capped_update_count` by limits 1, 2, 4.. higher.
+    # For the size of the next cohort: the gateways that could stand by, and the jobs that they could run.
+    rotating_gateway_count: int = 0
+    supply_count: float = 0.0

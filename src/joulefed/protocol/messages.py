@@ -55,10 +55,13 @@ class GatewayProfile(Row, frozen=True):
     core_count: PositiveCount
     job_cpu_s: NonNegative
     max_readings_bytes: Count = 0  # Of an offload. 0 for no limit.
+    # These two are 0 if unknown, as until release 0.4.0.
+    sensor_count: Count = 0  # Of the enrolled sensors.
+    slice_parameter_count: Count = 0  # Of their largest slice.
 
 
 class GatewayHealth(Row, frozen=True):
-    """For the operator. No decision of the coordinator depends on it."""
+    """For the operator. Only the plan's timing depends on it, through `backhaul_bps`."""
 
     release: Name
     clock_offset_s: Annotated[float, Meta(ge=-MAX_QUANTITY, le=MAX_QUANTITY)] | None  # Ahead of the cluster.
@@ -199,6 +202,16 @@ class OfferTerms(Row, frozen=True):
             raise ValueError("poll_airtimes_s and poll_after_s must have the same nonzero length")
 
 
+class Cohort(Row, frozen=True):
+    """The arc of farms that take part in a round from its opening (protocol/cohorts.py)."""
+
+    start: float
+    fraction: Annotated[float, Meta(gt=0, lt=1)]
+    # How long before the deadline the nearest and the farthest other farm join.
+    first_join_lead_s: float
+    last_join_lead_s: float
+
+
 class RoundStatus(Row, frozen=True):
     """The newest round. `round_id` 0 is the initial model, published as `version` 0."""
 
@@ -213,6 +226,7 @@ class RoundStatus(Row, frozen=True):
     max_weight: float
     is_paused: bool = False
     opening_after_s: float = 0.0  # Positive while an open round is only announced: no job starts sooner.
+    cohort: Cohort | None = None  # Of an open round. Without one, every gateway takes part.
 
 
 class Member(Row, frozen=True):
@@ -330,6 +344,10 @@ class Decisions(Message, frozen=True):
     offers: tuple[Offer, ...] = ()  # Each replaces the sensor's earlier one, unless that was handed over.
     cancelled_sensor_ids: tuple[str, ...] = ()  # The gateway releases the offers that it still holds.
     job_terms: tuple[Offer, ...] = ()  # One per decision with a job.
+    # Positive if batches are large. The gateway then sends one when its jobs that end within `hold_s` have
+    # ended, and each further one no sooner than this much later.
+    batch_gap_s: float = 0.0
+    is_called: bool = False  # The gateway takes part in the next round, whatever its cohort.
 
 
 class Batch(Message, frozen=True):

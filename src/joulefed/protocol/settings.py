@@ -34,6 +34,8 @@ class RoundSettings(Settings, frozen=True, kw_only=True):
     precision_bits: PrecisionBits = 4  # Per parameter, of a batch's sums and of a version's step.
     # Per parameter of a farm's mean update. Default: what the gateway derives from the model's weights.
     noise_std: Positive | None = None
+    min_cohort_size: PositiveCount = 1000  # At least so many gateways take part from a round's opening.
+    link_bps: Positive = 1e9  # Of each replica's network link. Large batches are spread out to fit it.
 
     def __post_init__(self) -> None:
         if self.lowest_quorum > self.quorum:
@@ -48,6 +50,11 @@ class RoundSettings(Settings, frozen=True, kw_only=True):
     @property
     def max_noise_std(self) -> float:
         return self.noise_std or MAX_DERIVED_NOISE_STD
+
+    @property
+    def bits_per_parameter(self) -> float:
+        """The expected size of a batch, per parameter that it covers."""
+        return self.precision_bits
 
     @property
     def close_after_s(self) -> float:

@@ -1,5 +1,6 @@
 """The mapping from a partition's farm, gateway and sensor ids to the planner's dense indexes."""
 
+import math
 from collections.abc import Mapping, Sequence
 from functools import cached_property, lru_cache
 from itertools import groupby
@@ -12,6 +13,7 @@ from msgspec.structs import astuple
 from joulefed.coordinator.log.formats import GatewayEntry, SensorEntry
 from joulefed.coordinator.log.records import Control
 from joulefed.planner.types import GATEWAY_DTYPE, SENSOR_DTYPE, Records
+from joulefed.protocol.cohorts import compute_farm_position
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import GatewayProfile, SensorProfile
 
@@ -144,8 +146,12 @@ class Registry(msgspec.Struct, dict=True):
                 self.last_check_in_at_s.append(None)
             gateway = farm.gateways[entry.gateway_id]
             gateway.entry = entry
+            profile = entry.profile or UNDECLARED_PROFILE
+            backhaul_bps = entry.health.backhaul_bps if entry.health else None
+            # A gateway of release 0.4.0 declares no sensors, and takes part in every round.
+            position = compute_farm_position(entry.farm_id) if profile.sensor_count else math.nan
             rows.append(
-                (gateway.index, farm.index, gateway.slot, *astuple(entry.profile or UNDECLARED_PROFILE))
+                (gateway.index, farm.index, gateway.slot, *astuple(profile), backhaul_bps or 0, position)
             )
         return np.array(rows, GATEWAY_DTYPE)
 

@@ -23,6 +23,11 @@ class GatewayTable(Table):
     core_count: Indexes = add_column("i8", 1)
     job_cpu_s: Floats = add_column("f8", 0.0)
     max_readings_bytes: Indexes = add_column("i8", 0)  # 0 for no limit.
+    # These three are 0 if they are unknown.
+    sensor_count: Indexes = add_column("i8", 0)
+    slice_parameter_count: Indexes = add_column("i8", 0)
+    backhaul_bps: Floats = add_column("f8", 0.0)
+    position: Floats = add_column("f8", np.nan)  # See protocol/cohorts.py.
     is_disabled: Mask = add_column("?", False)  # Revoked or without labels, so no link to it counts.
     job_count: Indexes = add_column("i8", 0)  # Offloads of the newest round, offered ones included.
     previous_job_count: Indexes = add_column("i8", 0)
