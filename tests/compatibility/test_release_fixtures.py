@@ -42,14 +42,14 @@ from joulefed.sensor.file_hardware import FileHardware
 from tests.support.live_cluster import create_cluster, wait_for_phase
 
 FIXTURES = Path(__file__).parent
-PARTITION_COUNTS = {"0.1.0": 1, "0.2.0": 2, "0.3.0": 2}
+PARTITION_COUNTS = {"0.1.0": 1, "0.2.0": 2, "0.3.0": 2, "0.4.0": 2}
 ENCODED = {
     release: json.loads((FIXTURES / f"release-{release}/messages.json").read_text())
     for release in PARTITION_COUNTS
 }
 FIRST_BLOCK_BY_VERSION = [0.0, 0.25, 0.375, 0.25]
 GATEWAY_CONFIG = "kits/cluster/gateways/hillside/shed/gateway.toml"
-since_0_2_0 = pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+since_0_2_0 = pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0"])
 
 
 @pytest.fixture(params=PARTITION_COUNTS)
@@ -82,7 +82,7 @@ def select_recorded_keys(value, recorded):
 
 @pytest.mark.parametrize(
     ("release", "name"),
-    [(release, name) for release in ("0.2.0", "0.3.0") for name in ENCODED[release]["backhaul"]],
+    [(release, name) for release in ("0.2.0", "0.3.0", "0.4.0") for name in ENCODED[release]["backhaul"]],
 )
 def test_backhaul_message_keeps_its_encoding(release, name):
     assert encode_message(load_message(name, release)).hex() == ENCODED[release]["backhaul"][name]
@@ -96,7 +96,9 @@ def test_owner_notice_keeps_its_leading_fields(release):
     assert fields[: len(recorded_fields)] == recorded_fields
 
 
-@pytest.mark.parametrize("name", ENCODED["0.2.0"]["sensor"])
+@pytest.mark.parametrize(
+    ("release", "name"), [(release, name) for release in ENCODED for name in ENCODED[release]["sensor"]]
+)
 def test_sensor_message_keeps_its_encoding(release, name):
     payload = bytes.fromhex(ENCODED[release]["sensor"][name])
     message = sensor_messages.decode_payload(payload, getattr(sensor_messages, name))
@@ -111,6 +113,8 @@ def test_sensor_message_keeps_its_encoding(release, name):
         "0.2.0/kits/three",
         "0.3.0/kits/cluster",
         "0.3.0/kits/three",
+        "0.4.0/kits/cluster",
+        "0.4.0/kits/three",
     ],
 )
 def test_cluster_configuration_files_load(tmp_path, path):
@@ -208,7 +212,7 @@ async def check_recorded_requests(gateway, release):
     """An upgraded gateway gets replies of the recorded types, and the jobs that `release` assigned."""
     with pytest.raises(RequestRejectedError, match="upgrade the gateway"):
         await gateway.send_request(load_message("Connect"))
-    connected = await gateway.send_request(replace(load_message("Connect"), protocol_version=3))
+    connected = await gateway.send_request(load_message("Connect", "0.4.0"))
     declaration = replace(load_message("Declare"), connection_number=connected.connection_number)
     assert (await gateway.send_request(declaration)).label_key_id == load_message("Declared").label_key_id
     status = (await gateway.send_request(load_message("WatchRound"))).status
@@ -267,9 +271,9 @@ async def test_operator_api_keeps_its_keys_and_shows_the_recorded_budgets(releas
     for farm, expected in zip(results["fleet"]["farms"], recorded["fleet"]["farms"], strict=True):
         gateways, expected_gateways = farm.pop("gateways"), expected.pop("gateways")
         assert farm | times == expected | times
-        assert [item | times for item in gateways] == [
-            item | times | {"is_outdated": True} for item in expected_gateways
-        ]
+        for item, expected_item in zip(gateways, expected_gateways, strict=True):
+            is_outdated = expected_item.get("protocol_version", 2) < 3
+            assert item | times == expected_item | times | {"is_outdated": is_outdated}
     for sensor, expected in zip(results["sensors"], recorded["sensors"], strict=True):
         for key in ("reported_j", "budget_j", "local_j", "cost_scale", "has_saved_update"):
             # The idle drain of a minute is 0.018 J, and the charge of the lost job over 1 J.
@@ -282,6 +286,7 @@ async def test_operator_api_keeps_its_keys_and_shows_the_recorded_budgets(releas
         *((release, "backup") for release in PARTITION_COUNTS),
         ("0.2.0", "restored-replica"),
         ("0.3.0", "restored-replica"),
+        ("0.4.0", "restored-replica"),
     ],
 )
 async def test_backup_of_the_release_is_restored(release, source, release_directory):
@@ -309,7 +314,7 @@ async def test_every_round_is_explained_with_its_counts_or_refused(release, rele
         await gateway.send_request(batch := load_message("unsent_batch", release))
         await wait_for_phase(gateway, RoundPhase.PUBLISHED)
         for round_id in (1, 2, 4):
-            if round_id < 4 and release != "0.3.0":
+            if round_id < 4 and release in ("0.1.0", "0.2.0"):
                 with pytest.raises(InputError, match="upgrade"):
                     await explain_round(operator, round_id)
                 continue
@@ -319,7 +324,8 @@ async def test_every_round_is_explained_with_its_counts_or_refused(release, rele
             await explain_sensor_in_round(operator, 4, batch.members[0].sensor_id, "farm")
         ).has_saved_update
         export = await export_fleet(operator, release_directory / "export")
-        assert (export.round_id, export.unmeasured_backhaul_count) == (4, export.gateway_count)
+        measured_count = export.gateway_count - export.unmeasured_backhaul_count
+        assert (export.round_id, measured_count) == (4, {"0.4.0": 1}.get(release, 0))
 
 
 @since_0_2_0
