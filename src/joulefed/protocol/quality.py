@@ -47,3 +47,4 @@ class GatewayFigures(msgspec.Struct, frozen=True):
 
     names: list[tuple[str, str]]  # (farm_id, gateway_id)
     rows: bytes  # One `coordinator.state.quality.FIGURES_DTYPE` per name.
+    has_randomized_labels: bool = False  # At any gateway with scores.

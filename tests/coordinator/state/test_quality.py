@@ -52,6 +52,11 @@ def test_one_gateway_cannot_set_the_loss_of_the_fleet(total):
     assert abs(quality.loss - 0.5) < 2 * quality.loss_standard_error
 
 
+def test_negative_estimate_from_randomized_labels_becomes_0_with_its_error():
+    quality = assess_log(create_log([LossSums(8, 8 * -0.4, 8 * 0.4**2, 8 * 0.7)]))
+    assert (quality.loss, quality.loss_standard_error) == pytest.approx((0.0, 0.4))
+
+
 def test_loss_is_the_mean_over_observations_with_the_larger_standard_error():
     equal = assess_log(create_log([build_sums(0.5, 50), build_sums(0.5, 51), None]))
     assert (equal.loss, equal.loss_standard_error, equal.untrained_loss) == pytest.approx((0.5, 0.1, 0.7))

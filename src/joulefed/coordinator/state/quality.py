@@ -13,6 +13,7 @@ from joulefed.coordinator.state.partition import Partition
 from joulefed.learning.blocks import Floats
 from joulefed.planner.types import Records
 from joulefed.protocol.messages import LossSums
+from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.protocol.quality import MAX_LISTED_OUTLIER_COUNT, GatewayFigures, Outlier, OutlierCause, Quality
 
 _SUMS_DTYPE = np.dtype([(name, "<f8") for name in LossSums.__struct_fields__])
@@ -37,15 +38,17 @@ def collect_figures(partition: Partition, control: Control, now_s: float) -> Gat
         array.tolist() for array in partition.update_sizes.measure_sizes(registry.gateway_count)
     )
     names, rows = [], []
+    has_randomized_labels = False
     for gateway in registry.list_active_gateways(control.revoked_serials, now_s):
         entry, index = gateway.entry, gateway.index
         if entry.farm_id not in control.quarantined_farm_ids:
             sums = map(astuple, (entry.scores.week, entry.scores.newest)) if entry.scores else (_NO_SUMS,) * 2
+            has_randomized_labels |= bool(entry.scores) and entry.label_policy is LabelPolicy.RANDOMIZED
             names.append((entry.farm_id, entry.gateway_id))
             rows.append(
                 (*sums, min(update_counts[index], len(registry.farms[entry.farm_id].sensors)), norms[index])
             )
-    return GatewayFigures(names, np.array(rows, FIGURES_DTYPE).tobytes())
+    return GatewayFigures(names, np.array(rows, FIGURES_DTYPE).tobytes(), has_randomized_labels)
 
 
 def assess_quality(parts: Sequence[GatewayFigures]) -> Quality:
@@ -66,7 +69,7 @@ def assess_quality(parts: Sequence[GatewayFigures]) -> Quality:
         )
     outliers = tuple(filter(None, chain(*zip_longest(*by_cause))))
     return replace(
-        _summarize_losses(_clip_sums(rows["week"])),
+        _summarize_losses(_clip_sums(rows["week"]), any(part.has_randomized_labels for part in parts)),
         outlier_count=len(outliers),
         outliers=outliers[:MAX_LISTED_OUTLIER_COUNT],
     )
@@ -88,7 +91,7 @@ def _clip_sums(sums: Records) -> Records:
     return sums
 
 
-def _summarize_losses(sums: Records) -> Quality:
+def _summarize_losses(sums: Records, has_randomized_labels: bool) -> Quality:
     count = int(sums["observation_count"].sum())
     if count < 2:
         return Quality(observation_count=count)
@@ -96,11 +99,17 @@ def _summarize_losses(sums: Records) -> Quality:
     # A farm's observations share its weather, so the spread between gateways can be the larger one.
     between_observations = (sums["squared_loss_sum"].sum() - count * loss**2) * count / (count - 1)
     between_gateways = np.square(sums["loss_sum"] - loss * sums["observation_count"]).sum()
+    standard_error = math.sqrt(max(between_observations, between_gateways)) / count
+    untrained_loss = float(sums["untrained_loss_sum"].sum() / count)
+    if has_randomized_labels and loss < 0 < untrained_loss:
+        # Debiased labels make the estimate negative if few were flipped. It is then off by at least as much.
+        standard_error = max(standard_error, -loss)
+        loss = 0.0
     return Quality(
         observation_count=count,
         loss=loss,
-        loss_standard_error=math.sqrt(max(between_observations, between_gateways)) / count,
-        untrained_loss=float(sums["untrained_loss_sum"].sum() / count),
+        loss_standard_error=standard_error,
+        untrained_loss=untrained_loss,
     )
 
 

@@ -118,7 +118,7 @@ class Scorer:
             for plot_id, times_s in scored_times_s.items():
                 self.labels.record_use(plot_id, np.array(times_s))
             store.add_losses(losses, self.readings.wall_clock.get_unix_time())
-        return store.sum_losses()
+        return store.sum_losses(self.trainer.observation_range)
 
     def _compute_losses(
         self, item: _PendingLabel, placements: Sequence[Placement], untrained: Values

@@ -73,19 +73,32 @@ class ScoreStore:
                 "UPDATE scores SET scored_unix_s = ? WHERE scored_unix_s > ?", (unix_s - 1, unix_s)
             )
 
-    def sum_losses(self) -> Scores | None:
+    def sum_losses(self, value_range: tuple[float, float] | None = None) -> Scores | None:
+        """`value_range` is the trainer's `observation_range`. Randomized labels lie outside it."""
         with self._database.begin_transaction() as connection:
             rows = connection.execute(
-                "SELECT loss, untrained_loss, scored_unix_s FROM scores WHERE scored_unix_s IS NOT NULL "
-                "ORDER BY scored_unix_s DESC, time_s DESC LIMIT ?",
+                "SELECT loss, untrained_loss, scored_unix_s, label FROM scores "
+                "WHERE scored_unix_s IS NOT NULL ORDER BY scored_unix_s DESC, time_s DESC LIMIT ?",
                 (MAX_SCORED_COUNT,),
             ).fetchall()
         if not rows:
             return None
         table = np.array(rows)
-        return Scores(_sum_rows(table[table[:, 2] > table[0, 2] - WEEK_S]), _sum_rows(table[:NEWEST_COUNT]))
+        week = table[table[:, 2] > table[0, 2] - WEEK_S]
+        return Scores(_sum_rows(week, value_range), _sum_rows(table[:NEWEST_COUNT], value_range))
 
 
-def _sum_rows(table: Floats) -> LossSums:
-    losses, untrained_losses, _ = table.T
-    return LossSums(len(table), float(losses.sum()), float(losses @ losses), float(untrained_losses.sum()))
+def _sum_rows(table: Floats, value_range: tuple[float, float] | None) -> LossSums:
+    """The sum of squares covers the variance of the randomization, even if no label of `table` was flipped.
+
+    A flip would move a loss that is d below the untrained one to at least d above it. With a correlation of
+    c between the true and the randomized bit, that is a variance of at least (1 - c^2) d^2.
+    """
+    losses, untrained_losses, _, labels = table.T
+    squared_sum = losses @ losses
+    if value_range is not None:
+        low, high = value_range
+        correlations = (high - low) / np.maximum(np.abs(2 * labels - low - high), high - low)
+        variances = (1 - correlations**2) * (untrained_losses - losses).clip(0) ** 2
+        squared_sum = max(squared_sum, losses.sum() ** 2 / len(table) + variances.sum())
+    return LossSums(len(table), float(losses.sum()), float(squared_sum), float(untrained_losses.sum()))
