@@ -10,4 +10,4 @@ Status: fixed
 - **What failed first:** the bug was judged unfixable, since a solar sensor can send the same reports. But its level leaves the line once it skips a round, and that of a full or mains sensor does not rise.
 - **Cost:** 41 bytes per sensor. In the state machines, a sensor with 8 J and an exactly constant harvest just above its job's cost trained in 6 of 8 rounds; mains, full, discharging and other solar sensors in all 8.
   By reading: a gauge that has moved before gets one job before its line counts, which is charged afterwards, and a lasting clock step of over a minute starts a new line.
-- **Test:** `tests/coordinator/state/test_undeclared_cells.py::test_jobs_of_an_undeclared_cell_with_a_stuck_gauge_stay_within_its_allowance`, `tests/coordinator/state/test_undeclared_cells.py::test_sensor_with_a_working_gauge_goes_on_training`
+- **Test:** In commit 201b5ab. The fix and its tests were deleted when release 0.5.0 began to [refuse these gateways](old-gateways.md).

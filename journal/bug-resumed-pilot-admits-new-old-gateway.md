@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** A pilot defers such a gateway's check-ins and batches until that declaration. Above 10 s, they wait for an operator's request. A real gateway of 0.3.0 waited if it was 60 s ahead, and was served with a right clock.
 - **What failed first:** Nothing.
 - **Cost:** A new gateway of 0.3.0 with a fast clock needs one operator's request, like a current one.
-- **Test:** `tests/coordinator/api/test_snapshot_admission.py::test_new_gateway_of_release_0_3_0_shows_the_gap_in_its_declaration`
+- **Test:** In commit 201b5ab. The fix and its tests were deleted when release 0.5.0 began to [refuse these gateways](old-gateways.md).

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix:** A `WatchRound` of `protocol_version` 1 gets a reply without that field, as in 0.2.0.
 - **What failed first:** Refusing the watch (on paper). The gateway would exit, and its forecast would end.
 - **Cost:** One encoding per such reply. The gateway still cannot decode the status of an announced round, and retries until the opening.
-- **Test:** `tests/coordinator/api/test_watches.py::test_gateway_of_0_1_0_gets_no_field_that_it_cannot_decode`
+- **Test:** `tests/coordinator/api/test_watches.py::test_outdated_gateway_gets_no_field_that_it_cannot_decode`

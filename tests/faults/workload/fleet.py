@@ -26,7 +26,7 @@ class FleetShape(msgspec.Struct, frozen=True):
     sensor_count: int = 400
     farm_count: int = 7  # Every fourth farm has two gateways.
     capacity: int = 20
-    old_gateway_interval: int = 4  # One in so many takes no offers, as release 0.2.0.
+    old_gateway_interval: int = 4  # One in so many numbers no reports, and so takes no offers.
     is_erratic: bool = True  # False: gateways send only valid requests, and use the product's client.
 
 

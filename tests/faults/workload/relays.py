@@ -1,4 +1,4 @@
-"""The two ways in which a scripted gateway answers its sensors: as release 0.2.0 does, or with offers."""
+"""The two ways in which a scripted gateway answers its sensors: by relay, or with offers."""
 
 import asyncio
 import contextlib
