@@ -64,6 +64,8 @@ PARAMETERS = {
     },
     endpoints.PARTITION_BATTERIES: {"farm_id": "farm-0", "limit": 5},
     endpoints.PARTITION_LEDGER: {"round_id": 1, "partition": 0},
+    endpoints.PARTITION_SHARES: {"digest": DIGEST},
+    endpoints.PARTITION_SUMS: {"digests": {"0": DIGEST}, "children": [{"digests": {"1": DIGEST}}]},
     endpoints.PARTITION_CORRECTION: {"digest": DIGEST, "scales": {"0": {"0": 0.5}}},
     endpoints.OPEN_PORTS: {"partition_count": 1},
     endpoints.GROW: {"partition_count": 1},

@@ -121,7 +121,9 @@ def verify_version(
     total, parts = Accumulator(ModelLayout(*base.shape)), list(filter(None, acknowledged))
     is_checked = np.ones(len(base), bool)
     for part, scales in zip(
-        parts, compute_farm_scales(parts, len(acknowledged), compute_farm_fraction), strict=True
+        parts,
+        compute_farm_scales([part.shares for part in parts], len(acknowledged), compute_farm_fraction),
+        strict=True,
     ):
         total.merge(part.accumulator)
         for farm_scales in scales.values():

@@ -1,7 +1,8 @@
 import numpy as np
 import pytest
 
-from joulefed.learning.farm_weights import PartitionAccumulator, PartitionSums, compute_farm_scales
+from joulefed.learning.block_sums import BlockSums
+from joulefed.learning.farm_weights import FarmWeights, PartitionAccumulator, compute_farm_scales
 from joulefed.planner.quorum import compute_farm_fraction
 from joulefed.protocol.messages import Batch, Member
 from joulefed.protocol.settings import ModelLayout
@@ -20,11 +21,14 @@ def compute_scales(weights, update_counts, partition_count=1, **rule):
         batch = Batch(1, 0, members, *(array.tobytes() for array in arrays))
         if len(blocks):
             accumulators[farm % partition_count].add_batch(farm, batch)
-    parts = [PartitionSums.from_bytes(item.summarize_sums().to_bytes(), layout) for item in accumulators]
+    parts = [item.summarize_sums().shares for item in accumulators]
     scales = np.ones(weights.shape)
     for part_scales in compute_farm_scales(parts, CONNECTED_FARM_COUNT, compute_farm_fraction, **rule):
         for farm, farm_scales in part_scales.items():
-            scales[farm, list(farm_scales)] = list(farm_scales.values())
+            if isinstance(farm_scales, dict):
+                scales[farm, list(farm_scales)] = list(farm_scales.values())
+            else:
+                scales[farm] = farm_scales
     return scales
 
 
@@ -76,3 +80,41 @@ def test_farm_has_at_most_a_third_of_a_block_without_a_majority(block_farm_count
 
 def test_rule_of_earlier_releases_counts_only_the_farms_of_the_block():
     assert compute_largest_share(3, has_fleet_limit=False) == pytest.approx(2 / 3)
+
+
+def compute_expected_shares(table):
+    """Return each block's two heaviest (weight, farm), and the sum of the others in ascending farm order."""
+    expected = []
+    for column in table.T.tolist():
+        heaviest = sorted(((weight, farm) for farm, weight in enumerate(column) if weight), reverse=True)[:2]
+        other_weight = 0.0
+        for farm, weight in enumerate(column):
+            other_weight += 0 if (weight, farm) in heaviest else weight
+        expected.append((heaviest, other_weight, np.count_nonzero(column)))
+    return expected
+
+
+# Wide and narrow batches are added apart, so together they have the same bits only with whole weights.
+@pytest.mark.parametrize(
+    ("block_counts", "unit"), [([64], 0.1), ([1, 7], 0.1), ([8, 40, 64], 0.1), ([2, 64], 1.0), ([3, 20], 1.0)]
+)
+@pytest.mark.parametrize("seed", range(4))
+def test_shares_equal_those_of_a_table_of_farms_by_blocks(block_counts, unit, seed):
+    random = np.random.default_rng(seed)
+    farm_weights = FarmWeights(64)
+    table = np.zeros((1 + 13 * seed, 64))
+    for farm in random.integers(len(table), size=60).tolist():
+        blocks = np.sort(random.choice(64, random.choice(block_counts), replace=False)).astype(np.uint32)
+        weights = np.full(len(blocks), unit * random.choice([1, 7, 1000]))
+        farm_weights.add_batch(farm, BlockSums(blocks, weights, None), 1)
+        table[farm, blocks] += weights
+
+    shares = farm_weights.compute_shares()
+
+    assert len(shares) == (1 if block_counts == [64] else 64)
+    for row, (heaviest, other_weight, farm_count) in zip(
+        np.broadcast_to(shares, 64), compute_expected_shares(table), strict=True
+    ):
+        assert [item for item in row["heaviest"][["weight", "farm"]].tolist() if item[0]] == heaviest
+        assert row["other_weight"] == other_weight
+        assert row["farm_count"] == farm_count

@@ -1,17 +1,17 @@
 """One partition and its round, driven through the pure state machines with blobs in memory."""
 
-from functools import partial
-
 import numpy as np
 from msgspec.structs import replace
 
 from joulefed.coordinator.log.formats import Model, RoundEnd, RoundRecord, Segment
 from joulefed.coordinator.log.history import build_record, read_model
 from joulefed.coordinator.log.records import Control, Head, RoundEntry, View, encode_stored
-from joulefed.coordinator.log.replay import merge_partitions, read_correction
+from joulefed.coordinator.log.summing import RoundSummer
 from joulefed.coordinator.state import rounds
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.segments import build_registration, propose_segment
+from joulefed.learning.farm_weights import compute_farm_scales
+from joulefed.planner.quorum import compute_farm_fraction
 from joulefed.planner.types import RoundSpec
 from joulefed.protocol.identity import Identity, Role
 from joulefed.protocol.messages import Declare
@@ -121,6 +121,21 @@ class MemoryLog:
             self.now_s += 5.0
         raise AssertionError(reply)
 
+    async def sum_updates(self):
+        """Return the summer that an owner would have."""
+        summer = RoundSummer(self.read_blob, MODEL.layout, self.partition.update_sizes)
+        for ref in self.partition.update_segments:
+            summer.add_segment(ref)
+        await summer.wait_until_summed()
+        return summer
+
+    async def collect_sums(self, farm_count):
+        summer = await self.sum_updates()
+        total, shares = await summer.summarize_sums()
+        (scales,) = compute_farm_scales([shares], farm_count, compute_farm_fraction)
+        total.merge(await summer.compute_correction(scales))
+        return total
+
     async def end_round(self, weight_error=0.0, **summary_changes):
         """Close and end the round. The parameters falsify the outcome, for tests of the audit."""
         self.entry = entry = rounds.close_round(self.view, self.now_s)
@@ -128,11 +143,7 @@ class MemoryLog:
         is_published, model = summary.phase is RoundPhase.PUBLISHED, entry.model
         if is_published:
             base = (await read_model(self.read_blob, model)).get_weights()
-            parts = dict.fromkeys(
-                self.view.get_update_segments(), self.partition.accumulator.summarize_sums()
-            )
-            fetch_correction = partial(read_correction, self.read_blob, MODEL.layout)
-            total = await merge_partitions(parts, MODEL.layout, summary.farm_count, fetch_correction)
+            total = await self.collect_sums(summary.farm_count)
             weights = total.compute_version(base) + np.float32(weight_error)
             model = self.store_model(entry.round_id, summary.version, weights)
         record = await build_record(self.read_blob, entry, summary, model, self.view.get_update_segments())

@@ -12,6 +12,7 @@ from joulefed.coordinator.log.formats import BlobReader, Checkpoint, RoundRecord
 from joulefed.coordinator.log.records import Exclusion, View, decode_stored
 from joulefed.coordinator.log.replay import list_log, read_segment
 from joulefed.coordinator.state.partition import Partition, record_inputs
+from joulefed.learning.block_sums import BatchDecoder
 from joulefed.learning.farm_weights import PartitionAccumulator
 from joulefed.learning.validation import find_batch_errors
 from joulefed.planner.ledger.guard import BudgetViolationError, check_plan
@@ -70,18 +71,28 @@ class LogChecker:
                     await read_blob(ended.receipts)  # Without it, a retry of a saved batch gets no answer.
             elif partition is not None:
                 segment = await read_segment(read_blob, ref)
-                self._check_segment(partition, segment, ref)
+                decoder = BatchDecoder(layout)
+                self._check_segment(partition, segment, ref, decoder)
                 partition.apply_segment(segment, ref)
                 if segment.batches:
-                    updates = self.updates[segment.round_id]
-                    updates.count += sum(len(accepted.sensors) for accepted in segment.batches)
-                    updates.parts[index] = (ref, partition.accumulator)
+                    self._add_updates(segment, ref, decoder)
         return first_round_id
 
-    def _check_segment(self, partition: Partition, segment: Segment, ref: BlobRef) -> None:
+    def _add_updates(self, segment: Segment, ref: BlobRef, decoder: BatchDecoder) -> None:
+        updates = self.updates[segment.round_id]
+        earlier = updates.parts.get(ref.partition)
+        accumulator = earlier[1] if earlier else PartitionAccumulator(self._view.control.model.layout)
+        for accepted in segment.batches:
+            updates.count += len(accepted.sensors)
+            accumulator.add_batch(accepted.farm, accepted.batch, decoder.take_sums(accepted.batch))
+        updates.parts[ref.partition] = (ref, accumulator)
+
+    def _check_segment(
+        self, partition: Partition, segment: Segment, ref: BlobRef, decoder: BatchDecoder
+    ) -> None:
         causes = list(self._check_plan(partition, segment))
         if segment.batches:
-            causes += self._check_batches(partition, segment)
+            causes += self._check_batches(partition, segment, decoder)
         causes += self._check_revocations(partition, segment)
         location = (
             f"round {segment.round_id}, partition {ref.partition}, segment {partition.position.sequence + 1}"
@@ -124,7 +135,7 @@ class LogChecker:
             for serial in item.serials.intersection(entry.serial for entry in segment.gateways):
                 yield f"revocation: a declaration was accepted from the revoked certificate {serial}"
 
-    def _check_batches(self, partition: Partition, segment: Segment) -> list[str]:
+    def _check_batches(self, partition: Partition, segment: Segment, decoder: BatchDecoder) -> list[str]:
         if partition.spec is None or not partition.is_round_active:
             return ["whole: updates were accepted outside a round"]
         causes = []
@@ -145,7 +156,7 @@ class LogChecker:
                 causes.append(f"whole: a batch below precision_bits={settings.precision_bits} was accepted")
         batches = [accepted.batch for accepted in segment.batches]
         errors = find_batch_errors(
-            batches, partition.layout, settings.clip_norm, settings.max_weight, partition.decoder
+            batches, partition.layout, settings.clip_norm, settings.max_weight, decoder
         )
         causes += [f"whole: an invalid batch was accepted: {error}" for error in errors.values()]
         return causes

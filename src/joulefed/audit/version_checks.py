@@ -1,18 +1,20 @@
 """Checks of one round record against its predecessor and the logged updates."""
 
-from functools import partial
-
 import numpy as np
 
 from joulefed.audit.log_checks import LoggedUpdates
 from joulefed.coordinator.log.formats import BlobReader, RoundRecord
 from joulefed.coordinator.log.history import find_record
 from joulefed.coordinator.log.records import View
-from joulefed.coordinator.log.replay import merge_partitions, read_correction
+from joulefed.coordinator.log.summing import read_correction
 from joulefed.coordinator.log.versions import VersionReader, compute_version
+from joulefed.learning.aggregation import Accumulator
 from joulefed.learning.disease import clear_correction_blocks
+from joulefed.learning.farm_weights import compute_farm_scales
+from joulefed.planner.quorum import compute_farm_fraction
 from joulefed.protocol.operator import RoundKind
 from joulefed.protocol.outcomes import RoundPhase
+from joulefed.protocol.settings import ModelLayout
 
 # The leader adds the partitions' float64 sums in another order, which can change the last float32 bit.
 RELATIVE_TOLERANCE = 2.0**-22
@@ -49,6 +51,24 @@ async def check_record(
     return [f"round {summary.round_id}: {cause}" for cause in causes]
 
 
+async def _sum_round(
+    read_blob: BlobReader, layout: ModelLayout, record: RoundRecord, updates: LoggedUpdates
+) -> Accumulator:
+    """Return the round's sums, in which no farm exceeds its share of a block's weight."""
+    parts = {ref: accumulator.summarize_sums() for ref, accumulator in updates.parts.values()}
+    total = Accumulator(layout)
+    for part in parts.values():
+        total.merge(part.accumulator)
+    shares = [part.shares for part in parts.values()]
+    scales = compute_farm_scales(
+        shares, record.summary.farm_count, compute_farm_fraction, record.has_fleet_limit
+    )
+    for ref, farm_scales in zip(parts, scales, strict=True):
+        if farm_scales:
+            total.merge(await read_correction(read_blob, layout, ref, farm_scales))
+    return total
+
+
 async def _matches_recomputation(
     read_blob: BlobReader,
     versions: VersionReader,
@@ -64,11 +84,7 @@ async def _matches_recomputation(
         return False
     if base.model.round_id < view.control.pruned_round_id:
         return True  # The operator has deleted the weights that the recomputation needs.
-    parts = {ref: accumulator.summarize_sums() for ref, accumulator in updates.parts.values()}
-    layout, farm_count = view.control.model.layout, record.summary.farm_count
-    sums = await merge_partitions(
-        parts, layout, farm_count, partial(read_correction, read_blob, layout), record.has_fleet_limit
-    )
+    sums = await _sum_round(read_blob, view.control.model.layout, record, updates)
     base_weights = (await versions.read_model(base.model)).get_weights()
     model = await versions.read_model(record.model)
     if model.step and (model.step.base, model.step.precision_bits) != (

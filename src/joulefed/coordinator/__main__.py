@@ -59,6 +59,8 @@ async def run_workers(
         polling.cancel()
         members.tracker = tracker = ViewTracker(metadata, snapshot, config.time_scale)
         workers = [Worker(config, partition, tracker, blobs[partition], session) for partition in partitions]
+        for worker in workers:
+            worker.process_workers.update(zip(partitions, workers, strict=True))
         mark_writers = [HighWaterWriter(config)] if 0 in partitions else []
         for writer in mark_writers:  # Before a client can see the number of a restored round.
             await writer.store_mark(tracker.view)

@@ -1,7 +1,8 @@
 """Per-block federated averaging: clip and sum at a gateway, accumulate at the coordinator."""
 
+import copy
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -97,10 +98,23 @@ class Accumulator:
 
     @classmethod
     def from_bytes(cls, data: bytes | memoryview, layout: ModelLayout) -> "Accumulator":
+        """Invert `to_bytes`. The result may be a read-only view of `data`."""
         accumulator = cls(layout)
         accumulator.weights, sums = np.split(np.frombuffer(data, "<f8"), [layout.block_count])
-        accumulator.sums[accumulator.weights != 0] = sums.reshape(-1, layout.block_size)
+        sums = sums.reshape(-1, layout.block_size)
+        if len(sums) == layout.block_count:
+            accumulator.sums = sums
+        else:
+            accumulator.sums[accumulator.weights != 0] = sums
         return accumulator
+
+    @classmethod
+    def from_parts(cls, parts: Sequence["Accumulator"]) -> "Accumulator":
+        """Return the sum of one or more `parts`, which are added in order."""
+        total = copy.deepcopy(parts[0])
+        for part in parts[1:]:
+            total.merge(part)
+        return total
 
     def merge(self, other: "Accumulator") -> None:
         self.sums += other.sums

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from typing import Generic, Literal, TypeVar
 
-from joulefed.protocol import operator
+from joulefed.protocol import operator, sums
 from joulefed.protocol.membership import Membership
 
 GATE_STATUS_PATH = "/v1/gate"  # Served by the supervisor.
@@ -75,5 +75,6 @@ PARTITION_SENSORS = Endpoint("GET", "/v1/peer/sensors", operator.SensorQuery, op
 PARTITION_BATTERIES = Endpoint("GET", "/v1/peer/batteries", operator.BatteryQuery, operator.BatteryList)
 PARTITION_LEDGER = Endpoint("GET", "/v1/peer/ledger", operator.LedgerQuery, bytes)
 PARTITION_FIGURES = Endpoint("GET", "/v1/peer/figures", operator.Parameters, bytes)  # MessagePack.
-PARTITION_CORRECTION = Endpoint("POST", "/v1/peer/correction", operator.CorrectionQuery, bytes)
-PARTITION_SUMS = Endpoint("GET", "/v1/peer/sums", operator.BlobQuery, bytes)
+PARTITION_SHARES = Endpoint("GET", "/v1/peer/shares", sums.SharesQuery, bytes)  # MessagePack.
+PARTITION_SUMS = Endpoint("POST", "/v1/peer/sums", sums.SumsQuery, bytes)
+PARTITION_CORRECTION = Endpoint("POST", "/v1/peer/correction", sums.CorrectionQuery, bytes)

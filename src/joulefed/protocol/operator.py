@@ -74,11 +74,6 @@ class BlobQuery(Parameters, frozen=True):
     digest: Annotated[str, Meta(pattern="^[0-9a-f]{64}$", max_length=64)]
 
 
-class CorrectionQuery(Parameters, frozen=True):
-    digest: Annotated[str, Meta(max_length=64)]  # Of the partition's last segment with updates.
-    scales: dict[Counter, dict[Counter, Annotated[float, Meta(ge=0, le=1)]]]  # By farm, then by block.
-
-
 class Resumption(Parameters, frozen=True):
     open_after_s: NonNegative | None = None  # Default: when the sensors next wake.
 

@@ -30,6 +30,16 @@ class BackgroundTasks:
             structlog.get_logger().error("background_task_failed", exc_info=error)
 
 
+async def gather_or_cancel(*coroutines: Coroutine[Any, Any, ResultT]) -> list[ResultT]:
+    """Return all results. Unlike `asyncio.gather`, cancel the others when one fails."""
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
 async def wait_for_first(*coroutines: Coroutine[Any, Any, ResultT]) -> ResultT:
     """Return the result of the coroutine that ends first, after cancelling the others."""
     tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]

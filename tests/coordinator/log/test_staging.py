@@ -74,7 +74,7 @@ async def test_standby_reads_each_segment_once_and_no_staged_batch(log):
 
     assert read_refs == [ref]
     assert standby.receipts == log.partition.receipts
-    assert log.partition.has_all_sums and not standby.has_all_sums
+    assert standby.update_segments == [ref]
 
 
 @pytest.mark.parametrize(("is_available", "epoch_revision"), [(False, 0), (True, 7)])

@@ -20,13 +20,13 @@ def test_retry_after_lost_ack_is_refused_as_duplicate_with_the_original_receipt(
     assert log.partition.position.counts.update_count == 2
 
 
-def test_overlapping_batch_in_the_same_segment_is_refused_whole():
+async def test_overlapping_batch_in_the_same_segment_is_refused_whole():
     log = start_round()
     first, second = log.send_requests(
         [build_constant_batch(1, 0, "ab"), build_constant_batch(1, 0, "bc", 0.1)]
     )
     assert [(item.sensor_id, item.receipt) for item in second.refusals] == [("b", first.receipt)]
-    assert log.partition.accumulator.summarize_sums().accumulator.weights[0] == 2
+    assert (await log.sum_updates()).get_total().weights[0] == 2
     assert isinstance(log.send_request(build_constant_batch(1, 0, "c")), Accepted)
 
 

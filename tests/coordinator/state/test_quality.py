@@ -100,7 +100,7 @@ def test_excluded_farm_counts_nowhere(changes):
     assert (assess_log(log).loss, list_outliers(log)) == (0.5, [])
 
 
-def test_farm_with_far_larger_updates_is_named_although_it_reports_no_loss():
+async def test_farm_with_far_larger_updates_is_named_although_it_reports_no_loss():
     values = [0.3, 0.01, -0.02, 0.03, -0.04, 0.02]
     log = create_log([None] * len(values))
     log.open_round()
@@ -112,4 +112,5 @@ def test_farm_with_far_larger_updates_is_named_although_it_reports_no_loss():
                 batch = build_constant_batch(1, 0, ["a"], waiting.pop(farm))
                 assert isinstance(log.send_request(batch, get_sender(farm)), Accepted)
         log.now_s += 5.0
+    await log.sum_updates()
     assert list_outliers(log) == [("farm0", "updates")]

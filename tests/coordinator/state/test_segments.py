@@ -1,6 +1,6 @@
 from msgspec.structs import replace
 
-from joulefed.coordinator.log.replay import replay_log, sum_round_updates
+from joulefed.coordinator.log.replay import replay_log
 from joulefed.coordinator.state import declarations
 from joulefed.coordinator.state.inspection import explain_sensors
 from joulefed.coordinator.state.partition import Partition
@@ -142,12 +142,7 @@ async def test_replay_rebuilds_the_state_of_the_owner():
         owner.receipts,
     )
     assert encode_ledger(follower.ledger) == encode_ledger(owner.ledger)
-    recomputed = await sum_round_updates(log.read_blob, owner.position.update_segment, MODEL.layout)
-    assert (
-        follower.accumulator.summarize_sums().accumulator.sums[0, 0]
-        == recomputed.accumulator.sums[0, 0]
-        == 0.25
-    )
+    assert follower.update_segments == owner.update_segments == [owner.position.update_segment]
 
 
 async def test_defect_of_the_selector_stops_neither_the_owner_nor_a_successor(monkeypatch):

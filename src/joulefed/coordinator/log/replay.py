@@ -1,8 +1,7 @@
 """Reading a partition's log."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Container, Mapping
-from itertools import starmap
+from collections.abc import Callable, Container
 
 import msgspec
 
@@ -19,18 +18,7 @@ from joulefed.coordinator.log.formats import (
 )
 from joulefed.coordinator.log.records import decode_stored
 from joulefed.coordinator.state.partition import Partition
-from joulefed.learning.aggregation import Accumulator
-from joulefed.learning.block_sums import decode_block_sums
-from joulefed.learning.farm_weights import (
-    FarmScales,
-    PartitionAccumulator,
-    PartitionSums,
-    add_correction,
-    compute_farm_scales,
-)
-from joulefed.planner.quorum import compute_farm_fraction
 from joulefed.protocol.messages import Batch
-from joulefed.protocol.settings import ModelLayout
 from joulefed.storage.refs import BlobKind, BlobRef
 
 
@@ -89,57 +77,3 @@ async def replay_log(read_blob: BlobReader, partition: Partition, newest: BlobRe
         else:
             partition.apply_segment(decode_stored(await read_blob(ref), StoredSegment), ref)
     return partition
-
-
-async def sum_round_updates(
-    read_blob: BlobReader, update_segment: BlobRef, layout: ModelLayout
-) -> PartitionSums:
-    """Return the sums of one partition's updates in the round of `update_segment`, up to that segment."""
-    accumulator = PartitionAccumulator(layout)
-    async for segment in _iterate_round_segments(read_blob, update_segment):
-        for accepted in segment.batches:
-            accumulator.add_batch(accepted.farm, accepted.batch, decode_block_sums(accepted.batch, layout))
-    return accumulator.summarize_sums()
-
-
-async def read_correction(
-    read_blob: BlobReader, layout: ModelLayout, update_segment: BlobRef, scales: FarmScales
-) -> Accumulator:
-    """Return what `scales` change in the result of `sum_round_updates`."""
-    correction = Accumulator(layout)
-    async for segment in _iterate_round_segments(read_blob, update_segment, scales):
-        add_correction(correction, [(item.farm, item.batch) for item in segment.batches], scales)
-    return correction
-
-
-async def merge_partitions(
-    parts: Mapping[BlobRef, PartitionSums],
-    layout: ModelLayout,
-    farm_count: int,
-    fetch_correction: Callable[[BlobRef, FarmScales], Awaitable[Accumulator]],
-    has_fleet_limit: bool = True,
-) -> Accumulator:
-    """Return the sums of a round, in which no farm exceeds its share of a block's weight.
-
-    `parts` has each partition's sums, by its last segment with updates.
-    """
-    total = Accumulator(layout)
-    for part in parts.values():
-        total.merge(part.accumulator)
-    scales = (
-        compute_farm_scales(list(parts.values()), farm_count, compute_farm_fraction, has_fleet_limit)
-        if parts
-        else []
-    )
-    limited = [(ref, farm_scales) for ref, farm_scales in zip(parts, scales, strict=True) if farm_scales]
-    for correction in await asyncio.gather(*starmap(fetch_correction, limited)):
-        total.merge(correction)
-    return total
-
-
-async def _iterate_round_segments(
-    read_blob: BlobReader, newest: BlobRef, farms: Container[int] | None = None
-) -> AsyncIterator[Segment]:
-    read_blob = cache_blobs(read_blob)
-    for ref in await list_log(read_blob, newest, lambda ref: ref.round_id == newest.round_id):
-        yield await read_segment(read_blob, ref, farms)

@@ -1,7 +1,8 @@
 """Acceptance and refusal of update batches."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from itertools import islice
+from typing import NamedTuple
 
 import numpy as np
 
@@ -9,11 +10,43 @@ from joulefed.coordinator.log.formats import AcceptedBatch
 from joulefed.coordinator.log.records import RoundEntry
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import UNKNOWN_SENSOR, Registry
+from joulefed.learning.block_sums import BatchDecoder
 from joulefed.learning.validation import find_batch_errors
 from joulefed.protocol.codec import compute_batch_digest
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Accepted, Batch, Receipt, Refusal, Refused, Reply, Retry
 from joulefed.protocol.outcomes import RefusalReason, RetryCause, RoundPhase
+from joulefed.protocol.settings import ModelLayout
+
+
+class BatchCheck(NamedTuple):
+    """What follows from a batch's content alone."""
+
+    is_valid: bool
+    digest: bytes = b""  # Of a valid batch.
+    decoder: BatchDecoder | None = None  # It has the batch's arrays.
+
+
+def needs_check(partition: Partition, entry: RoundEntry, sender: Identity, batch: Batch) -> bool:
+    """Return False for a late batch or a retry, whose reply does not depend on its content."""
+    if entry.phase is not RoundPhase.OPEN or batch.round_id != entry.round_id:
+        return False
+    sensors = find_member_indexes(partition.registry, sender.farm_id, batch)
+    return not all(sensor in partition.receipts for sensor in sensors)
+
+
+def check_batches(
+    batches: Sequence[Batch], digests: Sequence[bytes | None], layout: ModelLayout, entry: RoundEntry
+) -> list[BatchCheck]:
+    """`digests` has those that are already known. This reads no mutable state, so a thread may call it."""
+    decoder = BatchDecoder(layout)
+    errors = find_batch_errors(batches, layout, entry.settings.clip_norm, entry.settings.max_weight, decoder)
+    return [
+        BatchCheck(False)
+        if index in errors
+        else BatchCheck(True, digest or compute_batch_digest(batch), decoder)
+        for index, (batch, digest) in enumerate(zip(batches, digests, strict=True))
+    ]
 
 
 def find_member_indexes(registry: Registry, farm_id: str, batch: Batch) -> list[int]:
@@ -47,7 +80,7 @@ class BatchValidator:
         self.accepted: list[AcceptedBatch] = []
 
     def decide_batches(
-        self, batches: Sequence[tuple[Identity, Batch]], digests: Iterable[bytes | None]
+        self, batches: Sequence[tuple[Identity, Batch]], checks: Sequence[BatchCheck]
     ) -> list[Reply]:
         registry = self._partition.registry
         members = [find_member_indexes(registry, sender.farm_id, batch) for sender, batch in batches]
@@ -59,18 +92,9 @@ class BatchValidator:
         job_gateways = np.full(len(indexes), -1)  # The sender, if the member has a job or an offer there.
         job_gateways[rows] = senders[rows]
         remaining = iter(job_gateways.tolist())
-        settings, layout, decoder = self._entry.settings, self._partition.layout, self._partition.decoder
-        decoder.clear()
-        # After the close, every batch is refused whatever its content.
-        checked = [batch for _, batch in batches] if self._entry.phase is RoundPhase.OPEN else []
-        errors = find_batch_errors(checked, layout, settings.clip_norm, settings.max_weight, decoder)
         return [
-            self._decide_batch(
-                sender, batch, sensors, list(islice(remaining, len(sensors))), index not in errors, digest
-            )
-            for index, ((sender, batch), sensors, digest) in enumerate(
-                zip(batches, members, digests, strict=True)
-            )
+            self._decide_batch(sender, batch, sensors, list(islice(remaining, len(sensors))), check)
+            for (sender, batch), sensors, check in zip(batches, members, checks, strict=True)
         ]
 
     def _decide_batch(
@@ -79,8 +103,7 @@ class BatchValidator:
         batch: Batch,
         sensors: list[int],
         job_gateways: list[int],
-        is_valid: bool,
-        digest: bytes | None,
+        check: BatchCheck,
     ) -> Reply:
         partition, entry = self._partition, self._entry
         if partition.is_round_archived(batch.round_id):
@@ -92,15 +115,13 @@ class BatchValidator:
             return refuse_batch(batch, sensors, {}, RefusalReason.LATE)
         if entry.phase is not RoundPhase.OPEN:
             return refuse_batch(batch, sensors, partition.receipts, RefusalReason.LATE)
-        refusals = self._find_refusals(batch, sensors, job_gateways, is_valid)
+        refusals = self._find_refusals(batch, sensors, job_gateways, check.is_valid)
         if refusals:
             return Refused(refusals)
         if self._now_s > entry.opened_at_s + entry.settings.deadline_s:
             # Only the close makes `late` final: an owner with a slower clock could still accept a copy.
             return Retry(RetryCause.UNAVAILABLE, 0.2)
-        receipt = Receipt(
-            entry.round_id, partition.position.sequence + 1, digest or compute_batch_digest(batch)
-        )
+        receipt = Receipt(entry.round_id, partition.position.sequence + 1, check.digest)
         self._new_receipts.update(dict.fromkeys(sensors, receipt))
         farm = partition.registry.farms[sender.farm_id].index
         self.accepted.append(AcceptedBatch(receipt, job_gateways[0], sensors, batch, farm, sender.serial))

@@ -18,8 +18,6 @@ from joulefed.coordinator.log.records import Counts, LogPosition
 from joulefed.coordinator.state.planning import GuardedPlanner
 from joulefed.coordinator.state.registry import Registry, decode_registry
 from joulefed.coordinator.state.update_sizes import UpdateSizes
-from joulefed.learning.block_sums import BatchDecoder
-from joulefed.learning.farm_weights import PartitionAccumulator
 from joulefed.planner.ledger.checkpoint import decode_ledger, encode_ledger
 from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.types import Plan, Reports, RoundSpec
@@ -84,9 +82,7 @@ class Partition:
         # The state of one round, from its opening until the checkpoint that follows its end.
         self.spec: RoundSpec | None = None
         self.receipts: dict[int, Receipt] = {}
-        self.accumulator = PartitionAccumulator(layout)
-        self.has_all_sums = True  # False if a replay has skipped a staged batch, or the round has ended.
-        self.decoder = BatchDecoder(layout)
+        self.update_segments: list[BlobRef] = []  # Those with batches, until the round's end.
 
     @property
     def is_round_active(self) -> bool:
@@ -122,12 +118,13 @@ class Partition:
         ledger, now_s = self.ledger, segment.now_s
         if segment.opened is not None:
             self.spec = segment.opened
-            self.accumulator, self.has_all_sums = PartitionAccumulator(self.layout), True
+            self.update_segments = []
             self.registry.update_counts.clear()
             self.update_sizes.decay_sums()
             ledger.open_round(segment.opened)
         if segment.batches:
             self._apply_batches(segment)
+            self.update_segments.append(ref)
         if arrays := self._keep_proposal(segment) or record_inputs(ledger, segment):
             reports, plan = arrays
             ledger.record_plan(plan, now_s)
@@ -147,7 +144,7 @@ class Partition:
         if segment.disputed_sensors:
             ledger.dispute_profiles(np.array(segment.disputed_sensors))
         if segment.ended is not None:
-            self.accumulator, self.has_all_sums = PartitionAccumulator(self.layout), False
+            self.update_segments = []
             ledger.end_round(segment.ended.is_published)
 
     def _keep_proposal(self, segment: StoredSegment) -> tuple[Reports, Plan] | None:
@@ -166,14 +163,6 @@ class Partition:
             self.registry.last_check_in_at_s[accepted.gateway] = segment.now_s
             self.receipts.update(dict.fromkeys(accepted.sensors, accepted.receipt))
             update_counts[accepted.gateway] = update_counts.get(accepted.gateway, 0) + len(accepted.sensors)
-            if (batch := accepted.get_inline_batch()) is None:
-                self.has_all_sums = False
-            else:
-                block_sums = self.decoder.take_sums(batch)  # None on a standby, which validates no batch.
-                self.accumulator.add_batch(accepted.farm, batch, block_sums)
-                if block_sums:
-                    self.update_sizes.add_batch(accepted.gateway, block_sums, len(accepted.sensors))
-        self.decoder.clear()
         for sensor in sensors:
             self.registry.saved_round_ids[sensor] = segment.round_id
 

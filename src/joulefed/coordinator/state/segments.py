@@ -8,7 +8,7 @@ import numpy as np
 
 from joulefed.coordinator.log.formats import Segment
 from joulefed.coordinator.log.records import Counts, View
-from joulefed.coordinator.state.batches import BatchValidator
+from joulefed.coordinator.state.batches import BatchCheck, BatchValidator, check_batches
 from joulefed.coordinator.state.check_ins import PlannedCheckIns, plan_check_ins
 from joulefed.coordinator.state.declarations import OUTDATED_REJECTION, Declarations, declare_sensors
 from joulefed.coordinator.state.partition import Partition, record_updates
@@ -53,7 +53,7 @@ def propose_segment(
     view: View,
     requests: Iterable[tuple[Identity, LoggedRequest]],
     now_s: float,
-    batch_digests: Mapping[int, bytes] = {},
+    batch_checks: Mapping[int, BatchCheck] | None = None,
     restored_key_ids: Mapping[str, int] = {},
     clock_stepped_at_s: float = -math.inf,
 ) -> Iterator[tuple[Segment, Iterator[Reply]]]:
@@ -63,7 +63,7 @@ def propose_segment(
     none of the new jobs. They are undone unless the block applies the segment, and it may apply no other.
 
     The planner needs a sensor's profile before its report, so `build_registration` is committed first.
-    `batch_digests` has those that staging has already computed, by index in `requests`.
+    `batch_checks` is by index in `requests`, and omits the batches that need none. Default: check all here.
     The clock of `now_s` has run without a step since `clock_stepped_at_s`.
     """
     registry = partition.registry
@@ -98,8 +98,12 @@ def propose_segment(
 
     validator = BatchValidator(partition, view.round, now_s)
     if batches:
-        digests = map(batch_digests.get, batches)
-        replies.update(zip(batches, validator.decide_batches(list(batches.values()), digests), strict=True))
+        if batch_checks is None:
+            contents = [batch for _, batch in batches.values()]
+            checks = check_batches(contents, [None] * len(contents), partition.layout, view.round)
+        else:
+            checks = [batch_checks.get(index, BatchCheck(False)) for index in batches]
+        replies.update(zip(batches, validator.decide_batches(list(batches.values()), checks), strict=True))
     with ExitStack() as trial:
         trial.enter_context(partition.ledger.trial())
         record_updates(partition.ledger, validator.accepted, now_s)

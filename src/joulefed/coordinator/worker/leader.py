@@ -9,10 +9,9 @@ from joulefed.coordinator.log.publishing import Publisher
 from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, View
 from joulefed.coordinator.state import rounds
 from joulefed.coordinator.worker.quality_monitor import QualityMonitor
-from joulefed.coordinator.worker.sums import SumsCollector
+from joulefed.coordinator.worker.sums_collector import SumsCollector
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.protocol.outcomes import RoundPhase
-from joulefed.runtime.tasks import wait_for_first
 from joulefed.runtime.timeouts import wait_for_event
 from joulefed.storage.refs import BlobRef
 from joulefed.storage.replication import ReplicatedBlobStore
@@ -66,15 +65,5 @@ class Leader:
             logger.info("round_ended", **msgspec.to_builtins(summary))
 
     async def _store_version(self, view: View) -> BlobRef:
-        """A takeover restarts the collection: the successor answers sooner than a timeout and the log."""
-        segments, farm_count, total = view.get_update_segments(), rounds.count_farms(view), None
-        while total is None:
-            total = await wait_for_first(
-                self._collector.collect_sums(segments, farm_count), self._wait_for_takeover()
-            )
+        total = await self._collector.collect_sums(view.get_update_segments(), rounds.count_farms(view))
         return await self._publisher.store_successor(view, total)
-
-    async def _wait_for_takeover(self) -> None:
-        owners = [head.owner for head in self._tracker.view.heads]
-        while owners == [head.owner for head in self._tracker.view.heads]:
-            await self._tracker.view_changed.wait()

@@ -9,9 +9,10 @@ changed, the group returns to the queue and is decided again. So a stalled or de
 import asyncio
 import math
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import chain
 
 import structlog
 from msgspec.structs import replace
@@ -21,18 +22,27 @@ from joulefed.coordinator.api.metrics import WorkerMetrics
 from joulefed.coordinator.log.formats import BlobReader, RoundEnd, Segment
 from joulefed.coordinator.log.history import find_record
 from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, View, get_head_key
+from joulefed.coordinator.log.summing import CheckedBatches, RoundSummer, are_batches_large
 from joulefed.coordinator.log.writer import LogWriter, ViewChangedError
 from joulefed.coordinator.state import scheduling
+from joulefed.coordinator.state.batches import BatchCheck, check_batches, needs_check
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.scheduling import Action, CommitPacer, OwnerState, QueueLoad, Wait
 from joulefed.coordinator.state.segments import build_registration, propose_segment
-from joulefed.coordinator.worker.queueing import CompactRequest, EncodedReport, RequestQueue, expand_request
+from joulefed.coordinator.worker.queueing import (
+    CompactRequest,
+    EncodedReport,
+    QueuedRequest,
+    RequestQueue,
+    expand_request,
+)
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.planner.types import RoundSpec
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Batch, Decisions, Reply, Retry
 from joulefed.protocol.outcomes import RetryCause, RoundPhase
+from joulefed.runtime.threads import COMPUTATION_THREAD_COUNT, run_computation
 from joulefed.runtime.timeouts import wait_for_event
 
 # The caller routes such a request again.
@@ -52,6 +62,7 @@ class PartitionOwner:
         restored_key_ids: Mapping[str, int],
     ) -> None:
         self.log = log
+        self.summer: RoundSummer | None = None  # While the partition's round has updates and has not ended.
         self._tracker = tracker
         self._read_blob = read_blob
         self._metrics = metrics
@@ -121,6 +132,7 @@ class PartitionOwner:
         while self._stagings:
             self._stagings.pop().cancel()
         self._queue.reply_to_all_requests(RELEASED_REPLY)
+        self._discard_summer()
         self._metrics.queued_items.set(0)
 
     async def run_commits(self) -> None:
@@ -130,8 +142,27 @@ class PartitionOwner:
             while True:
                 self.log.check_ownership()
                 self._step_started_at_s = time.monotonic()
+                self._update_summer()
                 with suppress(ViewChangedError):
                     await self._run_step(self._tracker.view)
+
+    def _update_summer(self, newest_batches: CheckedBatches | None = None) -> None:
+        """Sum the segments that are new to the summer: after a takeover, all those of the round."""
+        partition = self.partition
+        segments = partition.update_segments
+        if self.summer is not None and self.summer.segments[:1] != segments[:1]:
+            self._discard_summer()
+        if segments:
+            self.summer = self.summer or RoundSummer(
+                self._read_blob, partition.layout, partition.update_sizes
+            )
+            for ref in segments[len(self.summer.segments) :]:
+                self.summer.add_segment(ref, newest_batches if ref == segments[-1] else None)
+
+    def _discard_summer(self) -> None:
+        if self.summer is not None:
+            self.summer.cancel_summing()
+        self.summer = None
 
     async def _run_step(self, view: View) -> None:
         clock, position, entry = self._tracker.clock, self.partition.position, view.round
@@ -208,11 +239,11 @@ class PartitionOwner:
             registration = build_registration(self.partition, declaring, now_s)
             if not registration.is_empty:
                 await self.log.commit_segment(registration, view)
+            checks = await self._check_batches(taken, view)
             requests = ((queued.sender, expand_request(queued.request)) for queued in taken)
-            digests = {index: queued.digest for index, queued in enumerate(taken) if queued.digest}
             stepped_at_s = self._tracker.clock.stepped_at_s
             proposal = propose_segment(
-                self.partition, view, requests, now_s, digests, self._restored_key_ids, stepped_at_s
+                self.partition, view, requests, now_s, checks, self._restored_key_ids, stepped_at_s
             )
             with proposal as (segment, replies):
                 await self.log.commit_segment(segment, view)
@@ -226,4 +257,28 @@ class PartitionOwner:
             queued.send_reply(reply)
             if segment.plan is None and isinstance(reply, Decisions) and reply.decisions:
                 self.partition.registry.record_check_in(queued.sender, now_s)
+        decoders = {id(taken[index].request): check.decoder for index, check in checks.items()}
+        self._update_summer([(accepted, decoders.get(id(accepted.batch))) for accepted in segment.batches])
         self._metrics.commit_duration.observe(time.monotonic() - started_at_s)
+
+    async def _check_batches(self, taken: Sequence[QueuedRequest], view: View) -> dict[int, BatchCheck]:
+        """Validate the batches that need it, large ones in threads. The keys are indexes of `taken`."""
+        indexes, batches, digests = [], [], []
+        for index, queued in enumerate(taken):
+            batch = queued.request
+            if isinstance(batch, Batch) and needs_check(self.partition, view.round, queued.sender, batch):
+                indexes.append(index)
+                batches.append(batch)
+                digests.append(queued.digest)
+        if batches and self.summer is not None:
+            await self.summer.wait_for_cache_room()
+
+        def check_part(part: slice) -> Iterable[tuple[int, BatchCheck]]:
+            checks = check_batches(batches[part], digests[part], self.partition.layout, view.round)
+            return zip(indexes[part], checks, strict=True)
+
+        if not are_batches_large(batches):
+            return dict(check_part(slice(None)))
+        part_count = min(COMPUTATION_THREAD_COUNT, len(batches))
+        parts = [partial(check_part, slice(start, None, part_count)) for start in range(part_count)]
+        return dict(chain.from_iterable(await asyncio.gather(*map(run_computation, parts))))

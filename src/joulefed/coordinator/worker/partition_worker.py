@@ -14,6 +14,7 @@ import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import cached_property
 
 import aiohttp
 import structlog
@@ -26,6 +27,7 @@ from joulefed.coordinator.api.metrics import WorkerMetrics
 from joulefed.coordinator.log.history import read_restored_key_ids
 from joulefed.coordinator.log.records import CONTROL_KEY, ROUND_KEY, View, get_head_key
 from joulefed.coordinator.log.replay import replay_log
+from joulefed.coordinator.log.summing import RoundSummer
 from joulefed.coordinator.log.writer import LogWriter, OwnershipLostError
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.takeover import (
@@ -39,7 +41,8 @@ from joulefed.coordinator.state.takeover import (
 from joulefed.coordinator.worker.leader import Leader
 from joulefed.coordinator.worker.owner import PartitionOwner
 from joulefed.coordinator.worker.quality_monitor import QualityMonitor
-from joulefed.coordinator.worker.sums import SumsCollector
+from joulefed.coordinator.worker.sums import SumsService
+from joulefed.coordinator.worker.sums_collector import SumsCollector
 from joulefed.coordinator.worker.views import RETRY_INTERVAL_S, MetadataUnavailableError, ViewTracker
 from joulefed.errors import UnavailableError
 from joulefed.protocol.endpoints import (
@@ -94,6 +97,7 @@ class Worker:
         self.metrics = WorkerMetrics()
         self.on_takeover: Callable[[], None] = lambda: None
         self.port_probes: dict[int, asyncio.Server] = {}  # See `Controls.open_new_ports`.
+        self.process_workers = {index: self}  # All workers of this process, by partition.
         self._session = session
         self._partition: Partition | None = None
         self._head_key = get_head_key(index)
@@ -147,6 +151,13 @@ class Worker:
         if self.owner.partition.position.is_split_due(self.tracker.view.control):
             raise UnavailableError(f"partition {self.index} has yet to split")
         return self.owner.partition
+
+    def get_summer(self) -> RoundSummer | None:
+        return None if self.owner is None else self.owner.summer
+
+    @cached_property
+    def sums(self) -> SumsService:
+        return SumsService(self.process_workers, self.tracker.view.control.model.layout, self.call_owner)
 
     async def call_owner(
         self,
@@ -378,5 +389,5 @@ class Worker:
             if self.index == 0:
                 monitor = QualityMonitor(self.tracker, self._fetch_figures)
                 group.create_task(monitor.follow_rounds())
-                collector = SumsCollector(owner.partition, self.blobs.read_blob, self.call_owner)
+                collector = SumsCollector(self.tracker, self.sums, self.blobs.read_blob)
                 group.create_task(Leader(self.tracker, self.blobs, collector, monitor).run_rounds())

@@ -1,90 +1,92 @@
-"""Collecting a closed round's sums: the leader asks each owner, and reads the log only if one cannot answer.
-
-Each request names the partition's last segment with updates, which the close has frozen. An owner answers
-only if its own state ends there, so the leader can trust even a deposed one.
-"""
+"""The sums of a closed round, as a worker process serves them and fetches them from other owners."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
-from typing import Any
+from collections.abc import Awaitable, Callable, Mapping
+from functools import partial
+from typing import Any, Protocol
 
-import structlog
-from msgspec.structs import astuple
+import msgspec
 
-from joulefed.coordinator.log.formats import BlobReader
-from joulefed.coordinator.log.replay import merge_partitions, read_correction, sum_round_updates
-from joulefed.coordinator.state.partition import Partition
+from joulefed.coordinator.log.summing import RoundSummer
 from joulefed.errors import UnavailableError
 from joulefed.learning.aggregation import Accumulator
-from joulefed.learning.farm_weights import FarmScales, PartitionAccumulator, PartitionSums, add_correction
-from joulefed.protocol.endpoints import PARTITION_CORRECTION, PARTITION_SUMS, Endpoint
-from joulefed.protocol.operator import BlobQuery, CorrectionQuery
-from joulefed.storage.refs import BlobRef
+from joulefed.protocol.endpoints import PARTITION_CORRECTION, PARTITION_SHARES, PARTITION_SUMS, Endpoint
+from joulefed.protocol.settings import ModelLayout
+from joulefed.protocol.sums import CorrectionQuery, SharesQuery, SharesReply, SumsQuery
+from joulefed.runtime.threads import run_computation
 
-SUMS_TIMEOUT_S = 2.0
-REQUEST_DELAY_S = 0.002  # Lets the requests to the other owners leave before the leader sums its own batches.
-MAX_QUERY_SCALE_COUNT = 20_000  # More might exceed the size limit of a JSON request.
+LONG_POLL_TIMEOUT_S = 0.5  # An owner that is still summing then reports its progress.
+RESPONSE_TIMEOUT_S = 2.0
+MIN_SUMS_BYTES_PER_S = 8e6  # Over a slower link, the leader rather reads the log.
 
 OwnerCaller = Callable[[int, Endpoint[Any, bytes], Any, float], Awaitable[bytes]]
 
-logger = structlog.get_logger()
+
+class SummerSource(Protocol):
+    def get_summer(self) -> RoundSummer | None:
+        """Return None unless the worker owns its partition."""
 
 
-def summarize_partition(partition: Partition, update_digest: str) -> PartitionSums:
-    return _get_accumulator(partition, update_digest).summarize_sums()
+class SumsService:
+    """`workers` has those of this process, by partition. Its own partitions need no request."""
 
-
-def compute_correction(partition: Partition, query: CorrectionQuery) -> Accumulator:
-    batches = _get_accumulator(partition, query.digest).find_batches(query.scales)
-    if batches is None:
-        raise UnavailableError(f"the batches of partition {partition.index} were too large to keep")
-    correction = Accumulator(partition.layout)
-    add_correction(correction, batches, query.scales)
-    return correction
-
-
-def _get_accumulator(partition: Partition, update_digest: str) -> PartitionAccumulator:
-    ref = partition.position.update_segment
-    if partition.spec is None or not partition.has_all_sums or ref is None or ref.digest != update_digest:
-        raise UnavailableError(f"partition {partition.index} does not hold the sums up to {update_digest}")
-    return partition.accumulator
-
-
-class SumsCollector:
-    """`partition` is the leader's own."""
-
-    def __init__(self, partition: Partition, read_blob: BlobReader, call_owner: OwnerCaller) -> None:
-        self._partition = partition
-        self._layout = partition.layout
-        self._read_blob = read_blob
+    def __init__(
+        self, workers: Mapping[int, SummerSource], layout: ModelLayout, call_owner: OwnerCaller
+    ) -> None:
+        self.layout = layout
+        self._workers = workers
         self._call_owner = call_owner
+        sums_bytes = 8 * layout.block_count * layout.block_size
+        self._sums_timeout_s = RESPONSE_TIMEOUT_S + sums_bytes / MIN_SUMS_BYTES_PER_S
 
-    async def collect_sums(self, update_segments: list[BlobRef], farm_count: int) -> Accumulator:
-        sums = await asyncio.gather(*map(self._fetch_sums, update_segments))
-        parts = dict(zip(update_segments, sums, strict=True))
-        return await merge_partitions(parts, self._layout, farm_count, self._fetch_correction)
+    async def report_shares(self, partition: int, query: SharesQuery) -> SharesReply:
+        summer = self._get_summer(partition, query.digest)
+        shares = None
+        if await summer.wait_until_summed(LONG_POLL_TIMEOUT_S):
+            shares = (await summer.summarize_sums()).shares.tobytes()
+        return SharesReply(min(self._workers), summer.summed_batch_count, shares)
 
-    async def _fetch_sums(self, ref: BlobRef) -> PartitionSums:
-        try:
-            if ref.partition == self._partition.index:
-                await asyncio.sleep(REQUEST_DELAY_S)
-                return summarize_partition(self._partition, ref.digest)
-            data = await self._call_owner(
-                ref.partition, PARTITION_SUMS, BlobQuery(*astuple(ref)), SUMS_TIMEOUT_S
-            )
-            return PartitionSums.from_bytes(data, self._layout)
-        except UnavailableError as error:
-            logger.warning("sums_recomputed", source_partition=ref.partition, cause=str(error))
-            return await sum_round_updates(self._read_blob, ref, self._layout)
+    async def merge_sums(self, query: SumsQuery) -> Accumulator:
+        own = [self._get_summer(partition, digest).get_total() for partition, digest in query.digests.items()]
+        parts = await asyncio.gather(merge_accumulators(own), *map(self.fetch_sums, query.children))
+        return await merge_accumulators(parts)
 
-    async def _fetch_correction(self, ref: BlobRef, scales: FarmScales) -> Accumulator:
-        query = CorrectionQuery(ref.digest, scales)
-        try:
-            if ref.partition == self._partition.index:
-                return compute_correction(self._partition, query)
-            if sum(map(len, scales.values())) <= MAX_QUERY_SCALE_COUNT:
-                data = await self._call_owner(ref.partition, PARTITION_CORRECTION, query, SUMS_TIMEOUT_S)
-                return Accumulator.from_bytes(data, self._layout)
-        except UnavailableError as error:
-            logger.warning("sums_recomputed", source_partition=ref.partition, cause=str(error))
-        return await read_correction(self._read_blob, self._layout, ref, scales)
+    async def compute_correction(self, partition: int, query: CorrectionQuery) -> Accumulator:
+        return await self._get_summer(partition, query.digest).compute_correction(query.scales)
+
+    async def fetch_shares(self, partition: int, query: SharesQuery) -> SharesReply:
+        if self.is_local(partition):
+            return await self.report_shares(partition, query)
+        data = await self._call_owner(partition, PARTITION_SHARES, query, RESPONSE_TIMEOUT_S)
+        return msgspec.msgpack.decode(data, type=SharesReply)
+
+    async def fetch_sums(self, query: SumsQuery) -> Accumulator:
+        partition = min(query.digests)
+        if self.is_local(partition):
+            return await self.merge_sums(query)
+        return await self._fetch_accumulator(partition, PARTITION_SUMS, query)
+
+    async def fetch_correction(self, partition: int, query: CorrectionQuery) -> Accumulator:
+        if self.is_local(partition):
+            return await self.compute_correction(partition, query)
+        return await self._fetch_accumulator(partition, PARTITION_CORRECTION, query)
+
+    def is_local(self, partition: int) -> bool:
+        return partition in self._workers and self._workers[partition].get_summer() is not None
+
+    async def _fetch_accumulator(
+        self, partition: int, endpoint: Endpoint[Any, bytes], query: SumsQuery | CorrectionQuery
+    ) -> Accumulator:
+        data = await self._call_owner(partition, endpoint, query, self._sums_timeout_s)
+        return Accumulator.from_bytes(data, self.layout)
+
+    def _get_summer(self, partition: int, digest: str) -> RoundSummer:
+        summer = self._workers[partition].get_summer() if partition in self._workers else None
+        if summer is None or not summer.segments or summer.segments[-1].digest != digest:
+            raise UnavailableError(f"this process does not sum partition {partition} up to {digest}")
+        return summer
+
+
+async def merge_accumulators(parts: list[Accumulator]) -> Accumulator:
+    """The result may be the only one of `parts`, so the caller must not change it."""
+    return parts[0] if len(parts) == 1 else await run_computation(partial(Accumulator.from_parts, parts))

@@ -23,6 +23,7 @@ from joulefed.protocol.endpoints import MIN_VERSION_HEADER, Endpoint
 from joulefed.protocol.fields import Counter
 from joulefed.protocol.identity import Identity, Role, build_restore_statement
 from joulefed.protocol.operator import Command, GatewayGenerations
+from joulefed.runtime.http import ChunkedBody
 from joulefed.storage.pilot_marker import record_confirmation
 
 Operation = Callable[[Any, Any], Awaitable[Any]]
@@ -60,6 +61,7 @@ PEER_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
     endpoints.PARTITION_BATTERIES: Queries.list_partition_batteries,
     endpoints.PARTITION_LEDGER: Queries.get_partition_ledger,
     endpoints.PARTITION_FIGURES: Queries.get_partition_figures,
+    endpoints.PARTITION_SHARES: Queries.get_partition_shares,
     endpoints.PARTITION_SUMS: Queries.get_partition_sums,
     endpoints.PARTITION_CORRECTION: Queries.get_partition_correction,
 }
@@ -131,7 +133,7 @@ class OperatorApi:
         if endpoint is endpoints.METRICS:
             return _build_metrics_response(result)
         if isinstance(result, bytes):
-            return web.Response(body=result, content_type="application/octet-stream")
+            return web.Response(body=ChunkedBody(result), content_type="application/octet-stream")
         return web.json_response(body=msgspec.json.encode(result))
 
     def _require_authority(self, request: web.Request, sender: Identity) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import time
 
+import msgspec
 from cryptography import x509
 from msgspec.structs import replace
 
@@ -16,12 +17,12 @@ from joulefed.coordinator.state.quality import collect_figures
 from joulefed.coordinator.state.retention import find_round_checkpoint, remove_scores
 from joulefed.coordinator.state.rounds import build_cluster_status
 from joulefed.coordinator.worker.partition_worker import Worker
-from joulefed.coordinator.worker.sums import compute_correction, summarize_partition
 from joulefed.errors import InputError, UnavailableError
-from joulefed.protocol import endpoints, operator
+from joulefed.protocol import endpoints, operator, sums
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.endpoints import Endpoint, ParametersT, ResultT
 from joulefed.protocol.quality import Quality
+from joulefed.runtime.threads import run_computation
 from joulefed.storage.blobs import BlobNotFoundError
 from joulefed.storage.refs import BlobKind, BlobRef
 
@@ -228,8 +229,13 @@ class Queries:
     async def list_partition_batteries(self, query: operator.BatteryQuery) -> operator.BatteryList:
         return list_batteries(self._worker.get_owned_partition(), query, self._tracker.clock.get_time())
 
-    async def get_partition_sums(self, query: operator.BlobQuery) -> bytes:
-        return summarize_partition(self._worker.get_owned_partition(), query.digest).to_bytes()
+    async def get_partition_shares(self, query: sums.SharesQuery) -> bytes:
+        return msgspec.msgpack.encode(await self._worker.sums.report_shares(self._worker.index, query))
 
-    async def get_partition_correction(self, query: operator.CorrectionQuery) -> bytes:
-        return compute_correction(self._worker.get_owned_partition(), query).to_bytes()
+    async def get_partition_sums(self, query: sums.SumsQuery) -> bytes:
+        total = await self._worker.sums.merge_sums(query)
+        return await run_computation(total.to_bytes)
+
+    async def get_partition_correction(self, query: sums.CorrectionQuery) -> bytes:
+        correction = await self._worker.sums.compute_correction(self._worker.index, query)
+        return await run_computation(correction.to_bytes)

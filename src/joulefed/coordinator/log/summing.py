@@ -1,0 +1,194 @@
+"""Summing the batches of a partition's log, off the event loop and in the log's order."""
+
+import asyncio
+from collections import defaultdict, deque
+from collections.abc import Callable, Container, Sequence
+from contextlib import suppress
+from functools import partial
+from itertools import chain, starmap
+
+from joulefed.coordinator.log.blob_cache import cache_blobs
+from joulefed.coordinator.log.formats import AcceptedBatch, BlobReader, Segment
+from joulefed.coordinator.log.replay import list_log, read_segment
+from joulefed.coordinator.state.update_sizes import UpdateSizes
+from joulefed.errors import UnavailableError
+from joulefed.learning.aggregation import Accumulator
+from joulefed.learning.block_sums import BatchDecoder, BlockSums, decode_block_sums, measure_unpacked_size
+from joulefed.learning.farm_weights import FarmScales, PartitionAccumulator, PartitionSums, add_correction
+from joulefed.protocol.messages import Batch
+from joulefed.protocol.settings import ModelLayout
+from joulefed.runtime.tasks import BackgroundTasks, gather_or_cancel
+from joulefed.runtime.threads import ResultT, run_computation
+from joulefed.storage.refs import BlobRef
+
+# The batches of one segment, each with the decoder that has validated it, if any.
+CheckedBatches = Sequence[tuple[AcceptedBatch, BatchDecoder | None]]
+
+MAX_CACHED_SEGMENT_COUNT = 2
+CONCURRENT_READ_COUNT = 4  # Of segments. On a busy event loop, each wait costs more than the read.
+# Each NumPy call on a smaller batch is so short that handing over the GIL would dominate it.
+MIN_THREADED_BATCH_BYTES = 2**13
+
+
+def are_batches_large(batches: Sequence[Batch]) -> bool:
+    return sum(map(measure_unpacked_size, batches)) > MIN_THREADED_BATCH_BYTES * len(batches)
+
+
+async def process_batches(batches: Sequence[Batch], operation: Callable[[], ResultT]) -> ResultT:
+    """Run `operation`, which decodes `batches`: in a thread if they are large."""
+    return await run_computation(operation) if are_batches_large(batches) else operation()
+
+
+class RoundSummer:
+    """The sums of one partition in one round. It keeps references to the segments, not their batches."""
+
+    def __init__(
+        self, read_blob: BlobReader, layout: ModelLayout, update_sizes: UpdateSizes | None = None
+    ) -> None:
+        self.segments: list[BlobRef] = []  # In the log's order.
+        self.summed_batch_count = 0
+        self._read_blob = read_blob
+        self._layout = layout
+        self._update_sizes = update_sizes
+        self._accumulator = PartitionAccumulator(layout)
+        self._summed_segment_count = 0
+        self._farm_segments: defaultdict[int, set[int]] = defaultdict(set)  # By farm: indexes of `segments`.
+        self._cached: deque[CheckedBatches] = deque()  # Of the next segments to sum.
+        self._cache_changed = asyncio.Event()
+        self._tasks = BackgroundTasks()
+        self._summing: asyncio.Task[None] | None = None
+
+    @classmethod
+    async def read_log(cls, read_blob: BlobReader, layout: ModelLayout, newest: BlobRef) -> "RoundSummer":
+        """Return the finished summer of the round of `newest`, up to that segment."""
+        summer = cls(cache_blobs(read_blob), layout)
+        summer.segments = await _list_round(summer._read_blob, newest)
+        await summer._sum_segments()
+        return summer
+
+    def add_segment(self, ref: BlobRef, batches: CheckedBatches | None = None) -> None:
+        """Start to sum the segment `ref`. Its `batches` are dropped if an earlier one has yet to be read."""
+        if batches is not None and self._summed_segment_count + len(self._cached) == len(self.segments):
+            self._cached.append(batches)
+        self.segments.append(ref)
+        self._start_summing()
+
+    async def wait_for_cache_room(self) -> None:
+        """Bounds the memory of the cached segments, and the work that a close can find unfinished."""
+        while len(self._cached) >= MAX_CACHED_SEGMENT_COUNT:
+            self._start_summing()
+            self._cache_changed.clear()
+            await self._cache_changed.wait()
+
+    async def wait_until_summed(self, timeout_s: float | None = None) -> bool:
+        """Return whether every segment is summed. After an `UnavailableError`, the next call resumes."""
+        if not self._is_finished():
+            summing = self._start_summing()
+            await asyncio.wait([summing], timeout=timeout_s)
+            if summing.done() and not summing.cancelled():
+                summing.result()
+        return self._is_finished()
+
+    def cancel_summing(self) -> None:
+        if self._summing is not None:
+            self._summing.cancel()
+
+    def get_total(self) -> Accumulator:
+        self._require_finished()
+        return self._accumulator.total
+
+    async def summarize_sums(self) -> PartitionSums:
+        self._require_finished()
+        return await run_computation(self._accumulator.summarize_sums)
+
+    async def compute_correction(self, scales: FarmScales) -> Accumulator:
+        """Return what `scales` change in the sums. It reads only the segments of the farms in `scales`."""
+        self._require_finished()
+        indexes = sorted(set().union(*(self._farm_segments[farm] for farm in scales)))
+        refs = [self.segments[index] for index in indexes]
+        return await _sum_correction(self._read_blob, self._layout, refs, scales)
+
+    def _is_finished(self) -> bool:
+        return self._summed_segment_count == len(self.segments)
+
+    def _require_finished(self) -> None:
+        if not self._is_finished():
+            raise UnavailableError(
+                f"{self._summed_segment_count} of {len(self.segments)} segments are summed"
+            )
+
+    def _start_summing(self) -> asyncio.Task[None]:
+        """Only a failed read leaves the sums at the end of a segment, so nothing else is resumed."""
+        if self._summing is not None:
+            if not self._summing.done():
+                return self._summing
+            if self._summing.cancelled():
+                raise UnavailableError("the summing was cancelled")
+            with suppress(UnavailableError):
+                self._summing.result()
+        self._summing = self._tasks.start_task(self._sum_segments())
+        self._summing.add_done_callback(lambda _: self._cache_changed.set())
+        return self._summing
+
+    async def _sum_segments(self) -> None:
+        while not self._is_finished():
+            if self._cached:
+                await self._sum_group([self._cached[0]])
+                self._cached.popleft()
+                self._cache_changed.set()
+            else:
+                start = self._summed_segment_count
+                segments = await _read_segments(
+                    self._read_blob, self.segments[start:][:CONCURRENT_READ_COUNT]
+                )
+                await self._sum_group([[(item, None) for item in segment.batches] for segment in segments])
+
+    async def _sum_group(self, group: Sequence[CheckedBatches]) -> None:
+        items = list(chain.from_iterable(group))
+        batches = [accepted.batch for accepted, _ in items]
+        first_rows = await process_batches(batches, lambda: list(starmap(self._add_batch, items)))
+        for segment in group:
+            for accepted, _ in segment:
+                self._farm_segments[accepted.farm].add(self._summed_segment_count)
+            self._summed_segment_count += 1
+        if self._update_sizes is not None:
+            for (accepted, _), first_row in zip(items, first_rows, strict=True):
+                self._update_sizes.add_batch(accepted.gateway, first_row, len(accepted.sensors))
+
+    def _add_batch(self, accepted: AcceptedBatch, decoder: BatchDecoder | None) -> BlockSums:
+        """Return the batch's first block. This may run in a thread."""
+        block_sums = decoder and decoder.take_sums(accepted.batch)
+        blocks, weights, sums = block_sums = block_sums or decode_block_sums(accepted.batch, self._layout)
+        self._accumulator.add_batch(accepted.farm, accepted.batch, block_sums)
+        self.summed_batch_count += 1
+        return BlockSums(blocks, weights[:1].copy(), sums[:1].copy())
+
+
+async def read_correction(
+    read_blob: BlobReader, layout: ModelLayout, newest: BlobRef, scales: FarmScales
+) -> Accumulator:
+    """Return what `scales` change in the sums of the round of `newest`, up to that segment."""
+    read_blob = cache_blobs(read_blob)
+    return await _sum_correction(read_blob, layout, await _list_round(read_blob, newest), scales)
+
+
+async def _sum_correction(
+    read_blob: BlobReader, layout: ModelLayout, refs: Sequence[BlobRef], scales: FarmScales
+) -> Accumulator:
+    correction = Accumulator(layout)
+    for start in range(0, len(refs), CONCURRENT_READ_COUNT):
+        segments = await _read_segments(read_blob, refs[start:][:CONCURRENT_READ_COUNT], scales)
+        items = [(accepted.farm, accepted.batch) for segment in segments for accepted in segment.batches]
+        batches = [batch for _, batch in items]
+        await process_batches(batches, partial(add_correction, correction, items, scales, layout))
+    return correction
+
+
+async def _list_round(read_blob: BlobReader, newest: BlobRef) -> list[BlobRef]:
+    return await list_log(read_blob, newest, lambda ref: ref.round_id == newest.round_id)
+
+
+async def _read_segments(
+    read_blob: BlobReader, refs: Sequence[BlobRef], farms: Container[int] | None = None
+) -> list[Segment]:
+    return await gather_or_cancel(*(read_segment(read_blob, ref, farms) for ref in refs))
