@@ -25,7 +25,9 @@ from numpy.typing import NDArray
 from joulefed.errors import InputError
 from joulefed.isolation.loading import load_trainer
 from joulefed.learning.blocks import Values
+from joulefed.learning.tensor_kinds import infer_kind, is_additive_mask
 from joulefed.protocol.settings import MAX_PARAMETER_COUNT, ModelLayout, ModelSettings
+from joulefed.protocol.tensors import TensorKind
 from joulefed.runtime.output_files import write_output_file
 
 TensorShapes = dict[str, tuple[int, ...]]
@@ -37,7 +39,12 @@ MAX_SHAPES_BYTES = 2**16  # The names and shapes are part of the cluster's metad
 _WEIGHTS_KEY = "weights"
 _POSITIONAL_NAME = re.compile(r"arr_[0-9]+")
 _NPZ_COMPRESSION_METHODS = {zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED}  # Those that NumPy writes.
-_SAFETENSORS_DTYPES = {"F64": "<f8", "F32": "<f4", "F16": "<f2", "BF16": "<u2", "I64": "<i8", "I32": "<i4"}
+_SAFETENSORS_DTYPES = {
+    "BF16": "<u2",
+    "BOOL": "?",
+    **{f"F{8 * size}": f"<f{size}" for size in (8, 4, 2)},
+    **{f"{kind.upper()}{8 * size}": f"<{kind}{size}" for kind in "iu" for size in (8, 4, 2, 1)},
+}
 # MemoryError: an array's header states a shape that is far larger than the file.
 # RuntimeError: encryption or deep nesting.
 _DECODE_ERRORS = (
@@ -142,6 +149,33 @@ def read_tensor_shapes(settings: ModelSettings) -> TensorShapes | None:
     return {name: tensor.shape for name, tensor in tensors.items()} if len(tensors) > 1 else None
 
 
+def read_tensor_kinds(settings: ModelSettings) -> dict[str, TensorKind] | None:
+    """Return the kinds of the named tensors in `settings.initial_weights` that are not gradients.
+
+    `settings.tensor_kinds` overrides the inferred ones. Raises InputError if a tensor cannot have its kind.
+    """
+    stated_kinds = settings.tensor_kinds or {}
+    tensors: dict[str, NDArray[Any]] = {}
+    if settings.initial_weights is not None:
+        tensors, _ = _read_tensors(Path(settings.initial_weights), settings.layout)
+    names = tensors.keys() if len(tensors) > 1 else set()
+    if unknown_names := sorted(stated_kinds.keys() - names):
+        raise InputError(f"model.tensor_kinds names {unknown_names[0]!r}, which model.initial_weights lacks")
+    if not names:
+        return None
+    kinds: dict[str, TensorKind] = {}
+    for name, array in tensors.items():
+        kind = stated_kinds.get(name) or infer_kind(name, array, names)
+        if kind is TensorKind.CONSTANT and array.dtype.kind in "iu":
+            if (array.astype(np.float32).astype(object) != array.astype(object)).any():
+                raise InputError(f"tensor {name!r} has an integer that float32 cannot represent")
+        elif kind is not TensorKind.CONSTANT and is_additive_mask(array):
+            raise InputError(f"tensor {name!r} has an infinite value, so its kind must be constant")
+        if kind is not TensorKind.GRADIENT:
+            kinds[name] = kind
+    return kinds
+
+
 def count_named_parameters(path: Path, block_size: int | None) -> int | None:
     """Return the `parameter_count` of whole blocks that the named tensors in `path` need, if it has any."""
     defaults = ModelSettings(initial_weights=str(path))
@@ -187,17 +221,23 @@ def _reshape_weights(weights: Values, layout: ModelLayout, source: str) -> Value
 
 def _join_tensors(tensors: Mapping[str, NDArray[Any]], block_size: int, path: Path) -> Values:
     """Return `tensors` in blocks of `block_size`, or as a flat vector if that is unknown."""
-    # A state dictionary can hold integer counters, such as `num_batches_tracked`.
     parts = [
-        _convert_weights(
-            tensor * 1.0 if tensor.dtype.kind == "i" else tensor, source=f"{path}: tensor {name!r}"
-        )
+        _convert_weights(_convert_buffer(tensor), source=f"{path}: tensor {name!r}")
         for name, tensor in sorted(tensors.items())
     ]
     flat = np.concatenate(parts, axis=None)
     if not 0 < block_size <= MAX_PARAMETER_COUNT:
         return flat
     return np.pad(flat, (0, -len(flat) % block_size)).reshape(-1, block_size)
+
+
+def _convert_buffer(tensor: NDArray[Any]) -> NDArray[Any]:
+    """Return counters and masks as finite floats. An infinite mask would make its update NaN."""
+    if tensor.dtype.kind in "biu":
+        return tensor.astype(np.float64)
+    if tensor.dtype.kind == "f" and is_additive_mask(tensor):
+        return np.nan_to_num(tensor.astype(np.float32))
+    return tensor
 
 
 def _convert_weights(weights: NDArray[Any], *, source: str) -> Values:

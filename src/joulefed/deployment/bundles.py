@@ -210,7 +210,7 @@ class Deployment:
             "name": address.name,
             "data_directory": path.parent / "data",
             "listen_host": None,
-            "model": replace(self.specification.model, initial_weights=None),
+            "model": replace(self.specification.model, initial_weights=None, tensor_kinds=None),
         }
         self.authority.issue_certificate(path.parent, Role.REPLICA, address.name, host=address.host)
         write_systemd_unit(path.parent, Role.REPLICA)
@@ -252,7 +252,7 @@ class Deployment:
         if path.exists():
             fields = msgspec.structs.asdict(load_config(path, GatewayConfig))
         else:
-            model = replace(self.specification.model, initial_weights=None)
+            model = replace(self.specification.model, initial_weights=None, tensor_kinds=None)
             fields = self._get_client_fields(directory) | {
                 "data_directory": directory / "data",
                 "model": model,

@@ -25,6 +25,7 @@ from joulefed.protocol.outcomes import (
     RoundPhase,
 )
 from joulefed.protocol.settings import ModelLayout, PrecisionBits
+from joulefed.protocol.tensors import Tensor
 
 MIN_PROTOCOL_VERSION = 3  # Release 0.4.0.
 PROTOCOL_VERSION = 4
@@ -262,6 +263,7 @@ class Connect(Message, frozen=True):
 class Connected(Message, frozen=True):
     connection_number: int
     status: RoundStatus
+    tensors: tuple[Tensor, ...] = ()  # In the model's order. Empty if it is one array of gradients.
 
 
 class Declare(Message, frozen=True):
@@ -361,6 +363,7 @@ class Batch(Message, frozen=True):
     sums: bytes  # float32 (k, block_size): sum of weight * update.
     precision_bits: PrecisionBits = 32  # Below 32, `sums` has all three arrays (learning/block_sums.py).
     noise_std: NonNegative = 0.0  # Of the Gaussian noise in each value of the mean (learning/noise.py).
+    buffers: bytes = b""  # Below 32 bits: the sums of statistics and counters (learning/buffer_coding.py).
 
 
 class Accepted(Message, frozen=True):
@@ -421,13 +424,18 @@ class FetchModel(Message, frozen=True):
     max_bytes: Annotated[int, Meta(ge=1, le=MAX_FETCH_BYTES)] | None = None
     # Real seconds for which the reply may wait for the end of the open round whose base is `min_version`.
     hold_s: Annotated[float, Meta(ge=0, le=MAX_WATCH_TIMEOUT_S)] = 0.0
+    accepts_chunks: bool = False  # Otherwise the reply has values instead of a `Step` with `block_count`.
 
 
 class Step(Row, frozen=True):
     """What one version added to some blocks of its predecessor."""
 
     precision_bits: int
-    data: bytes  # As `encode_rounded` returns them.
+    data: bytes  # As `encode_rounded` returns them or, at 1 bit, `encode_dithered`.
+    # A chunk covers these blocks of the model. Without `block_count`, a step covers the blocks of its reply.
+    first_block: Count = 0
+    block_count: Count = 0
+    buffers: bytes = b""  # As `encode_buffers` returns them.
 
 
 class ModelBlocks(Message, frozen=True):

@@ -1,17 +1,22 @@
 """Round and model settings."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Final, Literal
 
 import msgspec
 from msgspec import Meta
 
 from joulefed.protocol.fields import MAX_QUANTITY, Count, NonNegative, Positive, PositiveCount
 from joulefed.protocol.outcomes import PolicyName
+from joulefed.protocol.tensors import TensorKind
 
 MAX_PARAMETER_COUNT = 2**22
 CLOSE_FRACTION = 0.95  # Of the deadline.
 MAX_DERIVED_NOISE_STD = 0.1
 PrecisionBits = Literal[32, 8, 4]
+DITHERED_BITS: Final = (
+    1  # Applies to dense arrays. A round at this precision rounds the others to SLICED_BITS.
+)
+SLICED_BITS: Final = 4
 RoundDuration = Annotated[float, Meta(ge=0.001, le=MAX_QUANTITY)]  # The planner divides by it.
 
 
@@ -84,6 +89,8 @@ class ModelSettings(Settings, frozen=True, kw_only=True):
     initial_weights: str | None = None  # Path of a .safetensors or .npz file.
     # The named tensors of that file, for `model export`. The coordinator records them with version 0.
     tensor_shapes: dict[str, tuple[Count, ...]] | None = None
+    # In a file, overrides of the inferred kinds. The coordinator records those of all tensors but gradients.
+    tensor_kinds: dict[str, TensorKind] | None = None
 
     def __post_init__(self) -> None:
         if self.parameter_count % self.block_size:

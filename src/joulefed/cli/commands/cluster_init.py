@@ -1,5 +1,6 @@
 """`joulefed cluster init`."""
 
+from collections import Counter
 from pathlib import Path
 from typing import Annotated
 
@@ -16,7 +17,8 @@ from joulefed.deployment.specification import (
     parse_replica_address,
 )
 from joulefed.errors import InputError
-from joulefed.modelfile import count_named_parameters, create_initial_weights
+from joulefed.modelfile import count_named_parameters, create_initial_weights, read_tensor_kinds
+from joulefed.protocol.tensors import TensorKind
 
 
 def run_command(
@@ -40,6 +42,10 @@ def run_command(
     ] = None,
     block_size: Annotated[int | None, typer.Option(help="Parameters per block. Default: 256.")] = None,
     initial_weights: Annotated[Path | None, typer.Option(help="A .safetensors or .npz file.")] = None,
+    tensor_kinds: Annotated[
+        list[str] | None,
+        typer.Option("--tensor-kind", help=f"NAME=KIND, one of {', '.join(TensorKind)}. Default: inferred."),
+    ] = None,
     precision_bits: Annotated[
         int | None, typer.Option(help="32, 8 or 4 per parameter sent. Default: 4.")
     ] = None,
@@ -69,10 +75,12 @@ def run_command(
             parameter_count=parameter_count,
             block_size=block_size,
             initial_weights=initial_weights,
+            tensor_kinds=dict(map(_parse_tensor_kind, tensor_kinds)) if tensor_kinds else None,
         ),
     }
     specification = convert_fields(fields, ClusterSpecification)
     create_initial_weights(specification.model)  # Refuses a bad trainer or file before anything is written.
+    buffer_kinds = read_tensor_kinds(specification.model)
     deployment = Deployment.create(directory, specification)
     paths = {item.name: deployment.get_replica_config_path(item.name) for item in specification.replicas}
     operator_path, partition_count = deployment.get_client_config_path(), specification.partition_count
@@ -84,7 +92,17 @@ def run_command(
         for item in specification.replicas
     ]
     print_table(("replica", "host", "ports", "configuration"), rows)
+    if buffer_kinds:
+        counts = ", ".join(f"{count} {kind}" for kind, count in Counter(buffer_kinds.values()).items())
+        print(f"\nTensors that are not gradients: {counts}.")
     print(f"\nThe operator's configuration is {operator_path}.")
     print(
         "Copy each replica's bundle to its machine; there, run `cluster bootstrap`, then `coordinator run`."
     )
+
+
+def _parse_tensor_kind(text: str) -> tuple[str, TensorKind]:
+    name, _, kind = text.rpartition("=")
+    if not name or kind not in tuple(TensorKind):
+        raise InputError(f"--tensor-kind {text!r} is not NAME=KIND with one of {', '.join(TensorKind)}")
+    return name, TensorKind(kind)

@@ -13,6 +13,7 @@ from joulefed.coordinator.log.formats import GatewayEntry, SensorEntry
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import MAX_SILENCE_S, Registry, build_profile_rows
 from joulefed.coordinator.state.reports import build_report_rows, get_report_order
+from joulefed.learning.tensors import get_model_table
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import (
     MAX_GATEWAYS_PER_FARM,
@@ -120,7 +121,7 @@ class Declarations:
             protocol_version=request.protocol_version,
         )
         self.gateways[sender.farm_id, sender.name] = entry
-        return Connected(entry.connection_number, self._status)
+        return Connected(entry.connection_number, self._status, tensors=get_model_table(self._model).tensors)
 
     def declare_gateway(self, sender: Identity, request: Declare) -> Declared | Rejected:
         entry = self._find_entry(sender)

@@ -28,7 +28,7 @@ from joulefed.coordinator.state.rounds import build_initial_round
 from joulefed.coordinator.worker.views import RETRY_INTERVAL_S
 from joulefed.errors import InputError, UnavailableError
 from joulefed.membership_cache import MembershipCache
-from joulefed.modelfile import create_initial_weights, read_tensor_shapes
+from joulefed.modelfile import create_initial_weights, read_tensor_kinds, read_tensor_shapes
 from joulefed.protocol.membership import Membership
 from joulefed.protocol.operator import RoundKind, RoundSummary
 from joulefed.protocol.outcomes import RoundPhase
@@ -76,7 +76,11 @@ async def _store_initial_round(config: ReplicaConfig, blobs: ReplicatedBlobStore
     entry = build_initial_round(config.round, model_ref, record_ref, summary.opened_unix_s)
     control = Control(
         partition_count=config.partition_count,
-        model=replace(config.model, tensor_shapes=read_tensor_shapes(config.model)),
+        model=replace(
+            config.model,
+            tensor_shapes=read_tensor_shapes(config.model),
+            tensor_kinds=read_tensor_kinds(config.model),
+        ),
         settings=config.round,
         is_paused=config.start_paused,
     )

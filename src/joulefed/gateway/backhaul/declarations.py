@@ -11,6 +11,7 @@ from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.hooks import Backhaul
 from joulefed.gateway.store.farm_store import LabelKeyState
 from joulefed.learning.labels import LabelKey
+from joulefed.learning.tensors import get_table
 from joulefed.protocol.messages import (
     PROTOCOL_VERSION,
     Connect,
@@ -78,6 +79,7 @@ class Declarer:
         """Declare the profile now and after every change, forever."""
         while True:
             connected = await self._open_connection()
+            self._rounds.tensors = get_table(self._connect_request.layout, connected.tensors)
             try:
                 await self._declare_on_connection(connected.connection_number)
             except RequestRejectedError as error:

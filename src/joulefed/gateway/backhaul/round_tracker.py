@@ -7,6 +7,7 @@ from joulefed.clock import Clock
 from joulefed.gateway.change_signal import ChangeSignal
 from joulefed.gateway.hooks import Backhaul
 from joulefed.gateway.round.core import RoundCore
+from joulefed.learning.tensors import TensorTable
 from joulefed.protocol.messages import (
     MAX_WATCH_TIMEOUT_S,
     PROTOCOL_VERSION,
@@ -21,6 +22,8 @@ BACKHAUL_TIMEOUT_S = 15.0  # Real seconds until sensors are sent to other gatewa
 
 
 class RoundTracker:
+    tensors: TensorTable  # From the coordinator's answer to `Connect`, which precedes every job.
+
     def __init__(self, backhaul: Backhaul, clock: Clock, gateway_id: str, profile: GatewayProfile) -> None:
         self.core = RoundCore(gateway_id, profile, BACKHAUL_TIMEOUT_S * clock.time_scale)
         self.changes = ChangeSignal()  # Of the status and of the cached model.
