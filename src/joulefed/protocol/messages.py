@@ -15,6 +15,7 @@ import msgspec
 from msgspec import Meta
 
 from joulefed.protocol.fields import MAX_QUANTITY, Count, Counter, Name, NonNegative, Positive, PositiveCount
+from joulefed.protocol.hyperparameters import Hyperparameters
 from joulefed.protocol.outcomes import (
     DecisionReason,
     ErrorCode,
@@ -26,6 +27,7 @@ from joulefed.protocol.outcomes import (
 )
 from joulefed.protocol.settings import ModelLayout, PrecisionBits
 from joulefed.protocol.tensors import Tensor
+from joulefed.protocol.training import Validation
 
 MIN_PROTOCOL_VERSION = 3  # Release 0.4.0.
 PROTOCOL_VERSION = 4
@@ -281,6 +283,7 @@ class Declare(Message, frozen=True):
     replaced_key_id: Counter | None = None  # That of the farm's previous key, if the farm has lost it.
     health: GatewayHealth | None = None
     is_label_key_new: bool = False  # The gateway has created the key, and no cluster has accepted it.
+    validation: Validation | None = None  # Without it, the gateway's previous one stays.
 
 
 class Declared(Message, frozen=True):
@@ -399,11 +402,26 @@ class WatchRound(Message, frozen=True):
             )
 
 
+class VersionCopy(Row, frozen=True):
+    """The newest version has the weights of an older one, which a gateway may have kept."""
+
+    version: int
+    version_id: int
+    source_version: int
+
+
 class ModelTerms(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """What a gateway must know about one model in a round. Every gateway gets it in every round."""
 
     name: str = "default"
     noise_std: float | None = None  # The setting `round.noise_std`.
+    hyperparameters: Hyperparameters | None = None
+    # These three are those of `protocol.training.TrainingState`.
+    best_version: int | None = None
+    pinned_version: int | None = None
+    rollback_version: int = 0
+    copy: VersionCopy | None = None
+    scoring_modulus: PositiveCount = 1  # A farm scores versions if this divides the CRC-32 of its id.
 
 
 class RoundChanged(Message, frozen=True):
@@ -425,6 +443,7 @@ class FetchModel(Message, frozen=True):
     # Real seconds for which the reply may wait for the end of the open round whose base is `min_version`.
     hold_s: Annotated[float, Meta(ge=0, le=MAX_WATCH_TIMEOUT_S)] = 0.0
     accepts_chunks: bool = False  # Otherwise the reply has values instead of a `Step` with `block_count`.
+    version: Counter | None = None  # The best or the pinned one, instead of the newest.
 
 
 class Step(Row, frozen=True):

@@ -11,6 +11,7 @@ from joulefed.protocol.membership import MAX_PORT, REPLICA_NAME_PATTERN, MemberS
 from joulefed.protocol.outcomes import LabelPolicy, RoundPhase
 from joulefed.protocol.quality import Quality
 from joulefed.protocol.settings import ModelSettings, RoundSettings
+from joulefed.protocol.training import TrainingState, VersionScore
 
 MAX_ROUNDS_PER_PAGE = 1000
 MAX_LISTED_BATTERY_COUNT = 50_000
@@ -88,6 +89,7 @@ class VersionChoice(Parameters, frozen=True):
 
 class Rollback(VersionChoice, frozen=True):
     newest_version: Counter  # The version to replace, which makes a retry or a delayed copy harmless.
+    is_pinned: bool = False  # Forecasts then stay on the republished version.
 
 
 class Revocation(Parameters, frozen=True):
@@ -148,6 +150,7 @@ class RoundKind(StrEnum):
     INITIAL = "initial"
     TRAINING = "training"
     ROLLBACK = "rollback"
+    REVERT = "revert"  # The leader's return to the best validated weights.
     RESTORE = "restore"
     CLEANUP = "cleanup"  # Removes the plot and farm blocks of release 0.1.0.
 
@@ -176,10 +179,11 @@ class RoundSummary(Result, frozen=True, kw_only=True):
     publish_delay_s: float | None = None
     is_deadline_missed: bool = False
     abandon_reason: AbandonReason | None = None
-    source_version: int | None = None  # The version that a rollback or a restore republished.
+    source_version: int | None = None  # The version that a rollback, a revert or a restore republished.
     has_cleared_blocks: bool = False  # Only block 0 of `source_version` was republished.
     farm_count: int = 0  # The farms that had connected, which sets each one's largest share of the weight.
     quality: Quality | None = None  # As known when the round opened.
+    validation: VersionScore | None = None  # Of a published `version`. Later records store it.
 
 
 class RoundHistory(Result, frozen=True):
@@ -280,6 +284,7 @@ class ClusterStatus(Result, frozen=True, kw_only=True):
     warning: str | None = None  # Why the open round is likely to be abandoned.
     command_count: int = 0  # What the next command states in `COMMAND_COUNT_HEADER`.
     rollback_version: int | None = None  # Only in the reply to a rollback: the version that it published.
+    training: TrainingState = TrainingState()
 
 
 class Health(Result, frozen=True):

@@ -4,6 +4,8 @@ from enum import StrEnum
 
 import msgspec
 
+from joulefed.protocol.training import ValidationFigures
+
 MAX_LISTED_OUTLIER_COUNT = 20
 
 
@@ -48,3 +50,4 @@ class GatewayFigures(msgspec.Struct, frozen=True):
     names: list[tuple[str, str]]  # (farm_id, gateway_id)
     rows: bytes  # One `coordinator.state.quality.FIGURES_DTYPE` per name.
     has_randomized_labels: bool = False  # At any gateway with scores.
+    validation: ValidationFigures = ValidationFigures()
