@@ -180,7 +180,7 @@ def test_lying_farm_gets_no_more_than_its_share(policy, partition_count):
 
 
 def test_first_round_expects_further_farms_for_a_window_after_a_late_start():
-    arrivals = Arrivals(Ledger(), Statistics(), salt=0)
+    arrivals = Arrivals(Ledger(), Statistics(), salt=0, is_active=np.ones(0, bool))
     arrivals.table.ensure_rows(40)
     arrivals.record_check_ins(np.arange(40), np.full(40, 15.0))
     assert arrivals.may_lack_farms(37.0)

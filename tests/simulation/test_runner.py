@@ -9,6 +9,7 @@ from joulefed.protocol.sensor_timing import INITIAL_LATENCY_S, choose_poll_time
 from joulefed.simulation.reporting.measures import Outcome
 from joulefed.simulation.virtual.backhaul import CHECK_IN_BYTES, DECISION_BYTES, MEMBER_BYTES, VirtualBackhaul
 from joulefed.simulation.virtual.energy_meter import EnergyMeter
+from joulefed.simulation.virtual.hand_overs import BookedQueues
 from joulefed.simulation.virtual.outboxes import Outboxes
 from joulefed.simulation.virtual.partition import VirtualPartition
 from joulefed.simulation.virtual.runner import Simulation
@@ -153,7 +154,7 @@ def test_check_ins_batches_and_fetches_share_the_link():
 
 def test_held_updates_and_those_that_wait_for_a_slot_are_summed():
     world = build_world(EXACT_WORLD, "sensor.slice_bytes = 2097152\ngateway.backhaul_bps = 1e6")
-    outboxes, batches = Outboxes(world, VirtualBackhaul(world)), []
+    outboxes, batches = Outboxes(world, VirtualBackhaul(world), BookedQueues(world), 570.0), []
     for sensor, hold_until_s in enumerate([30.0, 0.0, 0.0, 0.0]):
         outboxes.set_holds(np.array([0]), np.array([hold_until_s]))
         outboxes.add_updates(np.array([sensor]), np.array([0]))

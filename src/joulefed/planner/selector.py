@@ -13,6 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from joulefed.planner.arrays import build_records, match_keys, overwrite_records, rank_within_groups
+from joulefed.planner.cohorts import count_supply
 from joulefed.planner.estimates.contacts import record_relays
 from joulefed.planner.estimates.history import CYCLE_ROUND_COUNT, History
 from joulefed.planner.estimates.round_state import RoundState
@@ -22,7 +23,7 @@ from joulefed.planner.ledger.tables import JobPhase
 from joulefed.planner.next_quorum import add_returning_sensors, forecast_next_round
 from joulefed.planner.policies import quotas
 from joulefed.planner.selection.admission import Admission
-from joulefed.planner.selection.fairness import choose_overdue_sensors
+from joulefed.planner.selection.fairness import choose_overdue_farms, choose_overdue_sensors
 from joulefed.planner.selection.options import Options
 from joulefed.planner.selection.snapshot import Snapshot
 from joulefed.planner.selection.tally import Tally
@@ -78,11 +79,13 @@ class Selector:
             finish_at_s=np.inf,
         )
         if state:
+            if ledger.spec:
+                state.record_senders(senders)
             state.arrivals.record_check_ins(sensors, ledger.reports.woke_at_s[sensors] - state.opened_at_s)
             if ledger.spec is None:
                 add_returning_sensors(state, sensors, now_s)
         if not (state and ledger.spec and is_open):
-            return Plan(decisions[:0], decisions)
+            return Plan(decisions[:0], decisions, called=self._call_overdue_gateways(senders))
 
         snapshot = self._get_snapshot(state, now_s, senders, len(sensors))
         snapshot.queues.free_slot_counts = ledger.gateways.count_free_slots()
@@ -106,10 +109,30 @@ class Selector:
             plan = plan._replace(
                 cancelled=np.append(plan.cancelled, held[ledger.charges.resolver[held] >= 0])
             )
+        if snapshot.terms and len(holds := snapshot.terms.build_holds(senders)):
+            state.contacts.table.hold_until_s[holds["gateway"]] = holds["hold_until_s"]
+            plan = plan._replace(holds=holds)
         repeat_jobs(ledger, decisions, now_s)
         return plan
 
+    def _call_overdue_gateways(self, senders: Indexes) -> Indexes:
+        """Return those of `senders` that must take part in the next round."""
+        if self._state is None:
+            return senders[:0]
+        overdue_farms = self._state.is_farm_overdue.nonzero()[0]
+        called = senders[np.isin(self.ledger.gateways.farm[senders], overdue_farms)]
+        self._history.gateways.called_round_number[called] = self.ledger.round_number + 1
+        return called
+
     def get_partition_forecast(self, now_s: float) -> PartitionForecast:
+        gateway_count, job_count = count_supply(self.ledger)
+        return replace(
+            self._forecast_round(now_s),
+            rotating_gateway_count=gateway_count,
+            supply_count=job_count * self._history.statistics.able_fraction,
+        )
+
+    def _forecast_round(self, now_s: float) -> PartitionForecast:
         ledger, statistics, state = self.ledger, self._history.statistics, self.follow_ledger(now_s)
         if state and ledger.spec:
             if not ((snapshot := self._snapshot) and snapshot.awaits_reports(now_s)):
@@ -142,6 +165,10 @@ class Selector:
             statistics.scarce_round_number = ledger.round_number
         if is_published:
             statistics.close_delay_s = float(state.get_elapsed_time(now_s))
+        if tally.able_fraction is not None:
+            statistics.able_fraction = tally.able_fraction
+        if state.spec.cohort:
+            state.is_farm_overdue = choose_overdue_farms(state)
         tally.progress.learn_round(is_published, now_s)
         state.predictor.learn_links()
         statistics.reachable_count, statistics.sustainable_count = None, 0.0

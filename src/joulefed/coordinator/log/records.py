@@ -11,9 +11,10 @@ from typing import Any, TypeVar
 import msgspec
 
 from joulefed.errors import JoulefedError
-from joulefed.planner.types import PartitionForecast
+from joulefed.planner.types import PartitionForecast, RoundSpec
 from joulefed.protocol.compatibility import decode_tolerantly
 from joulefed.protocol.membership import Membership
+from joulefed.protocol.messages import Cohort
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 from joulefed.storage.metadata import EPOCH_KEY, Snapshot, parse_membership
@@ -79,6 +80,7 @@ class RoundEntry(Stored, frozen=True, kw_only=True):
     # Gateways of release 0.1.0 that trained since the last cleanup; None in the data of that release.
     outdated_gateway_count: int | None = None
     cleanup_round_id: int = 0  # Versions of earlier rounds may have plot and farm blocks.
+    cohort: Cohort | None = None
 
     @property
     def has_ended(self) -> bool:
@@ -87,6 +89,9 @@ class RoundEntry(Stored, frozen=True, kw_only=True):
     @property
     def close_by_s(self) -> float:
         return self.opened_at_s + self.settings.close_after_s
+
+    def build_spec(self) -> RoundSpec:
+        return RoundSpec(self.round_id, self.opened_at_s, self.quorum, self.settings, self.cohort)
 
 
 class LogMark(msgspec.Struct, frozen=True, array_like=True):

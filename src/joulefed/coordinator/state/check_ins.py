@@ -219,7 +219,9 @@ def _build_replies(
     cancelled = plan.cancelled.take(ledger.jobs.holder[plan.cancelled].argsort(kind="stable"))
     cancelled_slices = _find_slices(ledger.jobs.holder[cancelled])
     terms, holds_s = _build_terms(plan.terms, now_s), _find_holds(plan.assignments, now_s)
-    holds_s |= _find_holds(plan.terms, now_s)
+    holds_s |= _find_holds(plan.terms, now_s) | _find_holds(plan.holds, now_s)
+    gaps_s = dict(zip(plan.holds["gateway"].tolist(), plan.holds["gap_s"].tolist(), strict=True))
+    called = set(plan.called.tolist())
     report_numbers, sensor_ids = ledger.gateways.report_number.copy(), partition.registry.sensor_ids
 
     def build_reply(request: ResolvedCheckIns, bounds: tuple[int, int]) -> Decisions:
@@ -237,6 +239,8 @@ def _build_replies(
             tuple(list_offers(offer_slices[holder])) if holder in offer_slices else (),
             tuple(map(sensor_ids.__getitem__, sensors)),
             job_terms,
+            gaps_s.get(gateway, 0.0),
+            gateway in called,
         )
 
     ends = accumulate((request.check_in_count for request in requests), initial=0)

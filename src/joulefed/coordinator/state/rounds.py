@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from joulefed.coordinator.log.records import Counts, RoundEntry, View
 from joulefed.coordinator.state.explanations import find_round_warning
+from joulefed.planner.cohorts import choose_cohort
 from joulefed.planner.quorum import choose_quorum
 from joulefed.protocol.messages import RoundStatus
 from joulefed.protocol.operator import AbandonReason, ClusterStatus, RoundKind, RoundSummary
@@ -101,11 +102,14 @@ def open_round(view: View, now_s: float, unix_s: float, time_scale: float = 1.0)
     is_on_schedule = now_s - scheduled_at_s <= MAX_LATENESS_FRACTION * settings.period_s
     # A split starts without estimates, so the other partitions' forecasts then cover only some farms.
     is_splitting = len({head.position.split_count for head in view.heads}) > 1
+    forecasts = [head.forecast for head in view.heads]
+    previous_delay_s = view.round.closed_at_s - view.round.opened_at_s
     return replace(
         view.round,
         round_id=view.round.round_id + 1,
         phase=RoundPhase.OPEN,
-        quorum=choose_quorum(settings, [] if is_splitting else [head.forecast for head in view.heads]),
+        quorum=choose_quorum(settings, [] if is_splitting else forecasts),
+        cohort=choose_cohort(settings, forecasts, view.round.cohort, previous_delay_s),
         settings=settings,
         opened_at_s=max(now_s, scheduled_at_s),
         opened_unix_s=unix_s + max(scheduled_at_s - now_s, 0.0) / time_scale,
@@ -167,6 +171,7 @@ def build_round_status(view: View, now_s: float) -> RoundStatus:
         max_weight=entry.settings.max_weight,
         is_paused=view.control.is_paused,
         opening_after_s=max(entry.opened_at_s - now_s, 0.0),
+        cohort=entry.cohort if entry.phase is RoundPhase.OPEN else None,
     )
 
 

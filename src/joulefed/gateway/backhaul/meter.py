@@ -9,6 +9,9 @@ from joulefed.protocol.messages import Batch, CheckIns, Reply, Request
 
 SAMPLE_COUNT = 128
 MIN_BATCH_COUNT = 12
+# A gateway whose batches have this size sends few, and each is a better sample.
+LARGE_BATCH_BYTES = 2**14
+MIN_LARGE_BATCH_COUNT = 3
 MIN_JITTER_S = 0.01
 MIN_TRANSFER_TO_JITTER_RATIO = 4  # It bounds the rate's error to about a quarter.
 
@@ -34,10 +37,12 @@ class MeteredBackhaul:
 
     def estimate_link(self) -> tuple[float | None, float] | None:
         """Return the uplink's bits per second, or None if the batches are too small, and the round trip."""
-        if len(self._batches) < MIN_BATCH_COUNT or not self._report_latencies_s:
+        large_count = sum(size >= LARGE_BATCH_BYTES for size, _ in self._batches)
+        has_samples = len(self._batches) >= MIN_BATCH_COUNT or large_count >= MIN_LARGE_BATCH_COUNT
+        if not (has_samples and self._report_latencies_s):
             return None
         round_trip_s = statistics.median(self._report_latencies_s)  # With the wait for a commit.
-        largest = sorted(self._batches)[3 * len(self._batches) // 4 :]
+        largest = sorted(self._batches)[-max(len(self._batches) // 4, large_count) :]
         # A busy coordinator or an outage only ever slows a sample, so the fastest one counts.
         size, latency_s = min(largest, key=lambda batch: (batch[1] - round_trip_s) / max(batch[0], 1))
         # Its own round trip may have been as short as the shortest report's.

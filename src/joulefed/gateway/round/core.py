@@ -6,6 +6,9 @@ hands its offer over in the first reply, or releases it. It needs no backhaul fo
 job. Check-ins, hand-overs, releases and losses collect until the terms ask for the next report, whose reply
 repairs the plan. Without terms, as in a first round, every check-in is relayed at once.
 
+A gateway outside the round's cohort is on *standby* (protocol/cohorts.py). It collects the check-ins, and has
+its sensors poll at its time to join. Any report in an open round ends the standby.
+
 A release frees the offer's charge on the battery, so a released offer must never run. Three rules ensure it:
 
 - Offers live only in memory, so no disk can bring one back.
@@ -37,7 +40,8 @@ from joulefed.gateway.round.hand_over import (
 )
 from joulefed.gateway.round.relay import CheckInRelay, Exchange
 from joulefed.gateway.round.status import RoundView
-from joulefed.gateway.round.waiting_updates import WaitingUpdates, has_free_slot
+from joulefed.gateway.round.waiting_updates import BatchSchedule, WaitingUpdates, has_free_slot
+from joulefed.protocol import cohorts
 from joulefed.protocol.decision_reasons import UNREGISTERED_DECISION
 from joulefed.protocol.messages import (
     MAX_ITEMS_PER_REQUEST,
@@ -53,7 +57,6 @@ from joulefed.protocol.messages import (
     RoundStatus,
 )
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
-from joulefed.protocol.settings import CLOSE_FRACTION
 
 IDLE_REPORT_INTERVAL_S = 10.0  # Between rounds. It also keeps the last report out of the way of the fetch.
 MAX_UNAFFORDABLE_COUNT = 3  # After this many offers in a row, the gateway is running out of work.
@@ -77,10 +80,11 @@ class _RoundPlan:
     """What the gateway holds for the open round. It is empty between rounds."""
 
     queues: JobQueues
+    batches: BatchSchedule
     offers: dict[str, Offer] = field(default_factory=dict)
     assigned_ids: set[str] = field(default_factory=set)  # Sensors with a hand-over or a job in a decision.
     terms: TimedTerms | None = None
-    hold_until_s: float = -math.inf
+    is_on_standby: bool = False
     unaffordable_count: int = 0  # In a row.
     needs_repair: bool = False
     is_version_requested: bool = False
@@ -89,14 +93,16 @@ class _RoundPlan:
 class RoundCore:
     """The daemon, the load generator and the fault tests all drive this class."""
 
-    def __init__(self, gateway_id: str, profile: GatewayProfile, timeout_s: float) -> None:
+    def __init__(self, gateway_id: str, profile: GatewayProfile, timeout_s: float, farm_id: str = "") -> None:
         """Sensors are sent to other gateways once the coordinator has been silent for `timeout_s`."""
         self.view = RoundView()
         self.profile = profile  # A lower capacity applies to the offers that are still held.
         self._gateway_id = gateway_id
         self._timeout_s = timeout_s
+        self._position = cohorts.compute_farm_position(farm_id)
+        self._called_round_id = -1
         self._relay = CheckInRelay(self.view, timeout_s)
-        self._plan = _RoundPlan(JobQueues(profile))
+        self._plan = self._create_plan()
         self._updates = WaitingUpdates()
         self._sealed_at_s = -math.inf
         self._reserve_j = 0.0
@@ -129,9 +135,16 @@ class RoundCore:
             return
         self._releases |= {Release(previous.round_id, sensor_id): None for sensor_id in self._plan.offers}
         self._release_undelivered_jobs(previous.round_id, sorted(self._plan.assigned_ids))
-        self._plan = _RoundPlan(JobQueues(self.profile))
-        self._report_at_s = -math.inf if is_open else now_s + IDLE_REPORT_INTERVAL_S
-        self._report_by_s = now_s if is_open else math.inf
+        was_on_standby = self._plan.is_on_standby
+        self._plan = self._create_plan()
+        if is_open:
+            self._schedule_first_report(now_s)
+            return
+        delay_s = IDLE_REPORT_INTERVAL_S
+        if was_on_standby:
+            delay_s = cohorts.compute_report_delays(self._position, status.next_round_after_s).item()
+        self._report_at_s = now_s + delay_s
+        self._report_by_s = math.inf
 
     def answer_check_in(self, report: CheckIn, now_s: float) -> Decision:
         """Return the answer for round `view.status.round_id`, or raise UnavailableError."""
@@ -169,6 +182,7 @@ class RoundCore:
     def record_lost_job(self, round_id: int, sensor_id: str, now_s: float) -> None:
         if self.view.is_open(round_id, now_s):
             self._plan.queues.record_upload(sensor_id, is_complete=False)
+            self._plan.batches.record_result(sensor_id)
             self._lost_jobs[LostJob(round_id, sensor_id)] = None
 
     def get_report_time(self) -> float:
@@ -187,7 +201,7 @@ class RoundCore:
             return None
         self._is_report_in_flight, self._sent_at_s, self._report_by_s = True, now_s, math.inf
         self._silent_since_s = min(self._silent_since_s, now_s)
-        self._plan.needs_repair = False
+        self._plan.needs_repair = self._plan.is_on_standby = False
         if timed := self._plan.terms:  # Until the reply says otherwise, expect the same interval again.
             self._report_at_s = now_s + max(self._report_at_s - max(timed.origin_s, self.view.opens_at_s), 0)
         return CheckIns(
@@ -207,6 +221,8 @@ class RoundCore:
         self._is_report_in_flight, self._silent_since_s = False, math.inf
         self._sequence += 1
         self._reserve_j = reply.reserve_j or 0.0
+        if reply.is_called:
+            self._called_round_id = reply.status.round_id + 1
         self.record_status(reply.status, now_s)
         assigned_ids = self._relay.record_decisions(reply, self._sent_at_s, now_s)
         if self.view.is_open(reply.status.round_id, now_s):
@@ -228,6 +244,7 @@ class RoundCore:
     def record_update(self, round_id: int, base_version: int, sensor_id: str, blocks: bytes = b"") -> None:
         """An update of `blocks` awaits a batch. Without `blocks`, as after a refusal, it is due at once."""
         self._updates.add_update(round_id, base_version, sensor_id, blocks)
+        self._plan.batches.record_result(sensor_id)
         if len(self._updates) == len(self._relay.profiles):  # No other sensor's update can join them.
             self._updates.may_wait = False
 
@@ -235,24 +252,44 @@ class RoundCore:
         """Return when to sum the waiting updates, given the sizes of the unanswered batches."""
         if not self._updates or not has_free_slot(in_flight_bytes):
             return math.inf
-        due_s = self._plan.hold_until_s if self._updates.may_wait else -math.inf
+        due_s = self._plan.batches.get_due_time(self._updates.may_wait)
         return max(due_s, self._sealed_at_s + self.view.status.batch_interval_s)
 
     def take_update_groups(self, now_s: float) -> Iterator[tuple[int, int, list[str]]]:
         """Remove the waiting updates, and return the (round_id, base_version, sensor_ids) of each batch."""
         self._sealed_at_s = now_s
+        self._plan.batches.record_batch(now_s, self.view.close_at_s)
         return self._updates.take_groups()
 
     def get_fetch_time(self) -> float:
         plan = self._plan
-        if plan.terms is None or plan.is_version_requested:
+        if plan.is_version_requested:
             return math.inf
-        return max(plan.hold_until_s - FETCH_LEAD_S, self.view.opens_at_s)
+        if plan.is_on_standby:
+            return self.view.opens_at_s + cohorts.STANDBY_FETCH_SPREAD_S * self._position
+        if plan.terms is None and not plan.batches.gap_s:
+            return math.inf
+        return max(plan.batches.hold_until_s - FETCH_LEAD_S, self.view.opens_at_s)
 
     def take_fetch_hold(self, now_s: float) -> float:
         """Return how long a fetch that is sent now may wait for the round's end."""
         self._plan.is_version_requested = True
         return min(MAX_FETCH_HOLD_S, max(self.view.next_round_at_s - now_s, 0.0) / 2)
+
+    def _create_plan(self) -> _RoundPlan:
+        return _RoundPlan(JobQueues(self.profile), BatchSchedule(self.profile.job_cpu_s))
+
+    def _schedule_first_report(self, now_s: float) -> None:
+        status = self.view.status
+        # The coordinator knows the farm's position only if the gateway has declared its sensors.
+        may_stand_by = self.profile.sensor_count > 0 and status.round_id != self._called_round_id
+        if may_stand_by and status.cohort and cohorts.find_standby(status.cohort, self._position):
+            self._plan.is_on_standby = True
+            lead_s = cohorts.compute_join_leads(status.cohort, self._position).item()
+            self._report_at_s = self._report_by_s = self.view.deadline_at_s - lead_s
+        else:
+            self._report_at_s = -math.inf
+            self._report_by_s = now_s
 
     def _is_round_open(self, now_s: float) -> bool:
         return self.view.is_open(self.view.status.round_id, now_s)
@@ -265,17 +302,20 @@ class RoundCore:
     def _record_repair(self, reply: Decisions, assigned_ids: list[str]) -> None:
         plan, view = self._plan, self.view
         origin_s = view.deadline_at_s - reply.status.deadline_after_s
-        if reply.terms or assigned_ids:
-            plan.hold_until_s = origin_s + (reply.hold_s or 0.0)
+        plan.is_on_standby = False
+        plan.batches.gap_s = reply.batch_gap_s
+        if reply.terms or assigned_ids or reply.batch_gap_s:
+            plan.batches.hold_until_s = origin_s + (reply.hold_s or 0.0)
         plan.terms, self._report_at_s, self._report_by_s = None, -math.inf, math.inf
         if terms := reply.terms:
-            close_at_s = view.opens_at_s + CLOSE_FRACTION * (view.deadline_at_s - view.opens_at_s)
-            plan.terms = TimedTerms(terms, origin_s, close_at_s)
+            plan.terms = TimedTerms(terms, origin_s, view.close_at_s)
             plan.queues.success_rate = terms.success_rate
             self._report_at_s = origin_s + min(terms.report_after_s, terms.report_within_s)
             self._report_by_s = origin_s + terms.report_within_s
-        plan.assigned_ids.update(assigned_ids)
         for sensor_id in assigned_ids:
+            if reply.batch_gap_s and sensor_id not in plan.assigned_ids:  # Its poll will book it.
+                plan.batches.record_job(sensor_id, origin_s + self.profile.job_cpu_s)
+            plan.assigned_ids.add(sensor_id)
             plan.offers.pop(sensor_id, None)
             self._releases.pop(Release(view.status.round_id, sensor_id), None)
         for sensor_id in reply.cancelled_sensor_ids:
@@ -320,6 +360,8 @@ class RoundCore:
         ):
             self._release_offer(report.sensor_id)
             return None
+        if queues is plan.queues:
+            self._record_job(report.sensor_id, offer.mode, price.airtime_s, start_s)
         start_s += queues.book_job(report.sensor_id, offer.mode, price.airtime_s, start_s)
         limit_bytes = price.upload_bytes if report.missing_bytes else 0
         job = Decision(
@@ -327,6 +369,13 @@ class RoundCore:
         )
         self._record_hand_over(job, price.upload_bytes, report, now_s)
         return job
+
+    def _record_job(self, sensor_id: str, mode: Mode, airtime_s: float, start_s: float) -> None:
+        """Have a large batch wait for a job that is about to enter the queues."""
+        if self._plan.batches.gap_s:
+            train_s = self._relay.profiles[sensor_id].profile.train_s
+            finish_at_s = self._plan.queues.predict_finish(mode, airtime_s, train_s, start_s)
+            self._plan.batches.record_job(sensor_id, finish_at_s)
 
     def _record_hand_over(self, job: Decision, upload_bytes: int, report: CheckIn, now_s: float) -> None:
         offer, status = self._plan.offers.pop(report.sensor_id), self.view.status
@@ -365,6 +414,8 @@ class RoundCore:
             poll_at_s = timed.choose_first_poll_time(
                 airtime_s, relay.profiles[report.sensor_id].profile.train_s, now_s
             )
+        elif is_open and self._plan.is_on_standby:
+            poll_at_s = self._report_at_s
         if poll_at_s <= due_s:
             return self._queue_urgently(Exchange(report, now_s, due_s=due_s), now_s)
         exchange = Exchange(report, now_s, self.view.status)
@@ -425,6 +476,7 @@ class RoundCore:
             reason = _WITHHOLDING_REASONS.get(verdict, DecisionReason.LOW_ENERGY)
             return Decision(Mode.SIT_OUT, reason, budget_j=budget_j)
         if not exchange.is_job_started and job.gateway_id == self._gateway_id:
+            self._record_job(poll.sensor_id, job.mode, airtime_s, now_s)
             self._plan.queues.book_job(poll.sensor_id, job.mode, airtime_s, now_s)
         exchange.is_job_started = True
         self._delivered_round_ids[poll.sensor_id] = self.view.status.round_id

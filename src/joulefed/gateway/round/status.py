@@ -4,6 +4,7 @@ import math
 
 from joulefed.protocol.messages import RoundStatus
 from joulefed.protocol.outcomes import RoundPhase
+from joulefed.protocol.settings import CLOSE_FRACTION
 
 UNKNOWN_STATUS = RoundStatus(-1, RoundPhase.ABANDONED, 0, 0, 0.0, 0.0, 0.0, 0.0, 0.0)
 
@@ -29,6 +30,11 @@ class RoundView:
         self.opens_at_s = min(self.opens_at_s, now_s + status.opening_after_s)
         self.deadline_at_s = min(self.deadline_at_s, now_s + status.deadline_after_s)
         self.next_round_at_s = now_s + status.next_round_after_s
+
+    @property
+    def close_at_s(self) -> float:
+        """When a round that lacks its quorum closes."""
+        return self.opens_at_s + CLOSE_FRACTION * (self.deadline_at_s - self.opens_at_s)
 
     def is_open(self, round_id: int, now_s: float) -> bool:
         status = self.status

@@ -1,5 +1,6 @@
 """When a gateway sums its waiting updates into a batch."""
 
+import math
 from collections.abc import Iterator, Sequence
 
 from joulefed.protocol.messages import MAX_ITEMS_PER_REQUEST
@@ -8,11 +9,49 @@ MAX_BATCHES_IN_FLIGHT = 4
 MAX_PIPELINED_BYTES = 2**16  # Behind a larger upload, a batch would only queue, and could not grow.
 # Past this many slices of distinct blocks, summing saves little, and the batch takes long to send.
 MAX_HELD_SLICE_COUNT = 16
+# Fractions of a job's CPU time. A large batch waits for the jobs that are predicted to end within the first
+# after its hold, and at most until the second.
+AWAITED_JOB_FRACTION = 0.25
+LATE_JOB_FRACTION = 0.5
 
 
 def has_free_slot(in_flight_bytes: Sequence[int]) -> bool:
     """Return whether another batch may follow the unanswered ones, whose sizes are `in_flight_bytes`."""
     return len(in_flight_bytes) < MAX_BATCHES_IN_FLIGHT and sum(in_flight_bytes) <= MAX_PIPELINED_BYTES
+
+
+class BatchSchedule:
+    """When the updates of one round are due, by the coordinator's newest reply."""
+
+    def __init__(self, job_cpu_s: float) -> None:
+        self.hold_until_s = -math.inf
+        self.gap_s = 0.0  # Positive if batches are large; see `Decisions.batch_gap_s`.
+        self._job_cpu_s = job_cpu_s
+        self._finish_times_s: dict[str, float] = {}  # Predicted, of the jobs that have no result yet.
+        self._not_before_s = -math.inf
+
+    def record_job(self, sensor_id: str, finish_at_s: float) -> None:
+        self._finish_times_s[sensor_id] = finish_at_s
+
+    def record_result(self, sensor_id: str) -> None:
+        self._finish_times_s.pop(sensor_id, None)
+
+    def record_batch(self, now_s: float, close_at_s: float) -> None:
+        """The next batch leaves in time for `close_at_s`, whatever the gap."""
+        if self.gap_s:
+            self._not_before_s = min(max(now_s, self.hold_until_s) + self.gap_s, (now_s + close_at_s) / 2)
+
+    def get_due_time(self, may_wait: bool) -> float:
+        if not may_wait:
+            return -math.inf
+        if not self.gap_s:
+            return self.hold_until_s
+        first_finish_s = min(self._finish_times_s.values(), default=math.inf)
+        if first_finish_s <= self.hold_until_s + AWAITED_JOB_FRACTION * self._job_cpu_s:
+            due_s = self.hold_until_s + LATE_JOB_FRACTION * self._job_cpu_s
+        else:  # A job that starts later could not join the batch.
+            due_s = self.hold_until_s - self._job_cpu_s
+        return max(due_s, self._not_before_s)
 
 
 class WaitingUpdates:

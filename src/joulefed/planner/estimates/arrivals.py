@@ -31,6 +31,7 @@ SILENT_CHECK_IN_COUNT = 7.0  # A gateway that relays none of so many expected ch
 
 class ArrivalTable(Table):
     is_known: Mask = add_column("?", False)
+    is_on_standby: Mask = add_column("?", False)  # It becomes known if its farm joins the round.
     was_present: Mask = add_column("?", False)  # In the previous round.
     wake_s: Floats = add_column("f4", np.inf)  # Of the first check-in, which may follow the round's end.
 
@@ -38,12 +39,15 @@ class ArrivalTable(Table):
 class Arrivals:
     """The first check-ins of one period. All times are seconds since the round's opening."""
 
-    def __init__(self, ledger: Ledger, statistics: Statistics, salt: int) -> None:
+    def __init__(self, ledger: Ledger, statistics: Statistics, salt: int, is_active: Mask) -> None:
+        """`is_active` is by sensor: whether its farm takes part in the round."""
         self._statistics, self._salt = statistics, salt
         self._attendance = statistics.attendance_rate
         self.table = table = ArrivalTable(ledger.sensors.row_count)
         round_count = max(math.log(MIN_RETURN_PROBABILITY, 1 - max(self._attendance, 0.5)), KNOWN_ROUND_COUNT)
         table.is_known[:] = ledger.reports.seen_round_number >= ledger.round_number - round(round_count)
+        table.is_on_standby[:] = table.is_known & ~is_active
+        table.is_known &= is_active
         table.was_present[:] = ledger.reports.seen_round_number >= ledger.round_number - 1
         self.known_count = self.missing_count = int(np.count_nonzero(table.is_known))
         self._absent_count, self.unknown_count = self.known_count * (1 - self._attendance), 0
@@ -56,6 +60,16 @@ class Arrivals:
     @property
     def arrived_count(self) -> int:
         return self.known_count - self.missing_count + self.unknown_count
+
+    def record_joins(self, is_active: Mask) -> None:
+        """Expect the sensors of the farms that have joined. `is_active` is as in the constructor."""
+        table = self.table
+        sensors = (table.is_on_standby & is_active & (table.wake_s == np.inf)).nonzero()[0]
+        table.is_on_standby[sensors] = False
+        table.is_known[sensors] = True
+        self.known_count += len(sensors)
+        self.missing_count += len(sensors)
+        self._absent_count += len(sensors) * (1 - self._attendance)
 
     def record_check_ins(self, sensors: Indexes, wake_s: Floats) -> None:
         rows = ((self.table.wake_s[sensors] == np.inf) & (wake_s < np.inf)).nonzero()[0]

@@ -28,6 +28,7 @@ MAX_RECOVERY_FRACTION = 0.1  # Of a round, which must leave time to replace jobs
 class ContactTable(Table):
     """One row per gateway: its newest report, and what the reply asked of it."""
 
+    is_active: Mask = add_column("?", False)  # Its farm takes part in the round.
     reported_at_s: Floats = add_column("f8", -np.inf)
     report_at_s: Floats = add_column("f8", -np.inf)
     report_by_s: Floats = add_column("f8", np.inf)
@@ -69,7 +70,7 @@ class Contacts:
         past.took_offers[senders] = gateways.takes_offers[senders]
         # Every gateway that takes offers answers the announcement, at about the time that the first one does.
         is_awaited = past.took_offers & ~gateways.takes_offers & (gateways.contact_at_s >= past.failed_at_s)
-        is_awaited &= table.report_by_s == np.inf
+        is_awaited &= (table.report_by_s == np.inf) & table.is_active
         table.report_at_s[is_awaited] = table.report_by_s[is_awaited] = now_s
         late = senders[table.report_by_s[senders].clip(self._opened_at_s) < now_s - self._recovery_s]
         table.retry_end_at_s[late] = now_s + min(now_s - self._opened_at_s, MAX_RETRY_DELAY_S) / 2
@@ -77,7 +78,12 @@ class Contacts:
         table.report_at_s[senders], table.report_by_s[senders] = -np.inf, np.inf
 
     def get_deferring_fraction(self) -> float:
-        return float(np.mean(self.table.report_at_s > self.table.reported_at_s))
+        return self.compute_active_fraction(self.table.report_at_s > self.table.reported_at_s)
+
+    def compute_active_fraction(self, is_included: Mask) -> float:
+        """Return the fraction of the gateways that take part for which `is_included` is true."""
+        is_included = is_included[self.table.is_active]
+        return float(is_included.mean()) if len(is_included) else 0.0
 
     def is_recovering(self, now_s: float) -> bool:
         return self._stalled_at_s <= now_s < self._recovered_at_s

@@ -12,6 +12,7 @@ CYCLE_ROUND_COUNT = 96  # A day: every sensor should have an update applied, and
 HISTORY_ROUND_COUNT = 7  # A median over this many rounds ignores an event that shows in up to three.
 DEFAULT_SUCCESS_RATE = 0.9  # The probability that a job yields an update.
 DEFAULT_ATTENDANCE = 0.99
+DEFAULT_ABLE_FRACTION = 0.8
 DEFAULT_LATENCY_S = 0.5
 # Earlier rounds count as this many jobs, so a large fleet notices a jump in loss within seconds.
 PRIOR_JOB_COUNT = 60.0
@@ -28,6 +29,7 @@ class GatewayEstimates(Table):
     latency_sample_s: Floats = add_column("f8", np.inf)  # Of the last round.
     failed_at_s: Floats = add_column("f8", -np.inf)  # It counts as down until it is heard after this time.
     took_offers: Mask = add_column("?", False)  # At its last report.
+    called_round_number: Indexes = add_column("i4", -1)  # It takes part in that round, whatever the cohort.
 
 
 class Statistics(msgspec.Struct):
@@ -42,6 +44,7 @@ class Statistics(msgspec.Struct):
     success_rate: float = 1.0  # See `Tally.success_rate`.
     offload_success_rate: float = DEFAULT_SUCCESS_RATE
     local_success_rate: float = DEFAULT_SUCCESS_RATE
+    able_fraction: float = DEFAULT_ABLE_FRACTION  # Of the last round's sensors: those that could have a job.
     scarce_round_number: int | None = None  # Of the last round that was short of energy.
     # The forecast of the next round; see next_quorum.py.
     ledger_fraction: float | None = None  # Of the known sensors, those whose budgets allow a job.

@@ -7,6 +7,7 @@ from joulefed.planner.estimates.contacts import OVERDUE_AFTER_S
 from joulefed.planner.estimates.history import DEFAULT_LATENCY_S, DEFAULT_SUCCESS_RATE, update_rate
 from joulefed.planner.estimates.queues import Queues
 from joulefed.planner.estimates.round_state import RoundState
+from joulefed.planner.estimates.transfers import Transfers
 from joulefed.planner.ledger.tables import JobPhase
 from joulefed.planner.types import Floats, Indexes, Mask
 from joulefed.protocol.outcomes import Mode
@@ -23,8 +24,10 @@ UPLOADED_SUCCESS_RATE = 0.99
 class Progress:
     """The arrays have one row per job, except `heard_at_s` and `is_live`, which are by gateway."""
 
-    def __init__(self, state: RoundState, now_s: float) -> None:
-        ledger, contacts, latency_s = state.ledger, state.contacts, state.history.gateways.latency_s
+    def __init__(self, state: RoundState, partition_count: int, now_s: float) -> None:
+        ledger, contacts = state.ledger, state.contacts
+        self.transfers = Transfers(state, partition_count, now_s)
+        latency_s = state.history.gateways.latency_s + self.transfers.upload_s + self.transfers.lead_s
         self._state, sensors = state, (ledger.jobs.phase > JobPhase.OFFERED.value).nonzero()[0]
         gateways, wake_at_s = ledger.jobs.gateway[sensors].astype(np.int64), ledger.jobs.wake_at_s[sensors]
         order = sort_within_groups(gateways, wake_at_s)
@@ -53,11 +56,17 @@ class Progress:
         rows = (~is_local & ~is_lost).nonzero()[0]
         finish_at_s[rows] = self.queues.admit_core_jobs(gateways[rows], sent_at_s[rows], np.inf)[1]
 
+        if self.transfers.is_large.any():
+            self._wait_for_next_batches(now_s)
+
         # An update is due once its gateway may no longer hold it, and missing once it is overdue.
         self.due_at_s = np.maximum(finish_at_s, (contacts.table.hold_until_s + latency_s).take(gateways))
-        held_at_s = (contacts.table.hold_until_s + 3 * latency_s).take(gateways)
+        jitter_s = 2 * state.history.gateways.latency_s
+        held_at_s = (contacts.table.hold_until_s + latency_s + jitter_s).take(gateways)
         late_at_s = finish_at_s + OVERDUE_FRACTION * (finish_at_s - wake_at_s)
-        self.overdue_at_s = np.maximum(late_at_s, held_at_s) + OVERDUE_AFTER_S
+        # An update that misses a large batch waits for the next.
+        gap_s = self.transfers.gap_s.take(gateways)
+        self.overdue_at_s = np.maximum(late_at_s, held_at_s) + gap_s + OVERDUE_AFTER_S
         self.is_due = is_due = self.overdue_at_s < contacts.get_evidence_time(now_s)
         self.heard_at_s = contacts.estimate_heard_times(now_s)
 
@@ -113,12 +122,26 @@ class Progress:
         ended_at_s = state.ledger.jobs.ended_at_s[self._sensors]
         is_sample = ended_at_s >= state.contacts.table.hold_until_s[self.gateways]
         is_sample &= self.is_accepted & ~self.is_local
+        # The lateness of a large batch shows the coordinator's queue, which the leads already cover.
+        is_sample &= ~self.transfers.is_large[self.gateways]
         counts = np.bincount(self.gateways, is_sample, table.row_count)
         errors_s = np.bincount(self.gateways[is_sample], (ended_at_s - self.due_at_s)[is_sample], len(counts))
         errors_s = np.where(counts, errors_s / counts.clip(1), (DEFAULT_LATENCY_S - table.latency_s) / 2)
         samples_s = np.clip(table.latency_s + errors_s, 0.0, state.floor_start_s / 2)
-        table.latency_s[:] = np.minimum(samples_s, table.latency_sample_s)  # One slow round is not enough.
-        table.latency_sample_s[:] = samples_s
+        rows = state.contacts.table.is_active.nonzero()[0]
+        # One slow round is not enough.
+        table.latency_s[rows] = np.minimum(samples_s, table.latency_sample_s)[rows]
+        table.latency_sample_s[rows] = samples_s[rows]
+
+    def _wait_for_next_batches(self, now_s: float) -> None:
+        """Have the new jobs of each gateway that has sent its large batch finish no sooner than its next."""
+        queues, holds_s = self.queues, self._state.contacts.table.hold_until_s
+        idle_at_s = np.full(len(holds_s), -np.inf)
+        np.maximum.at(idle_at_s, self.gateways, self.finish_at_s - queues.latency_s[self.gateways])
+        sent_at_s = idle_at_s.clip(holds_s - queues.job_cpu_s, holds_s)
+        has_sent = self.transfers.is_large & (idle_at_s > -np.inf) & (holds_s > 0) & (sent_at_s < now_s)
+        start_at_s = holds_s + self.transfers.gap_s - queues.job_cpu_s
+        np.maximum(queues.channel_free_at_s, start_at_s, out=queues.channel_free_at_s, where=has_sent)
 
     def _compute_airtimes(self) -> Floats:
         ledger, sensors, gateways = self._state.ledger, self._sensors, self.gateways

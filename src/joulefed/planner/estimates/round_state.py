@@ -3,6 +3,7 @@
 import numpy as np
 
 from joulefed.planner.arrays import hash_to_unit_interval
+from joulefed.planner.cohorts import find_active_farms
 from joulefed.planner.estimates.arrivals import Arrivals
 from joulefed.planner.estimates.contacts import Contacts
 from joulefed.planner.estimates.history import CYCLE_ROUND_COUNT, History
@@ -61,12 +62,29 @@ class RoundState:
             is_likely = self.drain_rates * settings.period_s > MIN_DRAIN_PROBABILITY
             self.safe_headroom_j = max(SHORTFALL_GRID_J[is_likely].max() - settings.reserve_j, 0.0)
         self.sensors = RoundSensors()
-        self.arrivals = Arrivals(ledger, self.statistics, self.salt)
         self.contacts = Contacts(ledger, history, spec, now_s)
+        self.arrivals = Arrivals(ledger, self.statistics, self.salt, self._find_active_sensors())
+        self.is_farm_overdue: Mask = np.zeros(0, bool)  # For the next round, once this one has closed.
         self.predictor = SensorPredictor(ledger, history, self.arrivals, spec)
         self.max_farm_size = int(np.bincount(ledger.sensors.farm).max(initial=0)) - ledger.sensors.row_count
         self.add_declared_rows()
         self.reset_availability()
+
+    def record_senders(self, senders: Indexes) -> None:
+        """A report in an open round ends its farm's standby."""
+        if not self.contacts.table.is_active[senders].all():
+            self.arrivals.record_joins(self._find_active_sensors(senders))
+
+    def _find_active_sensors(self, senders: Indexes | None = None) -> Mask:
+        """Update which gateways take part in the round, and return which sensors do."""
+        ledger, table = self.ledger, self.contacts.table
+        table.is_active |= self.history.gateways.called_round_number == ledger.round_number
+        if senders is not None:
+            table.is_active[senders] = True
+        is_farm_active = find_active_farms(ledger, self.spec.cohort, table.is_active)
+        table.is_active[:] = np.append(is_farm_active, True)[ledger.gateways.farm]
+        is_active: Mask = is_farm_active[ledger.sensors.farm]
+        return is_active
 
     def set_availability(self, is_live: Mask, slot_counts: Indexes) -> None:
         """Set what each gateway can take. If a farm's are all down, one is back when a sensor is heard."""
@@ -88,7 +106,9 @@ class RoundState:
 
     def add_declared_rows(self) -> None:
         old_count, sensor_count = self.sensors.row_count, self.ledger.sensors.row_count
+        old_gateway_count = self.contacts.table.row_count
         self.contacts.table.ensure_rows(self.ledger.gateways.row_count)
+        self.contacts.table.is_active[old_gateway_count:] = self.spec.cohort is None
         if old_count < sensor_count:
             self.arrivals.table.ensure_rows(sensor_count)
             self.sensors.ensure_rows(sensor_count)

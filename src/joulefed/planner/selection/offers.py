@@ -108,7 +108,9 @@ class OfferPlanner:
             is_missing = self._state.arrivals.table.wake_s == np.inf
             modes[is_missing & is_blocked[ledger.reports.relay] & (modes == OFFLOAD)] = 0
         local_count = self._counts[self._is_local & ~is_covered & is_holder[relays]].sum()
-        job_count = (target.quota + target.committed_count) * is_holder.mean()
+        job_count = (target.quota + target.committed_count) * self._state.contacts.compute_active_fraction(
+            is_holder
+        )
         self.lacks_offers = is_blocked | (local_count > MAX_UNCOVERED_LOCAL_FRACTION * job_count)
 
     def _build_offers(self, admission: Admission, candidates: Indexes, repriced: Indexes) -> Records:

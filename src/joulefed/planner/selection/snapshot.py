@@ -68,7 +68,7 @@ class Snapshot(Tally):
         count = np.count_nonzero((since_s < due_at_s) & (due_at_s < now_s))
         count += self.added_job_count * (now_s - since_s > 6)
         rate = state.arrivals.arrived_count / max(state.get_elapsed_time(since_s), 1.0)
-        rate *= np.mean(table.report_at_s <= table.reported_at_s) * (not self.has_window_ended)
+        rate *= (1 - state.contacts.get_deferring_fraction()) * (not self.has_window_ended)
         return float(count + rate * min(now_s - since_s, 3.0) / 4)
 
     def build_partition_forecast(self, now_s: float) -> PartitionForecast:
@@ -96,6 +96,7 @@ class Snapshot(Tally):
             tallied_counts=(self.estimate_updates(tallied_count), tallied_count),
             healthy_update_count=self.healthy_update_count,
             last_resort_count=self.last_resort_count,
+            wake_window_s=state.arrivals.window_s,
         )
 
     def _get_conditions(self, now_s: float) -> tuple[object, ...]:

@@ -39,7 +39,7 @@ class Tally:
         ledger, arrivals, heard_s = state.ledger, state.arrivals, state.get_heard_time(now_s)
         self.state, self.peers, self.now_s, self.accepted_count = state, peers, now_s, ledger.accepted_count
         state.predictor.measure_changes()
-        self.progress = progress = Progress(state, now_s)
+        self.progress = progress = Progress(state, len(peers) + 1, now_s)
         state.set_availability(progress.is_live, progress.count_open_slots())
         self.candidates = candidates = Candidates(state, progress, peers, now_s)
         options, arrived = candidates.options, slice(candidates.arrived_count)
@@ -88,6 +88,14 @@ class Tally:
     @property
     def current_peers(self) -> list[PartitionForecast]:
         return [peer for peer in self.peers if peer.round_id == self.state.spec.round_id]
+
+    @property
+    def able_fraction(self) -> float | None:
+        """The fraction of the sensors that have a job or could have one; None without any."""
+        options, job_count = self.candidates.options, len(self.progress.gateways)
+        is_able = (options.is_feasible & ~options.is_last_resort)[: self.candidates.known_count]
+        sensor_count = job_count + len(is_able)
+        return (job_count + int(np.count_nonzero(is_able))) / sensor_count if sensor_count else None
 
     @property
     def missing_update_count(self) -> int:

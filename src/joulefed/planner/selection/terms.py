@@ -16,7 +16,7 @@ import numpy as np
 from joulefed.planner.arrays import build_records
 from joulefed.planner.selection.forecast import Forecast
 from joulefed.planner.selection.offers import OfferPlanner
-from joulefed.planner.types import TERMS_DTYPE, Floats, Indexes, Records
+from joulefed.planner.types import HOLD_DTYPE, TERMS_DTYPE, Floats, Indexes, Records
 
 # Reports start at the first of these intervals, which grows with the elapsed time. It is then the second
 # times the time until the target, and at least the third times the whole round.
@@ -65,7 +65,22 @@ class Terms:
         else:  # Only an update shows whether a local job has succeeded.
             delay_s = HOLD_FRACTION * min(delay_s, previous_s or HOLD_FRACTION * delay_s)
         # A sum of updates takes longer to send than one.
-        return state.opened_at_s + min(delay_s, state.floor_start_s) - 2 * progress.queues.latency_s
+        holds_s = state.opened_at_s + min(delay_s, state.floor_start_s) - 2 * progress.queues.latency_s
+        # One large batch must suffice, so it waits for every job that the target counts on.
+        limit_at_s = min(self.forecast.target.limit_at_s, state.opened_at_s + state.floor_start_s)
+        return np.where(progress.transfers.is_large, limit_at_s - progress.queues.latency_s, holds_s)
+
+    def build_holds(self, senders: Indexes) -> Records:
+        """Return the holds (HOLD_DTYPE) of those of `senders` whose batches are large."""
+        transfers = self.forecast.tally.progress.transfers
+        gateways = senders[transfers.is_large[senders]]
+        return build_records(
+            HOLD_DTYPE,
+            len(gateways),
+            gateway=gateways,
+            hold_until_s=self.compute_holds(can_shorten=False)[gateways],
+            gap_s=transfers.gap_s[gateways],
+        )
 
     def build_terms(self, holders: Indexes, now_s: float) -> Records:
         """Return the terms (TERMS_DTYPE) of `holders`, whose offers have just been renewed."""

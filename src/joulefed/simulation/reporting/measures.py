@@ -67,6 +67,8 @@ class RoundResult:
     backhaul_request_count: int
     cell_energy_j: Floats  # What each of `World.cell_sensors` holds after the round.
     first_reply_job_count: int = 0  # Jobs given in the reply to a sensor's first request.
+    batch_count: int = 0
+    batch_sender_count: int = 0  # Gateways that sent any.
 
     @cached_property
     def job_columns(self) -> JobColumns:

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from joulefed.gateway.backhaul.meter import LARGE_BATCH_BYTES, MIN_LARGE_BATCH_COUNT
 from joulefed.planner.types import Floats, Indexes
 from joulefed.protocol.sensor_timing import INITIAL_LATENCY_S
 from joulefed.simulation.world.model import World
@@ -29,9 +30,13 @@ class VirtualBackhaul:
         self.model_ready_s: Floats = np.zeros(gateway_count)  # When each holds the newest version.
         self.report_numbers = np.zeros(gateway_count, np.int64)
         self.request_count = 0  # In the current period.
+        self.batch_counts = np.zeros(gateway_count, np.int64)  # In the current period.
+        self._large_batch_counts = np.zeros(gateway_count, np.int64)
+        self.called_round_ids = np.zeros(gateway_count, np.int64)
+        self._replica_free_s = 0.0  # Of each replica's incoming link.
         self._uplink_free_s = np.zeros(gateway_count)
         self._downlink_free_s = np.zeros(gateway_count)
-        bits = scenario.round.precision_bits
+        bits = scenario.build_round_settings().bits_per_parameter
         self._block_bytes = scenario.model.block_size * bits / 8 + BLOCK_SCALE_BYTES * (bits < 32)
 
     def send_requests(self, gateways: Indexes, byte_counts: Floats, now_s: float) -> Floats:
@@ -42,6 +47,20 @@ class VirtualBackhaul:
         self.request_count += len(gateways)
         arrival_s = self._send_messages(self._uplink_free_s, gateways, byte_counts, now_s)
         return self._world.events.find_coordinator_time(arrival_s, self._world.scenario.coordinator.commit_s)
+
+    def send_batches(self, gateways: Indexes, byte_counts: Floats, now_s: float) -> Floats:
+        """As `send_requests`, and through the replicas' links, which serve in the order of sending."""
+        self.batch_counts[gateways] += 1
+        self._large_batch_counts[gateways] += byte_counts >= LARGE_BATCH_BYTES
+        durations_s = byte_counts * (8 / self._world.scenario.coordinator.link_bps)
+        received_s = max(self._replica_free_s, now_s) + durations_s.cumsum()
+        self._replica_free_s = float(received_s.max(initial=self._replica_free_s))
+        arrival_s = self.send_requests(gateways, byte_counts, now_s)
+        return np.asarray(np.maximum(arrival_s, received_s + self.latency_s[gateways]))
+
+    def get_measured_rates(self) -> Floats:
+        """Return each uplink's rate once its gateway has sent enough large batches to know it, or else 0."""
+        return self._world.gateways.backhaul_bps * (self._large_batch_counts >= MIN_LARGE_BATCH_COUNT)
 
     def count_batch_bytes(self, member_counts: Indexes) -> Floats:
         block_bytes = self._block_bytes + BLOCK_HEADER_BYTES
@@ -56,6 +75,7 @@ class VirtualBackhaul:
     def discard_messages(self) -> None:
         """Drop the check-ins, decisions and batches of the last round that are still queued."""
         self._uplink_free_s[:] = self._downlink_free_s[:] = self.request_count = 0
+        self.batch_counts[:] = 0
 
     def fetch_version(self, published_s: float, early_s: Floats) -> None:
         """Set `model_ready_s` for a new version: a notification, a request, then the farm's blocks.
@@ -69,6 +89,11 @@ class VirtualBackhaul:
         requested_s = (early_s + self.latency_s).clip(published_s, published_s + 2 * self.latency_s)
         requested_s = np.maximum(requested_s, self._downlink_free_s)
         requested_s = world.events.find_coordinator_time(requested_s)
+        coordinator = world.scenario.coordinator
+        durations_s = (
+            self._block_bytes * block_counts * 8 / (coordinator.replica_count * coordinator.link_bps)
+        )
+        requested_s = np.maximum(requested_s, published_s + durations_s.cumsum() - durations_s)
         self.request_count += int(world.events.gateway_power.get_values(gateways, published_s).sum())
         step_s = self._send_messages(
             self.model_ready_s - self.latency_s, gateways, self._block_bytes * block_counts, requested_s

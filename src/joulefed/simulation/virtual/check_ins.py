@@ -83,6 +83,12 @@ class CheckInRelay:
         (plan, offers, planned_s, _), (sensors, gateways, _) = repair, batch.check_ins
         forwarder, senders = self._forwarder, batch.reports.senders
         forwarder.receive_terms(senders, self._send_replies(batch, repair), plan.terms)
+        if len(plan.holds):  # A large batch waits for the booked jobs.
+            self._holders.has_terms = True
+            jobs = plan.assignments.compress(plan.assignments["mode"] == Mode.OFFLOAD.value)
+            self._holders.queues.expect_jobs(
+                jobs["sensor"], jobs["gateway"], forwarder.received_s[jobs["gateway"]]
+            )
         if len(offers.rows):
             rows = (~self.has_job[offers.rows["sensor"]]).nonzero()[0]
             self._holders.receive_offers(Offers._make(column.take(rows) for column in offers))
@@ -172,7 +178,10 @@ class CheckInRelay:
         first = first.select_rows(slice(first.asked_s.searchsorted(effect_s)))
         due_s = report_at_s[first.gateways]
         if is_open:  # A check-in after its time to poll is urgent, and does not wait for `report_at_s`.
-            due_s = np.minimum(due_s, holders.get_earliest_poll_times(first))
+            poll_s = np.maximum(
+                holders.get_earliest_poll_times(first), self._forwarder.join_s[first.gateways]
+            )
+            due_s = np.minimum(due_s, poll_s)
         return float(np.maximum(first.asked_s, due_s).min(initial=effect_s))
 
     def _answer_requests(self, requests: Requests, is_new: Mask, closed_s: Floats) -> Iterator[StartedJobs]:
@@ -200,6 +209,7 @@ class CheckInRelay:
         self._checked_in_s[sensors] = requests.asked_s
         if self._holders.has_terms:
             earliest_s = self._holders.choose_first_poll_times(requests)
+        earliest_s = np.maximum(earliest_s, forwarder.join_s[requests.gateways])
         is_urgent = is_open & (earliest_s <= requests.asked_s)
         forwarder.add_events(CHECK_IN, requests.filter_rows(~is_urgent))
         forwarder.add_urgent_check_ins(requests.filter_rows(is_urgent))

@@ -5,9 +5,9 @@ import math
 import numpy as np
 from msgspec.structs import replace
 
-from joulefed.coordinator.log.records import Control, Counts, Head, LogPosition, View
+from joulefed.coordinator.log.records import Control, Counts, Head, LogPosition, RoundEntry, View
 from joulefed.coordinator.state import rounds
-from joulefed.planner.types import Floats, Indexes, Records, RoundSpec
+from joulefed.planner.types import Floats, Indexes, Records
 from joulefed.protocol.settings import RoundSettings
 from joulefed.simulation.virtual.check_ins import Repair
 from joulefed.simulation.virtual.hand_overs import Offers
@@ -49,6 +49,7 @@ class VirtualRound:
         index: int,
         settings: RoundSettings,
         world: World,
+        previous: "VirtualRound | None",
     ) -> None:
         scenario = world.scenario
         self._events = world.events
@@ -57,19 +58,23 @@ class VirtualRound:
         self._latencies = scenario.coordinator
         self._updates = DueQueue()
         self.opened_s = index * settings.period_s
-        previous = replace(rounds.build_initial_round(settings, _NO_BLOB, _NO_BLOB, 0.0), round_id=index)
+        ended = replace(rounds.build_initial_round(settings, _NO_BLOB, _NO_BLOB, 0.0), round_id=index)
+        if previous:
+            ended = replace(
+                ended, cohort=previous.entry.cohort, closed_at_s=previous.closed_s - previous.opened_s
+            )
         control = Control(partition_count=1, model=scenario.model, settings=settings, is_paused=False)
         heads = [Head(forecast=planner.get_partition_forecast(self.opened_s))]
-        view = View(revisions={}, round=previous, control=control, heads=heads)
-        self.entry = rounds.open_round(view, self.opened_s, 0.0)
+        view = View(revisions={}, round=ended, control=control, heads=heads)
+        self.entry: RoundEntry = rounds.open_round(view, self.opened_s, 0.0)
         self._view = replace(view, round=self.entry)
         self._close_by_s = self.entry.close_by_s
-        self.closed_s = math.inf
+        self.closed_s: float = math.inf
         self.published_s: float | None = None
         self.has_ended = False
         self.is_accepted = np.zeros(len(registry.planner_indexes), dtype=np.bool_)  # By sensor.
         self._accepted_count = 0
-        planner.open_round(RoundSpec(self.entry.round_id, self.opened_s, self.entry.quorum, settings))
+        planner.open_round(self.entry.build_spec())
 
     def receive_updates(self, sensors: Indexes, arrival_s: Floats) -> None:
         self._updates.push_events(sensors, arrival_s + self._latencies.commit_s)

@@ -33,7 +33,7 @@ class VirtualGateways:
         self._offload_counts = np.zeros(len(columns.ids), dtype=np.int64)
         self._job_s = columns.job_cpu_s.copy()
         self._finished = BatchQueue(intervals)
-        self.outboxes = Outboxes(world, backhaul)
+        self.outboxes = Outboxes(world, backhaul, forwarder.holders.queues, round_.entry.close_by_s)
         self.job_gateways: Indexes = np.zeros(sensor_count, dtype=np.int64)  # By sensor.
         # By sensor: unless the gateway learns of the close before this time, it stores the update.
         self._irrevocable_s = np.full(sensor_count, np.inf)
@@ -44,9 +44,8 @@ class VirtualGateways:
         if self._round.closed_s < np.inf:
             return np.inf
         due_s = min(self._finished.next_due_s, self.outboxes.next_due_s)
-        if (
-            self._stored_count < self._round.entry.quorum
-        ):  # No batch can complete it, so its time hardly matters.
+        # A small batch that cannot complete the quorum may leave late.
+        if self._stored_count < self._round.entry.quorum and not self.outboxes.has_large_batches:
             due_s = max(due_s, min(self.outboxes.first_hold_end_s, self._sent_s + HELD_BATCH_INTERVAL_S))
         return due_s
 
@@ -85,6 +84,7 @@ class VirtualGateways:
     ) -> None:
         self._irrevocable_s[sensors] = irrevocable_s
         self._stored_count += len(sensors)
+        self.outboxes.record_results(sensors, stored_s)
         self._finished.push_events(sensors, stored_s)
 
     def find_stored_updates(self) -> Mask:
@@ -93,6 +93,7 @@ class VirtualGateways:
 
     def report_lost_jobs(self, sensors: Indexes, detected_s: Floats) -> None:
         self._forwarder.holders.queues.lost_uploads.push_events(sensors, detected_s)
+        self.outboxes.record_results(sensors, detected_s)
         self._forwarder.add_events(LOSS, Requests(sensors, self.job_gateways[sensors], detected_s))
 
     def send_batches(self, now_s: float) -> None:
@@ -103,5 +104,7 @@ class VirtualGateways:
         if self._finished.next_due_s <= now_s:
             sensors = self._finished.pop_due(now_s)
             self.outboxes.add_updates(sensors, self.job_gateways[sensors])
+        elif self.outboxes.has_large_batches:  # Jobs may have been booked or lost.
+            self.outboxes.update_due_times()
         if self.outboxes.next_due_s <= now_s:
             self._round.receive_updates(*self.outboxes.send_batches(now_s))

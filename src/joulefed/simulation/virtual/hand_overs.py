@@ -64,6 +64,7 @@ class BookedQueues:
         columns = world.gateways
         self.uploads, self.lost_uploads = DueQueue(), DueQueue()  # By the time that the gateway knows.
         self._booked_gateways = np.full(len(world.all_sensors), len(columns.ids))  # By sensor.
+        self.finish_s = np.full(len(world.all_sensors), np.inf)  # Predicted, of each booked offload.
         self._offload_counts = np.zeros(len(columns.ids), np.int64)
         self._channel_free_s = np.full(len(columns.ids), -np.inf)
         self._core_counts = np.minimum(columns.core_count, world.farms.sensor_count[columns.farm]).clip(1)
@@ -89,6 +90,8 @@ class BookedQueues:
             fits = (backlog_s <= jobs.max_backlog_s[rows]) & (core_free_s <= jobs.core_free_by_s[rows])
             is_booked[rows] = fits = fits & (offload_counts < capacities[rows])
             sent_s, takes_core = now_s + backlog_s + jobs.airtime_s[rows], fits & jobs.is_offload[rows]
+            finish_s = np.maximum(sent_s, core_free_s) + self._world.gateways.job_cpu_s[gateways]
+            self.finish_s[jobs.sensors[rows][takes_core]] = finish_s[takes_core]
             np.putmask(channel_free_s, fits, sent_s)
             np.putmask(core_free_s, takes_core, np.maximum(sent_s, core_free_s) + cpu_s[rows])
             self._channel_free_s[gateways], self._cores_free_s[cores] = channel_free_s, core_free_s
@@ -97,6 +100,18 @@ class BookedQueues:
         self._booked_gateways[jobs.sensors[offloads]] = jobs.gateways[offloads]
         backlogs_s[order] = np.where(is_booked, backlogs_s, np.inf)
         return backlogs_s
+
+    def expect_jobs(self, sensors: Indexes, gateways: Indexes, decided_s: Floats) -> None:
+        """Record the offloads of decisions, which are booked only at their polls."""
+        self._booked_gateways[sensors] = gateways
+        self.finish_s[sensors] = decided_s + self._world.gateways.job_cpu_s[gateways]
+
+    def find_awaited_jobs(self, end_s: Floats) -> tuple[Indexes, Indexes]:
+        """Return the booked offloads that should end by `end_s`, and their gateways."""
+        sensors = (self.finish_s < np.inf).nonzero()[0]
+        gateways = self._booked_gateways[sensors]
+        is_awaited = self.finish_s[sensors] <= end_s[gateways]
+        return sensors[is_awaited], gateways[is_awaited]
 
     def record_uploads(self, now_s: float, success_rates: Floats) -> None:
         """Replace the expected CPU time of the offloads whose uploads have ended with the real one."""

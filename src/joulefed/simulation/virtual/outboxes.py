@@ -2,20 +2,30 @@
 
 import numpy as np
 
+from joulefed.gateway.round.core import FETCH_LEAD_S
 from joulefed.gateway.round.waiting_updates import (
+    AWAITED_JOB_FRACTION,
+    LATE_JOB_FRACTION,
     MAX_BATCHES_IN_FLIGHT,
     MAX_HELD_SLICE_COUNT,
     MAX_PIPELINED_BYTES,
 )
-from joulefed.planner.types import Floats, Indexes
+from joulefed.planner.types import Floats, Indexes, Records
 from joulefed.simulation.virtual.backhaul import VirtualBackhaul
+from joulefed.simulation.virtual.hand_overs import BookedQueues
 from joulefed.simulation.world.model import World
 
 
 class Outboxes:
     """A gateway sums all its waiting updates once one of them is due and it has a free request slot."""
 
-    def __init__(self, world: World, backhaul: VirtualBackhaul) -> None:
+    def __init__(
+        self, world: World, backhaul: VirtualBackhaul, bookings: BookedQueues, close_s: float
+    ) -> None:
+        self._bookings = bookings
+        self._close_s = close_s
+        self._job_cpu_s = world.gateways.job_cpu_s
+        self._result_s = np.full(len(world.all_sensors), np.inf)  # When a job's update or loss is known.
         self._backhaul = backhaul
         self._interval_s = world.scenario.round.batch_interval_s
         member_counts = np.arange(world.farms.sensor_count.max() + 1)
@@ -27,6 +37,9 @@ class Outboxes:
         self._due_s = np.full(gateway_count, np.inf)
         self._slot_free_s = np.zeros(gateway_count)
         self._hold_until_s = np.zeros(gateway_count)
+        self._gap_s = np.zeros(gateway_count)
+        self._not_before_s = np.zeros(gateway_count)
+        self.has_large_batches = False
         self._batch_counts = np.zeros(gateway_count, dtype=np.int64)
         self._sent_bytes = np.zeros(gateway_count)
         # Ring buffers of each gateway's last batches: when it is answered, and `_sent_bytes` before it.
@@ -37,21 +50,35 @@ class Outboxes:
     def add_updates(self, sensors: Indexes, gateways: Indexes) -> None:
         self._sensors = np.concatenate((self._sensors, sensors))
         self._gateways = np.concatenate((self._gateways, gateways))
-        self._update_due_times()
+        self.update_due_times()
 
     def set_holds(self, gateways: Indexes, hold_until_s: Floats) -> None:
         """Of several holds for one gateway, the shortest counts."""
         self._hold_until_s[gateways] = np.inf
         np.minimum.at(self._hold_until_s, gateways, hold_until_s)
         self.first_hold_end_s = float(self._hold_until_s.min())
-        self._update_due_times()
+        self.update_due_times()
+
+    def set_large_holds(self, holds: Records) -> None:
+        """`holds` has HOLD_DTYPE."""
+        self._gap_s[holds["gateway"]] = holds["gap_s"]
+        self.has_large_batches = True
+        self.set_holds(holds["gateway"], holds["hold_until_s"])
+
+    def record_results(self, sensors: Indexes, known_s: Floats) -> None:
+        self._result_s[sensors] = known_s
+
+    def get_fetch_times(self) -> Floats:
+        return np.where(self._gap_s > 0, self._hold_until_s - FETCH_LEAD_S, np.inf)
 
     def send_batches(self, now_s: float) -> tuple[Indexes, Floats]:
         """Send the batches that are due. Return their sensors, and when each reaches the coordinator."""
         backhaul, is_due = self._backhaul, self._due_s <= now_s
         senders = is_due.nonzero()[0]
         byte_counts = self._batch_bytes[np.bincount(self._gateways)[senders]]
-        arrival_s = backhaul.send_requests(senders, byte_counts, now_s)
+        arrival_s = backhaul.send_batches(senders, byte_counts, now_s)
+        next_s = np.maximum(now_s, self._hold_until_s[senders]) + self._gap_s[senders]
+        self._not_before_s[senders] = np.minimum(next_s, (now_s + self._close_s) / 2)
         answered_s = arrival_s + backhaul.acknowledgement_delay_s[senders]
         if np.count_nonzero(answered_s > now_s + self._interval_s):  # Otherwise they delay no later batch.
             self._record_batches(senders, byte_counts, answered_s)
@@ -63,11 +90,22 @@ class Outboxes:
         self._sensors, self._gateways = self._sensors[kept], self._gateways[kept]
         return sensors, arrival_s[senders.searchsorted(gateways)]
 
-    def _update_due_times(self) -> None:
+    def update_due_times(self) -> None:
         counts = np.bincount(self._gateways, minlength=len(self._due_s))
-        due_s = np.maximum(self._hold_until_s * (counts < self._full_member_count), self._slot_free_s)
+        due_s = self._hold_until_s
+        if self.has_large_batches:
+            due_s = np.where(self._gap_s > 0, self._compute_large_due_times(), due_s)
+        due_s = np.maximum(due_s * (counts < self._full_member_count), self._slot_free_s)
         self._due_s = np.where(counts > 0, due_s, np.inf)
         self.next_due_s = self._due_s.item(self._due_s.argmin())
+
+    def _compute_large_due_times(self) -> Floats:
+        due_s = self._hold_until_s - self._job_cpu_s
+        end_s = self._hold_until_s + AWAITED_JOB_FRACTION * self._job_cpu_s
+        sensors, gateways = self._bookings.find_awaited_jobs(end_s)
+        np.maximum.at(due_s, gateways, self._result_s[sensors])
+        due_s = np.minimum(due_s, self._hold_until_s + LATE_JOB_FRACTION * self._job_cpu_s)
+        return np.maximum(due_s, self._not_before_s)
 
     def _record_batches(self, senders: Indexes, byte_counts: Floats, answered_s: Floats) -> None:
         """Set when each of `senders` is next within the limits on unanswered batches and their bytes."""

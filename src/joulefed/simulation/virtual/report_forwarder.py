@@ -6,6 +6,8 @@ import numpy as np
 
 from joulefed.gateway.round.core import IDLE_REPORT_INTERVAL_S
 from joulefed.planner.types import SEQUENCE_BITS, Floats, Indexes, Mask, Records, Reports
+from joulefed.protocol import cohorts
+from joulefed.protocol.messages import Cohort
 from joulefed.protocol.sensor_timing import choose_poll_time
 from joulefed.simulation.virtual.backhaul import CHECK_IN_BYTES, EVENT_BYTES, VirtualBackhaul
 from joulefed.simulation.virtual.hand_overs import OfferHolders
@@ -63,7 +65,23 @@ class ReportForwarder:
         self._arrival_s: Floats = np.full(gateway_count, np.inf)
         self._closed_s = np.full(gateway_count, np.inf)  # When it learns of the close.
         self._is_up = np.ones(gateway_count, bool)
+        self.join_s = np.full(gateway_count, -np.inf)  # Of a gateway on standby.
         self._due_s: Floats | None = None
+
+    def start_standby(self, cohort: Cohort, deadline_s: float) -> None:
+        positions = self._world.farm_positions[self._world.gateways.farm]
+        is_called = self._backhaul.called_round_ids == self._round_index + 1
+        gateways = (cohorts.find_standby(cohort, positions) & ~is_called).nonzero()[0]
+        self.join_s[gateways] = deadline_s - cohorts.compute_join_leads(cohort, positions[gateways])
+        for times_s in (self.report_at_s, self._expected_report_at_s, self._report_by_s):
+            times_s[gateways] = self.join_s[gateways]
+        self._due_s = None
+
+    def get_fetch_times(self) -> Floats:
+        """Return, by gateway, when its terms or its standby have it ask for the round's version."""
+        positions = self._world.farm_positions[self._world.gateways.farm]
+        standby_s = self._intervals.opened_s + cohorts.STANDBY_FETCH_SPREAD_S * positions
+        return np.where(self.join_s > -np.inf, standby_s, self.holders.get_fetch_times())
 
     def get_send_time(self) -> float:
         due_s = self._get_due_times()
@@ -119,7 +137,10 @@ class ReportForwarder:
         """The gateways learn at `closed_s` that the round has closed, and release their offers."""
         self._closed_s, self._due_s = closed_s, None
         self.release_offers((self.holders.held_from_s < np.inf).nonzero()[0], closed_s)
-        self.report_at_s, self._report_by_s[:] = closed_s + IDLE_REPORT_INTERVAL_S, np.inf
+        positions = self._world.farm_positions[self._world.gateways.farm]
+        standby_s = cohorts.compute_report_delays(positions, self._intervals.end_s - closed_s.min())
+        self.report_at_s = closed_s + np.where(self.join_s > -np.inf, standby_s, IDLE_REPORT_INTERVAL_S)
+        self._report_by_s[:] = np.inf
         self._urgent, self._urgent_s[:] = GatewayQueue(), np.inf
 
     def record_power(self, is_up: Mask, now_s: float) -> None:
@@ -130,8 +151,10 @@ class ReportForwarder:
         self._arrival_s[~is_up] = self._urgent_s[~is_up] = np.inf
         restarted = (is_up & ~self._is_up).nonzero()[0]
         self._backhaul.report_numbers[restarted] += 1 << SEQUENCE_BITS
-        self.received_s[restarted] = self.report_at_s[restarted] = -np.inf
-        self._report_by_s[restarted] = np.where(now_s < self._closed_s[restarted], now_s, np.inf)
+        self.received_s[restarted] = -np.inf
+        self.report_at_s[restarted] = self.join_s[restarted]
+        first_s = np.maximum(self.join_s[restarted], now_s)
+        self._report_by_s[restarted] = np.where(now_s < self._closed_s[restarted], first_s, np.inf)
         self._is_up, self._due_s = is_up, None
 
     def send_reports(self, now_s: float) -> None:
@@ -153,6 +176,7 @@ class ReportForwarder:
                 byte_counts += event_bytes * np.bincount(events.gateways, minlength=len(is_sender))
         self._arrival_s[senders] = self._backhaul.send_requests(senders, byte_counts[senders], now_s)
         self._backhaul.report_numbers[senders] += 1
+        self.report_at_s[senders[self.join_s[senders] > -np.inf]] = self.join_s[senders] = -np.inf
         # Until the reply says otherwise, a gateway expects the same interval again.
         previous_s = np.maximum(self._planned_s[senders], self._intervals.opened_s)
         self.report_at_s[senders] = now_s + np.maximum(self.report_at_s[senders] - previous_s, 0.0)

@@ -38,6 +38,7 @@ class Simulation:
         self.backhaul = VirtualBackhaul(world)
         self.round_index = 0
         self.ended_s = 0.0  # Of the newest round.
+        self.newest_round: VirtualRound | None = None
         self.gateway_profiles = world.build_gateway_profiles(0.0)
         self.planner.declare_gateways(self.gateway_profiles.copy())
         self.registry = SensorRegistry(world.build_sensor_profiles())
@@ -54,6 +55,7 @@ class Simulation:
     def declare_gateways(self, now_s: float) -> None:
         """Declare each gateway that is up, and has restarted or changed its capacity."""
         profiles = self.world.build_gateway_profiles(now_s)
+        profiles["backhaul_bps"] = self.backhaul.get_measured_rates()
         is_up = self.world.events.gateway_power.get_values(profiles["gateway"], now_s) > 0
         if len(changed := profiles[is_up & ((profiles != self.gateway_profiles) | ~self.is_up)]):
             self.gateway_profiles[changed["gateway"]] = changed
@@ -75,13 +77,20 @@ class RoundRunner:
         ledger.open_round(round_index)
         backhaul.discard_messages()
         simulation.declare_gateways(opened_s)
-        self._round = VirtualRound(
-            simulation.planner, simulation.registry, round_index, simulation.settings, world
+        self._round = simulation.newest_round = VirtualRound(
+            simulation.planner,
+            simulation.registry,
+            round_index,
+            simulation.settings,
+            world,
+            simulation.newest_round,
         )
         self._meter = EnergyMeter(world, ledger, round_index)
         self._sender = CheckInSender(world, state, self._meter, round_index)
         self._reports = reports = SensorReports(world, ledger, round_index)
         self._forwarder = ReportForwarder(world, state, reports, backhaul, intervals, round_index)
+        if cohort := self._round.entry.cohort:
+            self._forwarder.start_standby(cohort, opened_s + simulation.settings.deadline_s)
         self._forwarder.record_power(simulation.is_up, opened_s)
         self._gateways = VirtualGateways(world, backhaul, self._round, self._forwarder, intervals)
         self._job_runner = JobRunner(world, round_index, state, reports, self._meter, self._gateways, end_s)
@@ -112,6 +121,8 @@ class RoundRunner:
                 self._profile_changes_s[0],
                 end_s,
             )
+            if self._gateways.outboxes.has_large_batches:  # Such a batch depends on the booked jobs.
+                sensors_due_s = min(sensors_due_s, self._gateways.get_next_time())
             now_s = self._find_next_batch_time(now_s, sensors_due_s)
             # Nothing that happens within an interval reaches the coordinator before the interval's end.
             round_.advance_time(now_s, is_period_over=now_s == end_s)
@@ -149,6 +160,8 @@ class RoundRunner:
             backhaul_request_count=simulation.backhaul.request_count,
             cell_energy_j=simulation.ledger.energy_j[self._world.cell_sensors],
             first_reply_job_count=self._check_ins.first_reply_job_count,
+            batch_count=int(simulation.backhaul.batch_counts.sum()),
+            batch_sender_count=int(np.count_nonzero(simulation.backhaul.batch_counts)),
         )
 
     def _find_next_batch_time(self, now_s: float, sensors_due_s: float) -> float:
@@ -185,6 +198,9 @@ class RoundRunner:
             self._job_log.add_jobs(extract_jobs(offers, "limit_j"), is_offer=True)
         if len(terms):
             self._gateways.outboxes.set_holds(terms["gateway"], terms["hold_until_s"])
+        if len(repair.plan.holds):
+            self._gateways.outboxes.set_large_holds(repair.plan.holds)
+        self._simulation.backhaul.called_round_ids[repair.plan.called] = self._round.entry.round_id + 1
         self._check_ins.receive_repair(batch, repair)
 
     def _record_jobs(self, jobs: Jobs) -> None:
@@ -216,5 +232,6 @@ class RoundRunner:
     def _distribute_version(self, published_s: float) -> float:
         """Have the gateways fetch the new version, and return the round delay."""
         backhaul = self._simulation.backhaul
-        backhaul.fetch_version(published_s, self._forwarder.holders.get_fetch_times())
+        early_s = np.minimum(self._forwarder.get_fetch_times(), self._gateways.outboxes.get_fetch_times())
+        backhaul.fetch_version(published_s, early_s)
         return compute_round_delay(self._world, self._round.opened_s, published_s, backhaul.model_ready_s)

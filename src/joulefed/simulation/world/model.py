@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from joulefed.planner.ledger.batteries import BatteryKind, compute_elapsed_life
 from joulefed.planner.types import GATEWAY_DTYPE, REPORT_DTYPE, SENSOR_DTYPE, Floats, Indexes, Mask, Records
+from joulefed.protocol.cohorts import compute_farm_position
 from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM
 from joulefed.simulation.weather import load_weather
 from joulefed.simulation.world.devices import Devices, draw_devices
@@ -274,6 +275,10 @@ class World:
         override = self.events.capacity_override.get_values(self.gateways.farm[gateways], times_s)
         return np.where(override < 0, self.gateways.capacity[gateways], override).astype(np.int64)
 
+    @cached_property
+    def farm_positions(self) -> Floats:
+        return np.array([compute_farm_position(farm_id) for farm_id in self.farms.ids])
+
     def build_gateway_profiles(self, time_s: float) -> Records:
         """Return what every gateway declares at `time_s`, as GATEWAY_DTYPE."""
         profiles = np.zeros(len(self.gateways.ids), dtype=GATEWAY_DTYPE)
@@ -281,6 +286,9 @@ class World:
         profiles["capacity"] = self.get_capacity(profiles["gateway"], time_s)
         for name in ("farm", "slot", "core_count", "job_cpu_s"):
             profiles[name] = getattr(self.gateways, name)
+        profiles["sensor_count"] = self.farms.sensor_count[self.gateways.farm]
+        profiles["slice_parameter_count"] = self.scenario.slice_block_count * self.scenario.model.block_size
+        profiles["position"] = self.farm_positions[self.gateways.farm]
         return profiles
 
     def build_reports(self, sensors: Indexes, time_s: float) -> Records:

@@ -53,6 +53,7 @@ class RoundTable(Settings, frozen=True):
     reserve_j: NonNegative = 2.0
     batch_interval_s: Annotated[float, Meta(ge=0.01, le=3600)] = 0.25
     precision_bits: PrecisionBits = RoundSettings(quorum=1).precision_bits
+    min_cohort_size: PositiveCount = RoundSettings(quorum=1).min_cohort_size
 
 
 class FleetTable(RangeTable, frozen=True):
@@ -119,10 +120,12 @@ class LinkTable(Settings, frozen=True):
 
 
 class CoordinatorTable(Settings, frozen=True):
-    """Latencies that the virtual-time runner assumes. A real cluster has its own."""
+    """What the virtual-time runner assumes. A real cluster has its own latencies and links."""
 
     commit_s: NonNegative = 0.1  # From a request's arrival to its reply: the wait for a group commit.
     publish_s: NonNegative = 0.2  # From the quorum's last commit to the commit of the version.
+    replica_count: PositiveCount = 3  # Each receives every batch, and sends an equal part of the versions.
+    link_bps: Positive = RoundSettings(quorum=1).link_bps  # Of each replica, in each direction.
 
 
 class EventKind(StrEnum):
@@ -226,6 +229,7 @@ class Scenario(Settings, frozen=True):
         """Return the `[round]` table with its defaults resolved. `policy` defaults to the cluster's."""
         values = msgspec.structs.asdict(self.round)
         values["quorum"] = self.round.quorum or max(1, self.sensor_count // 4)
+        values["link_bps"] = self.coordinator.link_bps
         if policy:
             values["policy"] = policy
         return RoundSettings(**values)

@@ -1,0 +1,68 @@
+"""The size of a round's cohort, and the farms that take part besides it (journal/cohorts.md).
+
+A gateway that takes part costs the coordinator several reports and a batch at the round's peak, whatever it
+contributes. So the cohort is only as large as a fast and cheap quorum needs.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from joulefed.planner.ledger.ledger import Ledger
+from joulefed.planner.types import Mask, PartitionForecast
+from joulefed.protocol.cohorts import find_standby
+from joulefed.protocol.messages import Cohort
+from joulefed.protocol.outcomes import PolicyName
+from joulefed.protocol.settings import RoundSettings
+
+SUPPLY_FACTOR = 7.0  # The cohort could run this multiple of the quorum's jobs.
+MAX_FRACTION = 0.5  # A larger cohort saves too little.
+# Standby gateways join from the first of these fractions of the deadline until the second. They never start
+# before this multiple of the last round's delay, or a slow round would cause a slower one.
+FIRST_JOIN_FRACTION = 0.1
+LAST_JOIN_FRACTION = 0.3
+JOIN_DELAY_FACTOR = 2.0
+HEARD_ROUND_COUNT = 3  # A gateway that has been silent for so many rounds supplies nothing.
+
+
+def count_supply(ledger: Ledger) -> tuple[int, int]:
+    """Return how many gateways could stand by, and the most offloads that they could run in one round."""
+    table = ledger.gateways
+    heard_since_s = (ledger.expiries.ends_at_s - ledger.expiries.deadline_s)[-HEARD_ROUND_COUNT]
+    is_counted = (table.contact_at_s >= heard_since_s) & ~table.is_disabled & ~np.isnan(table.position)
+    farms = table.farm[is_counted]
+    sensor_counts = np.zeros(ledger.farms.row_count, np.int64)  # Each gateway of a farm declares all.
+    np.maximum.at(sensor_counts, farms, table.sensor_count[is_counted])
+    capacities = np.bincount(farms, table.capacity[is_counted], len(sensor_counts))
+    return len(farms), int(np.minimum(sensor_counts, capacities).sum())
+
+
+def choose_cohort(
+    settings: RoundSettings,
+    forecasts: Sequence[PartitionForecast],
+    previous: Cohort | None,
+    previous_delay_s: float,
+) -> Cohort | None:
+    """Return the next round's cohort, or None if every gateway takes part."""
+    gateway_count = sum(forecast.rotating_gateway_count for forecast in forecasts)
+    supply_count = sum(forecast.supply_count for forecast in forecasts)
+    if settings.policy is not PolicyName.INCREMENTAL or not (gateway_count and supply_count):
+        return None
+    fraction = max(SUPPLY_FACTOR * settings.quorum / supply_count, settings.min_cohort_size / gateway_count)
+    if fraction > MAX_FRACTION:
+        return None
+    last_join_s = LAST_JOIN_FRACTION * settings.deadline_s
+    first_join_s = max(FIRST_JOIN_FRACTION * settings.deadline_s, JOIN_DELAY_FACTOR * previous_delay_s)
+    return Cohort(
+        start=(previous.start + previous.fraction) % 1.0 if previous else 0.0,
+        fraction=fraction,
+        first_join_lead_s=settings.deadline_s - min(first_join_s, last_join_s / 2),
+        last_join_lead_s=settings.deadline_s - last_join_s,
+    )
+
+
+def find_active_farms(ledger: Ledger, cohort: Cohort | None, is_called: Mask) -> Mask:
+    """Return which farms have a gateway that is in `cohort`, is called or has reported in the round."""
+    table = ledger.gateways
+    is_active = is_called | table.takes_offers | (~find_standby(cohort, table.position) if cohort else True)
+    return np.bincount(table.farm + 1, is_active, ledger.farms.row_count + 1)[1:] > 0
