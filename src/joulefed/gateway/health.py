@@ -133,7 +133,7 @@ class HealthMonitor:
         return (
             has_learned_time
             or health.member_generation != declared.member_generation
-            or (now_s >= self._refresh_at_s and self._rounds.is_open(self._rounds.status.round_id))
+            or (now_s >= self._refresh_at_s and self._rounds.is_taking_part())
         )
 
     def _log_clock_step(self) -> bool:

@@ -5,6 +5,8 @@ import itertools
 from collections.abc import Callable
 from typing import cast
 
+from msgspec.structs import replace
+
 from joulefed import __version__
 from joulefed.client.gateway import RequestRejectedError
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
@@ -51,6 +53,23 @@ class Declarer:
         self._peak = (0, 0)  # (round_id, the highest capacity that was replaced during that round)
 
     def set_profile(self, profile: GatewayProfile) -> None:
+        """Declare the resources in `profile`. Its other fields come from `set_sensors`."""
+        self._replace_profile(
+            replace(
+                profile,
+                sensor_count=self._profile.sensor_count,
+                slice_parameter_count=self._profile.slice_parameter_count,
+            )
+        )
+
+    def set_sensors(self, sensor_count: int, slice_parameter_count: int) -> None:
+        profile = replace(
+            self._profile, sensor_count=sensor_count, slice_parameter_count=slice_parameter_count
+        )
+        if profile != self._profile:
+            self._replace_profile(profile)
+
+    def _replace_profile(self, profile: GatewayProfile) -> None:
         self._profile = self._rounds.core.profile = profile
         self._is_due.set()
 

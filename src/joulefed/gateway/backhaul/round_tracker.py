@@ -24,8 +24,10 @@ BACKHAUL_TIMEOUT_S = 15.0  # Real seconds until sensors are sent to other gatewa
 class RoundTracker:
     tensors: TensorTable  # From the coordinator's answer to `Connect`, which precedes every job.
 
-    def __init__(self, backhaul: Backhaul, clock: Clock, gateway_id: str, profile: GatewayProfile) -> None:
-        self.core = RoundCore(gateway_id, profile, BACKHAUL_TIMEOUT_S * clock.time_scale)
+    def __init__(
+        self, backhaul: Backhaul, clock: Clock, gateway_id: str, profile: GatewayProfile, farm_id: str = ""
+    ) -> None:
+        self.core = RoundCore(gateway_id, profile, BACKHAUL_TIMEOUT_S * clock.time_scale, farm_id)
         self.changes = ChangeSignal()  # Of the status and of the cached model.
         self.core_changes = ChangeSignal()  # Follows every event, since it may change a due time.
         self._view = self.core.view
@@ -63,6 +65,9 @@ class RoundTracker:
 
     def get_time_to_next_round(self) -> float:
         return self._view.next_round_at_s - self._clock.get_time()
+
+    def is_taking_part(self) -> bool:
+        return self.core.is_taking_part(self._clock.get_time())
 
     def is_open(self, round_id: int) -> bool:
         return self._view.is_open(round_id, self._clock.get_time())

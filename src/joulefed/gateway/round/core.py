@@ -167,6 +167,10 @@ class RoundCore:
             return self._answer_first_request(report, now_s)
         return self._answer_poll(exchange, report, now_s)
 
+    def is_taking_part(self, now_s: float) -> bool:
+        """Return whether a round is open, and the gateway is not on standby."""
+        return self._is_round_open(now_s) and not self._plan.is_on_standby
+
     def is_job_known(self, sensor_id: str) -> bool:
         """Return whether the sensor's job in the open round came through this gateway."""
         return sensor_id in self._plan.assigned_ids
