@@ -313,3 +313,51 @@ async def test_page_replaces_outdated_state(tmp_path, page, monkeypatch):
             monkeypatch.setattr(client, "get_replicas", AsyncMock(return_value=survivors))
             await expect(page.locator("#majority")).to_be_visible()
         await expect(page.locator("#majority")).to_be_hidden()
+
+
+async def test_page_keeps_the_focus_retries_a_round_and_shows_every_column(tmp_path, page):
+    farm_id = "w" * 64
+    sensor_id = "A84041FFFE0B1C2D"
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        cluster.start()
+        async with (
+            OperatorClient(cluster.client_config) as client,
+            serve_dashboard(client) as url,
+            await connect_gateway(cluster, farm_id) as gateway,
+        ):
+            await gateway.send_request(build_check_ins([sensor_id]))
+            await publish_round(client, gateway)
+            await page.goto(f"{url}#round=2&farm={farm_id}&sensor={sensor_id.lower()}")
+            await expect(page.locator("#explanation h3")).to_have_text(sensor_id)
+            await expect(page.locator("#cluster")).to_contain_text("1 gateway ·")
+            await expect(page.locator("#round-summary")).to_contain_text("cannot be explained")
+            first_round = page.locator("#history").get_by_role("button", name="1")
+            await first_round.focus()
+
+            await publish_round(client, gateway)
+            await expect(page.locator("#history")).to_contain_text("version 2")
+            await expect(first_round).to_be_focused()
+            await expect(page.locator("#round-summary")).to_contain_text("Round 2 published")
+            await expect(page.locator("#round-legend")).to_contain_text("Limit:")
+            await check_columns_are_visible(page)
+            await check_formats(page)
+
+            (farm,) = (await client.get_fleet()).farms
+            await client.revoke_certificates([farm.gateways[0].certificate_serial])
+            await expect(page.locator("#farms .bad")).to_have_text(["g: revoked"])
+            await expect(page.locator("#farms .meter")).to_have_count(0)
+
+
+async def check_columns_are_visible(page):
+    find_overflows = "(all) => all.filter((list) => list.scrollWidth > list.clientWidth).map(({ id }) => id)"
+    for width in (320, 390, 600, 620, 700, 910, 1280):
+        await page.set_viewport_size({"width": width, "height": 800})
+        assert await page.locator(".scroll").evaluate_all(find_overflows) == [], width
+
+
+async def check_formats(page):
+    texts = await page.evaluate("""async () => {
+        const { formatEnergy, formatDuration } = await import("/static/dom.js");
+        return [...[0.00042, -0.001, 1.5].map(formatEnergy), ...[7200, 10260, 250560].map(formatDuration)];
+    }""")
+    assert texts == ["0.42 mJ", "0 J", "1.50 J", "2 h", "2 h 51 min", "2 days 22 h"]

@@ -13,6 +13,7 @@ from joulefed.deployment.certificates import Authority
 from joulefed.errors import UnavailableError
 from joulefed.gateway.forecast.page import render_forecast_page
 from joulefed.gateway.forecast.server import ForecastServer
+from joulefed.gateway.wall_clock import format_duration
 from joulefed.learning.series import Readings
 from joulefed.protocol.identity import Role
 from joulefed.protocol.messages import Declare, Declared
@@ -23,6 +24,20 @@ from tests.support.waiting import wait_until
 
 DAY_S = 86400
 get_real_time = time.time
+
+
+@pytest.mark.parametrize(
+    ("duration_s", "text"),
+    [
+        (7140, "119 min"),
+        (7200, "2 h"),
+        (10260, "2 h 51 min"),
+        (9000, "2 h 30 min"),
+        (2.9 * DAY_S, "2 days 22 h"),
+    ],
+)
+def test_duration_keeps_its_second_unit(duration_s, text):
+    assert format_duration(duration_s) == text
 
 
 @pytest.mark.parametrize(("offset_s", "text"), [(-3 * DAY_S, "3 days behind"), (3 * DAY_S, "3 days ahead")])

@@ -50,6 +50,7 @@ def check_parameters(parameters: Parameters) -> None:
 
 
 def select_sensor(sensor_id: str, matches: list[operator.SensorExplanation]) -> operator.SensorExplanation:
+    matches = [match for match in matches if match.sensor_id == sensor_id] or matches
     if len(matches) > 1:
         farm_ids = [match.farm_id for match in matches[:5]]
         raise InputError(f"sensor {sensor_id!r} exists on {len(matches)} farms, such as {farm_ids}; name one")

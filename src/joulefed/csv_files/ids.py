@@ -18,6 +18,17 @@ def normalize_id(text: str) -> str:
     return " ".join(unicodedata.normalize("NFKC", normalize_eui(text)).casefold().split()).rstrip(".,;")
 
 
+def list_common_spellings(text: str) -> set[str]:
+    """Return `text` in upper and lower case and, for an EUI-64, with each usual separator and prefix."""
+    spellings = {text}
+    if _EUI.fullmatch(text):
+        digits = normalize_eui(text)
+        pairs = re.findall("..", digits)
+        spellings |= {separator.join(pairs) for separator in ("", "-", ":", ".", " ")}
+        spellings |= {prefix + cased for prefix in ("0x", "eui-") for cased in (digits, digits.upper())}
+    return spellings | set(map(str.lower, spellings)) | set(map(str.upper, spellings))
+
+
 def resolve_spellings(ids: Iterable[str], known_ids: Iterable[str]) -> dict[str, str]:
     """Map each of `ids` to itself if it is known, else to its known spelling, else to its first spelling."""
     known = set(known_ids)

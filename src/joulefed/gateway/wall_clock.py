@@ -122,7 +122,11 @@ def format_duration(duration_s: float) -> str:
     minute_count = round(duration_s / 60)
     if minute_count < 120:
         return f"{minute_count} min"
-    return f"{minute_count // 60} h" if minute_count < 2 * 1440 else f"{minute_count // 1440} days"
+    if minute_count < 2 * 1440:
+        hour_count, minute_count = divmod(minute_count, 60)
+        return f"{hour_count} h {minute_count} min".removesuffix(" 0 min")
+    day_count, hour_count = divmod(round(minute_count / 60), 24)
+    return f"{day_count} days {hour_count} h".removesuffix(" 0 h")
 
 
 def describe_offset(offset_s: float | None) -> str:

@@ -1,12 +1,15 @@
+import pytest
 from msgspec.structs import replace
 
 from joulefed.coordinator.state.batteries import list_batteries
 from joulefed.coordinator.state.explanations import CAUSES, describe_sensor, explain_sensor
-from joulefed.coordinator.state.inspection import explain_sensors, summarize_farms
+from joulefed.coordinator.state.inspection import explain_sensors, summarize_farms, summarize_fleet
 from joulefed.coordinator.state.rounds import build_cluster_status
-from joulefed.protocol.messages import CheckIns
-from joulefed.protocol.operator import BatteryQuery, SensorQuery
+from joulefed.gateway.mqtt.sensors import PROFILE as MQTT_PROFILE
+from joulefed.protocol.messages import Battery, CheckIns
+from joulefed.protocol.operator import BatteryQuery, BatteryState, SensorQuery
 from joulefed.protocol.outcomes import DecisionReason
+from joulefed.protocol.sensor_energy import DAY_S, MQTT_BUDGET_J
 from tests.support.memory_log import GATEWAY, MemoryLog, start_round
 from tests.support.messages import SENSOR_PROFILE, build_check_ins, build_constant_batch
 
@@ -76,8 +79,8 @@ def test_only_a_round_that_cannot_reach_its_quorum_has_a_warning():
     log.now_s = 100.0
     assert get_warning(log) == "No sensor has checked in."
     log.send_request(build_check_ins("ab"))
+    assert "the quorum is 5" in build_cluster_status(log.view, 310.0).warning
     log.now_s = 310.0
-    assert "the quorum is 5" in get_warning(log)
     log.send_request(build_check_ins("abcdefghij", sequence=1))
     assert get_warning(log) is None
 
@@ -126,12 +129,86 @@ def test_farm_whose_gateways_are_all_revoked_is_not_silent():
 
 def test_forecast_is_stated_as_an_estimate_and_only_until_the_updates_exceed_it():
     log = start_round()
-    forecast = replace(log.view.heads[0].forecast, reachable_count=1.0, lossless_count=1)
+    forecast = replace(
+        log.view.heads[0].forecast, reachable_count=1.0, lossless_count=1, tallied_counts=(1.0, 1)
+    )
 
     def get_warning():
         view = replace(log.view, heads=[replace(log.view.heads[0], forecast=forecast)])
         return build_cluster_status(view, 200.0).warning
 
-    assert get_warning().startswith("About 1 updates are expected unless more gateways")
+    assert get_warning().startswith("About 1 update is expected unless more gateways")
     log.send_request(build_constant_batch(1, 0, "ab"))
     assert get_warning() is None
+
+
+@pytest.mark.parametrize(
+    ("deadline_s", "window_s"), [(45.0, 30.0), (60.0, 30.0), (100.0, 60.0), (300.0, 160.0)]
+)
+async def test_healthy_round_has_no_warning_while_sensors_wake(deadline_s, window_s):
+    log = MemoryLog(quorum=8)
+    log.control = replace(log.control, settings=replace(log.control.settings, deadline_s=deadline_s))
+    log.connect_gateway()
+    for sequence in range(3):
+        log.open_round()
+        for index in range(10):
+            log.now_s += window_s / 10
+            assert build_cluster_status(log.view, log.now_s).warning is None
+            log.send_request(build_check_ins([f"s{index}"], sequence=sequence))
+        await log.end_round()
+
+
+def test_mqtt_sensor_has_no_battery_and_no_report():
+    log = MemoryLog(quorum=1)
+    log.connect_gateway()
+    log.open_round()
+    log.send_request(build_check_ins(["mqtt"], sequence=1, profile=MQTT_PROFILE, energy_j=MQTT_BUDGET_J))
+    log.send_request(build_check_ins(["radio"]))
+    sensor = explain_farm(log)["mqtt"]
+    assert (sensor.battery, sensor.reported_j, sensor.report_age_s, sensor.budget_j) == (None,) * 4
+    assert (sensor.local_j, sensor.offload_j) == (None, None)
+    assert [note.split(":")[0] for note in sensor.notes] == ["It is an MQTT sensor"]
+    listed = list_batteries(log.partition, BatteryQuery(), log.now_s)
+    assert ([battery.sensor_id for battery in listed.batteries], listed.sensor_count) == (["radio"], 1)
+    assert sum(summarize_fleet(log.partition, log.view, log.now_s).energy_counts) == 1
+
+
+@pytest.mark.parametrize(
+    ("stored_id", "queried_id"),
+    [
+        ("A84041FFFE0B1C2D", "a84041fffe0b1c2d"),
+        ("a84041fffe0b1c2d", "A8-40-41-FF-FE-0B-1C-2D"),
+        ("A8:40:41:FF:FE:0B:1C:2D", "eui-a84041fffe0b1c2d"),
+    ],
+)
+def test_dev_eui_is_found_in_another_spelling(stored_id, queried_id):
+    log = start_round()
+    log.send_request(build_check_ins([stored_id]))
+    found = explain_sensors(log.partition, SensorQuery(queried_id), log.entry.settings, log.now_s)
+    assert [sensor.sensor_id for sensor in found.sensors] == [stored_id]
+
+
+def explain_cell(charge_j, remaining_days, life_days):
+    """The cell has 30 kJ, a gauge in whole percent, and a standing use of 30 J a day."""
+    log = MemoryLog(quorum=1)
+    log.connect_gateway()
+    log.open_round()
+    profile = replace(SENSOR_PROFILE, idle_power_w=30 / DAY_S, message_j=0.0, storage_j=30_000.0)
+    (check_in,) = build_check_ins("a", profile=profile, energy_j=charge_j).check_ins
+    battery = Battery(30_000.0, 300.0, remaining_days * DAY_S, life_days * DAY_S)
+    log.send_request(CheckIns(0, [replace(check_in, battery=battery)]))
+    return explain_farm(log)["a"]
+
+
+def test_days_left_of_an_aged_cell_follow_its_count_and_not_its_gauge():
+    sensor = explain_cell(30_000.0, 128, 1825)
+    assert sensor.battery.state is BatteryState.NO_SURPLUS
+    assert sensor.battery.days_left == pytest.approx(128 / 1825 * 1000 + 10, abs=0.1)
+    assert "Its gauge reads 100%, but its age and its counted use leave 8%" in sensor.summary
+
+
+@pytest.mark.parametrize("charge_j", [300.0, 3000.0, 3900.0, 4200.0, 30_000.0])
+@pytest.mark.parametrize("life_days", [128, 900, 1825])
+def test_only_a_cell_with_surplus_outlasts_its_service_life(charge_j, life_days):
+    battery = explain_cell(charge_j, 128, life_days).battery
+    assert (battery.days_left > battery.service_days_left) == (battery.state is BatteryState.BUDGETED)

@@ -34,7 +34,10 @@ def run_command(
         if battery := fields.pop("battery"):
             fields |= msgspec.structs.asdict(battery)
         print(fields.pop("summary"), *fields.pop("notes"), "", sep="\n")
-        rows = (
-            [name, f"{value:.3f}" if isinstance(value, float) else value] for name, value in fields.items()
-        )
-        print_table(["field", "value"], rows)
+        print_table(["field", "value"], ([name, _format_value(value)] for name, value in fields.items()))
+
+
+def _format_value(value: object) -> object:
+    if not isinstance(value, float):
+        return value
+    return f"{value:.3g}" if 0 < abs(value) < 0.1 else f"{value:.3f}"

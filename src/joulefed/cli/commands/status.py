@@ -48,7 +48,9 @@ def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
         print("restore  no gateway is served until `joulefed certificate revoke` has resent the revocations")
     if status.quarantined_farm_ids:
         print(f"farms    in quarantine: {', '.join(map(repr, status.quarantined_farm_ids))}")
-    print(f"fleet    {status.sensor_count} sensors, {status.gateway_count} gateways")
+    sensors = f"{status.sensor_count} sensor{'s' * (status.sensor_count != 1)}"
+    gateways = f"{status.gateway_count} gateway{'s' * (status.gateway_count != 1)}"
+    print(f"fleet    {sensors}, {gateways}")
     ready_count = sum(replica.is_ready for replica in status.replicas)
     print(
         f"replicas {ready_count} of {len(status.replicas)} ready; the cluster tolerates "

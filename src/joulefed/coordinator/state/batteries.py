@@ -4,6 +4,7 @@ import numpy as np
 
 from joulefed.coordinator.state.partition import Partition
 from joulefed.planner.ledger.batteries import BatteryTable, bound_cell_charges
+from joulefed.planner.ledger.ledger import Ledger, find_mqtt_reports
 from joulefed.planner.types import Floats, Indexes, Mask
 from joulefed.protocol.operator import BatteryList, BatteryQuery, BatteryState, BatteryStatus
 from joulefed.protocol.sensor_energy import DAY_S
@@ -25,6 +26,12 @@ def find_silent_sensors(partition: Partition, sensors: Indexes) -> Mask:
     return is_silent
 
 
+def find_mqtt_sensors(partition: Partition, sensors: Indexes) -> Mask:
+    """Return for which of `sensors` a gateway checks in, with a constant in place of a measured energy."""
+    ledger = partition.ledger
+    return find_mqtt_reports(ledger.reports.boot_count[sensors], ledger.batteries.reading_j[sensors])
+
+
 def list_batteries(partition: Partition, query: BatteryQuery, now_s: float) -> BatteryList:
     """Return the batteries that will run out first. Only those are converted to objects."""
     table = partition.ledger.batteries
@@ -32,7 +39,7 @@ def list_batteries(partition: Partition, query: BatteryQuery, now_s: float) -> B
     by_farm = [np.fromiter(farm.sensors.values(), np.int64) for _, farm in farms]
     sensors = np.concatenate([np.empty(0, np.int64), *by_farm])
     starts = np.cumsum([0, *map(len, by_farm)])
-    rows = np.flatnonzero(table.capacity_j[sensors] > 0)
+    rows = np.flatnonzero((table.capacity_j[sensors] > 0) & ~find_mqtt_sensors(partition, sensors))
     days_left = _estimate_lifetimes(partition, sensors[rows], now_s)[1]
     keys = (_compute_charges(table, sensors[rows]), find_silent_sensors(partition, sensors[rows]), days_left)
     listed = np.sort(rows[np.lexsort(keys)[: query.limit]])
@@ -54,13 +61,9 @@ def build_battery_statuses(
     table, age_s = ledger.batteries, np.fmax(now_s - ledger.reports.measured_at_s[sensors], 0.0)
     daily_loss_j, days_left = _estimate_lifetimes(partition, sensors, now_s)
     remaining_s = table.remaining_life_s[sensors]
-    required_j = ledger.compute_standing_power(sensors) * remaining_s
-    least_j = bound_cell_charges(
-        table.lowest_reading_j[sensors], table.gauge_step_j[sensors], table.counted_j[sensors]
-    )
     conditions = {
         BatteryState.LAST_RESORT: ledger.find_last_resorts(sensors),
-        BatteryState.NO_SURPLUS: table.is_cell[sensors] & (least_j <= required_j),
+        BatteryState.NO_SURPLUS: _find_cells_without_surplus(ledger, sensors),
         BatteryState.BUDGETED: remaining_s > 0,
         BatteryState.FALLING: days_left < np.inf,
         BatteryState.STEADY: np.ones(len(sensors), bool),
@@ -85,8 +88,15 @@ def describe_battery(battery: BatteryStatus) -> str:
     charge = f"Its battery is at {battery.charge_percent:.3g}%"
     if battery.days_left is None:
         return f"{charge}, and is not falling."
-    duration = _format_days(battery.days_left)
-    trend = f"{charge}, which lasts about {duration} at {battery.daily_loss_j:,.2f} J a day."
+    daily_loss = f"{battery.daily_loss_j:,.2f}" if battery.daily_loss_j >= 0.1 else battery.daily_loss_j
+    duration = f"lasts about {_format_days(battery.days_left)} at {daily_loss} J a day."
+    trend = f"{charge}, which {duration}"
+    estimated_percent = 100 * battery.days_left * battery.daily_loss_j / battery.capacity_j
+    if battery.service_days_left is not None and estimated_percent < battery.charge_percent - 1.0:
+        trend = (
+            f"Its gauge reads {battery.charge_percent:.3g}%, but its age and its counted use leave "
+            f"{estimated_percent:.0f}%, which {duration}"
+        )
     life = f"the remaining {_format_days(battery.service_days_left or 0)} of its service life"
     if battery.state is BatteryState.NO_SURPLUS:
         return f"{trend} It gets no jobs, because it needs all of that for {life}."
@@ -97,6 +107,35 @@ def describe_battery(battery: BatteryStatus) -> str:
 
 def _format_days(day_count: float) -> str:
     return f"{day_count:,.{int(day_count < 10)}f} days"
+
+
+def _bound_charges(table: BatteryTable, sensors: Indexes) -> Floats:
+    return bound_cell_charges(
+        table.lowest_reading_j[sensors], table.gauge_step_j[sensors], table.counted_j[sensors]
+    )
+
+
+def _compute_required_charges(ledger: Ledger, sensors: Indexes) -> Floats:
+    """Return the joules that cells need, without jobs, until their service lives end."""
+    return ledger.compute_standing_power(sensors) * ledger.batteries.remaining_life_s[sensors]
+
+
+def _find_cells_without_surplus(ledger: Ledger, sensors: Indexes) -> Mask:
+    is_short = _bound_charges(ledger.batteries, sensors) <= _compute_required_charges(ledger, sensors)
+    return ledger.batteries.is_cell[sensors] & is_short
+
+
+def _estimate_charges(ledger: Ledger, sensors: Indexes) -> Floats:
+    """Return the joules that `sensors` hold: the reading, unless the count of a cell is lower.
+
+    The count is exact to one step of the gauge. Within that step, the estimate agrees with the planner's.
+    """
+    table = ledger.batteries
+    counted_j = _bound_charges(table, sensors) + table.gauge_step_j[sensors]
+    required_j = _compute_required_charges(ledger, sensors)
+    np.minimum(counted_j, required_j, out=counted_j, where=_find_cells_without_surplus(ledger, sensors))
+    reading_j = table.reading_j[sensors]
+    return np.where(table.is_cell[sensors], np.minimum(reading_j, counted_j), reading_j)
 
 
 def _compute_charges(table: BatteryTable, sensors: Indexes) -> Floats:
@@ -134,5 +173,5 @@ def _estimate_lifetimes(partition: Partition, sensors: Indexes, now_s: float) ->
         ledger.batteries, sensors, ledger.compute_standing_power(sensors)
     )
     age_days = np.fmax(now_s - ledger.reports.measured_at_s[sensors], 0.0) / DAY_S
-    days_left = ledger.batteries.reading_j[sensors] / daily_loss_j.clip(1e-12) - age_days
+    days_left = _estimate_charges(ledger, sensors) / daily_loss_j.clip(1e-12) - age_days
     return daily_loss_j, np.where(days_left <= MAX_DAYS_LEFT, days_left.clip(0), np.inf)

@@ -9,8 +9,11 @@ from joulefed.planner.ledger.ledger import Ledger
 from joulefed.planner.ledger.tables import JobPhase
 from joulefed.protocol.outcomes import DecisionReason, Mode, RoundPhase
 
-# Fractions of the deadline. Before the first, too few sensors have woken for the planners' counts to be firm.
-FORECAST_WARNING_FRACTION = 0.1
+WAKE_WINDOW_S = 32.0
+REPORT_DELAY_S = 10.0  # A gateway may collect check-ins for so long.
+# Fractions of the deadline.
+MIN_WARNING_FRACTION = 0.1
+MAX_WAKE_FRACTION = 0.75
 ASSIGNMENT_WARNING_FRACTION = 0.5
 MIN_REPORTED_COST_SCALE = 1.01
 
@@ -130,23 +133,35 @@ def _format_energy(energy_j: float) -> str:
 
 
 def find_round_warning(view: View, now_s: float) -> str | None:
-    """Return why the open round is likely to be abandoned; None if it is not."""
-    entry, counts = view.round, view.sum_counts()
-    elapsed_fraction = (now_s - entry.opened_at_s) / entry.settings.deadline_s
-    if entry.phase is not RoundPhase.OPEN or elapsed_fraction < FORECAST_WARNING_FRACTION:
+    """Return why the open round is likely to be abandoned; None if it is not, or while sensors still wake."""
+    entry = view.round
+    counts = view.sum_counts()
+    deadline_s = entry.settings.deadline_s
+    elapsed_s = now_s - entry.opened_at_s
+    forecasts = [head.forecast for head in view.heads]
+    wake_end_s = min(WAKE_WINDOW_S + REPORT_DELAY_S, MAX_WAKE_FRACTION * deadline_s)
+    if entry.phase is not RoundPhase.OPEN or elapsed_s < max(wake_end_s, MIN_WARNING_FRACTION * deadline_s):
         return None
     if not counts.check_in_count:
         return "No sensor has checked in."
-    if all(head.forecast.round_id == entry.round_id for head in view.heads):
+    is_forecast_current = all(forecast.round_id == entry.round_id for forecast in forecasts)
+    if is_forecast_current:
+        # `tallied_counts` includes each known sensor that has yet to check in, until the stream of them ends.
         reachable_count = sum(
-            max(head.forecast.reachable_count, head.forecast.lossless_count) for head in view.heads
+            max(forecast.reachable_count, forecast.lossless_count, forecast.tallied_counts[1])
+            for forecast in forecasts
         )
         if counts.update_count <= reachable_count < entry.quorum:
             # It is no bound: it omits gateways that seem to be down, and it lags behind `counts`.
+            expected = "1 update is" if round(reachable_count) == 1 else f"{reachable_count:,.0f} updates are"
             return (
-                f"About {reachable_count:,.0f} updates are expected unless more gateways or sensors "
-                f"report, and the quorum is {entry.quorum:,}."
+                f"About {expected} expected unless more gateways or sensors report, "
+                f"and the quorum is {entry.quorum:,}."
             )
-    if elapsed_fraction > ASSIGNMENT_WARNING_FRACTION and counts.assigned_count < entry.quorum:
-        return f"Only {counts.assigned_count:,} jobs are assigned, and the quorum is {entry.quorum:,}."
+        # Each commit renews the forecast, which allows for the jobs that are yet to be assigned.
+        is_forecast_current = now_s - max(forecast.created_at_s for forecast in forecasts) < wake_end_s
+    is_assignment_overdue = elapsed_s > ASSIGNMENT_WARNING_FRACTION * deadline_s and not is_forecast_current
+    if is_assignment_overdue and counts.assigned_count < entry.quorum:
+        assigned = "1 job is" if counts.assigned_count == 1 else f"{counts.assigned_count:,} jobs are"
+        return f"Only {assigned} assigned, and the quorum is {entry.quorum:,}."
     return None

@@ -1,14 +1,19 @@
 """Summaries of a partition's farms and sensors for the operator. No I/O."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import islice
 
 import numpy as np
 from msgspec.structs import asdict, replace
 
 from joulefed.coordinator.log.records import GatewaySerials, View
-from joulefed.coordinator.state.batteries import build_battery_statuses, describe_battery, find_silent_sensors
+from joulefed.coordinator.state.batteries import (
+    build_battery_statuses,
+    describe_battery,
+    find_mqtt_sensors,
+    find_silent_sensors,
+)
 from joulefed.coordinator.state.explanations import describe_sensor, explain_sensor
 from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.registry import (
@@ -17,6 +22,7 @@ from joulefed.coordinator.state.registry import (
     RegisteredGateway,
     Registry,
 )
+from joulefed.csv_files.ids import list_common_spellings
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.operator import (
     ENERGY_BIN_EDGES_J,
@@ -32,6 +38,10 @@ from joulefed.protocol.outcomes import DecisionReason, Mode
 from joulefed.protocol.settings import RoundSettings
 
 SILENT_PERIOD_COUNT = 2
+MQTT_NOTE = (
+    "It is an MQTT sensor: its gateway checks in for it and runs its jobs. The cluster knows neither its "
+    "battery nor its last uplink; the gateway's forecast page shows the age of its readings."
+)
 
 
 def summarize_farms(partition: Partition, view: View, now_s: float) -> list[FarmStatus]:
@@ -119,7 +129,8 @@ def count_missing_farms(
 
 
 def summarize_fleet(partition: Partition, view: View, now_s: float) -> Fleet:
-    budgets_j = partition.ledger.get_budgets(np.arange(partition.ledger.sensors.row_count), now_s)
+    sensors = np.arange(partition.ledger.sensors.row_count)
+    budgets_j = partition.ledger.get_budgets(sensors[~find_mqtt_sensors(partition, sensors)], now_s)
     counts, _ = np.histogram(budgets_j[~np.isnan(budgets_j)].clip(min=0.0), [*ENERGY_BIN_EDGES_J, math.inf])
     return Fleet(summarize_farms(partition, view, now_s), counts.tolist())
 
@@ -137,41 +148,51 @@ def explain_sensors(
         is_silent = bool(find_silent_sensors(partition, np.array([sensor])).item())
         summary, notes = describe_sensor(explanation, settings.reserve_j, has_saved_update, is_silent)
         battery = None
-        if partition.ledger.batteries.capacity_j[sensor]:
+        is_mqtt = find_mqtt_sensors(partition, np.array([sensor])).item()
+        if is_mqtt:
+            notes = (*notes, MQTT_NOTE)
+        elif partition.ledger.batteries.capacity_j[sensor]:
             (battery,) = build_battery_statuses(partition, np.array([sensor]), [(farm_id, sensor_id)], now_s)
             if battery.service_days_left is not None and explanation.reason == DecisionReason.LOW_ENERGY:
                 summary = f"{summary} {describe_battery(battery)}"
             else:
                 notes = (*notes, describe_battery(battery))
-        explanations.append(
-            SensorExplanation(
-                sensor_id=sensor_id,
-                farm_id=farm_id,
-                round_id=explanation.round_id,
-                reported_j=battery.charge_j if battery else explanation.reported_j,
-                report_age_s=explanation.report_age_s,
-                budget_j=explanation.budget_j,
-                reserve_j=settings.reserve_j,
-                local_j=explanation.local_j,
-                offload_j=explanation.offload_j,
-                mode=Mode(explanation.mode).name.lower(),
-                reason=DecisionReason(explanation.reason).name.lower(),
-                gateway_id=partition.registry.gateway_ids.get(explanation.gateway),
-                has_saved_update=has_saved_update,
-                cost_scale=explanation.cost_scale,
-                is_silent=is_silent,
-                summary=summary,
-                notes=notes,
-                battery=battery,
-            )
+        result = SensorExplanation(
+            sensor_id=sensor_id,
+            farm_id=farm_id,
+            round_id=explanation.round_id,
+            reported_j=battery.charge_j if battery else explanation.reported_j,
+            report_age_s=explanation.report_age_s,
+            budget_j=explanation.budget_j,
+            reserve_j=settings.reserve_j,
+            local_j=explanation.local_j,
+            offload_j=explanation.offload_j,
+            mode=Mode(explanation.mode).name.lower(),
+            reason=DecisionReason(explanation.reason).name.lower(),
+            gateway_id=partition.registry.gateway_ids.get(explanation.gateway),
+            has_saved_update=has_saved_update,
+            cost_scale=explanation.cost_scale,
+            is_silent=is_silent,
+            summary=summary,
+            notes=notes,
+            battery=battery,
         )
+        if is_mqtt:
+            result = replace(
+                result, reported_j=None, report_age_s=None, budget_j=None, local_j=None, offload_j=None
+            )
+        explanations.append(result)
     return SensorList(explanations)
 
 
 def _match_sensors(partition: Partition, query: SensorQuery) -> Iterator[tuple[str, RegisteredFarm, str]]:
+    """Other spellings are looked up, because normalizing every stored id would stall the partition."""
+    spellings = list_common_spellings(query.sensor_id or "")
     for farm_id, farm in partition.registry.farms.items():
-        if query.farm_id in (None, farm_id):
-            sensor_ids = farm.sensors if query.sensor_id is None else farm.sensors.keys() & {query.sensor_id}
-            yield from (
-                (farm_id, farm, sensor_id) for sensor_id in sorted(sensor_ids, key=compute_natural_key)
-            )
+        if query.farm_id not in (None, farm_id):
+            continue
+        sensor_ids: Iterable[str] = farm.sensors
+        if query.sensor_id is not None:
+            sensor_ids = farm.sensors.keys() & {query.sensor_id} or farm.sensors.keys() & spellings
+        for sensor_id in sorted(sensor_ids, key=compute_natural_key):
+            yield farm_id, farm, sensor_id

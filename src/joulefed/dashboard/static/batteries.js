@@ -12,14 +12,19 @@ const STATES = {
 
 const formatDays = (days) => (days === null ? "–" : formatCount(days < 10 ? days : Math.round(days)));
 
+function createStateLabel({ is_silent, state }) {
+  const [text, style] = is_silent ? ["silent: this is its last report", "bad"] : STATES[state];
+  return createLabel(text, `sentence ${style}`);
+}
+
 export function renderBatteries({ batteries, sensor_count }) {
   const rows = batteries.map((battery) => [
     createElement("button", { "data-farm": battery.farm_id, "data-sensor": battery.sensor_id }, battery.sensor_id),
-    battery.farm_id,
+    createLabel(battery.farm_id, "name"),
     `${Number(battery.charge_percent.toPrecision(3))}%`,
     formatDays(battery.days_left),
     formatDays(battery.service_days_left),
-    battery.is_silent ? createLabel("silent: this is its last report", "bad") : createLabel(...STATES[battery.state]),
+    createStateLabel(battery),
   ]);
   const header = ["Sensor", "Farm", "Charge", "Days left", "Service days left", "State"];
   setContent("battery-summary", `the first ${rows.length} of ${formatCount(sensor_count)} to run out`);

@@ -6,12 +6,23 @@ const countFormat = new Intl.NumberFormat("en");
 
 export const getElement = (id) => document.getElementById(id);
 export const formatCount = (count) => countFormat.format(count);
-export const formatEnergy = (joules) => (joules === null ? "–" : `${joules.toFixed(2)} J`);
+export const formatNoun = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+
+/** A budget that idle use has made negative is shown as 0. */
+export function formatEnergy(joules) {
+  if (joules === null) return "–";
+  if (joules <= 0) return "0 J";
+  return joules < 0.1 ? `${Number((1000 * joules).toPrecision(3))} mJ` : `${joules.toFixed(2)} J`;
+}
 
 export function formatDuration(seconds) {
   if (seconds === null) return "–";
   if (seconds < 1000) return `${Number(Math.max(seconds, 0).toFixed(seconds < 100 ? 1 : 0))} s`;
-  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+  const minutes = Math.round(seconds / 60);
+  if (minutes < 120) return `${minutes} min`;
+  if (minutes < 2880) return `${Math.floor(minutes / 60)} h${minutes % 60 ? ` ${minutes % 60} min` : ""}`;
+  const hours = Math.round(minutes / 60);
+  return `${Math.floor(hours / 24)} days${hours % 24 ? ` ${hours % 24} h` : ""}`;
 }
 
 export function createElement(tag, attributes, ...children) {
@@ -38,15 +49,31 @@ export function createMeter(value, maximum, label) {
   return createElement("div", { class: "meter", ...description }, fill);
 }
 
+/** In a narrow panel, the style sheet wraps each row and shows `data-label` above each cell. */
 export function createTable(header, rows) {
-  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
-  const body = createElement("tbody", {}, ...rows.map((cells) => createRow("td", cells)));
-  return createElement("table", {}, createElement("thead", {}, createRow("th", header)), body);
+  const createCell = (cell, index) => createElement("td", { "data-label": header[index] }, cell);
+  const head = createElement("tr", {}, ...header.map((name) => createElement("th", {}, name)));
+  const body = rows.map((cells) => createElement("tr", {}, ...cells.map(createCell)));
+  return createElement("table", {}, createElement("thead", {}, head), createElement("tbody", {}, ...body));
 }
 
-/** Replace the content of the element `id`. Unchanged nodes stay, and so do focus and selections in them. */
+export function createDefinitionList(definitions) {
+  const createItems = ([term, text]) => [createElement("dt", {}, term), createElement("dd", {}, text)];
+  return createElement("dl", {}, ...definitions.flatMap(createItems));
+}
+
+const getButtonKey = ({ dataset, textContent }) => JSON.stringify([dataset.farm, dataset.list, textContent]);
+
+/** Replace the content of the element `id`. Unchanged nodes stay, and the focus follows a button that moves. */
 export function setContent(id, ...children) {
-  updateChildren(getElement(id), createElement("div", {}, ...children));
+  const container = getElement(id);
+  const focused = document.activeElement;
+  const focusedKey = focused?.tagName === "BUTTON" && container.contains(focused) ? getButtonKey(focused) : null;
+  updateChildren(container, createElement("div", {}, ...children));
+  if (focusedKey && !(focused.isConnected && getButtonKey(focused) === focusedKey)) {
+    const buttons = [...container.querySelectorAll("button")];
+    buttons.find((button) => getButtonKey(button) === focusedKey)?.focus({ preventScroll: true });
+  }
 }
 
 function updateChildren(current, expected) {

@@ -2,26 +2,45 @@
 
 import { drawBarChart, formatTick } from "./charts.js";
 import { createElement, createLabel, createMeter, createNote, createPagedTable } from "./dom.js";
-import { formatCount, formatDuration, setContent } from "./dom.js";
+import { formatCount, formatDuration, formatNoun, setContent } from "./dom.js";
 
 const naturalOrder = new Intl.Collator("en", { numeric: true });
 
-const getPeakLoad = (farm) => Math.max(0, ...farm.gateways.map((item) => item.job_count / (item.capacity || 1)));
+const MAX_SILENCE_S = 43200; // A gateway without sensors declares its health up to 9 hours apart.
 
-function createGatewayLoad({ gateway_id, job_count, capacity }) {
+const getLoad = (gateway) => (gateway.is_revoked ? 0 : gateway.job_count / (gateway.capacity || 1));
+const getPeakLoad = (farm) => Math.max(0, ...farm.gateways.map(getLoad));
+const isFarmRevoked = (farm) => farm.gateways.length > 0 && farm.gateways.every((gateway) => gateway.is_revoked);
+
+/** Return why an unrevoked gateway does not work, or null. */
+function findGatewayFault({ is_revoked, certificate_expiry_unix_s, last_contact_s, broker_fault }) {
+  if (is_revoked) return null;
+  if (1000 * (certificate_expiry_unix_s ?? Infinity) < Date.now()) return "its certificate has expired";
+  if (last_contact_s > MAX_SILENCE_S) return `no contact for ${formatDuration(last_contact_s)}`;
+  return broker_fault ? `MQTT fault (${broker_fault.replaceAll("_", " ")})` : null;
+}
+
+function createGatewayLoad(gateway) {
+  const { gateway_id, job_count, capacity, is_revoked } = gateway;
+  const fault = is_revoked ? "revoked" : findGatewayFault(gateway);
+  const label = fault ? createLabel(`${gateway_id}: ${fault}`, "sentence bad") : "";
+  if (is_revoked) return label;
   const meter = createMeter(job_count, capacity, gateway_id);
-  return createElement("div", { class: "load" }, meter, `${job_count} / ${capacity}`);
+  return createElement("div", {}, createElement("div", { class: "load" }, meter, `${job_count} / ${capacity}`), label);
 }
 
 /** List the farms whose id contains `filterText`: those with a warning first, then by their busiest gateway. */
 export function renderFarms(farms, listWarnings, filterText, offset) {
-  const getPriority = (farm) => 2 * listWarnings(farm).length + farm.is_silent;
+  const hasFault = (farm) => farm.is_silent || farm.gateways.some(findGatewayFault);
+  const getPriority = (farm) => 2 * listWarnings(farm).length + hasFault(farm);
+  const revokedCount = farms.filter(isFarmRevoked).length;
   const silentCount = farms.filter((farm) => farm.is_silent).length;
   const fullCount = farms.filter((farm) => getPeakLoad(farm) >= 1).length;
   setContent(
     "farm-summary",
     `${formatCount(farms.length)} in all, ${formatCount(fullCount)} at capacity, `,
     createLabel(`${formatCount(silentCount)} silent`, silentCount ? "bad" : ""),
+    revokedCount ? `, ${formatCount(revokedCount)} revoked` : "",
   );
   const matches = farms
     .filter((farm) => farm.farm_id.toLowerCase().includes(filterText.toLowerCase()))
@@ -53,7 +72,7 @@ export function renderFarms(farms, listWarnings, filterText, offset) {
 export function renderEnergy({ energy_counts, energy_bin_edges_j }) {
   const points = energy_counts.map((count, index) => {
     const [low, high = Infinity] = energy_bin_edges_j.slice(index);
-    return { label: formatTick(low), value: count, tooltip: `${formatCount(count)} sensors from ${low} to ${high} J` };
+    return { label: formatTick(low), value: count, tooltip: `${formatNoun(count, "sensor")} from ${low} to ${high} J` };
   });
   setContent("energy", drawBarChart("energy", points, "Sensors by energy budget", { isHistogram: true }));
 }

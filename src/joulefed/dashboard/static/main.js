@@ -68,11 +68,16 @@ async function refreshSensors() {
 
 const showRoundDetails = () => renderRoundDetails(roundDetails.explanation, offsets["round-details"]);
 
-/** Late reports change a round's explanation until it is final. */
+/** Late reports change a round's explanation until it is final, and the cause of an error can end. */
 async function refreshRoundDetails() {
   const details = roundDetails;
-  if (details.explanation?.is_final !== false) return;
-  details.explanation = await fetchJson("round", { id: details.roundId });
+  if (!details.roundId || details.explanation.is_final) return;
+  try {
+    details.explanation = await fetchJson("round", { id: details.roundId });
+  } catch (error) {
+    if (details.explanation.round) throw error; // The earlier explanation stays, and is marked as out of date.
+    details.explanation = { summary: `Round ${details.roundId} cannot be explained: ${error.message}.` };
+  }
   showRoundDetails();
 }
 
@@ -80,20 +85,14 @@ async function refreshRoundDetails() {
 async function loadRoundDetails() {
   const { round } = getSelection();
   if (round === roundDetails.roundId) return;
-  const details = { roundId: round, explanation: round ? { summary: `Reading round ${round}…` } : null };
-  roundDetails = details;
+  roundDetails = { roundId: round, explanation: round ? { summary: `Reading round ${round}…` } : null };
   await turnPage("round-details", 0);
-  try {
-    if (round) details.explanation = await fetchJson("round", { id: round });
-  } catch (error) {
-    Object.assign(details, { roundId: null, explanation: { summary: `Round ${round} cannot be explained: ${error.message}.` } });
-  }
-  showRoundDetails();
+  await refreshRoundFeed();
   getElement("round-details-panel").scrollIntoView({ block: "nearest" });
 }
 
 startFeed(["cluster", "round-panel"], FAST_INTERVAL_MS, refreshStatus);
-startFeed(["round-details-panel"], SLOW_INTERVAL_MS, refreshRoundDetails);
+const refreshRoundFeed = startFeed(["round-details-panel"], SLOW_INTERVAL_MS, refreshRoundDetails);
 startFeed(["replicas", "majority"], SLOW_INTERVAL_MS, async () => renderReplicas(await fetchJson("replicas")));
 startFeed(["history", "history-chart", "fleet-loss"], SLOW_INTERVAL_MS, refreshRounds);
 startFeed(["loss"], SLOW_INTERVAL_MS, async () => renderHeldOutLoss(await fetchJson("losses")));

@@ -1,7 +1,7 @@
 // The panels for the model's loss.
 
 import { drawLineChart } from "./charts.js";
-import { createElement, createNote, formatCount, getElement, setContent } from "./dom.js";
+import { createElement, createNote, formatCount, formatNoun, getElement, setContent } from "./dom.js";
 
 const formatLoss = ({ loss, loss_standard_error }) => `${loss.toFixed(3)} ± ${loss_standard_error.toFixed(3)}`;
 
@@ -24,7 +24,7 @@ export function renderFleetLoss(rounds) {
       tooltip: `round ${round.round_id}: ${formatLoss(round.quality)}`,
     }));
   const summary = Number.isFinite(quality?.loss)
-    ? `${formatLoss(quality)} on ${formatCount(quality.observation_count)} observations, each scored before ` +
+    ? `${formatLoss(quality)} on ${formatNoun(quality.observation_count, "observation")}, each scored before ` +
       `any job trained on it. Untrained: ${quality.untrained_loss.toFixed(3)}.`
     : "No gateway has scored a new observation.";
   const count = quality?.outlier_count;

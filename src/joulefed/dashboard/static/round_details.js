@@ -1,8 +1,31 @@
 // The panel that explains the selected round by farm and gateway.
 
-import { createElement, createLabel, createPagedTable, formatCount, getElement, setContent } from "./dom.js";
+import { createDefinitionList, createElement, createLabel, createNote, createPagedTable } from "./dom.js";
+import { formatCount, getElement, setContent } from "./dom.js";
 
 const HEADER = ["Farm", "Gateway", "Limit", "Check-ins / usual", "Jobs", "Offloads / capacity", "Updates", "Lost", "Late", "Sat out"];
+const LIMIT_MEANINGS = {
+  coordinator: "waited for the coordinator",
+  silent: "were not heard",
+  backhaul: "were held up between the gateway and the coordinator",
+  energy: "could afford no job",
+  airtime: "waited for the radio channel, or had slow links",
+  losses: "lost their jobs",
+  labels: "had no observations or readings to train on",
+  excluded: "were in quarantine, behind a revoked gateway, or sent stale reports",
+  capacity: "found no free slot at the gateway",
+  cores: "waited for the gateway's cores",
+  training: "were too slow at training locally",
+};
+
+function createLegend(gateways) {
+  const limits = [...new Set(gateways.map((gateway) => gateway.limit))].filter(Boolean).sort();
+  const definitions = limits.map((limit) => [limit, LIMIT_MEANINGS[limit] ?? ""]);
+  return [
+    createNote("Limit: what most of a gateway's missing or slow sensors had in common. Red marks the farms that the title names."),
+    createDefinitionList([...definitions, ["–", "few sensors were missing or slow"]]),
+  ];
+}
 
 const describeSitOuts = (counts) =>
   Object.entries(counts)
@@ -16,7 +39,7 @@ export function renderRoundDetails(explanation, offset) {
   const gateways = farms.flatMap(({ farm_id, gateways }) => gateways.map((gateway) => ({ farm_id, ...gateway })));
   const createRow = (item) => [
     createElement("button", { "data-farm": item.farm_id }, item.farm_id),
-    item.gateway_id,
+    createLabel(item.gateway_id, "name"),
     createLabel(item.limit ?? "–", limiting_farm_ids.includes(item.farm_id) ? "bad" : ""),
     `${formatCount(item.check_in_count)} / ${formatCount(item.usual_check_in_count)}`,
     formatCount(item.job_count),
@@ -25,5 +48,6 @@ export function renderRoundDetails(explanation, offset) {
     createLabel(describeSitOuts(item.sit_out_counts), "sentence"),
   ];
   setContent("round-summary", summary);
+  setContent("round-legend", ...(gateways.length ? createLegend(gateways) : []));
   setContent("round-details", ...(gateways.length ? createPagedTable("round-details", HEADER, gateways, createRow, offset) : []));
 }

@@ -2,7 +2,7 @@
 
 import { drawBarChart } from "./charts.js";
 import { createElement, createLabel, createMeter, createNote, createTable } from "./dom.js";
-import { formatCount, formatDuration, setContent } from "./dom.js";
+import { formatCount, formatDuration, formatNoun, setContent } from "./dom.js";
 
 const ABANDON_CAUSES = {
   no_check_ins: "no sensor checked in",
@@ -19,7 +19,7 @@ function createProgress(label, value, maximum, formatValue) {
 export function renderStatus(status) {
   const isRunning = status.phase === "open" || status.phase === "closed";
   const isAnnounced = isRunning && status.elapsed_s < 0;
-  const fleet = `${formatCount(status.sensor_count)} sensors · ${formatCount(status.gateway_count)} gateways`;
+  const fleet = `${formatNoun(status.sensor_count, "sensor")} · ${formatNoun(status.gateway_count, "gateway")}`;
   setContent("cluster", `model version ${status.model_version} · ${fleet} · leader ${status.leader ?? "none"}`);
   setContent(
     "round-title",

@@ -1,6 +1,6 @@
 // The panel for a farm's sensors and for one sensor's details.
 
-import { createElement, createLabel, createNote, createPager, createTable } from "./dom.js";
+import { createDefinitionList, createElement, createLabel, createNote, createPager, createTable } from "./dom.js";
 import { PAGE_ROW_COUNT, formatDuration, formatEnergy, setContent } from "./dom.js";
 
 export function clearSensors() {
@@ -43,15 +43,11 @@ export function renderExplanation(sensor) {
     "Local cost": formatEnergy(sensor.local_j),
     "Offload cost": formatEnergy(sensor.offload_j),
   };
-  const items = Object.entries(facts).flatMap(([name, value]) => [
-    createElement("dt", {}, name),
-    createElement("dd", {}, value),
-  ]);
   setContent(
     "explanation",
     createElement("h3", {}, sensor.sensor_id),
     createElement("p", { class: sensor.is_silent ? "bad" : "" }, sensor.summary),
     ...sensor.notes.map(createNote),
-    createElement("dl", {}, ...items),
+    sensor.reported_j === null ? "" : createDefinitionList(Object.entries(facts)),
   );
 }
