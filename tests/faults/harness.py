@@ -56,7 +56,7 @@ class Setup(msgspec.Struct, frozen=True):
     replica_count: int = 3
     partition_count: int = 2
     policy: PolicyName = PolicyName.INCREMENTAL
-    precision_bits: int = RoundSettings(quorum=1).precision_bits
+    precision_bits: int = 4
     deadline_s: float = 450.0
     time_scale: float = 50.0
     parameter_count: int = 16384

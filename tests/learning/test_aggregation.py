@@ -16,9 +16,11 @@ from joulefed.learning.aggregation import (
 from joulefed.learning.block_sums import decode_block_sums
 from joulefed.learning.validation import find_batch_errors
 from joulefed.protocol.messages import Member
-from joulefed.protocol.settings import MAX_PARAMETER_COUNT, ModelLayout
+from joulefed.protocol.settings import MAX_PARAMETER_COUNT, ModelLayout, ModelSettings, RoundSettings
 
 LAYOUT = ModelLayout(block_count=6, block_size=2)
+MODEL = ModelSettings(parameter_count=12, block_size=2)
+SETTINGS = RoundSettings(quorum=1)
 
 
 def create_update(blocks, delta, weight=1.0):
@@ -43,7 +45,7 @@ def test_clipped_batches_are_accepted_and_yield_the_weighted_mean(groups):
     total = Accumulator(LAYOUT)
     for group in groups:
         batch = build_batch(1, 0, {f"s{index}": update for index, update in enumerate(group)})
-        assert not find_batch_errors([batch], LAYOUT, 10.0, 1000.0)
+        assert not find_batch_errors([batch], MODEL, SETTINGS)
         partition = Accumulator(LAYOUT)
         partition.add_sums(decode_block_sums(batch, LAYOUT))
         total.merge(partition)
@@ -101,13 +103,14 @@ def test_invalid_update_cannot_be_clipped(value, weight):
 def test_invalid_batch_is_refused_and_its_neighbours_are_not(changes, message):
     batch = build_batch(1, 0, {"a": create_update([0, 3], [[1, 1], [1, 1]], 2.0)})
     invalid = replace(batch, **changes)
-    errors = find_batch_errors([invalid, batch, invalid, batch], LAYOUT, 10.0, 1000.0)
+    errors = find_batch_errors([invalid, batch, invalid, batch], MODEL, SETTINGS)
     assert errors.keys() == {0, 2}
     assert all(message in error for error in errors.values())
 
 
 def test_rounding_in_the_largest_block_does_not_refuse_a_clipped_update():
     update = clip_update(create_update([0], np.ones((1, MAX_PARAMETER_COUNT)), 3.3), 7.0, 1000.0)
+    model = ModelSettings(parameter_count=MAX_PARAMETER_COUNT, block_size=MAX_PARAMETER_COUNT)
     assert not find_batch_errors(
-        [build_batch(1, 0, {"a": update})], ModelLayout(1, MAX_PARAMETER_COUNT), 7.0, 1000.0
+        [build_batch(1, 0, {"a": update})], model, RoundSettings(quorum=1, clip_norm=7.0)
     )

@@ -7,11 +7,20 @@ from msgspec.structs import replace
 
 from joulefed.learning.aggregation import Update, build_batch, clip_update
 from joulefed.learning.block_sums import decode_block_sums, round_batch
+from joulefed.learning.tensors import get_table
 from joulefed.learning.validation import find_batch_errors
-from joulefed.protocol.settings import ModelLayout
+from joulefed.protocol.settings import ModelLayout, ModelSettings, RoundSettings
 from tests.faults.checker.batches import decode_batch
 
+
+def create_model(layout):
+    parameter_count = layout.block_count * layout.block_size
+    return ModelSettings(trainer="custom", parameter_count=parameter_count, block_size=layout.block_size)
+
+
 LAYOUT = ModelLayout(6, 5)
+MODEL = create_model(LAYOUT)
+SETTINGS = RoundSettings(quorum=1)
 
 
 def create_batch(seed, layout, magnitude, member_count=3):
@@ -33,8 +42,8 @@ def create_batch(seed, layout, magnitude, member_count=3):
 )
 def test_honest_batch_is_valid_and_has_the_documented_format(seed, layout, magnitude, member_count, bits):
     batch = create_batch(seed, layout, magnitude, member_count)
-    rounded = round_batch(batch, layout, bits, 10.0)
-    assert find_batch_errors([rounded, batch], layout, 10.0, 1000.0) == {}
+    rounded = round_batch(batch, get_table(layout), bits, 10.0)
+    assert find_batch_errors([rounded, batch], create_model(layout), SETTINGS) == {}
     decoded = decode_block_sums(rounded, layout)
     np.testing.assert_equal(tuple(decoded), decode_batch(rounded, layout))
     np.testing.assert_equal(decoded[:2], decode_block_sums(batch, layout)[:2])
@@ -43,7 +52,7 @@ def test_honest_batch_is_valid_and_has_the_documented_format(seed, layout, magni
 def test_sums_below_the_clip_norm_move_by_less_than_one_level():
     batch = create_batch(1, LAYOUT, 0.01)
     exact, rounded = (
-        decode_block_sums(round_batch(batch, LAYOUT, bits, 10.0), LAYOUT).sums for bits in (32, 4)
+        decode_block_sums(round_batch(batch, get_table(LAYOUT), bits, 10.0), LAYOUT).sums for bits in (32, 4)
     )
     assert exact.tobytes() == batch.sums
     assert (np.abs(rounded - exact) < np.abs(exact).max(axis=1, keepdims=True) / 7).all()
@@ -63,8 +72,8 @@ def test_sums_below_the_clip_norm_move_by_less_than_one_level():
 )
 def test_rounded_batch_has_the_same_limits(change_content, message):
     update = Update(np.zeros(1, np.uint32), np.ones((1, 5), np.float32), 1.0)
-    batch = round_batch(build_batch(1, 0, {"a": update}), LAYOUT, 4, 10.0)
+    batch = round_batch(build_batch(1, 0, {"a": update}), get_table(LAYOUT), 4, 10.0)
     changed = replace(batch, sums=zstandard.compress(change_content(zstandard.decompress(batch.sums))))
-    errors = find_batch_errors([batch, changed, replace(batch, blocks=b"data")], LAYOUT, 10.0, 1000.0)
+    errors = find_batch_errors([batch, changed, replace(batch, blocks=b"data")], MODEL, SETTINGS)
     assert errors.keys() == {1, 2}
     assert message in errors[1]

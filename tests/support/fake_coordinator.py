@@ -11,6 +11,7 @@ from joulefed.learning.validation import find_batch_errors
 from joulefed.protocol import messages
 from joulefed.protocol.codec import compute_batch_digest, decode_request, encode_message
 from joulefed.protocol.outcomes import DecisionReason, Mode, RefusalReason, RoundPhase
+from joulefed.protocol.settings import ModelSettings, RoundSettings
 from tests.support.messages import build_job_terms
 
 SIT_OUT = messages.Decision(Mode.SIT_OUT, DecisionReason.NOT_NEEDED)
@@ -89,13 +90,19 @@ class FakeCoordinator:
                 )
                 return messages.Decisions(decisions, self.status, job_terms=job_terms, **self.repair)
             case messages.FetchModel():
-                block_count, version = len(request.block_gaps), self.status.version
+                block_count = len(request.block_gaps) or self.layout.block_count
+                version = self.status.version
                 values = np.full((block_count, self.layout.block_size), version / 1024, "<f4")
                 return messages.ModelBlocks(version, values.tobytes(), version + 1, block_count)
         return self._decide_batch(request)
 
     def _decide_batch(self, batch):
-        assert not find_batch_errors([batch], self.layout, self.status.clip_norm, self.status.max_weight)
+        block_count, block_size = self.layout.block_count, self.layout.block_size
+        model = ModelSettings(
+            trainer="custom", parameter_count=block_count * block_size, block_size=block_size
+        )
+        settings = RoundSettings(quorum=1, clip_norm=self.status.clip_norm, max_weight=self.status.max_weight)
+        assert not find_batch_errors([batch], model, settings)
         refusals = []
         for member in batch.members:
             if receipt := self._receipts.get((batch.round_id, member.sensor_id)):

@@ -8,6 +8,7 @@ from joulefed.coordinator.log.formats import Model
 from joulefed.coordinator.log.records import encode_stored
 from joulefed.coordinator.log.versions import VersionReader
 from joulefed.learning.aggregation import Accumulator
+from joulefed.learning.tensors import get_table
 from joulefed.storage.blobs import compute_digest
 from joulefed.storage.refs import BlobKind, BlobRef
 from tests.faults.checker.steps import round_step
@@ -37,7 +38,11 @@ class VersionChain:
             sums, round_id = Accumulator(self.layout), len(self.refs)
             sums.sums[1:], sums.weights[1:] = self._random.normal(size=sums.sums[1:].shape), 4.0
             reader = VersionReader(self.read_blob)
-            self._store_model(await reader.build_successor(self.refs[-1], sums, precision_bits, round_id))
+            self._store_model(
+                await reader.build_successor(
+                    self.refs[-1], sums, get_table(self.layout), precision_bits, round_id
+                )
+            )
             step = round_step(sums.sums / 4, precision_bits, round_id)
             self.weights.append((self.weights[-1] + step).astype(np.float32))
 

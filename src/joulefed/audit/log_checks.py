@@ -155,8 +155,6 @@ class LogChecker:
             if accepted.batch.precision_bits < settings.precision_bits:
                 causes.append(f"whole: a batch below precision_bits={settings.precision_bits} was accepted")
         batches = [accepted.batch for accepted in segment.batches]
-        errors = find_batch_errors(
-            batches, partition.layout, settings.clip_norm, settings.max_weight, decoder
-        )
+        errors = find_batch_errors(batches, self._view.control.model, settings, decoder)
         causes += [f"whole: an invalid batch was accepted: {error}" for error in errors.values()]
         return causes

@@ -7,10 +7,12 @@ from joulefed.coordinator.log.formats import BlobReader, RoundRecord
 from joulefed.coordinator.log.history import find_record
 from joulefed.coordinator.log.records import View
 from joulefed.coordinator.log.summing import read_correction
-from joulefed.coordinator.log.versions import VersionReader, compute_version
+from joulefed.coordinator.log.versions import VersionReader
 from joulefed.learning.aggregation import Accumulator
 from joulefed.learning.disease import clear_correction_blocks
 from joulefed.learning.farm_weights import compute_farm_scales
+from joulefed.learning.steps import compute_version
+from joulefed.learning.tensors import get_model_table, get_table
 from joulefed.planner.quorum import compute_farm_fraction
 from joulefed.protocol.operator import RoundKind
 from joulefed.protocol.outcomes import RoundPhase
@@ -87,13 +89,13 @@ async def _matches_recomputation(
     sums = await _sum_round(read_blob, view.control.model.layout, record, updates)
     base_weights = (await versions.read_model(base.model)).get_weights()
     model = await versions.read_model(record.model)
-    if model.step and (model.step.base, model.step.precision_bits) != (
-        base.model,
-        record.settings.precision_bits,
-    ):
+    if model.step and model.step.base != base.model:
         return False
-    precision_bits = model.step.precision_bits if model.step else 32
-    expected = compute_version(base_weights, sums, precision_bits, record.summary.round_id)
+    precision_bits = record.settings.precision_bits if model.step else 32
+    table = get_model_table(view.control.model)
+    if table.has_buffers and not model.has_buffers:
+        table = get_table(table.layout)
+    expected = compute_version(base_weights, sums, table, precision_bits, record.summary.round_id)
     if record.summary.has_cleared_blocks:
         expected = clear_correction_blocks(expected)
     is_equal = np.allclose(model.get_weights(), expected, rtol=RELATIVE_TOLERANCE, atol=ABSOLUTE_TOLERANCE)

@@ -21,7 +21,7 @@ from joulefed.learning.blocks import (
     compute_block_gaps,
     parse_values,
 )
-from joulefed.learning.rounding import decode_rounded
+from joulefed.learning.steps import add_step, extend_to_chunk_end
 from joulefed.protocol.messages import MAX_WATCH_TIMEOUT_S, FetchModel, ModelBlocks, Reply
 from joulefed.protocol.settings import ModelLayout
 
@@ -62,6 +62,7 @@ class VersionFetcher:
         self._window = FetchWindow()
         self._copy_block_bytes = layout.block_size * VALUE_DTYPE.itemsize
         self._step_block_bytes = self._copy_block_bytes / 16  # Then as in the last reply.
+        self._has_chunks: bool | None = None  # Of the last reply with steps.
 
     async def fetch_blocks(
         self, blocks: Blocks, min_version: int, held: CachedModel | None, hold_s: float = 0.0
@@ -87,7 +88,10 @@ class VersionFetcher:
                 ):
                     is_held = download.version_ids[rows[0]] != NO_VERSION_ID
                     block_bytes = self._step_block_bytes if is_held else self._copy_block_bytes
-                    rows = rows[: math.ceil(pending.max_bytes / block_bytes)]
+                    count = math.ceil(pending.max_bytes / block_bytes)
+                    if is_held and self._expects_chunks(blocks):  # Or a chunk would arrive twice.
+                        count = extend_to_chunk_end(blocks[rows], count, self._layout)
+                    rows = rows[:count]
                     request = download.build_request(rows, pending.max_bytes)
                     tasks.add(asyncio.create_task(self._fetch_part(download, rows, request, pending)))
                 if not tasks:
@@ -98,15 +102,20 @@ class VersionFetcher:
             for task in tasks:
                 task.cancel()
 
+    def _expects_chunks(self, blocks: Blocks) -> bool:
+        return len(blocks) == self._layout.block_count if self._has_chunks is None else self._has_chunks
+
     async def _fetch_part(
         self, download: "_Download", rows: NDArray[np.intp], request: FetchModel, pending: PendingRequest
     ) -> None:
         while (reply := cast(ModelBlocks, await self._send_request(request))).version < request.min_version:
             logger.error("older_version_ignored", version=reply.version, min_version=request.min_version)
             await asyncio.sleep(OLDER_VERSION_RETRY_S)
-        size_bytes = len(reply.values) + sum(len(step.data) for step in reply.steps)
+        size_bytes = len(reply.values) + sum(len(step.data) + len(step.buffers) for step in reply.steps)
         self._window.record_reply(pending, size_bytes, self._clock.get_time())
         download.apply_reply(rows, reply)
+        if reply.steps:
+            self._has_chunks = any(step.block_count for step in reply.steps)
         if size_bytes and request.base_id != NO_VERSION_ID:
             self._step_block_bytes = size_bytes / reply.block_count
 
@@ -139,8 +148,11 @@ class _Download:
 
     def build_request(self, rows: NDArray[np.intp], max_bytes: int) -> FetchModel:
         self._is_requested[rows] = True
-        gaps, base_id = compute_block_gaps(self._blocks[rows]), self.version_ids.item(rows[0])
-        return FetchModel(self.version, block_gaps=gaps, base_id=base_id, max_bytes=max_bytes)
+        gaps = () if len(rows) == self._layout.block_count else compute_block_gaps(self._blocks[rows])
+        base_id = self.version_ids.item(rows[0])
+        return FetchModel(
+            self.version, block_gaps=gaps, base_id=base_id, max_bytes=max_bytes, accepts_chunks=True
+        )
 
     def apply_reply(self, requested_rows: NDArray[np.intp], reply: ModelBlocks) -> None:
         if not 0 < reply.block_count <= len(requested_rows):
@@ -151,10 +163,9 @@ class _Download:
         if reply.values:
             values = parse_values(reply.values, len(rows), layout)
         else:
-            values = self.values if is_whole else self.values[rows]
-        for step in reply.steps:
-            added = decode_rounded(step.data, len(rows), layout.block_size, step.precision_bits).to_values()
-            values = np.add(values, added, out=added)
+            values = self.values if is_whole and not reply.steps else self.values[rows]
+            for step in reply.steps:
+                add_step(values, self._blocks[rows], step, layout)
         if is_whole:
             self.values, self._is_shared = values, True
         else:

@@ -49,8 +49,12 @@ def check_sensors(config: GatewayConfig) -> list[Finding]:
 
 
 def check_jobs(config: GatewayConfig) -> list[Finding]:
-    fault = read_faults(config.data_directory).get("trainer")
-    return [Finding("jobs", Severity.FAILED, fault.error, fault.fix)] if fault else []
+    faults = read_faults(config.data_directory)
+    return [
+        Finding("jobs", severity, faults[peer].error, faults[peer].fix)
+        for peer, severity in (("trainer", Severity.FAILED), ("updates", Severity.WARNING))
+        if peer in faults
+    ]
 
 
 def check_admission(config: GatewayConfig) -> list[Finding]:

@@ -32,6 +32,7 @@ class FaultCause(StrEnum):
     WRONG_KEY = "wrong_key"
     UNKNOWN_SENSOR = "unknown_sensor"
     JOBS_FAILING = "jobs_failing"
+    HEAVY_CLIPPING = "heavy_clipping"
 
 
 class ConnectionFault(msgspec.Struct, frozen=True):

@@ -94,6 +94,7 @@ class Gateway:
         self._protected_site = ProtectedSite(resources)
         self._health.fault_sources["sensors"] = self._protected_site.find_fault
         self._health.fault_sources["trainer"] = jobs.find_fault
+        self._health.fault_sources["updates"] = jobs.clipper.find_fault
         self._unprotected_site = UnprotectedSite(resources)
         self.uris: dict[Transport, str] = {}  # Complete once `is_listening` is set.
         self.unprotected_uris: dict[Transport, str] = {}

@@ -3,24 +3,31 @@
 import zstandard
 
 COMPRESSION_LEVEL = 1
+# The weakest search for matches. In random symbols, a chance match costs more than their Huffman codes.
+_ENTROPY_ONLY = zstandard.ZstdCompressionParameters(
+    strategy=zstandard.STRATEGY_FAST, window_log=17, hash_log=6, min_match=7
+)
 
 # A context serves one thread at a time, and creating one costs more than processing a small batch.
-_idle_compressors: list[zstandard.ZstdCompressor] = []
+_idle_compressors: dict[bool, list[zstandard.ZstdCompressor]] = {True: [], False: []}
 _idle_decompressors: list[zstandard.ZstdDecompressor] = []
 
 
-def compress_bytes(*sections: bytes) -> bytes:
+def compress_bytes(*sections: bytes, has_repetitions: bool = True) -> bytes:
     """Return one frame of the concatenated `sections`, each with its own entropy tables."""
     try:
-        context = _idle_compressors.pop()
+        context = _idle_compressors[has_repetitions].pop()
     except IndexError:
-        context = zstandard.ZstdCompressor(COMPRESSION_LEVEL)
+        if has_repetitions:
+            context = zstandard.ZstdCompressor(COMPRESSION_LEVEL)
+        else:
+            context = zstandard.ZstdCompressor(compression_params=_ENTROPY_ONLY)
     compressor = context.compressobj(sum(map(len, sections)))
     chunks = []
     for section in sections[:-1]:
         chunks += [compressor.compress(section), compressor.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK)]
     chunks += [compressor.compress(sections[-1]), compressor.flush()]
-    _idle_compressors.append(context)
+    _idle_compressors[has_repetitions].append(context)
     return b"".join(chunks)
 
 

@@ -12,11 +12,12 @@ from joulefed.protocol.tensors import TensorKind
 MAX_PARAMETER_COUNT = 2**22
 CLOSE_FRACTION = 0.95  # Of the deadline.
 MAX_DERIVED_NOISE_STD = 0.1
-PrecisionBits = Literal[32, 8, 4]
+PrecisionBits = Literal[32, 8, 4, 1]
 DITHERED_BITS: Final = (
     1  # Applies to dense arrays. A round at this precision rounds the others to SLICED_BITS.
 )
 SLICED_BITS: Final = 4
+DITHERED_STEP_BITS = 0.65
 RoundDuration = Annotated[float, Meta(ge=0.001, le=MAX_QUANTITY)]  # The planner divides by it.
 
 
@@ -36,7 +37,7 @@ class RoundSettings(Settings, frozen=True, kw_only=True):
     batch_interval_s: Positive = 0.25  # How long a gateway holds an urgent update or check-in.
     clip_norm: Positive = 10.0  # Upper bound on the L2 norm of one sensor's update.
     max_weight: Positive = 1000.0  # Upper bound on the weight of one sensor's update.
-    precision_bits: PrecisionBits = 4  # Per parameter, of a batch's sums and of a version's step.
+    precision_bits: PrecisionBits = DITHERED_BITS  # Per parameter, of a batch's sums and of a version's step.
     # Per parameter of a farm's mean update. Default: what the gateway derives from the model's weights.
     noise_std: Positive | None = None
     min_cohort_size: PositiveCount = 1000  # At least so many gateways take part from a round's opening.
@@ -58,8 +59,17 @@ class RoundSettings(Settings, frozen=True, kw_only=True):
 
     @property
     def bits_per_parameter(self) -> float:
-        """The expected size of a batch, per parameter that it covers."""
+        """The expected size of a batch or a step of slices, per parameter that it covers."""
+        return max(self.precision_bits, SLICED_BITS)
+
+    @property
+    def dense_batch_bits(self) -> float:
+        """The same for a batch in which every update has the whole model."""
         return self.precision_bits
+
+    @property
+    def dense_step_bits(self) -> float:
+        return DITHERED_STEP_BITS if self.precision_bits == DITHERED_BITS else self.precision_bits
 
     @property
     def close_after_s(self) -> float:

@@ -6,6 +6,8 @@ import msgspec
 
 from joulefed.protocol.fields import Count
 
+TENSOR_PROTOCOL_VERSION = 4  # The first whose gateways know the kinds of tensors, and dithering.
+
 
 class TensorKind(StrEnum):
     """How a tensor's updates are bounded, coded and applied (docs/reference/rounding.md)."""

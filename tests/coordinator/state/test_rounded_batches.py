@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from joulefed.audit.auditor import audit_log
 from joulefed.learning.block_sums import round_batch
+from joulefed.learning.tensors import get_table
 from joulefed.protocol.messages import Accepted
 from tests.support.memory_log import GATEWAY, MemoryLog, build_segment
 from tests.support.messages import MODEL, build_check_ins, build_constant_batch
@@ -19,7 +20,7 @@ def start_round(precision_bits):
 
 
 def build_rounded_batch(sensor_ids, precision_bits):
-    return round_batch(build_constant_batch(1, 0, sensor_ids), MODEL.layout, precision_bits, 10.0)
+    return round_batch(build_constant_batch(1, 0, sensor_ids), get_table(MODEL.layout), precision_bits, 10.0)
 
 
 async def test_batches_of_mixed_precisions_are_stored_as_sent_and_audited():

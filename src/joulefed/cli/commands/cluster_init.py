@@ -47,7 +47,7 @@ def run_command(
         typer.Option("--tensor-kind", help=f"NAME=KIND, one of {', '.join(TensorKind)}. Default: inferred."),
     ] = None,
     precision_bits: Annotated[
-        int | None, typer.Option(help="32, 8 or 4 per parameter sent. Default: 4.")
+        int | None, typer.Option(help="32, 8, 4 or 1 per parameter sent. Default: 1, and 4 for slices.")
     ] = None,
     as_json: JsonOption = False,
 ) -> None:

@@ -32,6 +32,7 @@ from joulefed.protocol.messages import (
     Row,
     Scores,
     SensorProfile,
+    Step,
 )
 from joulefed.protocol.operator import RoundSummary
 from joulefed.protocol.outcomes import LabelPolicy
@@ -266,7 +267,20 @@ class RoundReceipts(Stored, frozen=True, kw_only=True):
 class StoredStep(Row, frozen=True):
     base: BlobRef  # The model of the preceding version.
     precision_bits: int
-    data: bytes  # Every block, as `encode_rounded` returns them.
+    data: bytes  # Every block, as `encode_rounded` returns them. Empty with `chunks`.
+    chunks: tuple[Step, ...] = ()
+
+    @classmethod
+    def pack_parts(cls, base: BlobRef, parts: tuple[Step, ...]) -> "StoredStep":
+        first = parts[0]
+        if first.block_count:
+            return cls(base, first.precision_bits, b"", parts)
+        return cls(base, first.precision_bits, first.data)
+
+    @property
+    def parts(self) -> tuple[Step, ...]:
+        """As `encode_step` returned them."""
+        return self.chunks or (Step(self.precision_bits, self.data),)
 
 
 class Model(Stored, frozen=True, kw_only=True):
@@ -279,6 +293,7 @@ class Model(Stored, frozen=True, kw_only=True):
     values: bytes = b""
     step: StoredStep | None = None
     step_count: int = 0  # Since the last version that is stored with `values`.
+    has_buffers: bool = False  # Its round told buffers from gradients, as none did before release 0.5.0.
 
     def get_weights(self) -> NDArray[np.float32]:
         """Return a read-only float32 array of shape (block_count, block_size)."""

@@ -16,6 +16,7 @@ from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.isolation.loading import has_built_in_slices
 from joulefed.learning.aggregation import Accumulator
 from joulefed.learning.disease import clear_correction_blocks
+from joulefed.learning.tensors import get_model_table
 from joulefed.protocol.operator import RoundKind, RoundSummary
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.storage.refs import BlobKind, BlobRef
@@ -28,6 +29,7 @@ class Publisher:
     def __init__(self, tracker: ViewTracker, blobs: ReplicatedBlobStore) -> None:
         self._tracker = tracker
         self._blobs = blobs
+        self._versions = VersionReader(blobs.read_blob)
 
     async def store_model(self, view: View, round_id: int, weights: NDArray[np.float32]) -> BlobRef:
         """Store a full copy of `weights` as the version that follows the one in `view`."""
@@ -41,8 +43,11 @@ class Publisher:
 
     async def store_successor(self, view: View, sums: Accumulator) -> BlobRef:
         """Store the version that the closed round in `view` yields, at the round's precision."""
-        entry, reader = view.round, VersionReader(self._blobs.read_blob)
-        model = await reader.build_successor(entry.model, sums, entry.settings.precision_bits, entry.round_id)
+        entry = view.round
+        table = get_model_table(view.control.model)
+        model = await self._versions.build_successor(
+            entry.model, sums, table, entry.settings.precision_bits, entry.round_id
+        )
         return await self._blobs.write_to_majority(BlobKind.MODEL, entry.round_id, encode_stored(model))
 
     async def commit_outcome(

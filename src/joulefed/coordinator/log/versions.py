@@ -8,34 +8,12 @@ from msgspec.structs import replace
 from joulefed.coordinator.log.formats import BlobReader, Model, StoredStep
 from joulefed.coordinator.log.records import decode_stored
 from joulefed.learning.aggregation import Accumulator
-from joulefed.learning.blocks import Values
-from joulefed.learning.rounding import (
-    ROUNDED_PRECISIONS,
-    RoundedBlocks,
-    decode_rounded,
-    encode_rounded,
-    round_blocks,
-)
-from joulefed.protocol.settings import ModelLayout
+from joulefed.learning.steps import add_whole_step, compute_version, encode_step
+from joulefed.learning.tensors import TensorTable
 from joulefed.storage.refs import BlobRef
 
 # Bounds the steps that one read adds up. The full copies cost 0.5 bits per parameter and version.
 FULL_COPY_INTERVAL = 64
-
-
-def round_step(sums: Accumulator, precision_bits: int, round_id: int) -> RoundedBlocks:
-    """Return the step of the round whose updates have `sums`. docs/reference/rounding.md gives the seed."""
-    return round_blocks(sums.compute_mean(), precision_bits, seed=f"step {round_id}".encode())
-
-
-def compute_version(base: Values, sums: Accumulator, precision_bits: int, round_id: int) -> Values:
-    if precision_bits not in ROUNDED_PRECISIONS:
-        return sums.compute_version(base)
-    return base + round_step(sums, precision_bits, round_id).to_values()
-
-
-def decode_step(step: StoredStep, layout: ModelLayout) -> RoundedBlocks:
-    return decode_rounded(step.data, layout.block_count, layout.block_size, step.precision_bits)
 
 
 class _Version(NamedTuple):
@@ -63,25 +41,31 @@ class VersionReader:
         if not model.values:
             weights = models.pop().get_weights().copy()
             for step in filter(None, (item.step for item in reversed(models))):
-                weights += decode_step(step, model.layout).to_values()
+                add_whole_step(weights, step.parts)
                 await asyncio.sleep(0)  # The steps of a large model would otherwise delay heartbeats.
             model = replace(model, values=weights.tobytes())
         self._last = _Version(ref, model)
         return model
 
     async def build_successor(
-        self, base_ref: BlobRef, sums: Accumulator, precision_bits: int, round_id: int
+        self, base_ref: BlobRef, sums: Accumulator, table: TensorTable, precision_bits: int, round_id: int
     ) -> Model:
         """Return what to store for the version that adds the mean of `sums` to `base_ref`."""
         base = await self._read_stored(base_ref)
-        model = Model(round_id=round_id, version=base.version + 1, layout=base.layout)
-        if precision_bits in ROUNDED_PRECISIONS:
-            step = round_step(sums, precision_bits, round_id)
-            model = replace(model, step=StoredStep(base_ref, precision_bits, encode_rounded(step)))
-            if step_count := (base.step_count + 1) % FULL_COPY_INTERVAL:
-                return replace(model, step_count=step_count)
-        weights = (await self.read_model(base_ref)).get_weights()
-        weights = weights + step.to_values() if model.step else sums.compute_version(weights)
+        model = Model(
+            round_id=round_id, version=base.version + 1, layout=base.layout, has_buffers=table.has_buffers
+        )
+        if precision_bits == 32:
+            weights = (await self.read_model(base_ref)).get_weights()
+            weights = await asyncio.to_thread(compute_version, weights, sums, table, precision_bits, round_id)
+            return replace(model, values=weights.tobytes())
+        base_weights = (await self.read_model(base_ref)).get_weights() if table.has_statistics else None
+        parts = await asyncio.to_thread(encode_step, sums, base_weights, table, precision_bits, round_id)
+        model = replace(model, step=StoredStep.pack_parts(base_ref, parts))
+        if step_count := (base.step_count + 1) % FULL_COPY_INTERVAL:
+            return replace(model, step_count=step_count)
+        weights = (await self.read_model(base_ref)).get_weights().copy()
+        add_whole_step(weights, parts)
         return replace(model, values=weights.tobytes())
 
     async def _read_stored(self, ref: BlobRef) -> Model:

@@ -16,7 +16,7 @@ from joulefed.protocol.codec import compute_batch_digest
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Accepted, Batch, Receipt, Refusal, Refused, Reply, Retry
 from joulefed.protocol.outcomes import RefusalReason, RetryCause, RoundPhase
-from joulefed.protocol.settings import ModelLayout
+from joulefed.protocol.settings import ModelSettings
 
 
 class BatchCheck(NamedTuple):
@@ -36,11 +36,11 @@ def needs_check(partition: Partition, entry: RoundEntry, sender: Identity, batch
 
 
 def check_batches(
-    batches: Sequence[Batch], digests: Sequence[bytes | None], layout: ModelLayout, entry: RoundEntry
+    batches: Sequence[Batch], digests: Sequence[bytes | None], model: ModelSettings, entry: RoundEntry
 ) -> list[BatchCheck]:
     """`digests` has those that are already known. This reads no mutable state, so a thread may call it."""
-    decoder = BatchDecoder(layout)
-    errors = find_batch_errors(batches, layout, entry.settings.clip_norm, entry.settings.max_weight, decoder)
+    decoder = BatchDecoder(model.layout)
+    errors = find_batch_errors(batches, model, entry.settings, decoder)
     return [
         BatchCheck(False)
         if index in errors

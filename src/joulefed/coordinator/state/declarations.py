@@ -32,6 +32,7 @@ from joulefed.protocol.messages import (
 )
 from joulefed.protocol.outcomes import ErrorCode, LabelPolicy
 from joulefed.protocol.settings import ModelSettings
+from joulefed.protocol.tensors import TENSOR_PROTOCOL_VERSION
 
 UNKNOWN_KEY_ID = 0  # Stands for a label key that a restore may have forgotten.
 OUTDATED_REJECTION = Rejected(
@@ -183,6 +184,11 @@ def _check_compatibility(request: Connect, model: ModelSettings) -> Rejected | N
     if request.trainer not in (None, model.trainer):
         detail = f"model.trainer={request.trainer} differs from the cluster's {model.trainer}"
         return Rejected(ErrorCode.TRAINER_MISMATCH, detail)
+    table = get_model_table(model)
+    has_units = table.has_statistics and not table.has_absolute_statistics
+    if has_units and request.protocol_version < TENSOR_PROTOCOL_VERSION:
+        detail = f"the model has running statistics, so the gateway needs release {__version__}"
+        return Rejected(ErrorCode.LAYOUT_MISMATCH, detail)
     return None
 
 

@@ -100,7 +100,7 @@ def propose_segment(
     if batches:
         if batch_checks is None:
             contents = [batch for _, batch in batches.values()]
-            checks = check_batches(contents, [None] * len(contents), partition.layout, view.round)
+            checks = check_batches(contents, [None] * len(contents), view.control.model, view.round)
         else:
             checks = [batch_checks.get(index, BatchCheck(False)) for index in batches]
         replies.update(zip(batches, validator.decide_batches(list(batches.values()), checks), strict=True))

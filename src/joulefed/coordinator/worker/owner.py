@@ -274,7 +274,7 @@ class PartitionOwner:
             await self.summer.wait_for_cache_room()
 
         def check_part(part: slice) -> Iterable[tuple[int, BatchCheck]]:
-            checks = check_batches(batches[part], digests[part], self.partition.layout, view.round)
+            checks = check_batches(batches[part], digests[part], view.control.model, view.round)
             return zip(indexes[part], checks, strict=True)
 
         if not are_batches_large(batches):

@@ -14,9 +14,10 @@ from joulefed.gateway.backhaul.reports import ReportSender
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.connection_faults import ConnectionFault, FaultCause
 from joulefed.gateway.hooks import GatewayHooks
+from joulefed.gateway.jobs.update_clipper import UpdateClipper
 from joulefed.gateway.store.model_cache import ModelCache
 from joulefed.isolation.trainer import MAX_OVERDUE_JOB_COUNT, run_in_trainer_thread
-from joulefed.learning.aggregation import Update, clip_update
+from joulefed.learning.aggregation import Update
 from joulefed.learning.blocks import Blocks, ModelSlice
 from joulefed.learning.trainer import Trainer, TrainerError, run_job
 from joulefed.protocol.messages import RoundStatus
@@ -50,6 +51,7 @@ class JobPool:
     delivery: UpdateDelivery
     reports: ReportSender
     hooks: GatewayHooks
+    clipper: UpdateClipper = field(default_factory=UpdateClipper)  # Also of the updates of local jobs.
     _queue: asyncio.Queue[OffloadedJob] = field(default_factory=asyncio.Queue)
     _round_id: int = 0
     _unfinished_count: int = 0
@@ -135,7 +137,7 @@ class JobPool:
     def _train_slice(self, job: OffloadedJob, model_slice: ModelSlice) -> Update | JobStatus:
         try:
             update = run_job(self.trainer, model_slice, job.readings, job.observations)
-            return clip_update(update, job.status.clip_norm, job.status.max_weight)
+            return self.clipper.clip_update(update, model_slice, self.rounds.tensors, job.status)
         except Exception as error:  # A fault in the user's trainer fails one job, not the gateway.
             if isinstance(error, TrainerError):
                 self._last_error = str(error)

@@ -19,7 +19,7 @@ from joulefed.gateway.jobs.job_readings import UNKNOWN_MISSING_BYTES, JobReading
 from joulefed.gateway.store.farm_store import SensorRecord
 from joulefed.gateway.store.model_cache import ModelCache
 from joulefed.gateway.store.readings import ReadingsStore
-from joulefed.learning.aggregation import Update, clip_update
+from joulefed.learning.aggregation import Update
 from joulefed.learning.blocks import Blocks, ModelSlice, parse_blocks, parse_values
 from joulefed.learning.history_sample import sample_history
 from joulefed.learning.series import Observations, encode_observations
@@ -227,7 +227,9 @@ class SensorService:
                 raise InputError("blocks differs from the sensor's slice")
             blocks = self._get_blocks(sensor)
             delta = parse_values(request.delta, len(blocks), self.config.model.layout)
-            update = clip_update(Update(blocks, delta, request.weight), status.clip_norm, status.max_weight)
+            table = self.rounds.tensors
+            base = self._get_slice(sensor, request.round_id) if table.has_statistics else None
+            update = self.jobs.clipper.clip_update(Update(blocks, delta, request.weight), base, table, status)
         except InputError as error:
             raise JobRefusedError(request.round_id, JobState.INVALID_UPDATE, str(error)) from error
         self.delivery.add_update(request.round_id, status.version, sensor.sensor_id, update)

@@ -15,7 +15,6 @@ from msgspec.structs import replace
 
 from joulefed.coordinator.api.gateway.forwarding import UNAVAILABLE_REPLY
 from joulefed.coordinator.api.gateway.replies import (
-    DecodedStep,
     ModelReply,
     ModelSelection,
     ReplyCallback,
@@ -25,10 +24,11 @@ from joulefed.coordinator.api.gateway.replies import (
 from joulefed.coordinator.log.blob_cache import BlobCache
 from joulefed.coordinator.log.formats import BlobReader, Model
 from joulefed.coordinator.log.records import ROUND_KEY, View, decode_stored
-from joulefed.coordinator.log.versions import VersionReader, decode_step
+from joulefed.coordinator.log.versions import VersionReader
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.errors import InputError, UnavailableError
 from joulefed.learning.blocks import VALUE_DTYPE, Blocks, parse_block_gaps, parse_blocks
+from joulefed.learning.steps import StepParts, extend_to_chunk_end
 from joulefed.protocol.messages import MAX_FETCH_BYTES, FetchModel, Rejected
 from joulefed.protocol.outcomes import ErrorCode
 from joulefed.protocol.settings import ModelLayout
@@ -42,8 +42,7 @@ class _Link(NamedTuple):
     """A version's step from its predecessor."""
 
     base: BlobRef
-    step: DecodedStep
-    block_bytes: float  # The mean compressed size of a block that the step changes.
+    step: StepParts
 
 
 class FetchService:
@@ -58,17 +57,26 @@ class FetchService:
         ref, version, layout = view.round.model, view.round.version, view.control.model.layout
         version_id = 0
         if request.base_id is not None:
-            version_id, copy_bytes = get_version_id(ref), layout.block_size * VALUE_DTYPE.itemsize
-            links = await self._list_links(view, request.base_id, copy_bytes)
-            block_bytes = copy_bytes if links is None else sum(link.block_bytes for link in links)
-            if block_bytes:
-                blocks = blocks[: math.ceil((request.max_bytes or MAX_FETCH_BYTES) / block_bytes)]
-            if links is not None:
-                return StepSelection(version, [link.step for link in links], blocks, version_id)
+            version_id = get_version_id(ref)
+            steps = await self._list_steps(view, request.base_id)
+            size_bytes = float(len(blocks) * layout.block_size * VALUE_DTYPE.itemsize)
+            step_bytes = sum(step.estimate_size(blocks) for step in steps or ())
+            has_chunks = any(step.is_chunked for step in steps or ())
+            if step_bytes >= size_bytes or (has_chunks and not request.accepts_chunks):
+                steps = None
+            if steps is not None:
+                size_bytes = step_bytes
+            count = len(blocks)
+            if size_bytes:
+                count = math.ceil((request.max_bytes or MAX_FETCH_BYTES) * len(blocks) / size_bytes)
+            if steps is not None:
+                count = extend_to_chunk_end(blocks, count, layout) if has_chunks else count
+                return StepSelection(version, steps, blocks[:count], version_id)
+            blocks = blocks[:count]
         return ModelSelection(version, (await self._models.get_value(ref)).get_weights(), blocks, version_id)
 
-    async def _list_links(self, view: View, base_id: int, max_block_bytes: int) -> list[_Link] | None:
-        """Return the steps after `base_id`, oldest first; None if there are none or a copy is smaller."""
+    async def _list_steps(self, view: View, base_id: int) -> list[StepParts] | None:
+        """Return the steps after `base_id`, oldest first, or None if they do not reach back to it."""
         ref = view.round.model
         if ref != self._newest:
             self._newest = ref
@@ -80,15 +88,13 @@ class FetchService:
                 return None
             links.append(link)
             ref = link.base
-        return links[::-1] if sum(link.block_bytes for link in links) < max_block_bytes else None
+        return [link.step for link in reversed(links)]
 
     async def _read_link(self, ref: BlobRef) -> _Link | None:
         model = decode_stored(await self._read_blob(ref), Model)
         if model.step is None:
             return None
-        rounded = decode_step(model.step, model.layout)
-        block_bytes = len(model.step.data) / max(int(np.count_nonzero(rounded.scales)), 1)
-        return _Link(model.step.base, DecodedStep(rounded, model.step.data), block_bytes)
+        return _Link(model.step.base, StepParts(model.step.parts, model.layout))
 
 
 @dataclass(eq=False, slots=True)

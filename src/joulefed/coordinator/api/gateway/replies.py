@@ -3,14 +3,13 @@
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
-from typing import NamedTuple
 
 import msgspec
 
 from joulefed.learning.blocks import Blocks, Values
-from joulefed.learning.rounding import RoundedBlocks, encode_rounded
+from joulefed.learning.steps import StepParts
 from joulefed.protocol.codec import encode_message
-from joulefed.protocol.messages import ModelBlocks, Reply, Step
+from joulefed.protocol.messages import ModelBlocks, Reply
 from joulefed.runtime.http import split_chunks
 
 # A gateway on a slow link leaves up to two chunks unsent, which thousands of connections multiply.
@@ -58,24 +57,12 @@ class ModelSelection:
         return prefix + _BIN_32_MARKER + self._value_bytes.to_bytes(4)
 
 
-class DecodedStep(NamedTuple):
-    rounded: RoundedBlocks  # Every block.
-    data: bytes  # Its encoding.
-
-    def select_blocks(self, blocks: Blocks) -> Step:
-        precision_bits, scales, levels = self.rounded
-        if len(blocks) == len(scales):
-            return Step(precision_bits, self.data)
-        selected = RoundedBlocks(precision_bits, scales.take(blocks), levels.take(blocks, axis=0))
-        return Step(precision_bits, encode_rounded(selected))
-
-
 @dataclass(frozen=True)
 class StepSelection:
-    """A `ModelBlocks` reply with steps. They are compressed only when its transfer starts."""
+    """A `ModelBlocks` reply with steps. A slice is compressed only when its transfer starts."""
 
     version: int
-    steps: list[DecodedStep]
+    steps: list[StepParts]
     blocks: Blocks
     version_id: int
 
@@ -88,7 +75,7 @@ class StepSelection:
 
     @cached_property
     def _message(self) -> bytes:
-        steps = tuple(step.select_blocks(self.blocks) for step in self.steps)
+        steps = tuple(step for parts in self.steps for step in parts.select_steps(self.blocks))
         return encode_message(ModelBlocks(self.version, b"", self.version_id, len(self.blocks), steps))
 
 

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 import msgspec
+from msgspec.structs import replace
 
 from joulefed.coordinator.api.gateway.forwarding import UNAVAILABLE_REPLY
 from joulefed.coordinator.api.gateway.replies import ReplyCallback
@@ -22,6 +23,8 @@ from joulefed.protocol.codec import encode_message
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import MIN_PROTOCOL_VERSION, Reply, RoundChanged, WatchRound
 from joulefed.protocol.outcomes import RoundPhase
+from joulefed.protocol.settings import SLICED_BITS
+from joulefed.protocol.tensors import TENSOR_PROTOCOL_VERSION
 from joulefed.runtime.frames import FrameProtocol
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.runtime.timeouts import wait_for_event
@@ -109,7 +112,11 @@ class RoundWatches:
             is_available = False
         view, now_s = tracker.view, tracker.clock.get_time()
         status = build_round_status(view, now_s)
-        message = msgspec.Raw(encode_message(RoundChanged(status, view.round.settings.precision_bits)))
+        reply = RoundChanged(status, view.round.settings.precision_bits)
+        message = msgspec.Raw(encode_message(reply))
+        # Release 0.4.0 would stop at a precision that it does not know. Every round accepts more bits.
+        previous_reply = replace(reply, precision_bits=max(reply.precision_bits, SLICED_BITS))
+        previous_message = msgspec.Raw(encode_message(previous_reply))
         # A watch that started during the read needs another.
         for watch in [
             item for item in self._due if item.started_at_s < tracker.current_at_s or not is_available
@@ -119,7 +126,10 @@ class RoundWatches:
             failure = self._find_denial(watch.sender) if is_answerable else UNAVAILABLE_REPLY
             # An outdated gateway could fail on an unknown field before its `Connect` gets the refusal.
             is_outdated = watch.request.protocol_version < MIN_PROTOCOL_VERSION
-            watch.send_reply(failure or (RoundChanged(status) if is_outdated else message))
+            encoded = (
+                message if watch.request.protocol_version >= TENSOR_PROTOCOL_VERSION else previous_message
+            )
+            watch.send_reply(failure or (RoundChanged(status) if is_outdated else encoded))
             if watch.stream is not None:
                 if failure or watch.stream.transport is None:
                     del self._subscriptions[watch.stream]
