@@ -57,6 +57,7 @@ PURE_LIBRARIES = {
         "statistics",
         "struct",
         "typing",
+        "unicodedata",
         "weakref",
     ),
     *("blake3", "msgspec", "numpy", "zlib", "zstandard"),

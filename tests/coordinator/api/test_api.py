@@ -50,7 +50,7 @@ async def send_raw_request(config, path, body=None, partition=0):
 def test_status_rounds_and_explain_describe_the_published_round(cluster):
     status = run_command(cluster, "status", "--json")
     assert (status["leader"], status["replicas"][0]["partitions"]) == ("replica-1", [0, 1])
-    assert "4 sensors, 1 gateways" in run_command(cluster, "status")
+    assert "4 sensors, 1 gateway\n" in run_command(cluster, "status")
     summaries = run_command(cluster, "rounds", "--before", 2, "--json")["rounds"]
     assert [(item["version"], item["update_count"]) for item in summaries] == [(1, 2), (0, 0)]
     assert "published" in run_command(cluster, "rounds")
