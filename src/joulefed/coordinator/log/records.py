@@ -17,6 +17,7 @@ from joulefed.protocol.membership import Membership
 from joulefed.protocol.messages import Cohort
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelSettings, RoundSettings
+from joulefed.protocol.training import TrainingState
 from joulefed.storage.metadata import EPOCH_KEY, Snapshot, parse_membership
 from joulefed.storage.refs import BlobRef
 
@@ -81,6 +82,7 @@ class RoundEntry(Stored, frozen=True, kw_only=True):
     outdated_gateway_count: int | None = None
     cleanup_round_id: int = 0  # Versions of earlier rounds may have plot and farm blocks.
     cohort: Cohort | None = None
+    training: TrainingState = TrainingState()
 
     @property
     def has_ended(self) -> bool:
@@ -203,6 +205,11 @@ class View(Stored, frozen=True, kw_only=True):
     def status_revision(self) -> int:
         offset = self.membership.revision_offset if self.membership else 0
         return offset + max(self.revisions[ROUND_KEY], self.revisions[CONTROL_KEY])
+
+    @property
+    def is_suspended(self) -> bool:
+        """Whether no further round is announced. Sensors keep to the schedule meanwhile."""
+        return self.control.is_paused or self.round.training.is_resting
 
     def select_revisions(self, *keys: str) -> Mapping[str, int]:
         return {key: self.revisions.get(key, 0) for key in keys}

@@ -67,7 +67,7 @@ def _is_forecast_pending(view: View) -> bool:
 
 
 def is_announcement_due(view: View, now_s: float) -> bool:
-    return view.round.has_ended and not view.control.is_paused and now_s >= get_announcement_time(view)
+    return view.round.has_ended and not view.is_suspended and now_s >= get_announcement_time(view)
 
 
 def is_opening_overdue(view: View, now_s: float) -> bool:
@@ -154,7 +154,7 @@ def compute_wake_delay(view: View, now_s: float) -> float:
     delay_s = view.round.next_open_at_s - now_s
     if delay_s > 0:
         return delay_s
-    return delay_s % view.control.settings.period_s if view.control.is_paused else OVERDUE_POLL_S
+    return delay_s % view.control.settings.period_s if view.is_suspended else OVERDUE_POLL_S
 
 
 def build_round_status(view: View, now_s: float) -> RoundStatus:
@@ -169,7 +169,7 @@ def build_round_status(view: View, now_s: float) -> RoundStatus:
         batch_interval_s=entry.settings.batch_interval_s,
         clip_norm=entry.settings.clip_norm,
         max_weight=entry.settings.max_weight,
-        is_paused=view.control.is_paused,
+        is_paused=view.is_suspended,
         opening_after_s=max(entry.opened_at_s - now_s, 0.0),
         cohort=entry.cohort if entry.phase is RoundPhase.OPEN else None,
     )
@@ -195,6 +195,7 @@ def build_cluster_status(view: View, now_s: float) -> ClusterStatus:
         warning=find_round_warning(view, now_s),
         command_count=view.commands.count,
         awaits_revocations=view.control.awaits_revocations,
+        training=entry.training,
         quarantined_farm_ids=tuple(sorted(view.control.quarantined_farm_ids)),
         **msgspec.structs.asdict(view.sum_counts()),
     )

@@ -91,7 +91,7 @@ def choose_next_action(state: OwnerState, now_s: float, time_s: float) -> Action
     if must_open:
         return Action.OPEN_ROUND
     opening_s = math.inf
-    if view.round.has_ended and not view.control.is_paused:
+    if view.round.has_ended and not view.is_suspended:
         opening_s = time_s + (view.round.next_open_at_s - now_s) / state.time_scale
     commit_s = _schedule_commit(state, opening_s, time_s)
     if now_s < view.round.opened_at_s - 2 * GATHERING_S:

@@ -82,7 +82,7 @@ class HeartbeatSender:
             due_s = tracker.owners_needed_at_s
         if requested_at_s < tracker.liveness.round_changed_at_s + FETCH_PERIOD_S / tracker.clock.time_scale:
             due_s = requested_at_s
-        if not view.control.is_paused:
+        if not view.is_suspended:
             delay_s = (get_announcement_time(view) - tracker.clock.get_time()) / tracker.clock.time_scale
             due_s = min(due_s, time_s + delay_s - OPENING_LEAD_FACTOR * self._timeout_s)
         # With jitter, one process sends the request, and the others see it before their own is due.
