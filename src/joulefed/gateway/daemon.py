@@ -25,11 +25,13 @@ from joulefed.gateway.jobs.job_labels import Farm, JobLabels
 from joulefed.gateway.jobs.job_pool import JobPool
 from joulefed.gateway.jobs.scoring import Scorer
 from joulefed.gateway.jobs.service import SensorService
+from joulefed.gateway.jobs.validation import Validator
 from joulefed.gateway.metrics import GatewayMetrics
 from joulefed.gateway.mqtt.sensors import MqttSensors
 from joulefed.gateway.mqtt.subscriber import SessionFile, UplinkSubscriber
 from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.farm_store import FarmStore, LabelKeyState, SensorRecord
+from joulefed.gateway.store.kept_versions import KeptVersions, Selection
 from joulefed.gateway.store.model_cache import ModelCache
 from joulefed.gateway.store.outbox import Outbox
 from joulefed.gateway.store.readings import ReadingsStore
@@ -78,6 +80,10 @@ class Gateway:
             self._labels,
         )
         self._scorer = Scorer(self.trainer, self._labels, self.readings, rounds, models, declarer)
+        self._versions = KeptVersions(config.data_directory, config.model, backhaul, rounds, clock, models)
+        self._validator = Validator(
+            config.farm_id, self.trainer, self._labels, self.readings, rounds, self._versions, declarer, clock
+        )
         self._health = HealthMonitor(config, self.readings.wall_clock, rounds, declarer)
         self._health.estimate_link = meter.estimate_link
         self.is_listening = asyncio.Event()  # Does not depend on the backhaul.
@@ -109,6 +115,10 @@ class Gateway:
     def model(self) -> CachedModel | None:
         """The newest blocks that the gateway holds, from its disk until the first fetch."""
         return self._service.models.model
+
+    @property
+    def selection(self) -> Selection:
+        return self._versions.selection
 
     @property
     def confirmed_version(self) -> int | None:
@@ -190,6 +200,9 @@ class Gateway:
                 )
             tasks.create_task(service.rounds.watch_rounds())
             tasks.create_task(service.models.fetch_versions())
+            tasks.create_task(self._versions.follow_terms())
+            if self._config.model.is_validated:
+                tasks.create_task(self._validator.report_validations())
             tasks.create_task(service.delivery.deliver_batches(outbox))
             tasks.create_task(service.jobs.run_jobs(self._config.core_count))
             tasks.create_task(MqttSensors(service).run_rounds())

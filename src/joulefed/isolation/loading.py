@@ -4,6 +4,8 @@ import pkgutil
 
 from joulefed.errors import InputError
 from joulefed.learning.disease import DiseaseTrainer
+from joulefed.learning.job_context import get_hyperparameter_defaults
+from joulefed.learning.metrics import get_metric_ranges
 from joulefed.learning.plausibility import get_channel_ranges
 from joulefed.learning.trainer import Trainer
 from joulefed.protocol.settings import ModelSettings
@@ -24,6 +26,8 @@ def load_trainer(settings: ModelSettings) -> Trainer:
     if missing:
         raise InputError(f"{setting} returned an object without {', '.join(missing)}")
     get_channel_ranges(trainer)
+    get_hyperparameter_defaults(trainer)
+    get_metric_ranges(trainer)
     return trainer
 
 

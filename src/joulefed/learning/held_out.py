@@ -13,20 +13,21 @@ from joulefed.learning.series import Observations, Times
 
 DAY_S = 86400
 DAYS_PER_HELD_OUT_DAY = 5
+MIN_TRAINING_DAY_COUNT = 4
 
 
 def find_held_out_rows(farm_id: str, times_s: Times) -> NDArray[np.bool_]:
     """Return the mask of one plot's held-out labels. Changing this would validate on trained labels.
 
     A farm's plots share its weather, so it holds out whole days: a pseudorandom one of every five, which no
-    scouting schedule coincides with. A plot's first day always trains, so that any plot with labels can.
+    scouting schedule coincides with. A plot's first days always train, so that a small pilot can.
     """
     days = times_s // DAY_S
     windows, window_indexes = np.unique(days // DAYS_PER_HELD_OUT_DAY, return_inverse=True)
     digests = b"".join(blake3(f"{window}\0{farm_id}".encode()).digest(4) for window in windows.tolist())
     offsets = np.frombuffer(digests, "<u4") % DAYS_PER_HELD_OUT_DAY
     is_held_out: NDArray[np.bool_] = days % DAYS_PER_HELD_OUT_DAY == offsets[window_indexes]
-    is_held_out &= days > days.min(initial=np.iinfo(np.int64).max)
+    is_held_out &= np.unique(days, return_inverse=True)[1] >= MIN_TRAINING_DAY_COUNT
     return is_held_out
 
 

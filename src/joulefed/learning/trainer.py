@@ -8,6 +8,7 @@ import numpy as np
 from joulefed.errors import InputError, JoulefedError
 from joulefed.learning.aggregation import Update
 from joulefed.learning.blocks import Blocks, Floats, ModelSlice, Values
+from joulefed.learning.job_context import FIRST_CONTEXT, JobContext, get_hyperparameter_defaults
 from joulefed.learning.plausibility import screen_readings
 from joulefed.learning.series import Observations, Readings, Times, decode_observations, decode_readings
 
@@ -33,6 +34,8 @@ class Trainer(Protocol):
     With `accepts_randomized_labels = True`, it takes the labels of `labels.randomize_labels`, and
     `labels.decode_label_bits` gives it their bits and flip probabilities.
     The optional method `fit_corrections` maps `corrections.PlotExamples` to `corrections.Corrections`.
+    With the attribute `hyperparameter_defaults`, `train_slice` gets a `JobContext` as a fourth argument.
+    With `metric_ranges`, `compute_metrics` maps predictions and `labels.LabelBits` to those metrics.
     """
 
     @property
@@ -70,14 +73,24 @@ class Trainer(Protocol):
         """Return the prediction for each of `times_s`, or NaN where `readings` do not cover it."""
 
 
-def run_job(trainer: Trainer, model_slice: ModelSlice, readings: bytes, observations: bytes) -> Update:
+def run_job(
+    trainer: Trainer,
+    model_slice: ModelSlice,
+    readings: bytes,
+    observations: bytes,
+    context: JobContext = FIRST_CONTEXT,
+) -> Update:
     """Call `compute_update` on encoded `readings` and `observations`. Malformed ones raise InputError."""
     decoded_readings = decode_readings(readings, len(trainer.channel_names))
-    return compute_update(trainer, model_slice, decoded_readings, decode_observations(observations))
+    return compute_update(trainer, model_slice, decoded_readings, decode_observations(observations), context)
 
 
 def compute_update(
-    trainer: Trainer, model_slice: ModelSlice, readings: Readings, observations: Observations
+    trainer: Trainer,
+    model_slice: ModelSlice,
+    readings: Readings,
+    observations: Observations,
+    context: JobContext = FIRST_CONTEXT,
 ) -> Update:
     """Train `model_slice` and return the unclipped update.
 
@@ -88,7 +101,11 @@ def compute_update(
         raise InputError(f"the sensor is faulty: {screened.fault}")
     # An optimizer may update the values in place.
     writable_slice = ModelSlice(model_slice.blocks, model_slice.values.copy())
-    trained = trainer.train_slice(writable_slice, screened.readings, observations)
+    defaults = get_hyperparameter_defaults(trainer)
+    contexts = []
+    if defaults is not None:
+        contexts.append(JobContext(context.round_id, {**defaults, **context.hyperparameters}))
+    trained = trainer.train_slice(writable_slice, screened.readings, observations, *contexts)
     if trained.example_count <= 0:
         raise InputError("the readings cover none of the observations")
     if trained.values.shape != model_slice.values.shape:

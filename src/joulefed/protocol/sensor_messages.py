@@ -14,6 +14,7 @@ from msgspec import Meta
 
 from joulefed.protocol.compatibility import convert_tolerantly, omit_trailing_defaults
 from joulefed.protocol.fields import Count, Counter, Name, NonNegative, PositiveCount
+from joulefed.protocol.hyperparameters import Hyperparameters
 from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM, Decision, Row, SensorProfile
 from joulefed.protocol.sensor_energy import EnergyUnit
 from joulefed.protocol.sensor_readings import StoredReadings
@@ -108,6 +109,7 @@ class SliceReply(Row, frozen=True):
     blocks: bytes  # uint32 (k,)
     values: bytes  # float32 (k, block_size)
     observations: bytes
+    hyperparameters: Hyperparameters | None = None  # The operator's changes to a custom trainer's defaults.
 
 
 class ReadingsUpload(Row, frozen=True):

@@ -6,6 +6,7 @@ import msgspec
 from msgspec import Meta
 
 from joulefed.protocol.fields import MAX_QUANTITY, Count, NonNegative, Positive, PositiveCount
+from joulefed.protocol.hyperparameters import Hyperparameters
 from joulefed.protocol.outcomes import PolicyName
 from joulefed.protocol.tensors import TensorKind
 
@@ -42,6 +43,10 @@ class RoundSettings(Settings, frozen=True, kw_only=True):
     noise_std: Positive | None = None
     min_cohort_size: PositiveCount = 1000  # At least so many gateways take part from a round's opening.
     link_bps: Positive = 1e9  # Of each replica's network link. Large batches are spread out to fit it.
+    # Of a custom model: after this many versions without a lower validation loss, it returns to the best.
+    rest_after_versions: PositiveCount = 8
+    force_rounds: bool = False  # Train from the newest version in every period, whatever its validation.
+    hyperparameters: Hyperparameters = msgspec.field(default_factory=dict)  # For a custom trainer.
 
     def __post_init__(self) -> None:
         if self.lowest_quorum > self.quorum:
@@ -116,6 +121,11 @@ class ModelSettings(Settings, frozen=True, kw_only=True):
             for name in ("trainer", "parameter_count", "block_size")
             if getattr(self, name) != getattr(expected, name)
         ]
+
+    @property
+    def is_validated(self) -> bool:
+        """Whether farms hold out labels. The built-in model is too small to overfit, so it trains on all."""
+        return self.trainer != ModelSettings().trainer
 
     @property
     def layout(self) -> ModelLayout:

@@ -11,6 +11,7 @@ from joulefed.clock import Clock
 from joulefed.errors import InputError, JoulefedError, UnavailableError
 from joulefed.isolation.trainer import run_in_trainer_thread
 from joulefed.learning.blocks import VALUE_DTYPE, ModelSlice, parse_blocks, parse_values
+from joulefed.learning.job_context import JobContext
 from joulefed.learning.trainer import Trainer, TrainerError, run_job
 from joulefed.protocol.messages import SensorProfile
 from joulefed.protocol.outcomes import DecisionReason, Mode
@@ -297,7 +298,8 @@ class Sensor:
         layout = self._config.model.layout
         blocks = parse_blocks(served.blocks, layout)
         model_slice = ModelSlice(blocks, parse_values(served.values, len(blocks), layout))
-        arguments = (self._trainer, model_slice, self._hardware.read_readings(), served.observations)
+        context = JobContext(round_id, served.hyperparameters or {})
+        arguments = (self._trainer, model_slice, self._hardware.read_readings(), served.observations, context)
         timeout_s = (deadline_s - self._clock.get_time()) / self._clock.time_scale
         try:
             update = await run_in_trainer_thread(timeout_s, run_job, *arguments)

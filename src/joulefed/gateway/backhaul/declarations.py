@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 from collections.abc import Callable
-from typing import cast
+from typing import NamedTuple, cast
 
 from msgspec.structs import replace
 
@@ -26,6 +26,14 @@ from joulefed.protocol.messages import (
 )
 from joulefed.protocol.outcomes import ErrorCode, LabelPolicy
 from joulefed.protocol.settings import ModelSettings
+from joulefed.protocol.training import Validation
+
+
+class _Results(NamedTuple):
+    """All that a declaration derives from the farm's labels and readings."""
+
+    scores: Scores | None = None
+    validation: Validation | None = None
 
 
 class Declarer:
@@ -45,9 +53,9 @@ class Declarer:
         self._profile = profile
         self._label_policy: LabelPolicy | None = None
         self._label_key: LabelKey | None = None
-        self._scores: Scores | None = None
-        # `_scores`, once the coordinator has accepted the key again: it may have been replaced meanwhile.
-        self._sendable_scores: Scores | None = None
+        self._results = _Results()
+        # `_results`, once the coordinator has accepted the key again: it may have been replaced meanwhile.
+        self._sendable_results = _Results()
         self._is_due = asyncio.Event()
         self._declared_capacity = profile.capacity
         self._peak = (0, 0)  # (round_id, the highest capacity that was replaced during that round)
@@ -76,12 +84,21 @@ class Declarer:
     def set_label_policy(self, policy: LabelPolicy, key: LabelKey | None) -> None:
         if (policy, key) != (self._label_policy, self._label_key):
             self._label_policy, self._label_key = policy, key
-            self._scores = self._sendable_scores = None
+            self._results = self._sendable_results = _Results()
             self._is_due.set()
 
     def set_scores(self, scores: Scores | None) -> None:
-        if scores != self._scores:
-            self._scores, self._sendable_scores = scores, None
+        self._set_results(self._results._replace(scores=scores))
+
+    def set_validation(self, validation: Validation) -> None:
+        self._set_results(self._results._replace(validation=validation))
+
+    def _set_results(self, results: _Results) -> None:
+        if results != self._results:
+            # The coordinator drops the scores of a declaration that omits them, so unchanged ones stay.
+            is_sent = results.scores == self._sendable_results.scores
+            self._results = results
+            self._sendable_results = _Results(results.scores if is_sent else None)
             self._is_due.set()
 
     def repeat_declaration(self) -> None:
@@ -117,9 +134,11 @@ class Declarer:
     async def _declare_on_connection(self, connection_number: int) -> None:
         for sequence in itertools.count(1):
             self._is_due.clear()
-            key, scores = self._label_key, self._scores
+            key = self._label_key
+            results = self._results
             if self._label_policy is LabelPolicy.OPTED_OUT:
-                self._sendable_scores = scores
+                self._sendable_results = results
+            sent_results = self._sendable_results
             key_ids: tuple[int | None, int | None] = (
                 (key.key_id, key.replaced_key_id) if key else (None, None)
             )
@@ -128,17 +147,18 @@ class Declarer:
                 sequence,
                 self._profile,
                 self._label_policy,
-                self._sendable_scores,
+                sent_results.scores,
                 *key_ids,
                 health=self.take_health(),
                 is_label_key_new=self.is_key_new(),
+                validation=sent_results.validation,
             )
             reply = cast(Declared, await self._backhaul.send_request(request))
             self.on_declared(reply)
             if key:
                 self.on_key_answer(LabelKeyState(key, reply.label_key_id))
-                if reply.label_key_id == key.key_id and scores is self._scores != request.scores:
-                    self._sendable_scores = scores
+                if reply.label_key_id == key.key_id and results is self._results != sent_results:
+                    self._sendable_results = results
                     self._is_due.set()
             status = reply.status
             self._peak = (status.round_id, self.get_job_limit(status.round_id))

@@ -12,6 +12,7 @@ from joulefed.protocol.messages import (
     MAX_WATCH_TIMEOUT_S,
     PROTOCOL_VERSION,
     GatewayProfile,
+    ModelTerms,
     RoundChanged,
     RoundStatus,
     WatchRound,
@@ -30,6 +31,7 @@ class RoundTracker:
         self.core = RoundCore(gateway_id, profile, BACKHAUL_TIMEOUT_S * clock.time_scale, farm_id)
         self.changes = ChangeSignal()  # Of the status and of the cached model.
         self.core_changes = ChangeSignal()  # Follows every event, since it may change a due time.
+        self.terms: ModelTerms | None = None  # The newest; None until the cluster has answered a watch.
         self._view = self.core.view
         self._backhaul = backhaul
         self._clock = clock
@@ -56,6 +58,14 @@ class RoundTracker:
     def get_precision(self, round_id: int) -> PrecisionBits:
         """Return the precision of the round's batches. If it is unknown, every round accepts float32."""
         return self._watched.precision_bits if self._watched.status.round_id == round_id else 32
+
+    def find_terms(self, round_id: int) -> ModelTerms | None:
+        """Return None until the watch has delivered that round. Other replies can announce it sooner."""
+        return self.terms if self._watched.status.round_id == round_id else None
+
+    def get_idle_time(self) -> float:
+        """Return how long no round will need the backhaul: 0 while one is open."""
+        return max(self.get_time_to_next_round(), 0.0) if self.status.phase.has_ended else 0.0
 
     def get_time_to_opening(self) -> float:
         return self._view.opens_at_s - self._clock.get_time()
@@ -87,7 +97,9 @@ class RoundTracker:
                 self.min_version, revision, MAX_WATCH_TIMEOUT_S, PROTOCOL_VERSION, is_subscription=True
             )
             reply = cast(RoundChanged, await self._backhaul.send_request(request))
-            if reply.status.round_id >= self._watched.status.round_id:
+            watched = self._watched.status
+            if (reply.status.round_id, reply.status.revision) >= (watched.round_id, watched.revision):
                 self._watched = reply
+                self.terms = reply.models[0] if reply.models else ModelTerms()
             self.record_status(reply.status)
             revision = reply.status.revision

@@ -1,4 +1,7 @@
-"""The choice of the forecast's version: the newest, unless it is clearly worse on the farm's observations."""
+"""The choice of the forecast's version: the cluster's selection, if it has one.
+
+Otherwise it is the newest, unless that is clearly worse on the farm's observations.
+"""
 
 import math
 from collections.abc import Collection, Sequence
@@ -9,6 +12,7 @@ import numpy as np
 
 from joulefed.client.versions import CachedModel
 from joulefed.gateway.forecast.evidence import FittedModel, Losses, SensorEvidence, fit_model
+from joulefed.gateway.store.kept_versions import Selection
 from joulefed.gateway.store.model_cache import load_cached_model, save_cached_model
 from joulefed.learning.trainer import Trainer
 from joulefed.protocol.settings import ModelSettings
@@ -23,6 +27,7 @@ SERVED_FILE_NAME = "model-forecast.bin"
 SERVED_COPY_FILE_NAME = "model-forecast-copy.bin"
 REFERENCE_FILE_NAME = "model-reference.bin"
 IDENTITY_FILE_NAME = "forecast.identity"
+NO_SELECTION = Selection()
 
 
 class ForecastVersions(NamedTuple):
@@ -36,10 +41,14 @@ def choose_version(
     evidence: Sequence[SensorEvidence],
     previous: ForecastVersions | None,
     newest: CachedModel,
+    selection: Selection = NO_SELECTION,
 ) -> tuple[FittedModel, ForecastVersions]:
     """Return the model to serve, which is never older than `previous.served`, and the next state."""
-    if previous is None or previous.served.version == 0:
-        return fit_model(trainer, newest, evidence), ForecastVersions(newest, newest)
+    if unchecked := _find_unchecked_model(previous, newest, selection):
+        return fit_model(trainer, unchecked, evidence), ForecastVersions(unchecked, unchecked)
+    assert previous is not None
+    if previous.reference.version < selection.rollback_version:
+        previous = previous._replace(reference=previous.served)
     models = {model.version: _align_blocks(model, newest) for model in (*previous, newest)}
     fitted = {version: fit_model(trainer, model, evidence) for version, model in models.items()}
     candidate = fitted[newest.version]
@@ -73,6 +82,23 @@ def save_versions(data_directory: Path, settings: ModelSettings, versions: Forec
     for name in (SERVED_COPY_FILE_NAME, SERVED_FILE_NAME):
         save_cached_model(data_directory, settings, versions.served, name)
     save_cached_model(data_directory, settings, versions.reference, REFERENCE_FILE_NAME)
+
+
+def _find_unchecked_model(
+    previous: ForecastVersions | None, newest: CachedModel, selection: Selection
+) -> CachedModel | None:
+    """Return the model to serve without a check.
+
+    The farm's observations include those that the versions were trained on, so the check favors an
+    overfitted version. It must not override a validation or an operator.
+    """
+    served = previous.served if previous else None
+    if selection.served_version is not None:
+        models = [model for model in (selection.model, served) if model]
+        return _align_blocks(max(models, key=lambda model: model.version, default=newest), newest)
+    if served is None or served.version == 0 or served.version < selection.rollback_version <= newest.version:
+        return newest
+    return None
 
 
 def _combine_losses(losses: Losses) -> float:

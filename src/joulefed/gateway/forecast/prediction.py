@@ -18,6 +18,7 @@ from joulefed.gateway.forecast.evidence import FittedModel, collect_evidence
 from joulefed.gateway.forecast.guard import choose_version, load_versions
 from joulefed.gateway.forecast.risk import Forecast, compute_forecast
 from joulefed.gateway.store.farm_store import FarmStore, SensorRecord
+from joulefed.gateway.store.kept_versions import Selection, load_selection
 from joulefed.gateway.store.placements import find_current_placement
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.isolation.trainer import load_isolated_trainer
@@ -58,6 +59,7 @@ class Predictor:
         self._settings = settings
         self._fitted = FittedModel(model, {}, {}, {}, {})
         self._newest_version = model.version
+        self._selection = Selection()
         self._now_s = int(time.time())
         self._trainer = load_isolated_trainer(settings)
         self.notes: list[str] = []  # What was skipped or assumed in the files.
@@ -97,7 +99,11 @@ class Predictor:
                     self._readings[sensor.sensor_id] = rows
         self._now_s = int(readings_store.wall_clock.get_unix_time())
         previous = load_versions(directory, self._settings) if may_keep_older else None
-        self._fitted, _ = choose_version(trainer, evidence, previous, self._fitted.model)
+        if may_keep_older:
+            self._selection = load_selection(directory, self._settings)
+        if previous is None and self._selection.is_pending:
+            raise JoulefedError(f"the gateway has not yet fetched version {self._selection.served_version}")
+        self._fitted, _ = choose_version(trainer, evidence, previous, self._fitted.model, self._selection)
 
     def compute_forecast(self) -> Forecast:
         model, corrections, _, _, correction_errors, version_error = self._fitted
@@ -105,7 +111,10 @@ class Predictor:
             self._trainer, model, self._sensors, self._readings, self._now_s, corrections, correction_errors
         )
         return msgspec.structs.replace(
-            forecast, newest_version=max(self._newest_version, model.version), version_error=version_error
+            forecast,
+            newest_version=max(self._newest_version, model.version),
+            version_error=version_error,
+            is_selected=self._selection.served_version is not None,
         )
 
     def load_labels(self, observations_path: Path, farm_id: str | None) -> LabelFile:

@@ -61,9 +61,10 @@ class Forecast(msgspec.Struct, frozen=True):
     unix_time_s: int
     model_version: int | None  # None until the gateway has fetched a model.
     plots: list[PlotForecast]  # Current risks, then stale ones, each with the highest first.
-    newest_version: int | None = None  # If above `model_version`, it is clearly worse or has `version_error`.
+    newest_version: int | None = None  # If above `model_version`, see `describe_held_version`.
     clock_offset_s: float | None = None  # `WallClock.get_offset`, which `unix_time_s` already corrects.
     version_error: str | None = None  # Why the newest version is not used, unless its loss is the reason.
+    is_selected: bool = False  # Whether the cluster has validated or pinned the version.
 
     def describe_held_version(self) -> str:
         """Return a sentence if the forecast avoids the newest version, or else an empty string."""
@@ -73,6 +74,11 @@ class Forecast(msgspec.Struct, frozen=True):
             return ""
         if self.version_error:
             return f"The forecast does not use the newer version {self.newest_version}: {self.version_error}."
+        if self.is_selected:
+            return (
+                f"The forecast uses the farms' best validated version or a pinned one, not the newer version "
+                f"{self.newest_version}."
+            )
         return (
             f"The newer version {self.newest_version} is clearly worse on this farm's own observations, "
             f"so the forecast stays on version {self.model_version} until a good one arrives."

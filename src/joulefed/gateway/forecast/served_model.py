@@ -15,6 +15,7 @@ from joulefed.gateway.forecast.guard import IDENTITY_FILE_NAME, choose_version, 
 from joulefed.gateway.jobs.job_labels import Farm
 from joulefed.gateway.store.database import StorageError
 from joulefed.gateway.store.farm_store import FarmStore
+from joulefed.gateway.store.kept_versions import Selection
 from joulefed.isolation.trainer import DEFAULT_TIMEOUT_S, run_in_trainer_thread
 from joulefed.runtime.file_identity import is_file_copy, renew_identity_file
 
@@ -43,6 +44,7 @@ class ServedModel:
         # The inputs of `_fitted`.
         self._newest: CachedModel | None = None
         self._farm: Farm | None = None
+        self._selection = gateway.selection
         self._refit_at_s = -math.inf
 
     async def refresh_model(self) -> FittedModel | None:
@@ -52,12 +54,17 @@ class ServedModel:
             newest, farm, now_s = self._gateway.model, self._gateway.farm, time.monotonic()
             if self._min_version is None and (version := self._gateway.confirmed_version) is not None:
                 self._min_version, self._refit_at_s = version, now_s
+            selection = self._gateway.selection
+            if self._versions is None and selection.is_pending:  # A later version would rule it out.
+                return None
             is_due = newest is not self._newest or farm is not self._farm or now_s >= self._refit_at_s
+            is_due = is_due or selection is not self._selection
             if is_due and (model := newest or (self._versions.served if self._versions else None)):
                 self._newest, self._farm, self._refit_at_s = newest, farm, -math.inf
+                self._selection = selection
                 try:
                     self._fitted = await run_in_trainer_thread(
-                        DEFAULT_TIMEOUT_S, self._fit_model, model, farm
+                        DEFAULT_TIMEOUT_S, self._fit_model, model, farm, selection
                     )
                     self._refit_at_s = time.monotonic() + REFIT_INTERVAL_S
                 except StorageError as error:
@@ -79,11 +86,11 @@ class ServedModel:
             await self.refresh_model()
             await asyncio.sleep(RELOAD_INTERVAL_S)
 
-    def _fit_model(self, newest: CachedModel, farm: Farm) -> FittedModel:
+    def _fit_model(self, newest: CachedModel, farm: Farm, selection: Selection) -> FittedModel:
         trainer, directory, previous = self._gateway.trainer, self._config.data_directory, self._versions
         with FarmStore(directory) as store:
             evidence = collect_evidence(trainer, farm.sensors, store, self._gateway.readings, {})
-        fitted, versions = choose_version(trainer, evidence, previous, newest)
+        fitted, versions = choose_version(trainer, evidence, previous, newest, selection)
         try:
             if [model.version for model in versions] != [model.version for model in previous or ()]:
                 save_versions(directory, self._config.model, versions)

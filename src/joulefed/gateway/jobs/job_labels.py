@@ -20,6 +20,7 @@ from joulefed.gateway.store.farm_store import (
     index_plot_ids,
 )
 from joulefed.gateway.store.label_periods import find_withheld_rows
+from joulefed.learning.held_out import split_history
 from joulefed.learning.labels import (
     POLICY_FIXES,
     LabelKey,
@@ -62,6 +63,7 @@ class JobLabels:
         self.farm = Farm()
         self.store: FarmStore | None = None  # Set while the gateway serves.
         self._unsaved_uses: set[tuple[str, tuple[int, ...]]] = set()
+        self._splits: dict[str, tuple[Observations, Observations]] = {}  # By plot, of `farm`.
         self._config = config
         self._trainer = trainer
         self._declare_policy = declare_policy
@@ -141,6 +143,7 @@ class JobLabels:
 
     def set_farm(self, farm: Farm) -> None:
         self.farm = farm
+        self._splits = {}
         if not (self._key_state and farm.key_state and self._key_state.key == farm.key_state.key):
             self._set_key_state(farm.key_state)
         self._saved_key_state = farm.key_state
@@ -162,6 +165,20 @@ class JobLabels:
         if not self.policy.has_labels:
             return NO_OBSERVATIONS
         return self.farm.observations.get(plot_id, NO_OBSERVATIONS)
+
+    def get_training_history(self, plot_id: str) -> Observations:
+        return self._split_history(plot_id)[0]
+
+    def get_held_out_history(self, plot_id: str) -> Observations:
+        return self._split_history(plot_id)[1]
+
+    def _split_history(self, plot_id: str) -> tuple[Observations, Observations]:
+        history = self.get_history(plot_id)
+        if not self._config.model.is_validated or len(history.times_s) == 0:
+            return history, NO_OBSERVATIONS
+        if plot_id not in self._splits:
+            self._splits[plot_id] = split_history(self._config.farm_id, history)
+        return self._splits[plot_id]
 
     def _set_key_state(self, state: LabelKeyState | None) -> None:
         self._key_state = state

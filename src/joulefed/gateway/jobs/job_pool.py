@@ -19,6 +19,7 @@ from joulefed.gateway.store.model_cache import ModelCache
 from joulefed.isolation.trainer import MAX_OVERDUE_JOB_COUNT, run_in_trainer_thread
 from joulefed.learning.aggregation import Update
 from joulefed.learning.blocks import Blocks, ModelSlice
+from joulefed.learning.job_context import JobContext, get_hyperparameter_defaults
 from joulefed.learning.trainer import Trainer, TrainerError, run_job
 from joulefed.protocol.messages import RoundStatus
 from joulefed.protocol.sensor_messages import JobState, JobStatus
@@ -71,6 +72,13 @@ class JobPool:
         error = f"at least {MIN_REPORTED_FAILURE_COUNT} consecutive jobs failed: {self._last_error}"
         return ConnectionFault(FaultCause.JOBS_FAILING, error, "see `job_failed` in the gateway's log")
 
+    def find_context(self, round_id: int) -> JobContext | None:
+        """Return None while the round's hyperparameters are unknown, if the trainer has any."""
+        if not get_hyperparameter_defaults(self.trainer):
+            return JobContext(round_id, {})
+        terms = self.rounds.find_terms(round_id)
+        return None if terms is None else JobContext(round_id, terms.hyperparameters or {})
+
     def submit_job(self, job: OffloadedJob) -> None:
         """Queue `job`, which belongs to the newest round."""
         self._unfinished_count = self.count_unfinished_jobs(job.status.round_id) + 1
@@ -104,21 +112,25 @@ class JobPool:
     async def _run_job(self, job: OffloadedJob, is_core_free: asyncio.Event) -> Update | JobStatus:
         round_id = job.status.round_id
         model_slice = await self.models.wait_for_slice(round_id, job.blocks)
-        if model_slice is None:
+        await self.rounds.changes.wait_until(
+            lambda: self.find_context(round_id) or not self.rounds.is_open(round_id)
+        )
+        context = self.find_context(round_id)
+        if model_slice is None or context is None:
             return JobStatus(round_id, JobState.LATE, "the round closed before the job started")
         result, _ = await asyncio.gather(
-            self._run_training(job, model_slice, is_core_free),
+            self._run_training(job, model_slice, context, is_core_free),
             self.hooks.occupy_core(round_id, job.sensor_id),
         )
         return result
 
     async def _run_training(
-        self, job: OffloadedJob, model_slice: ModelSlice, is_core_free: asyncio.Event
+        self, job: OffloadedJob, model_slice: ModelSlice, context: JobContext, is_core_free: asyncio.Event
     ) -> Update | JobStatus:
         timeout_s, start_s = self.rounds.get_time_to_deadline() / self.clock.time_scale, time.monotonic()
         timer = asyncio.create_task(self._release_core_when_overdue(is_core_free))
         try:
-            result = await run_in_trainer_thread(timeout_s, self._train_slice, job, model_slice)
+            result = await run_in_trainer_thread(timeout_s, self._train_slice, job, model_slice, context)
         finally:
             timer.cancel()
         if not isinstance(result, JobStatus):
@@ -134,9 +146,11 @@ class JobPool:
             is_core_free.set()
             await asyncio.Future()
 
-    def _train_slice(self, job: OffloadedJob, model_slice: ModelSlice) -> Update | JobStatus:
+    def _train_slice(
+        self, job: OffloadedJob, model_slice: ModelSlice, context: JobContext
+    ) -> Update | JobStatus:
         try:
-            update = run_job(self.trainer, model_slice, job.readings, job.observations)
+            update = run_job(self.trainer, model_slice, job.readings, job.observations, context)
             return self.clipper.clip_update(update, model_slice, self.rounds.tensors, job.status)
         except Exception as error:  # A fault in the user's trainer fails one job, not the gateway.
             if isinstance(error, TrainerError):

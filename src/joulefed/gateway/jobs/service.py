@@ -140,7 +140,7 @@ class SensorService:
             has_labels=not is_faulty and len(self._get_history(sensor).times_s) > 0,
             profile=request.profile,
             missing_bytes=min(request.missing_bytes, self.config.max_readings_bytes),
-            observation_tag=_compute_observation_tag(self.labels.get_history(sensor.plot_id)),
+            observation_tag=_compute_observation_tag(self.labels.get_training_history(sensor.plot_id)),
             battery=sensor.energy.describe_battery(request.energy_unit),
         )
 
@@ -203,7 +203,13 @@ class SensorService:
             self._select_observations(sensor, request.round_id, is_offload=False)
         )
         model_slice = self._get_slice(sensor, request.round_id)
-        return SliceReply(status.version, sensor.blocks, model_slice.values.tobytes(), observations)
+        context = self.jobs.find_context(request.round_id)
+        if context is None:
+            raise UnavailableError(f"the gateway has no hyperparameters of round_id={request.round_id} yet")
+        hyperparameters = dict(context.hyperparameters) or None
+        return SliceReply(
+            status.version, sensor.blocks, model_slice.values.tobytes(), observations, hyperparameters
+        )
 
     def _get_slice(self, sensor: SensorRecord, round_id: int) -> ModelSlice:
         if (model_slice := self.models.find_base_slice(self._get_blocks(sensor))) is None:
@@ -238,7 +244,9 @@ class SensorService:
         return parse_blocks(sensor.blocks, self.config.model.layout)
 
     def _get_history(self, sensor: SensorRecord, is_offload: bool = False) -> Observations:
-        return self._job_readings.select_covered(sensor, self.labels.get_history(sensor.plot_id), is_offload)
+        return self._job_readings.select_covered(
+            sensor, self.labels.get_training_history(sensor.plot_id), is_offload
+        )
 
     def _select_observations(self, sensor: SensorRecord, round_id: int, is_offload: bool) -> Observations:
         if self.labels.is_key_pending:

@@ -20,6 +20,7 @@ from joulefed.protocol.sensor_messages import (
     JobState,
     ReadingsUpload,
 )
+from joulefed.runtime.tasks import wait_for_first
 
 PROFILE = SensorProfile(
     train_j=2 * MQTT_BUDGET_J,  # So that it gets no local job.
@@ -49,14 +50,23 @@ class MqttSensors:
         self._sensors: dict[str, SensorRecord] = {}  # The MQTT sensors of `_farm`.
 
     async def run_rounds(self) -> None:
-        """Check in for each sensor now, and whenever a round opens."""
+        """Check in for each sensor now, whenever a round opens, and once a period while none does."""
         rounds = self._service.rounds
         while True:
             round_id = rounds.status.round_id
             async with asyncio.TaskGroup() as group:
                 task = group.create_task(self._run_round(round_id))
-                await rounds.wait_for_round_after(round_id)
+                await wait_for_first(rounds.wait_for_round_after(round_id), self._wait_for_skipped_round())
                 task.cancel()
+
+    async def _wait_for_skipped_round(self) -> None:
+        """Without check-ins, the farm of a paused cluster or a resting model would count as silent."""
+        rounds = self._service.rounds
+        while True:
+            await rounds.changes.wait_until(lambda: rounds.status.is_paused and rounds.get_idle_time() > 0)
+            await self._service.clock.sleep(rounds.get_idle_time())
+            if rounds.status.is_paused:
+                return
 
     async def _run_round(self, round_id: int) -> None:
         await self._service.clock.sleep(self._service.rounds.get_time_to_opening())

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -79,9 +80,11 @@ class ModelCache:
         hooks: GatewayHooks,
     ) -> None:
         self.model = load_cached_model(data_directory, settings)
+        # Returns a republished version whose weights the gateway has under an older number.
+        self.find_copy: Callable[[], CachedModel | None] = lambda: None
         self._data_directory = data_directory
         self._settings = settings
-        self._fetcher = VersionFetcher(backhaul.send_request, settings.layout, clock, self._get_idle_time)
+        self._fetcher = VersionFetcher(backhaul.send_request, settings.layout, clock, rounds.get_idle_time)
         self._rounds = rounds
         self._clock = clock
         self._hooks = hooks
@@ -117,7 +120,7 @@ class ModelCache:
             encoded_blocks = self._required_blocks
             blocks = parse_blocks(encoded_blocks, self._settings.layout)
             self.model = model = await self._fetcher.fetch_blocks(
-                blocks, self._rounds.min_version, self.model, hold_s
+                blocks, self._rounds.min_version, self._choose_base(), hold_s
             )
             self._fetched_blocks = encoded_blocks
             self._rounds.record_version(model.version)
@@ -127,11 +130,12 @@ class ModelCache:
             except OSError as error:
                 logger.warning("model_not_stored", version=model.version, error=str(error))
 
+    def _choose_base(self) -> CachedModel | None:
+        models = [model for model in (self.model, self.find_copy()) if model]
+        return max(models, key=lambda model: model.version, default=None)
+
     def _get_fetch_time(self) -> float:
         return self._rounds.core.get_fetch_time() if self._required_blocks else math.inf
-
-    def _get_idle_time(self) -> float:
-        return self._rounds.get_time_to_next_round() if self._rounds.status.phase.has_ended else 0.0
 
     def _is_outdated(self) -> bool:
         if not self._required_blocks:
