@@ -119,7 +119,6 @@ def test_cluster_clock_ignores_a_skewed_wall_clock(monkeypatch, age_s, max_age_s
     assert clock.get_time() == expected_s
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="slow-commit-moves-opening")
 def test_cluster_clock_does_not_step_back_after_a_slow_commit(monkeypatch):
     clock, entry = ClusterClock(1.0), replace(MemoryLog().entry, written_at_s=100.0, written_unix_s=1e6)
     for age_s, max_age_s in ((0.0, float("inf")), (2.5, 0.0)):

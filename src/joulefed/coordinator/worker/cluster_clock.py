@@ -10,6 +10,7 @@ from joulefed.coordinator.log.records import RoundEntry
 from joulefed.coordinator.state.takeover import LIVENESS_KEY_PREFIX
 
 MAX_SWAP_LATENCY_S = 1.0
+MAX_SLOW_SWAP_S = 10.0  # If both estimates of an age agree. A wrong one ends with the leader's next time.
 # The leader's time in milliseconds. It has the form of a liveness record of no replica, which readers ignore.
 LEADER_TIME_KEY = f"{LIVENESS_KEY_PREFIX}leader-time/"
 
@@ -34,6 +35,9 @@ class ClusterClock(Clock):
         if max_age_s < math.inf:
             ages_s.append((self.get_time() - entry.written_at_s) / self.time_scale)
         limit_s = max_age_s + MAX_SWAP_LATENCY_S
+        # A swap that takes seconds to commit makes the value older than any read can show.
+        if len(ages_s) > 1 and abs(ages_s[0] - ages_s[1]) <= MAX_SWAP_LATENCY_S:
+            limit_s = max_age_s + MAX_SLOW_SWAP_S
         age_s = min(
             (max(age_s, 0.0) for age_s in ages_s if -MAX_SWAP_LATENCY_S <= age_s <= limit_s), default=0.0
         )
