@@ -71,6 +71,20 @@ def test_limit_rises_only_by_what_the_other_farms_cannot_supply(policy):
         assert fleet.count_jobs(fast_farm) <= 51
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_longer_wake_window_does_not_give_one_farm_the_quorum(seed):
+    farms = [Farm(sensor_count) for sensor_count in (400, 120, 50, 30)]
+    fast_farm = Farm(0, capacity=1000, job_cpu_s=0.001, train_j=100, window_s=0.0, result="record_lost_jobs")
+    settings = RoundSettings(quorum=150, deadline_s=40, period_s=40)
+    fleet = ScriptedFleet([*farms, fast_farm], settings, seed=seed)
+    for round_index in range(8):
+        for farm in farms:
+            farm.window_s = 3.0 if round_index < 3 else 30.0
+        fast_farm.sensor_count = 0 if round_index < 5 else 1000
+        assert fleet.run_round()
+        assert fleet.count_jobs(fast_farm) < 100
+
+
 @pytest.mark.parametrize("result", [None, "record_lost_jobs"])
 def test_batch_replaces_the_jobs_of_a_farm_that_withholds_its_updates(result):
     fleet = build_fleet(

@@ -112,6 +112,20 @@ class Arrivals:
         is_silent = _is_silent(self._last_arrival_s, self.arrived_count, elapsed_s)
         return self.missing_count <= usual_count or is_silent
 
+    def is_any_farm_waking(self, farms: Indexes, elapsed_s: float) -> bool:
+        """Return whether a farm that lacks sensors still gets check-ins. `farms` has every sensor's farm.
+
+        Unlike `has_window_ended`, it rests on nothing learned, and one large farm cannot hide the others.
+        """
+        sensors = (self.table.wake_s < np.inf).nonzero()[0]
+        counts = np.bincount(farms[sensors], minlength=farms.max(initial=0) + 1)
+        last_arrival_s = np.zeros(len(counts))
+        np.maximum.at(last_arrival_s, farms[sensors], self.table.wake_s[sensors])
+        lacking = np.unique(farms[self.find_missing_sensors()])
+        lacking = lacking[counts[lacking] > 0]
+        silence_s = np.maximum(MIN_SILENCE_S, SILENCE_GAP_COUNT * last_arrival_s[lacking] / counts[lacking])
+        return bool((elapsed_s < last_arrival_s[lacking] + silence_s).any())
+
     def predict_check_ins(self, sensors: Indexes, relays: Indexes, heard_s: Floats) -> tuple[Floats, Floats]:
         """Return the probability that each of the missing `sensors` will check in, and a time drawn for it.
 

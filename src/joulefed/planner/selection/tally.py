@@ -81,6 +81,11 @@ class Tally:
         has_losses = progress.offload_rate < DEFAULT_SUCCESS_RATE - 1e-9
         rate = min(self.success_rate, progress.offload_rate if has_losses else 1.0)
         self.healthy_update_count = self.accepted_count + rate * (self.pending_count + healthy_count)
+        # Raising a farm's limit cannot be undone, so it does not trust the learned end of the window.
+        may_bind = self.has_window_ended and self.farm_limit < state.max_farm_size
+        if may_bind and arrivals.is_any_farm_waking(ledger.sensors.farm, heard_s):
+            missing = arrivals.find_missing_sensors()
+            healthy_missing = missing[~ledger.find_last_resorts(missing)]
         self.capped_update_count, self.raised_update_counts = self._count_capped_updates(
             is_healthy, healthy_missing
         )
