@@ -27,6 +27,7 @@ MAX_RANKING_COUNT = 4  # The ranking depends on the target, and the target on th
 SCARCE_PREDICTION_WEIGHT = 0.6
 # An offload is a spare if it ranks within this time, plus this fraction of the round, past the target.
 SPARE_S, SPARE_FRACTION = 2.0, 0.08
+MAX_HARMLESS_AIRTIME_S = 8.0  # Of both transfers of a local job. The cores' backlog covers either.
 MAX_TARGET_FRACTION = 0.5  # Of the time left. With a later target, the number of jobs precedes their speed.
 
 
@@ -49,20 +50,34 @@ class Forecast:
             end_at_s = (
                 (2 * now_s + previous.earliest_end_at_s) / 3 if tally.has_window_ended else previous.end_at_s
             )
-        for _ in range(MAX_RANKING_COUNT):
-            self.ranking = Ranking(queues, start_at_s, end_at_s, progress.offload_rate)
-            self.times = times = self.ranking.estimate_finish_times(
-                options, options.home_slots, candidates.ready_at_s, options.priority_scales, weights
-            )
-            finish_at_s = np.minimum(*times)
-            excess = self._find_excess_rows(options.farms, finish_at_s, weights)
-            excess_at_s, finish_at_s[excess] = finish_at_s[excess].min(initial=np.inf), np.inf
-            yields = weights * progress.estimate_yields(np.less(*times))
-            curve = committed + grid.accumulate_curve(finish_at_s, yields, now_s)
-            self.target = target = Target(tally, grid, curve, committed, variance)
-            if abs(target.end_at_s - end_at_s) <= compute_tolerance(state.get_elapsed_time(target.end_at_s)):
-                break
-            end_at_s = target.end_at_s
+
+        def rank_candidates(end_at_s: float) -> float:
+            """Set the ranking and the target. Return the first time at which a farm's limit binds."""
+            options = self._exclude_blocking_jobs(candidates.options)
+            for _ in range(MAX_RANKING_COUNT):
+                self.ranking = Ranking(queues, start_at_s, end_at_s, progress.offload_rate)
+                self.times = times = self.ranking.estimate_finish_times(
+                    options, options.home_slots, candidates.ready_at_s, options.priority_scales, weights
+                )
+                finish_at_s = np.minimum(*times)
+                excess = self._find_excess_rows(options.farms, finish_at_s, weights)
+                excess_at_s, finish_at_s[excess] = finish_at_s[excess].min(initial=np.inf), np.inf
+                yields = weights * progress.estimate_yields(np.less(*times))
+                curve = committed + grid.accumulate_curve(finish_at_s, yields, now_s)
+                self.target = target = Target(tally, grid, curve, committed, variance)
+                if abs(target.end_at_s - end_at_s) <= compute_tolerance(
+                    state.get_elapsed_time(target.end_at_s)
+                ):
+                    break
+                end_at_s = target.end_at_s
+            return float(excess_at_s)
+
+        self._max_local_airtime_s = self._limit_local_airtimes()
+        excess_at_s = rank_candidates(end_at_s)
+        if self.target.limit_at_s >= grid.times_s[-1] and self._exclude_blocking_jobs(options) is not options:
+            self._max_local_airtime_s[:] = np.inf  # The quorum needs those jobs.
+            excess_at_s = rank_candidates(end_at_s)
+        target, times = self.target, self.times
         spare_s = SPARE_S + SPARE_FRACTION * state.get_elapsed_time(target.limit_at_s)
         self.spare_limit_at_s = min(target.limit_at_s + spare_s, state.limit_at_s)
         self.is_limited_by_farms = bool(excess_at_s <= target.limit_at_s)
@@ -114,6 +129,7 @@ class Forecast:
         column per slot. An option above the price is needed only after the target, so it finishes no sooner.
         """
         target, scales = self.target, options.priority_scales
+        options = self._exclude_blocking_jobs(options)
         ranked = [
             self.ranking.estimate_finish_times(options, slot, ready_at_s, scales * column)
             for slot, column in enumerate(discounts.T)
@@ -141,13 +157,33 @@ class Forecast:
         local_at_s = np.maximum(local_at_s, target.end_at_s * ~is_local_cheap)
         return choice, FinishTimes(local_at_s, np.maximum(offload_at_s, target.end_at_s * ~is_cheap))
 
+    def _limit_local_airtimes(self) -> Floats:
+        """Return, by gateway, the airtime past which a local job would cost more offloads than it replaces.
+
+        The ranking lets short uploads go first, but a transfer that has begun blocks those that come later.
+        """
+        table, candidates = self.state.ledger.gateways, self.tally.candidates
+        options = candidates.options
+        is_short = options.select_home(options.offload_airtime_s) < options.local_airtime_s / 2
+        gateways = options.select_home(options.gateways).clip(0)
+        counts = np.bincount(gateways, candidates.probabilities * is_short, table.row_count)
+        has_offloads = np.minimum(counts, self.state.slot_counts) > 1
+        limits_s = np.maximum(table.job_cpu_s / table.core_count, MAX_HARMLESS_AIRTIME_S)
+        return np.where(has_offloads, limits_s, np.inf)
+
+    def _exclude_blocking_jobs(self, options: Options) -> Options:
+        limits_s = self._max_local_airtime_s[options.local_gateways]
+        is_blocking = (options.local_airtime_s > limits_s) & (options.local_airtime_s < np.inf)
+        return options.restrict_options(np.array(True), ~is_blocking) if is_blocking.any() else options
+
     def _exclude_expensive_radios(self, power_w: Floats) -> None:
         """Lower `max_prices` to those of a ranking by energy, and take the dearer jobs out of the queues.
 
         The stored ranking stays one by airtime, since the terms and the gateways' channels follow that.
         """
         candidates, target, farms = self.tally.candidates, self.target, self.state.ledger.gateways.farm
-        options, ready_at_s, weights = candidates.options, candidates.ready_at_s, candidates.probabilities
+        options = self._exclude_blocking_jobs(candidates.options)
+        ready_at_s, weights = candidates.ready_at_s, candidates.probabilities
         ranking, limit_at_s = copy.copy(self.ranking), target.limit_at_s
         times = ranking.prefer_cheap_radios(options, self.times, power_w, ready_at_s, weights, limit_at_s)
         max_prices = np.minimum(self._find_max_prices(times, limit_at_s)[farms], self.max_prices)
