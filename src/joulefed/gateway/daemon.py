@@ -56,7 +56,7 @@ class Gateway:
             config.data_directory, self.trainer.channel_names, config.readings_quota_bytes
         )
         backhaul = meter = MeteredBackhaul(backhaul, clock)
-        rounds = RoundTracker(backhaul, clock, config.gateway_id, config.profile)
+        rounds = RoundTracker(backhaul, clock, config.gateway_id, config.profile, config.farm_id)
         declarer = Declarer(backhaul, rounds, config.model, config.profile)
         models = ModelCache(config.data_directory, config.model, backhaul, rounds, clock, hooks)
         reports = ReportSender(backhaul, rounds, declarer, clock)
@@ -141,6 +141,8 @@ class Gateway:
             self._subscriber.set_sensors(sensor.sensor_id for sensor in sensors if sensor.is_mqtt)
         blocks = np.frombuffer(b"".join({sensor.blocks for sensor in sensors}), BLOCK_DTYPE)
         self._service.models.require_blocks(np.unique(blocks))
+        block_count = max((len(sensor.blocks) for sensor in sensors), default=0) // BLOCK_DTYPE.itemsize
+        self._service.declarer.set_sensors(len(sensors), block_count * self._config.model.block_size)
 
     async def run(self) -> None:
         """Serve until cancelled. Raises JoulefedError for a fault that needs an operator."""

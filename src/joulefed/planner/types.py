@@ -177,4 +177,3 @@ class PartitionForecast(msgspec.Struct, frozen=True, array_like=True):
     # For the size of the next cohort: the gateways that could stand by, and the jobs that they could run.
     rotating_gateway_count: int = 0
     supply_count: float = 0.0
-    wake_window_s: float = 0.0  # The usual end of the check-ins, from the opening.

@@ -3,9 +3,12 @@
 import numpy as np
 
 from joulefed.gateway.backhaul.meter import LARGE_BATCH_BYTES, MIN_LARGE_BATCH_COUNT
+from joulefed.learning.dithering import MIN_DENSE_VALUE_COUNT
 from joulefed.planner.types import Floats, Indexes
 from joulefed.protocol.sensor_timing import INITIAL_LATENCY_S
+from joulefed.protocol.settings import DITHERED_BITS
 from joulefed.simulation.world.model import World
+from joulefed.simulation.world.scenario import Scenario
 
 CHECK_IN_BYTES = 60
 DECISION_BYTES = 36
@@ -36,8 +39,7 @@ class VirtualBackhaul:
         self._replica_free_s = 0.0  # Of each replica's incoming link.
         self._uplink_free_s = np.zeros(gateway_count)
         self._downlink_free_s = np.zeros(gateway_count)
-        bits = scenario.build_round_settings().bits_per_parameter
-        self._block_bytes = scenario.model.block_size * bits / 8 + BLOCK_SCALE_BYTES * (bits < 32)
+        self._batch_block_bytes, self._step_block_bytes = _estimate_block_sizes(scenario)
 
     def send_requests(self, gateways: Indexes, byte_counts: Floats, now_s: float) -> Floats:
         """Return when a request of each distinct gateway, sent at `now_s`, reaches the coordinator.
@@ -63,8 +65,7 @@ class VirtualBackhaul:
         return self._world.gateways.backhaul_bps * (self._large_batch_counts >= MIN_LARGE_BATCH_COUNT)
 
     def count_batch_bytes(self, member_counts: Indexes) -> Floats:
-        block_bytes = self._block_bytes + BLOCK_HEADER_BYTES
-        return block_bytes * self.count_blocks(member_counts) + MEMBER_BYTES * member_counts
+        return self._batch_block_bytes * self.count_blocks(member_counts) + MEMBER_BYTES * member_counts
 
     def send_replies(self, gateways: Indexes, byte_counts: Indexes, committed_s: Floats) -> Floats:
         """Return when the replies that are committed at `committed_s` reach the distinct `gateways`."""
@@ -90,14 +91,11 @@ class VirtualBackhaul:
         requested_s = np.maximum(requested_s, self._downlink_free_s)
         requested_s = world.events.find_coordinator_time(requested_s)
         coordinator = world.scenario.coordinator
-        durations_s = (
-            self._block_bytes * block_counts * 8 / (coordinator.replica_count * coordinator.link_bps)
-        )
+        step_bytes = self._step_block_bytes * block_counts
+        durations_s = step_bytes * 8 / (coordinator.replica_count * coordinator.link_bps)
         requested_s = np.maximum(requested_s, published_s + durations_s.cumsum() - durations_s)
         self.request_count += int(world.events.gateway_power.get_values(gateways, published_s).sum())
-        step_s = self._send_messages(
-            self.model_ready_s - self.latency_s, gateways, self._block_bytes * block_counts, requested_s
-        )
+        step_s = self._send_messages(self.model_ready_s - self.latency_s, gateways, step_bytes, requested_s)
         copy_s = self._send_messages(requested_s, gateways, world.scenario.block_bytes * block_counts, 0.0)
         self.model_ready_s = np.minimum(step_s, copy_s)  # The ended round's jobs keep the old array.
 
@@ -118,3 +116,21 @@ class VirtualBackhaul:
         )
         free_s[gateways] = sent_s
         return sent_s + self.latency_s[gateways]
+
+
+def _estimate_block_sizes(scenario: Scenario) -> tuple[float, float]:
+    """Return the bytes per block of a batch and of a step."""
+    model, settings = scenario.model, scenario.build_round_settings()
+    is_dense = scenario.slice_block_count == model.layout.block_count
+    if (
+        is_dense
+        and model.parameter_count >= MIN_DENSE_VALUE_COUNT
+        and settings.precision_bits == DITHERED_BITS
+    ):
+        return (
+            model.block_size * settings.dense_batch_bits / 8,
+            model.block_size * settings.dense_step_bits / 8,
+        )
+    bits = settings.bits_per_parameter
+    step_bytes = model.block_size * bits / 8 + BLOCK_SCALE_BYTES * (bits < 32)
+    return step_bytes + BLOCK_HEADER_BYTES, step_bytes
