@@ -10,7 +10,8 @@ from joulefed.deployment.specification import choose_partition_count
 from joulefed.runtime.tasks import wait_for_first
 from load.command_line import parse_count, run_benchmark
 from load.farm_round import StormGateway
-from load.farms import connect_fleet, scale_reference_fleet
+from load.farms import scale_reference_fleet
+from load.fleet import connect_fleet
 from load.storm import PhaseDurations, measure_round
 from load.testbed import Testbed, add_testbed_options, start_testbed
 from operator_commands import time_command

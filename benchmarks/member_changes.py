@@ -22,7 +22,8 @@ from joulefed.errors import JoulefedError
 from joulefed.protocol.messages import Batch
 from load.command_line import parse_count, parse_duration, report_progress, run_benchmark
 from load.farm_round import StormGateway
-from load.farms import connect_fleet, scale_reference_fleet
+from load.farms import scale_reference_fleet
+from load.fleet import connect_fleet
 from load.storm import PhaseDurations, measure_round
 from load.testbed import Testbed, connect_testbed
 from tests.support.machines import Machines

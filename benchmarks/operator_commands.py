@@ -17,7 +17,8 @@ from joulefed.deployment.specification import choose_partition_count
 from joulefed.errors import JoulefedError
 from joulefed.simulation.reporting.measures import ROUNDS_PER_DAY
 from load.command_line import parse_count, parse_duration, report_progress, run_benchmark
-from load.farms import connect_fleet, scale_reference_fleet
+from load.farms import scale_reference_fleet
+from load.fleet import connect_fleet
 from load.history import InstantGateway, generate_history, shorten_jobs
 from load.testbed import Testbed, add_testbed_options, start_testbed
 

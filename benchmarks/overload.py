@@ -12,9 +12,11 @@ import numpy as np
 from joulefed.config import ClientConfig
 from joulefed.deployment.specification import choose_partition_count
 from load.command_line import parse_count, report_progress, run_benchmark
-from load.farm_round import RoundRecord, StormGateway
-from load.farms import connect_fleet, scale_reference_fleet
+from load.farm_round import StormGateway
+from load.farms import scale_reference_fleet
+from load.fleet import connect_fleet
 from load.flood import GATEWAY_ID, FloodGateway, FloodRecord
+from load.records import RoundRecord
 from load.storm import measure_round
 from load.testbed import Testbed, add_testbed_options, start_testbed
 

@@ -160,13 +160,17 @@ class VirtualGateway:
     """The gateway's core with modelled sensors, as in load/farm_round.py, but without a clock or I/O."""
 
     def __init__(self, farm: GeneratedFarm) -> None:
-        self.farm, self.sender = farm, Identity(Role.GATEWAY, farm.gateway_id, farm.farm_id, str(farm.index))
-        self.core = RoundCore(farm.gateway_id, farm.gateway_profile, timeout_s=15.0)
+        self.farm, self.sender = (
+            farm,
+            Identity(Role.GATEWAY, farm.gateway_ids[0], farm.farm_id, str(farm.index)),
+        )
+        self.core = RoundCore(farm.gateway_ids[0], farm.gateway_profiles[0], timeout_s=15.0)
         self._updates = TrainedUpdates(farm.sensor_ids, farm.slices, farm.scenario.model.layout, farm.index)
         self._events, self._event_numbers = [], itertools.count()
 
     def prepare_round(self, opening_s: float) -> None:
         self.farm.start_period()
+        self.farm.set_opening_time(opening_s)
         sensors = [sensor for _, sensor in self.farm.wakes]
         self._check_ins = dict(zip(sensors, self.farm.build_check_ins(sensors), strict=True))
         self._jobs, self._requested_at_s = JobTimeline(self.farm, self), {}
@@ -253,7 +257,7 @@ def record_trace(options: argparse.Namespace, blob_directory: Path) -> None:
     with options.trace.open("wb") as trace:
         pickle.dump(control, trace)
         exchange_requests(0.0, [(item, Connect(control.model.layout, PROTOCOL_VERSION)) for item in gateways])
-        exchange_requests(0.0, [(item, Declare(1, 0, item.farm.gateway_profile)) for item in gateways])
+        exchange_requests(0.0, [(item, Declare(1, 0, item.farm.gateway_profiles[0])) for item in gateways])
         for gateway in gateways:
             gateway.core.record_connection(1)
         for _ in range(options.rounds):

@@ -17,7 +17,8 @@ from joulefed.client.stream import KEEPALIVE_OPTIONS
 from joulefed.deployment.specification import choose_batch_interval, choose_partition_count
 from load.command_line import parse_count, run_benchmark
 from load.farm_round import StormGateway
-from load.farms import connect_fleet, scale_reference_fleet
+from load.farms import scale_reference_fleet
+from load.fleet import connect_fleet
 from load.storm import measure_round
 from load.testbed import Testbed, add_testbed_options, start_testbed
 from load.traffic import read_tcp_counters

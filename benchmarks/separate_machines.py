@@ -1,155 +1,136 @@
-"""The rounds of `wake_storm.py`, with the replicas and the generator on separate machines.
+"""The rounds of `wake_storm.py`, with the replicas and the generators on separate machines.
 
-1. Run with one `--replica` each, which only writes the cluster's directory. Copy it to every machine.
-2. Bootstrap and run each replica's bundle on its machine.
-3. Run without `--replica` on each of `--shard-count` generator machines, whose clocks must be synchronized.
+1. Run with one `--replica` each and the options of the measurement. That only writes DIRECTORY, which keeps
+   those options. Copy it to every machine. The machines' clocks must be synchronized.
+2. On each replica's machine, run with `--run-replica replica-N`, until the end. It starts the replica, serves
+   its resource samples, and injects each fault if that replica leads.
+3. On each of the `--shard-count` generator machines, run with `--shard INDEX`.
 
-Each shard acts as an equal share of the gateways. Shard 0 schedules the rounds, receives the other shards'
-results at `--collector`, verifies each version, and prints the figures.
+Shard 0 schedules the rounds, receives the other shards' results at `--collector`, verifies each version, and
+prints the figures.
 """
 
 import argparse
 import asyncio
 import dataclasses
-import time
-from collections.abc import Callable
-from multiprocessing.connection import Client, Connection, Listener
+import json
+import signal
+import sys
+from contextlib import suppress
 from pathlib import Path
 
-import numpy as np
-from msgspec.structs import replace
-
+from joulefed.deployment.bundles import Deployment
 from joulefed.deployment.specification import (
     ClusterSpecification,
-    choose_batch_interval,
     choose_partition_count,
     parse_replica_address,
 )
-from joulefed.errors import InputError, JoulefedError, translate_errors
-from joulefed.simulation.world.scenario import Scenario
+from joulefed.errors import InputError, translate_errors
 from load.command_line import parse_count, run_benchmark
-from load.farm_round import RoundRecord, StormGateway
-from load.farms import connect_fleet, scale_reference_fleet
-from load.pool import GeneratorPool
-from load.storm import PhaseDurations, measure_round
-from load.testbed import READY_TIMEOUT_S, Testbed, connect_testbed, write_remote_bundles
+from load.fleet import connect_fleet
+from load.replica_host import BundleCluster, HostClient, ReplicaHost
+from load.scenario_rounds import (
+    add_scenario_options,
+    build_scenario,
+    choose_gateway_kind,
+    describe_settings,
+    list_durations,
+    measure_scenario,
+)
+from load.shards import ShardedPool, connect_shards
+from load.testbed import connect_testbed, write_remote_bundles
 
-# From scheduling a round until it opens. The other shards must see the schedule before the announcement.
-LEAD_S = 22.0
-POLL_INTERVAL_S = 0.5
-
-
-@dataclasses.dataclass
-class ShardedPool:
-    """Replaces a `GeneratorPool`. Every shard makes the same calls, and shard 0 gets the results of all."""
-
-    pool: GeneratorPool
-    shard_index: int
-    shard_count: int
-    connections: list[Connection]  # On shard 0, from each other shard. Elsewhere, the one to shard 0.
-
-    def __post_init__(self) -> None:
-        self.processes = self.pool.processes
-
-    async def create_actors(self, factory: Callable[[list], list], specifications: list) -> None:
-        await self.pool.create_actors(factory, specifications[self.shard_index :: self.shard_count])
-
-    async def call_actors(self, method: Callable, *arguments: object) -> list:
-        results = await self.pool.call_actors(method, *arguments)
-        clock_origin_s = time.time() - time.monotonic()
-        for connection in self.connections:
-            if self.shard_index:
-                await asyncio.to_thread(connection.send, (clock_origin_s, results))
-            else:
-                other_origin_s, others = await asyncio.to_thread(connection.recv)
-                results += [shift_times(result, other_origin_s - clock_origin_s) for result in others]
-        return results
+ARGUMENTS_FILE_NAME = "benchmark.json"
+MIN_FAULT_LEAD_S = 25.0  # A replica's host must see the schedule before the announcement replaces it.
 
 
-def shift_times(result: object, offset_s: float) -> object:
-    if isinstance(result, RoundRecord):
-        result.version_fetched_at_s += offset_s
-        for times_s in (result.check_in_times_s, result.update_times_s):
-            np.asarray(times_s)[:] += offset_s
-    return result
-
-
-async def connect_shards(options: argparse.Namespace, secret: bytes) -> list[Connection]:
-    if options.shard_count == 1:
-        return []
-    collector = parse_replica_address(options.collector, "collector")
-    address = (collector.host, collector.port)
-    if options.shard == 0:
-        with Listener(address, backlog=options.shard_count, authkey=secret) as listener:
-            return [listener.accept() for _ in range(1, options.shard_count)]
-    async with asyncio.timeout(READY_TIMEOUT_S):
-        while True:
-            try:
-                return [Client(address, authkey=secret)]
-            except ConnectionRefusedError:
-                await asyncio.sleep(POLL_INTERVAL_S)
-
-
-async def follow_round(testbed: Testbed) -> None:
-    """Make the calls of `measure_round`, for the round that shard 0 schedules."""
-    await testbed.generators.call_actors(StormGateway.prepare_round)
-    while True:
-        status = await testbed.operator.get_status(include_replicas=False)
-        if not status.phase.has_ended:
-            raise JoulefedError(f"round {status.round_id} was announced before this shard was ready")
-        if not status.is_paused and status.next_round_after_s <= LEAD_S:
-            break
-        await asyncio.sleep(POLL_INTERVAL_S)
-    opening_s = time.monotonic() + status.next_round_after_s
-    await testbed.generators.call_actors(StormGateway.run_round, status.round_id + 1, opening_s)
-    await testbed.generators.call_actors(StormGateway.take_saved_sums)
-
-
-def write_cluster_directory(options: argparse.Namespace, scenario: Scenario) -> dict[str, str]:
+def write_cluster_directory(options: argparse.Namespace) -> dict[str, str]:
+    if options.shard_count > 1 and not options.collector:
+        raise InputError(f"--shard-count={options.shard_count} requires --collector")
+    if any(fault.kind == "cut" for fault in options.faults):
+        raise InputError("--cut-after requires the links of wake_storm.py")
+    if options.faults and options.lead < MIN_FAULT_LEAD_S:
+        raise InputError(f"--lead={options.lead:g} is below the {MIN_FAULT_LEAD_S:g} s that a fault requires")
+    scenario = build_scenario(options)
     replicas = tuple(
         parse_replica_address(text, f"replica-{number}") for number, text in enumerate(options.addresses, 1)
     )
     with translate_errors(ValueError, "--replica"):
         specification = ClusterSpecification(
-            partition_count=choose_partition_count(options.sensors, len(replicas)),
+            partition_count=options.partitions
+            or choose_partition_count(scenario.sensor_count, len(replicas)),
             replicas=replicas,
-            round=replace(
-                scenario.build_round_settings(None), batch_interval_s=choose_batch_interval(options.sensors)
-            ),
+            round=scenario.build_round_settings(options.policy),
             model=scenario.model,
         )
-    return write_remote_bundles(options.directory, specification)
+    paths = write_remote_bundles(options.directory, specification)
+    (options.directory / ARGUMENTS_FILE_NAME).write_text(json.dumps(sys.argv[1:]))
+    return paths
+
+
+async def run_replica(options: argparse.Namespace, stored: argparse.Namespace) -> dict:
+    cluster = BundleCluster(Deployment(options.directory), options.log_dir or options.directory)
+    faults = dict(enumerate(stored.faults, stored.rounds - len(stored.faults) + 1))
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
+    with suppress(asyncio.CancelledError):
+        await ReplicaHost(cluster, options.run_replica).run_replica(stored.report_port, faults, stored.lead)
+    return {}
+
+
+async def run_shard(options: argparse.Namespace, stored: argparse.Namespace) -> dict:
+    if not 0 <= options.shard < stored.shard_count:
+        raise InputError(f"--shard={options.shard} is not in 0..{stored.shard_count - 1}")
+    scenario = build_scenario(stored)
+    async with connect_testbed(options.directory) as testbed:
+        secret = testbed.client_config.tls.key.read_bytes()
+        connections = []
+        if stored.shard_count > 1:
+            collector = parse_replica_address(stored.collector, "collector")
+            address = (collector.host, collector.port)
+            connections = await connect_shards(address, secret, options.shard, stored.shard_count)
+        pool = ShardedPool(testbed.generators, options.shard, stored.shard_count, connections)
+        hosts = {
+            address.name: HostClient((address.host, stored.report_port), secret)
+            for address in testbed.client_config.replicas
+        }
+        testbed = dataclasses.replace(testbed, generators=pool, hosts=hosts, link_mbps=stored.link_mbps)
+        if options.shard == 0:
+            rounds = await measure_scenario(testbed, scenario, stored)
+            return describe_settings(scenario, scenario.build_round_settings(stored.policy)) | {
+                "rounds": rounds
+            }
+        await connect_fleet(testbed, scenario, choose_gateway_kind(scenario, stored))
+        for durations in list_durations(stored):
+            await pool.follow_round(durations.report_timeout_s)
+        return {}
 
 
 async def measure_separate_machines(options: argparse.Namespace) -> dict:
-    if not 0 <= options.shard < options.shard_count:
-        raise InputError(f"--shard={options.shard} is not in 0..{options.shard_count - 1}")
-    if options.shard_count > 1 and not options.collector:
-        raise InputError(f"--shard-count={options.shard_count} requires --collector")
-    scenario = scale_reference_fleet(options.sensors, options.seed, "hulda_field")
     if options.addresses:
-        return write_cluster_directory(options, scenario)
-    async with connect_testbed(options.directory) as testbed:
-        connections = await connect_shards(options, testbed.client_config.tls.key.read_bytes())
-        pool = ShardedPool(testbed.generators, options.shard, options.shard_count, connections)
-        testbed, rounds = dataclasses.replace(testbed, generators=pool), []
-        await connect_fleet(testbed, scenario, StormGateway)
-        for _ in range(options.rounds):
-            if options.shard:
-                await follow_round(testbed)
-            else:
-                rounds.append(await measure_round(testbed, StormGateway, None, PhaseDurations(LEAD_S)))
-        return {"sensor_count": scenario.sensor_count, "gateway_count": scenario.farm_count, "rounds": rounds}
+        return write_cluster_directory(options)
+    path = options.directory / ARGUMENTS_FILE_NAME
+    with translate_errors(OSError, path):
+        stored = parser.parse_args(json.loads(path.read_text()))
+    if options.run_replica:
+        return await run_replica(options, stored)
+    return await run_shard(options, stored)
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("directory", type=Path, help="the cluster's directory")
-    parser.add_argument("--replica", dest="addresses", action="append", metavar="HOST[:PORT]")
-    parser.add_argument("--sensors", type=parse_count, default=40_000)
-    parser.add_argument("--rounds", type=parse_count, default=3)
-    parser.add_argument("--seed", type=parse_count, default=1)
-    parser.add_argument("--shard", type=int, default=0, help="this machine's index")
-    parser.add_argument("--shard-count", type=parse_count, default=1)
-    parser.add_argument("--collector", metavar="HOST:PORT", help="the address at which shard 0 listens")
+    setup = parser.add_argument_group("step 1")
+    setup.add_argument("--replica", dest="addresses", action="append", metavar="HOST[:PORT]")
+    setup.add_argument("--partitions", type=parse_count, help="default: derived from the load")
+    setup.add_argument("--link-mbps", type=parse_count, default=1000, help="each replica's, for the table")
+    setup.add_argument("--report-port", type=parse_count, default=7099, help="of each replica's samples")
+    setup.add_argument("--shard-count", type=parse_count, default=1)
+    setup.add_argument("--collector", metavar="HOST:PORT", help="the address at which shard 0 listens")
+    add_scenario_options(setup, round_count=3, idle_s=0.0)
+    machine = parser.add_argument_group("steps 2 and 3")
+    machine.add_argument("--run-replica", metavar="NAME")
+    machine.add_argument("--log-dir", type=Path, help="for the replica's log; default: the directory")
+    machine.add_argument("--shard", type=int, default=0, help="this machine's index")
     run_benchmark(parser, measure_separate_machines)

@@ -12,7 +12,7 @@ from joulefed.protocol.settings import ModelSettings
 from joulefed.simulation.world.scenario_files import load_scenario
 from load.command_line import report_progress
 from load.farm_round import StormGateway
-from load.farms import connect_fleet
+from load.fleet import connect_fleet
 from load.round_figures import compute_round_figures
 from load.testbed import start_testbed
 from load.updates import NormalUpdates
@@ -55,8 +55,8 @@ async def measure_joulefed_rounds(
             rounds.append(
                 {
                     "round_s": figures["last_fetch_delay_s"],
-                    "sent_s": max(record.update_times_s[0] for record in records) - opening_s,
-                    "acknowledged_s": max(record.update_times_s[1] for record in records) - opening_s,
+                    "sent_s": max(record.batch_rows[0] for record in records) - opening_s,
+                    "acknowledged_s": max(record.batch_rows[1] for record in records) - opening_s,
                     "published_s": figures["publish_delay_s"],
                     "offer_count": figures["early_offer_count"],
                     "third_copy_s": replicated_at_s - opening_s,

@@ -1,133 +1,175 @@
 """The sensors of each farm, drawn from the simulator's world."""
 
+import math
+import time
 from collections.abc import Iterable
-from functools import partial
+from functools import lru_cache
+from pathlib import Path
 
 import msgspec
 import numpy as np
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
-from joulefed.config import ClientConfig
-from joulefed.errors import InputError
-from joulefed.protocol.messages import CheckIn, GatewayProfile, SensorProfile
-from joulefed.simulation.world.devices import draw_devices, draw_farm_sizes
+from joulefed.errors import translate_errors
+from joulefed.protocol.messages import Battery, CheckIn, GatewayProfile, SensorProfile
 from joulefed.simulation.world.model import World
-from joulefed.simulation.world.scenario import FleetTable, Scenario
+from joulefed.simulation.world.scenario import Scenario, get_bounds
 from joulefed.simulation.world.scenario_files import load_scenario
-from load.command_line import report_progress
-from load.gateway import GeneratedGateway
-from load.testbed import Testbed
-from load.updates import TrainedUpdates, UpdateSource
 
 
 def scale_reference_fleet(
-    sensor_count: int, seed: int, name: str = "hulda", **fleet_overrides: float
+    sensor_count: int | None, seed: int | None, source: str | Path = "hulda", **fleet_overrides: float
 ) -> Scenario:
-    """Return the built-in scenario `name` with `sensor_count` sensors and the same mean farm size."""
-    scenario = load_scenario(name, seed=seed)
-    farm_count = max(1, round(sensor_count * scenario.farm_count / scenario.sensor_count))
-    fields = asdict(scenario.fleet) | {"farm_count": farm_count, "sensor_count": sensor_count}
-    try:
-        return replace(scenario, fleet=FleetTable(**fields | fleet_overrides))
-    except ValueError as error:
-        raise InputError(str(error)) from error
+    """Return the scenario `source` with `sensor_count` sensors. Its farm count and its quorum scale too."""
+    scenario = load_scenario(source, seed=seed)
+    factor = (sensor_count or scenario.sensor_count) / scenario.sensor_count
+
+    def scale_count(count: int | None) -> int | None:
+        return count and max(1, round(count * factor))
+
+    with translate_errors(ValueError, str(source)):
+        fleet = replace(
+            scenario.fleet,
+            farm_count=scale_count(scenario.farm_count),
+            sensor_count=scale_count(scenario.sensor_count),
+            **fleet_overrides,
+        )
+        if fleet.farm_sizes:
+            fleet = replace(fleet, farm_sizes=np.resize(fleet.farm_sizes, fleet.farm_count).tolist())
+        table = replace(
+            scenario.round,
+            quorum=scale_count(scenario.round.quorum),
+            min_quorum=scale_count(scenario.round.min_quorum),
+        )
+        return replace(scenario, fleet=fleet, round=table)
+
+
+def is_dense(scenario: Scenario) -> bool:
+    return scenario.slice_block_count == scenario.model.layout.block_count
+
+
+@lru_cache(maxsize=1)
+def _compute_energy_changes(world: World, round_index: int) -> np.ndarray:
+    """Return what each sensor gains in the period before the round, apart from its jobs."""
+    opening_s = round_index * world.period_s
+    changes_j = world.compute_harvest(opening_s - world.period_s, opening_s) - world.sensors.idle_j
+    for sensors, _, drain_j in world.draw_drains(round_index - 1) if round_index else ():
+        changes_j[sensors] -= drain_j
+    return changes_j
 
 
 class GeneratedFarm:
-    """One farm with one gateway. A sensor is an index into its columns."""
+    """One farm. A sensor is an index into its columns, and a slot is an index into its gateways."""
 
     def __init__(self, world: World, index: int, rows: np.ndarray, profiles: np.ndarray) -> None:
         gateways, sensors = world.gateways, world.sensors
+        self.world = world
         self.scenario = scenario = world.scenario
         self.index = index
         self.farm_id = world.farms.ids[index]
-        self.gateway_profile = GatewayProfile(
-            gateways.capacity.item(index), gateways.core_count.item(index), gateways.job_cpu_s.item(index)
-        )
+        first_gateway = world.farms.first_gateway.item(index)
+        self.gateway_indexes = range(first_gateway, first_gateway + scenario.fleet.gateways_per_farm)
+        self.gateway_ids = [gateways.ids[gateway] for gateway in self.gateway_indexes]
+        self.gateway_profiles = [
+            GatewayProfile(
+                gateways.capacity.item(gateway),
+                gateways.core_count.item(gateway),
+                gateways.job_cpu_s.item(gateway),
+            )
+            for gateway in self.gateway_indexes
+        ]
         self.sensor_ids = [sensors.ids[row] for row in rows]
         self.sensor_indexes = {sensor_id: sensor for sensor, sensor_id in enumerate(self.sensor_ids)}
         profile_rows = profiles[list(SensorProfile.__struct_fields__)].tolist()
         self.profiles = msgspec.convert(profile_rows, list[SensorProfile], strict=False)
-        self.gateway_id = gateways.ids[index]
-        self.goodput_bps: list[float] = []  # In this period.
-        self.wakes: list[tuple[float, int]] = []  # (time since the opening, sensor), in order.
         self.random = np.random.default_rng([scenario.seed, index])
-        self.slices = world.draw_blocks(rows)
-        self._median_goodput_bps = sensors.goodput_bps[rows, 0]
-        self._storage_j = sensors.storage_j[rows]
-        self._net_harvest_j = sensors.harvest_j[rows] - sensors.idle_j[rows]
-        self._energy_j = sensors.initial_charge[rows] * self._storage_j
+        if is_dense(scenario):
+            blocks = _list_all_blocks(scenario.slice_block_count)
+            self.slices = np.broadcast_to(blocks, (len(rows), len(blocks)))
+        else:
+            self.slices = world.draw_blocks(rows)
+        self.round_index = -1
+        self.origin_s = 0.0  # The time, on the clock of the jobs, of the scenario's time 0.
+        self.goodput_bps = np.zeros(0)  # (sensor_count, slot_count), in this period and before events.
+        self.wakes: list[tuple[float, int]] = []  # (time since the opening, sensor), in order.
+        self._rows = rows
+        self._energy_j = sensors.initial_charge[rows] * sensors.storage_j[rows]
         self._last_job_round_ids = [0] * len(rows)
+        self._upload_round_indexes: dict[tuple[int, int], int] = {}  # By (sensor, slot).
         self._unsent_profiles = dict(enumerate(self.profiles))
+        self._batteries = {
+            sensor: _describe_cell(world, rows[sensor])
+            for sensor in np.flatnonzero(sensors.service_life_s[rows]).tolist()
+        }
         self._sequence = 0
         self._reports: list[tuple[float, float, int]] = []
 
     def start_period(self) -> None:
-        """Add one period's harvest, and draw every sensor's measurement, link and wake time."""
+        """Add one period's harvest and drains, and draw every sensor's measurement, links and wake time."""
         random, scenario, count = self.random, self.scenario, len(self.sensor_ids)
-        self._energy_j = np.clip(self._energy_j + self._net_harvest_j, 0, self._storage_j)
-        measured_j = random.normal(self._energy_j, scenario.sensor.gauge_noise_j).clip(0, self._storage_j)
-        ages_s = random.uniform(*scenario.sensor.report_age_s, count)
+        self.round_index += 1
+        storage_j = self.world.sensors.storage_j[self._rows]
+        changes_j = _compute_energy_changes(self.world, self.round_index)[self._rows]
+        self._energy_j = np.clip(self._energy_j + changes_j, 0, storage_j)
+        measured_j = random.normal(self._energy_j, scenario.sensor.gauge_noise_j).clip(0, storage_j)
+        ages_s = random.uniform(*get_bounds(scenario.sensor.report_age_s), count)
         self._reports = list(zip(measured_j.tolist(), ages_s.tolist(), self._last_job_round_ids, strict=True))
-        fading = random.lognormal(0, scenario.link.fading_sigma, count)
-        self.goodput_bps = (self._median_goodput_bps * fading).tolist()
+        median_bps = self.world.sensors.goodput_bps[self._rows]
+        self.goodput_bps = median_bps * random.lognormal(0, scenario.link.fading_sigma, median_bps.shape)
         sensors = np.flatnonzero(random.random(count) >= scenario.fleet.absence_probability)
         wakes_s = scenario.fleet.wake_window_s * random.random(len(sensors)) ** scenario.fleet.wake_exponent
         self.wakes = sorted(zip(wakes_s.tolist(), sensors.tolist(), strict=True))
 
+    def set_opening_time(self, opening_s: float) -> None:
+        self.origin_s = opening_s - self.round_index * self.world.period_s
+
     def build_check_ins(self, sensors: Iterable[int]) -> list[CheckIn]:
         """Return a check-in for each of `sensors`. A sensor's first one carries its profile."""
         self._sequence += 1
+        opening_s = self.round_index * self.world.period_s
+        observation_tags = self.world.count_observations(self._rows, opening_s).tolist()
+        goodputs_bps = self.goodput_bps.tolist()
         return [
             CheckIn(
                 self.sensor_ids[sensor],
                 0,
                 self._sequence,
                 *self._reports[sensor],
-                {self.gateway_id: self.goodput_bps[sensor]},
-                True,
-                self._unsent_profiles.pop(sensor, None),
+                dict(zip(self.gateway_ids, goodputs_bps[sensor], strict=True)),
+                profile=self._unsent_profiles.pop(sensor, None),
+                observation_tag=observation_tags[sensor],
+                battery=self._batteries.get(sensor),
             )
             for sensor in sensors
         ]
+
+    def get_link_scale(self, now_s: float) -> float:
+        return self.world.events.link_scale.get_value(self.index, now_s - self.origin_s)
+
+    def get_dropout_probability(self, now_s: float) -> float:
+        return self.world.events.dropout_probability.get_value(self.index, now_s - self.origin_s)
+
+    def count_upload_bytes(self, sensor: int, slot: int) -> int:
+        """Return how many bytes of the sensor's readings the gateway in `slot` lacks."""
+        round_count = self.round_index - self._upload_round_indexes.get((sensor, slot), -math.inf)
+        new_bytes = self.world.sensors.reading_bytes.item(self._rows[sensor]) * max(round_count, 1)
+        return min(self.profiles[sensor].raw_bytes, new_bytes)
+
+    def record_upload(self, sensor: int, slot: int) -> None:
+        self._upload_round_indexes[sensor, slot] = self.round_index
 
     def charge_job(self, sensor: int, round_id: int, energy_j: float) -> None:
         self._energy_j[sensor] -= energy_j
         self._last_job_round_ids[sensor] = round_id
 
 
-class FarmGateway(GeneratedGateway):
-    update_source_type: type[UpdateSource] = TrainedUpdates
-
-    def __init__(self, config: ClientConfig, farm: GeneratedFarm) -> None:
-        layout = farm.scenario.model.layout
-        updates = self.update_source_type(farm.sensor_ids, farm.slices, layout, farm.index)
-        super().__init__(config, farm.farm_id, farm.gateway_profile, layout, updates)
-        self.farm = farm
+@lru_cache(maxsize=1)
+def _list_all_blocks(block_count: int) -> np.ndarray:
+    return np.arange(block_count, dtype=np.uint32)
 
 
-async def connect_fleet(testbed: Testbed, scenario: Scenario, gateway_type: type[FarmGateway]) -> None:
-    """Create and connect one `gateway_type` per farm of `scenario`."""
-    report_progress(f"connecting {scenario.farm_count} gateways")
-    devices = draw_devices(scenario, np.arange(1))
-    # By descending size, so that dealing the farms out balances the generator processes.
-    configs = [
-        (farm, testbed.issue_gateway_config(devices.farms.ids[farm], devices.gateways.ids[farm]))
-        for farm in np.argsort(-devices.farms.sensor_count).tolist()
-    ]
-    await testbed.generators.create_actors(partial(_create_gateways, scenario, gateway_type), configs)
-    await testbed.generators.call_actors(gateway_type.connect)
-
-
-def _create_gateways(
-    scenario: Scenario, gateway_type: type[FarmGateway], configs: list[tuple[int, ClientConfig]]
-) -> list[FarmGateway]:
-    sensor_farms = np.repeat(np.arange(scenario.farm_count), draw_farm_sizes(scenario))
-    fleet_indexes = np.flatnonzero(np.isin(sensor_farms, [farm for farm, _ in configs]))
-    world = World(scenario, draw_devices(scenario, fleet_indexes))
-    profiles = world.build_sensor_profiles()
-    gateways = []
-    for farm, config in configs:
-        rows = np.arange(*world.sensors.farm.searchsorted([farm, farm + 1]))
-        gateways.append(gateway_type(config, GeneratedFarm(world, farm, rows, profiles[rows])))
-    return gateways
+def _describe_cell(world: World, row: int) -> Battery:
+    sensors = world.sensors
+    life_s = sensors.service_life_s.item(row)
+    end_unix_s = time.time() + sensors.installed_s.item(row) + life_s
+    return Battery(sensors.storage_j.item(row), sensors.gauge_step_j.item(row), end_unix_s, life_s)

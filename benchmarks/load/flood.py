@@ -37,7 +37,7 @@ class FloodGateway(ScriptedGateway):
         self._owner_url = get_preferred_owner_url(config, farm_id)
 
     async def register_sensors(self) -> None:
-        await self.declare_profile(self._farm.gateway_profile)
+        await self.declare_profile(self._farm.gateway_profiles[0])
         for request in self._build_requests(has_profiles=True):
             await self.client.send_request(request)
 
@@ -75,7 +75,7 @@ class FloodGateway(ScriptedGateway):
         return record
 
     def _build_requests(self, has_profiles: bool) -> list[CheckIns]:
-        links = {GATEWAY_ID: self._farm.goodput_bps[0]}
+        links = {GATEWAY_ID: self._farm.goodput_bps.item(0)}
         profile = self._farm.profiles[0] if has_profiles else None
         check_ins = [
             CheckIn(f"sensor-{index}", 0, 1, 0.0, 0.0, 0, links, True, profile)

@@ -2,7 +2,11 @@
 
 import asyncio
 
+import numpy as np
+from blake3 import blake3
+
 from joulefed.client.gateway import GatewayClient, rank_worker_urls
+from joulefed.client.transport import GatewayTransport
 from joulefed.client.versions import CachedModel, VersionFetcher
 from joulefed.clock import Clock
 from joulefed.config import ClientConfig
@@ -37,19 +41,25 @@ class GeneratedGateway(ScriptedGateway):
         profile: GatewayProfile,
         layout: ModelLayout,
         updates: UpdateSource,
+        transport: GatewayTransport | None = None,
     ) -> None:
-        super().__init__(GatewayClient(config, farm_id), layout)
+        super().__init__(GatewayClient(config, farm_id, transport), layout)
         self.profile = profile
         self.updates = updates
-        self._saved_batches: list[messages.Batch] = []
+        self.saved_batches: list[messages.Batch] = []
+        self.fetched_bytes = 0
         self.model: CachedModel | None = None
-        self._fetcher = VersionFetcher(self.client.send_request, layout, Clock(), self._get_idle_time)
+        self._fetcher = VersionFetcher(self._send_fetch, layout, Clock(), self._get_idle_time)
 
     async def connect(self) -> None:
         async with _connection_slots:
-            self.connection_number = (await self.declare_profile(self.profile)).connection_number
+            self.declaration = await self.declare_profile(self.profile)
             self._watcher = asyncio.create_task(self.watch_rounds())
             await self.wait_for_status(bool)
+        await self.fetch_first_version()
+
+    async def fetch_first_version(self) -> None:
+        async with _connection_slots:
             await self.fetch_version()
 
     async def wait_for_round_end(self, round_id: int) -> float:
@@ -62,6 +72,11 @@ class GeneratedGateway(ScriptedGateway):
             self.updates.used_blocks, self.status.version, self.model, hold_s
         )
 
+    async def _send_fetch(self, request: messages.FetchModel) -> messages.ModelBlocks:
+        reply = await self.client.send_request(request)
+        self.fetched_bytes += len(reply.values) + sum(len(step.data) for step in reply.steps)
+        return reply
+
     def _get_idle_time(self) -> float:
         return self.status.next_round_after_s if self.status.phase.has_ended else 0.0
 
@@ -70,22 +85,36 @@ class GeneratedGateway(ScriptedGateway):
 
     async def upload_batch(self, batch: messages.Batch) -> bool:
         """Return True if the updates of `batch` are saved, and False if they are late."""
-        if is_saved := await self._request_receipt(batch):
-            self._saved_batches.append(batch)
+        return self.record_batch_reply(batch, await self.client.send_request(batch))
+
+    def record_batch_reply(self, batch: messages.Batch, reply: messages.BatchReply) -> bool:
+        is_saved = _is_batch_saved(batch, reply)
+        if is_saved:
+            self.saved_batches.append(batch)
         return is_saved
 
+    async def get_version_digest(self) -> tuple[int, bytes] | None:
+        """Return the held version and the digest of its values, if the gateway holds the whole model."""
+        if self.model is None or len(self.model.blocks) < self.layout.block_count:
+            return None
+        return self.model.version, self.hash_values(self.model.values)
+
+    def hash_values(self, values: np.ndarray) -> bytes:
+        return blake3(values.tobytes()).digest()
+
     async def take_saved_sums(self) -> PartitionSums | None:
-        batches, self._saved_batches = self._saved_batches, []
+        batches = self.saved_batches.copy()
+        self.saved_batches.clear()
         return await sum_per_process(batches, self.layout)
 
-    async def _request_receipt(self, batch: messages.Batch) -> bool:
-        reply = await self.client.send_request(batch)
-        if isinstance(reply, messages.Accepted):
-            return True
-        if isinstance(reply, messages.Refused) and len(reply.refusals) == len(batch.members):
-            if all(refusal.reason is RefusalReason.LATE for refusal in reply.refusals):
-                return False
-            digests = {refusal.receipt and refusal.receipt.batch_digest for refusal in reply.refusals}
-            if digests == {compute_batch_digest(batch)}:
-                return True  # An earlier attempt was saved, and its acknowledgement was lost.
-        raise JoulefedError(f"a valid batch was answered with {reply}")
+
+def _is_batch_saved(batch: messages.Batch, reply: messages.BatchReply) -> bool:
+    if isinstance(reply, messages.Accepted):
+        return True
+    if isinstance(reply, messages.Refused) and len(reply.refusals) == len(batch.members):
+        if all(refusal.reason is RefusalReason.LATE for refusal in reply.refusals):
+            return False
+        digests = {refusal.receipt and refusal.receipt.batch_digest for refusal in reply.refusals}
+        if digests == {compute_batch_digest(batch)}:
+            return True  # An earlier attempt was saved, and its acknowledgement was lost.
+    raise JoulefedError(f"a valid batch was answered with {reply}")

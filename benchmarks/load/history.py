@@ -10,7 +10,7 @@ from joulefed.protocol.messages import CheckIns
 from joulefed.protocol.outcomes import Mode
 from joulefed.simulation.world.scenario import Scenario
 from load.command_line import report_progress
-from load.farms import FarmGateway
+from load.fleet import FarmGateway
 from load.testbed import Testbed
 
 POLL_INTERVAL_S = 1.0
@@ -41,7 +41,7 @@ class InstantGateway(FarmGateway):
             sensors = [sensor for sensor, decision in decisions.items() if decision.wait_s is not None]
             await asyncio.wait([ending], timeout=POLL_INTERVAL_S)
         await ending
-        self._saved_batches.clear()
+        self.saved_batches.clear()
 
 
 async def generate_history(testbed: Testbed, round_count: int, max_duration_s: float) -> int:

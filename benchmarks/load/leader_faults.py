@@ -1,5 +1,6 @@
 """Faults of the leader's replica during a measured round, and the takeovers that follow."""
 
+import argparse
 import asyncio
 import json
 import math
@@ -8,6 +9,7 @@ import time
 from collections import Counter
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from functools import partial
 from typing import NamedTuple
 
 from joulefed.client.operator import OperatorClient
@@ -16,6 +18,7 @@ from load.command_line import report_progress
 from load.links import drop_generator_packets
 
 RESTART_DELAY_S = 10.0
+LOG_EVENTS = ("ownership_acquired", "commits_interrupted")
 # The last updates come in one burst, and a fault at the `quorum` must precede the publication.
 QUORUM_FRACTIONS = {"quorum": 0.9, "publication": math.inf}
 FAULT_KINDS = {
@@ -36,6 +39,19 @@ def parse_fault(kind: str, text: str) -> LeaderFault:
     if text in QUORUM_FRACTIONS:
         return LeaderFault(kind, quorum_fraction=QUORUM_FRACTIONS[text])
     return LeaderFault(kind, float(text))
+
+
+def add_fault_options(parser: argparse.ArgumentParser) -> None:
+    for kind, description in FAULT_KINDS.items():
+        parser.add_argument(
+            f"--{kind}-after",
+            dest="faults",
+            action="append",
+            default=[],
+            metavar="SECONDS",
+            type=partial(parse_fault, kind),
+            help=f"{description} this long after the opening, or at the `quorum` or the `publication`",
+        )
 
 
 async def wait_for_fault_time(
@@ -73,7 +89,7 @@ async def apply_fault(cluster: LocalCluster, name: str, kind: str) -> AsyncItera
 
 def count_log_events(cluster: LocalCluster, event: str) -> Counter[int]:
     """Return how often the replicas have logged `event`, by partition."""
-    logs = (cluster.get_log_path(name).read_text() for name in cluster.replica_configs)
+    logs = (cluster.get_log_path(name).read_text() for name in cluster.processes)
     return Counter(
         json.loads(line)["partition"] for log in logs for line in log.splitlines() if f'"{event}"' in line
     )

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from load.profiles import Profile
-from load.resources import ReplicaMonitor
+from load.resources import ReplicaSamples
 
 
 class Phase(NamedTuple):
@@ -22,7 +22,7 @@ class PeriodMeter:
 
     def __init__(
         self,
-        monitors: Mapping[str, ReplicaMonitor],
+        monitors: Mapping[str, ReplicaSamples],
         list_worker_ids: Callable[[], list[int]],
         profile_directory: Path | None,
     ) -> None:

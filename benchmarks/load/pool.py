@@ -8,6 +8,7 @@ import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
+from functools import partial
 from typing import Any, Self
 
 import psutil
@@ -15,6 +16,7 @@ import uvloop
 
 from joulefed.errors import JoulefedError
 from joulefed.supervisor.processes import set_parent_death_signal
+from load.resources import measure_cpu_time, measure_peak_rss
 
 # The state of a generator process.
 _loop: asyncio.AbstractEventLoop
@@ -51,8 +53,12 @@ class GeneratorPool:
             )
         )
 
+    async def measure_usage(self) -> list[tuple[float, int]]:
+        """Return the CPU seconds and the peak resident size of each process."""
+        return [(measure_cpu_time([process]), measure_peak_rss([process])) for process in self.processes]
+
     async def call_actors(self, method: Callable, *arguments: object) -> list:
-        """Run the coroutine function `method` on every actor concurrently, and return all results."""
+        """Run the coroutine function `method`, or each actor's override of it, on all actors concurrently."""
         calls = [executor.submit(_call_actors, method, arguments) for executor in self._executors]
         return [
             result for share in await asyncio.gather(*map(asyncio.wrap_future, calls)) for result in share
@@ -78,7 +84,9 @@ def _create_actors(factory: Callable[[list], list], specifications: list) -> Non
 
 def _call_actors(method: Callable, arguments: tuple) -> list:
     async def gather_results() -> list:
-        return await asyncio.gather(*(method(actor, *arguments) for actor in _actors))
+        return await asyncio.gather(
+            *(getattr(actor, method.__name__, partial(method, actor))(*arguments) for actor in _actors)
+        )
 
     gc.freeze()
     try:

@@ -8,27 +8,31 @@ from typing import NamedTuple
 
 from load.command_line import report_progress
 from load.farm_round import StormGateway
-from load.leader_faults import LeaderFault, apply_fault, count_log_events, wait_for_fault_time
+from load.leader_faults import LeaderFault, apply_fault, wait_for_fault_time
 from load.period import PeriodMeter
-from load.resources import measure_cpu_time
-from load.round_figures import compute_round_figures
+from load.round_figures import compute_round_figures, summarize_traffic
 from load.testbed import OPENING_DELAY_S, Testbed
+from load.time_table import compute_time_table
 from tests.faults.injection.etcd import move_etcd_leader
 
 PROGRESS_KEYS = (
-    *("round_delay_s", "publish_delay_s", "fault_delay_s"),
+    *("round_delay_s", "publish_delay_s", "fault_delay_s", "quorum_to_publish_s"),
     *("quorum_to_held_s", "version_sending_s", "wait_p99_s", "wait_max_s"),
     *("healthy_takeover_count", "round_cpu_s", "survivor_cpu_fraction", "idle_core_count", "period_cpu_s"),
     *("peak_rss_bytes", "request_count", "batch_count", "check_in_count", "early_offer_count"),
     *("hand_over_count", "generator_cpu_s", "generator_lag_s"),
 )
-LOG_EVENTS = ("ownership_acquired", "commits_interrupted")
+DEFERRED_REPORT_TIMEOUT_S = 150.0
 
 
 class PhaseDurations(NamedTuple):
     lead_s: float = OPENING_DELAY_S  # From scheduling the round until it opens.
-    settle_s: float = 0.0  # After the round, for the deferred work.
+    settle_s: float = 0.0  # After the round, for the deferred work. Unless it is 0, every report is awaited.
     idle_s: float = 0.0
+
+    @property
+    def report_timeout_s(self) -> float:
+        return DEFERRED_REPORT_TIMEOUT_S if self.settle_s else 0.0
 
 
 async def measure_round(
@@ -38,28 +42,28 @@ async def measure_round(
     durations: PhaseDurations = PhaseDurations(),  # noqa: B008
     profile_directory: Path | None = None,
 ) -> dict:
-    """Return the round's figures. Those of CPU, memory and takeovers need replicas on this machine."""
+    """Return the round's figures. A replica on another machine gets `fault` from its own host."""
     generators, cluster = testbed.generators, testbed.cluster
     await generators.call_actors(gateway_type.prepare_round)
-    start_cpu_s = measure_cpu_time(generators.processes)
+    start_usages = await generators.measure_usage()
     status = await testbed.operator.get_status(include_replicas=False)
     faulty_replica = status.leader if fault else None
     failed_replica = None if fault and fault.kind == "cut" else faulty_replica
-    if failed_replica:  # Losing etcd's leader too is the slower case.
+    if cluster and failed_replica:  # Losing etcd's leader too is the slower case.
         await move_etcd_leader(cluster, failed_replica)
-    start_counts = {event: count_log_events(cluster, event) for event in LOG_EVENTS if cluster}
+    start_counts = testbed.count_log_events()
     async with AsyncExitStack() as faults:
 
         async def inject_fault() -> float | None:
-            if fault is None:
+            if fault is None or cluster is None:
                 return None
             await wait_for_fault_time(testbed.operator, fault, round_id, opening_s)
             delay_s = time.monotonic() - opening_s
             await faults.enter_async_context(apply_fault(cluster, faulty_replica, fault.kind))
             return delay_s
 
-        with testbed.monitor_replicas() as monitors:
-            meter = PeriodMeter(monitors, testbed.list_worker_ids, profile_directory)
+        with testbed.monitor_replicas() as samples:
+            meter = PeriodMeter(samples, testbed.list_worker_ids, profile_directory)
             with meter.measure_phase("before_opening"):
                 round_id, opening_s = await testbed.schedule_round(durations.lead_s)
                 run = asyncio.gather(
@@ -69,24 +73,41 @@ async def measure_round(
             with meter.measure_phase("round"):
                 records, fault_delay_s = await run
             with meter.measure_phase("after_round"):
-                await asyncio.sleep(durations.settle_s)
+                traffics, _ = await asyncio.gather(
+                    generators.call_actors(gateway_type.finish_period, durations.report_timeout_s),
+                    asyncio.sleep(durations.settle_s),
+                )
             if durations.idle_s:
                 with meter.measure_phase("idle"):
                     await asyncio.sleep(durations.idle_s)
-        event_counts = [count_log_events(cluster, event) - count for event, count in start_counts.items()]
-    update_count = sum(len(record.update_times_s) // 2 for record in records)
+        end_counts = testbed.count_log_events()
+    end_usages = await generators.measure_usage()
+    update_count = sum(record.update_count for record in records)
     figures = compute_round_figures(await testbed.verify_round(round_id, update_count), records, opening_s)
-    figures["generator_cpu_s"] = measure_cpu_time(generators.processes) - start_cpu_s
-    if cluster:
-        takeovers, interruptions = event_counts
+    figures |= summarize_traffic(traffics) | {
+        "gateway_count": len(records),
+        "generator_cpu_s": sum(cpu_s for cpu_s, _ in end_usages) - sum(cpu_s for cpu_s, _ in start_usages),
+        "generator_process_count": len(end_usages),
+        "generator_rss_bytes": sum(rss_bytes for _, rss_bytes in end_usages),
+        "time_table": compute_time_table(records, samples, opening_s, opening_s + figures["publish_delay_s"]),
+    }
+    if fault and testbed.hosts:
+        fault_delay_s = testbed.hosts[faulty_replica].fetch_report().get_fault_time(round_id) - opening_s
+    if samples:
+        takeovers, interruptions = (end - start for start, end in zip(start_counts, end_counts, strict=True))
         # A cluster that announces no round does nothing for it before the opening.
         is_announced = any(record.is_announced for record in records)
         start_s = meter.phases["before_opening"].start_s if is_announced else opening_s
         held_s, settled_s = opening_s + figures["last_fetch_delay_s"], meter.phases["after_round"].end_s
-        usages = {name: monitor.summarize_usage(start_s, settled_s) for name, monitor in monitors.items()}
-        survivor_core_count = testbed.count_cores(set(monitors) - {failed_replica})
+        usages = {name: item.summarize_usage(start_s, settled_s) for name, item in samples.items()}
+        survivors = set(samples) - {failed_replica}
+        survivor_core_count = (
+            testbed.count_cores(survivors) if cluster else sum(samples[name].core_count for name in survivors)
+        )
         figures |= {
             "round_cpu_s": meter.sum_cpu_times(start_s, held_s).total(),
+            "deferred_cpu_s": meter.sum_cpu_times(held_s, settled_s).total(),
+            "deferred_duration_s": settled_s - held_s,
             "survivor_cpu_fraction": meter.sum_cpu_times(opening_s, held_s, failed_replica).total()
             / (survivor_core_count * (held_s - opening_s)),
             "busy_core_counts_by_second": [

@@ -5,11 +5,14 @@ import asyncio
 import os
 import tempfile
 import time
+from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from contextlib import ExitStack, asynccontextmanager, contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from functools import cache, partial
 from pathlib import Path
 
+from blake3 import blake3
 from msgspec.structs import replace
 
 from joulefed.audit.auditor import audit_cluster
@@ -17,6 +20,7 @@ from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig, ReplicaConfig, load_config, save_config
 from joulefed.coordinator.state.scheduling import choose_commit_interval
 from joulefed.deployment.bundles import Deployment
+from joulefed.deployment.certificates import Authority
 from joulefed.deployment.local import LocalCluster
 from joulefed.deployment.specification import ClusterSpecification
 from joulefed.errors import InputError, JoulefedError
@@ -26,9 +30,11 @@ from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 from load.command_line import parse_count, parse_duration, report_progress
 from load.gateway import GeneratedGateway
+from load.leader_faults import LOG_EVENTS, count_log_events
 from load.links import create_links
 from load.pool import GeneratorPool
-from load.resources import ReplicaMonitor, is_worker, list_process_tree
+from load.replica_host import HostClient
+from load.resources import ReplicaMonitor, ReplicaSamples, is_worker, list_process_tree
 from load.updates import verify_version
 
 REPLICA_COUNT = 3
@@ -71,6 +77,8 @@ class Testbed:
     issue_gateway_config: Callable[[str, str], ClientConfig]  # Takes the farm's id and the gateway's.
     cluster: LocalCluster | None  # None if the replicas are on other machines.
     replica_cores: dict[str, list[int]]  # Of the replicas on this machine.
+    link_mbps: int | None = None  # Of each replica.
+    hosts: dict[str, HostClient] = field(default_factory=dict)  # Of the replicas on other machines.
 
     async def schedule_round(self, delay_s: float = OPENING_DELAY_S) -> tuple[int, float]:
         """Schedule the next round. Return its id and its opening time on the monotonic clock."""
@@ -80,17 +88,29 @@ class Testbed:
         return round_id, time.monotonic() + delay_s
 
     @contextmanager
-    def monitor_replicas(self) -> Iterator[dict[str, ReplicaMonitor]]:
+    def monitor_replicas(self) -> Iterator[dict[str, ReplicaSamples]]:
+        """The samples of other machines are added when the context ends."""
         with ExitStack() as stack:
-            yield {
+            samples = {
                 name: stack.enter_context(
                     ReplicaMonitor(
                         lambda name=name: self.cluster.processes[name].pid,
                         self.cluster.replica_configs[name].data_directory,
+                        cores,
+                        "eth0" if self.link_mbps else None,
                     )
-                )
-                for name in self.replica_cores
+                ).samples
+                for name, cores in self.replica_cores.items()
             }
+            yield samples
+        samples |= {name: host.fetch_report().samples for name, host in self.hosts.items()}
+
+    def count_log_events(self) -> list[Counter[int]]:
+        """Return how often the replicas have logged each of `LOG_EVENTS`, by partition."""
+        if self.cluster:
+            return [count_log_events(self.cluster, event) for event in LOG_EVENTS]
+        reports = [host.fetch_report() for host in self.hosts.values()]
+        return [sum((report.event_counts[event] for report in reports), Counter()) for event in LOG_EVENTS]
 
     def list_worker_ids(self) -> list[int]:
         names = [name for name in self.replica_cores if self.cluster.is_running(name)]
@@ -121,7 +141,11 @@ class Testbed:
         _, published = await self.operator.fetch_model(summary.version)
         acknowledged = await self.generators.call_actors(GeneratedGateway.take_saved_sums)
         settings = (await self.operator.get_status(include_replicas=False)).settings
-        verify_version(base, published, acknowledged, settings.precision_bits)
+        verify_version(base, published, acknowledged, summary.farm_count, settings.precision_bits)
+        held = filter(None, await self.generators.call_actors(GeneratedGateway.get_version_digest))
+        expected_digest = blake3(published.tobytes()).digest()
+        if any(version == summary.version and digest != expected_digest for version, digest in held):
+            raise JoulefedError(f"a gateway's values differ from the published version {summary.version}")
         return summary
 
     async def run_audit(self) -> dict[str, int]:
@@ -170,7 +194,26 @@ async def start_testbed(
         )
         cluster.start()
         async with _start_clients(cluster.client_config, generator_cores) as clients:
-            yield Testbed(*clients, cluster.issue_gateway_config, cluster, cores_by_name)
+            issue_config = partial(
+                _issue_gateway_config,
+                cluster.authority.directory,
+                cluster.client_config,
+                cluster.directory / "clients",
+            )
+            yield Testbed(*clients, issue_config, cluster, cores_by_name, options.link_mbps)
+
+
+_load_authority = cache(Authority)
+
+
+def _issue_gateway_config(
+    authority_directory: Path, config: ClientConfig, output_directory: Path, farm_id: str, gateway_id: str
+) -> ClientConfig:
+    """Each generator process calls this for its own gateways."""
+    files = _load_authority(authority_directory).issue_certificate(
+        output_directory / farm_id / gateway_id, Role.GATEWAY, gateway_id, farm_id=farm_id
+    )
+    return replace(config, tls=files)
 
 
 def write_remote_bundles(directory: Path, specification: ClusterSpecification) -> dict[str, str]:
@@ -188,15 +231,11 @@ async def connect_testbed(directory: Path) -> AsyncIterator[Testbed]:
     deployment = Deployment(directory)
     config = load_config(deployment.get_client_config_path(), ClientConfig)
     with tempfile.TemporaryDirectory(prefix="joulefed-benchmark-") as output_directory:
-
-        def issue_gateway_config(farm_id: str, gateway_id: str) -> ClientConfig:
-            files = deployment.authority.issue_certificate(
-                Path(output_directory, farm_id, gateway_id), Role.GATEWAY, gateway_id, farm_id=farm_id
-            )
-            return replace(config, tls=files)
-
+        issue_config = partial(
+            _issue_gateway_config, deployment.authority.directory, config, Path(output_directory)
+        )
         async with _start_clients(config, sorted(os.sched_getaffinity(0))) as clients:
-            yield Testbed(*clients, issue_gateway_config, None, {})
+            yield Testbed(*clients, issue_config, None, {})
 
 
 @asynccontextmanager

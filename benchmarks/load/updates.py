@@ -112,22 +112,24 @@ async def sum_per_process(batches: Iterable[Batch], layout: ModelLayout) -> Part
 
 
 def verify_version(
-    base: np.ndarray, published: np.ndarray, acknowledged: Sequence[PartitionSums | None], precision_bits: int
+    base: np.ndarray,
+    published: np.ndarray,
+    acknowledged: Sequence[PartitionSums | None],
+    farm_count: int,
+    precision_bits: int,
 ) -> None:
     """Raise JoulefedError unless `published` is `base` plus the rounded weighted mean of `acknowledged`.
 
-    `acknowledged` has one item per farm. Only the audit checks a block in which a farm exceeds its share.
+    Only the audit checks a block in which a farm exceeds its share.
     """
     total, parts = Accumulator(ModelLayout(*base.shape)), list(filter(None, acknowledged))
     is_checked = np.ones(len(base), bool)
     for part, scales in zip(
-        parts,
-        compute_farm_scales([part.shares for part in parts], len(acknowledged), compute_farm_fraction),
-        strict=True,
+        parts, compute_farm_scales(parts, farm_count, compute_farm_fraction), strict=True
     ):
         total.merge(part.accumulator)
         for farm_scales in scales.values():
-            is_checked &= farm_scales == 1
+            is_checked[list(farm_scales) if isinstance(farm_scales, dict) else slice(None)] = False
     expected, actual = total.sums / np.maximum(total.weights, 1)[:, None], published - base.astype(float)
     # Rounding moves a value by less than one level, and keeps each block's largest magnitude. In 8% of the
     # blocks, float32 puts that magnitude just below the top level, and one draw in 65,536 rounds it down.

@@ -1,0 +1,159 @@
+"""What `wake_storm.py` and `separate_machines.py` share: their options, and the sequence of rounds."""
+
+import argparse
+import asyncio
+import multiprocessing
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from joulefed.deployment.specification import choose_batch_interval
+from joulefed.errors import InputError
+from joulefed.protocol.outcomes import PolicyName
+from joulefed.protocol.settings import RoundSettings
+from joulefed.simulation.experiment import run_policy
+from joulefed.simulation.world.model import World
+from joulefed.simulation.world.scenario import EventKind, Scenario
+from load.command_line import parse_count, parse_duration, report_progress
+from load.dense_gateway import FetchingGateway, PooledNormalUpdates, SharingGateway
+from load.farm_round import StormGateway
+from load.farms import is_dense, scale_reference_fleet
+from load.fleet import GatewayKind, connect_fleet
+from load.gateway_events import EventfulGateway
+from load.leader_faults import add_fault_options
+from load.storm import PhaseDurations, measure_round
+from load.testbed import READY_TIMEOUT_S, Testbed
+from load.time_table import format_time_table
+from load.updates import NormalUpdates
+
+SETTLE_S = 25.0  # Includes the checkpoints.
+
+
+def add_scenario_options(parser: argparse.ArgumentParser, round_count: int, idle_s: float) -> None:
+    parser.add_argument("--scenario", default="hulda_field", help="a built-in name or a file")
+    parser.add_argument("--sensors", type=parse_count, help="scale the fleet and the quorum to this many")
+    parser.add_argument("--rounds", type=parse_count, default=round_count)
+    parser.add_argument("--seed", type=parse_count, help="default: the scenario's")
+    parser.add_argument("--policy", type=PolicyName, choices=[PolicyName.INCREMENTAL, PolicyName.BATCH])
+    parser.add_argument("--wake-window", type=parse_duration, help="seconds; less is more load")
+    parser.add_argument("--batch-interval", type=parse_duration, help="seconds; default: as in cluster init")
+    parser.add_argument("--incompressible", action="store_true", help="send normal values at 4 bits")
+    parser.add_argument(
+        "--fetch-first-copy", action="store_true", help="every gateway downloads version 0 of a dense model"
+    )
+    add_fault_options(parser)
+    parser.add_argument("--recovery", type=parse_duration, default=10.0, help="seconds between faulty rounds")
+    parser.add_argument(
+        "--settle",
+        type=float,
+        default=SETTLE_S,
+        help="the least seconds of deferred work to count per round; 0 does not await the deferred reports",
+    )
+    parser.add_argument("--lead", type=parse_duration, default=30.0, help="seconds before each opening")
+    parser.add_argument("--idle", type=float, default=idle_s, help="seconds of the idle cluster to measure")
+    parser.add_argument("--skip-limit", action="store_true", help="do not simulate the rounds first")
+
+
+def build_scenario(options: argparse.Namespace) -> Scenario:
+    if len(options.faults) > options.rounds:
+        raise InputError(f"--rounds={options.rounds} is less than the {len(options.faults)} faults")
+    overrides = {"wake_window_s": options.wake_window} if options.wake_window else {}
+    scenario = scale_reference_fleet(options.sensors, options.seed, options.scenario, **overrides)
+    table = replace(
+        scenario.round,
+        batch_interval_s=options.batch_interval or choose_batch_interval(scenario.sensor_count),
+        precision_bits=4 if options.incompressible else scenario.round.precision_bits,
+    )
+    return replace(scenario, round_count=options.rounds, round=table)
+
+
+def choose_gateway_kind(scenario: Scenario, options: argparse.Namespace) -> GatewayKind:
+    bases: list[type[StormGateway]] = []
+    if any(event.kind not in (EventKind.HARVEST_SCALE, EventKind.DRAIN) for event in scenario.event):
+        bases.append(EventfulGateway)
+    if is_dense(scenario):
+        bases.append(FetchingGateway if options.fetch_first_copy else SharingGateway)
+    normal_type = PooledNormalUpdates if is_dense(scenario) else NormalUpdates
+    return GatewayKind((*bases, StormGateway), normal_type if options.incompressible else None)
+
+
+def list_durations(options: argparse.Namespace) -> list[PhaseDurations]:
+    """The idle time is measured after the last round without a fault."""
+    durations = [PhaseDurations(options.lead, options.settle)] * options.rounds
+    healthy_count = options.rounds - len(options.faults)
+    if healthy_count and options.idle:
+        durations[healthy_count - 1] = PhaseDurations(
+            options.lead, max(options.settle, SETTLE_S), options.idle
+        )
+    return durations
+
+
+def _simulate_delays(
+    scenario: Scenario, policy: PolicyName | None
+) -> list[tuple[float | None, float | None]]:
+    return [(item.publish_delay_s, item.round_delay_s) for item in run_policy(World(scenario), policy).rounds]
+
+
+def _compute_limit(
+    figures: dict, publish_s: float | None, delay_s: float | None, link_mbps: int | None
+) -> dict[str, float]:
+    """The simulator's coordinator costs nothing, but no replica sends faster than its link."""
+    if publish_s is None or delay_s is None:
+        return {}
+    replica_count = len(figures["replicas"]) - (figures["faulty_replica"] is not None)
+    version_bits = 8 * figures["version_bytes_per_gateway"] * figures["gateway_count"]
+    sending_s = version_bits / (1e6 * link_mbps * replica_count) if link_mbps else 0.0
+    return {
+        "limit_s": max(delay_s, publish_s + sending_s),
+        "simulated_publish_s": publish_s,
+        "simulated_delay_s": delay_s,
+        "min_sending_s": sending_s,
+    }
+
+
+async def _wait_for_recovery(testbed: Testbed, reconnection_s: float) -> None:
+    """Wait until the replica has its partitions back, and then for the gateways to reconnect."""
+    while True:
+        owners = (await testbed.operator.get_status(include_replicas=False)).owners
+        counts = [owners.count(name) for name in testbed.operator.membership.owner_names]
+        if max(counts) - min(counts) <= 1:
+            return await asyncio.sleep(reconnection_s)
+        await asyncio.sleep(0.5)
+
+
+async def measure_scenario(
+    testbed: Testbed, scenario: Scenario, options: argparse.Namespace, profile_directory: Path | None = None
+) -> list[dict]:
+    """Connect the fleet, and return the figures of each round. Each fault applies to one of the last."""
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
+        simulation = (
+            None if options.skip_limit else executor.submit(_simulate_delays, scenario, options.policy)
+        )
+        await connect_fleet(testbed, scenario, choose_gateway_kind(scenario, options))
+        delays_s = await asyncio.wrap_future(simulation) if simulation else [(None, None)] * options.rounds
+    rounds = []
+    faults = [None] * (options.rounds - len(options.faults)) + options.faults
+    for index, durations in enumerate(list_durations(options)):
+        directory = profile_directory and profile_directory / f"round-{index + 1}"
+        figures = await measure_round(testbed, StormGateway, faults[index], durations, directory)
+        figures |= _compute_limit(figures, *delays_s[index], testbed.link_mbps)
+        report_progress(format_time_table(figures, testbed.link_mbps))
+        rounds.append(figures)
+        if faults[index]:
+            await testbed.operator.pause()  # The replica's host starts it again when it sees the pause.
+            if testbed.cluster:
+                testbed.cluster.start()
+            await testbed.operator.wait_until_ready(READY_TIMEOUT_S)
+            if index + 1 < options.rounds:
+                await _wait_for_recovery(testbed, options.recovery)
+    return rounds
+
+
+def describe_settings(scenario: Scenario, settings: RoundSettings) -> dict:
+    return {
+        "sensor_count": scenario.sensor_count,
+        "gateway_count": scenario.farm_count * scenario.fleet.gateways_per_farm,
+        "policy": settings.policy,
+        "batch_interval_s": settings.batch_interval_s,
+    }
