@@ -21,7 +21,7 @@ from joulefed.learning.aggregation import Update
 from joulefed.protocol.messages import Batch, Member, RoundStatus
 from joulefed.protocol.settings import ModelLayout
 from load.farm_round import StormGateway
-from load.shared_versions import get_shared_versions
+from load.shared_versions import SharedDownload, get_shared_versions
 from load.updates import NormalUpdates, UpdateSource
 
 STATISTICS_PATH = Path(__file__).with_name("update_statistics.npz")  # From `update_statistics.py`.
@@ -133,6 +133,7 @@ class SharingGateway(StormGateway):
     """One gateway per process fetches version 0. The others start with its copy, as after a restart."""
 
     update_source_type = PooledUpdates
+    download_type = SharedDownload
 
     async def fetch_first_version(self) -> None:
         versions = get_shared_versions(self.layout)
@@ -165,5 +166,4 @@ class FetchingGateway(SharingGateway):
     """Every gateway fetches version 0."""
 
     async def fetch_first_version(self) -> None:
-        get_shared_versions(self.layout)
         await self.fetch_version()

@@ -131,7 +131,9 @@ class StormGateway(FarmGateway):
         self._core.record_update(status.round_id, status.version, self.farm.sensor_ids[sensor], blocks)
 
     def _create_core(self) -> RoundCore:
-        return RoundCore(self.farm.gateway_ids[self.slot], self.profile, BACKHAUL_TIMEOUT_S)
+        return RoundCore(
+            self.farm.gateway_ids[self.slot], self.profile, BACKHAUL_TIMEOUT_S, self.farm.farm_id
+        )
 
     async def _finish_round(self, opening_s: float) -> None:
         await self.wait_for_round_end(self._round_id)

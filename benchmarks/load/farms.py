@@ -75,6 +75,8 @@ class GeneratedFarm:
                 gateways.capacity.item(gateway),
                 gateways.core_count.item(gateway),
                 gateways.job_cpu_s.item(gateway),
+                sensor_count=len(rows),
+                slice_parameter_count=scenario.slice_block_count * scenario.model.block_size,
             )
             for gateway in self.gateway_indexes
         ]

@@ -7,7 +7,7 @@ from blake3 import blake3
 
 from joulefed.client.gateway import GatewayClient, rank_worker_urls
 from joulefed.client.transport import GatewayTransport
-from joulefed.client.versions import CachedModel, VersionFetcher
+from joulefed.client.versions import CachedModel, Download, VersionFetcher
 from joulefed.clock import Clock
 from joulefed.config import ClientConfig
 from joulefed.errors import JoulefedError
@@ -33,6 +33,7 @@ class GeneratedGateway(ScriptedGateway):
     """A gateway with its own certificate and its own connections."""
 
     protocol_version = messages.PROTOCOL_VERSION
+    download_type = Download
 
     def __init__(
         self,
@@ -49,7 +50,9 @@ class GeneratedGateway(ScriptedGateway):
         self.saved_batches: list[messages.Batch] = []
         self.fetched_bytes = 0
         self.model: CachedModel | None = None
-        self._fetcher = VersionFetcher(self._send_fetch, layout, Clock(), self._get_idle_time)
+        self._fetcher = VersionFetcher(
+            self._send_fetch, layout, Clock(), self._get_idle_time, self.download_type
+        )
 
     async def connect(self) -> None:
         async with _connection_slots:

@@ -6,10 +6,10 @@ from functools import cache
 
 import numpy as np
 
-from joulefed.client import versions
+from joulefed.client.versions import CachedModel, Download
 from joulefed.errors import JoulefedError
 from joulefed.learning.blocks import parse_values
-from joulefed.learning.rounding import decode_rounded
+from joulefed.learning.steps import add_step
 from joulefed.protocol.messages import ModelBlocks
 from joulefed.protocol.settings import ModelLayout
 
@@ -19,7 +19,7 @@ class SharedVersions:
 
     def __init__(self, layout: ModelLayout) -> None:
         self.first_fetch_lock = asyncio.Lock()
-        self.first_model: versions.CachedModel | None = None
+        self.first_model: CachedModel | None = None
         self.decoding_s = 0.0  # For a whole version, at the rate of the last reply.
         self.digests: dict[int, bytes] = {}  # By version id.
         self._layout = layout
@@ -43,7 +43,7 @@ class SharedVersions:
             parse_values(reply.values, len(rows), layout) if reply.values else self._values[base_id][rows]
         )
         for step in reply.steps:
-            values += decode_rounded(step.data, len(rows), layout.block_size, step.precision_bits).to_values()
+            add_step(values, rows.astype(np.uint32), step, layout)
         if 4 * len(rows) >= layout.block_count:
             self.decoding_s = (time.thread_time() - started_at_s) * layout.block_count / len(rows)
         if reply.version_id not in self._values:
@@ -55,19 +55,11 @@ class SharedVersions:
             raise JoulefedError(f"two gateways received different values of version {reply.version}")
 
 
-@cache
-def get_shared_versions(layout: ModelLayout) -> SharedVersions:
-    """From this call on, every `VersionFetcher` of the process stores its values in the result."""
-    shared = SharedVersions(layout)
+get_shared_versions = cache(SharedVersions)
 
-    class SharedDownload(versions._Download):
-        def apply_reply(self, requested_rows: np.ndarray, reply: ModelBlocks) -> None:
-            self._is_requested[requested_rows] = False
-            rows = requested_rows[: reply.block_count]
-            values = shared.apply_reply(self.version_ids.item(rows[0]), rows, reply)
-            self.version_ids[rows] = reply.version_id
-            if reply.version >= self.version:
-                self.version, self.newest_id, self.values = reply.version, reply.version_id, values
 
-    versions._Download = SharedDownload
-    return shared
+class SharedDownload(Download):
+    def store_values(self, rows: np.ndarray, reply: ModelBlocks) -> None:
+        values = get_shared_versions(self._layout).apply_reply(self.version_ids.item(rows[0]), rows, reply)
+        if reply.version >= self.version:
+            self.values = values

@@ -141,7 +141,11 @@ class Testbed:
         _, published = await self.operator.fetch_model(summary.version)
         acknowledged = await self.generators.call_actors(GeneratedGateway.take_saved_sums)
         settings = (await self.operator.get_status(include_replicas=False)).settings
-        verify_version(base, published, acknowledged, summary.farm_count, settings.precision_bits)
+        checked_fraction = verify_version(base, published, acknowledged, summary, settings.precision_bits)
+        if checked_fraction < 0.9:
+            report_progress(
+                f"farm limits leave {1 - checked_fraction:.0%} of the blocks for the audit to check"
+            )
         held = filter(None, await self.generators.call_actors(GeneratedGateway.get_version_digest))
         expected_digest = blake3(published.tobytes()).digest()
         if any(version == summary.version and digest != expected_digest for version, digest in held):

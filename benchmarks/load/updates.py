@@ -14,10 +14,12 @@ from joulefed.learning.block_sums import round_batch
 from joulefed.learning.blocks import ModelSlice
 from joulefed.learning.disease import create_trainer
 from joulefed.learning.farm_weights import PartitionAccumulator, PartitionSums, compute_farm_scales
-from joulefed.learning.rounding import get_max_level
 from joulefed.learning.series import Observations, Readings, decode_readings
+from joulefed.learning.steps import compute_version
+from joulefed.learning.tensors import get_table
 from joulefed.planner.quorum import compute_farm_fraction
 from joulefed.protocol.messages import Batch, RoundStatus
+from joulefed.protocol.operator import RoundSummary
 from joulefed.protocol.settings import ModelLayout
 from joulefed.simulation.dataset import Dataset
 
@@ -115,33 +117,34 @@ def verify_version(
     base: np.ndarray,
     published: np.ndarray,
     acknowledged: Sequence[PartitionSums | None],
-    farm_count: int,
+    summary: RoundSummary,
     precision_bits: int,
-) -> None:
-    """Raise JoulefedError unless `published` is `base` plus the rounded weighted mean of `acknowledged`.
+) -> float:
+    """Raise JoulefedError unless `published` is `base` plus the coded weighted mean of `acknowledged`.
 
-    Only the audit checks a block in which a farm exceeds its share.
+    Return the fraction of the blocks that were checked. Only the audit checks a block in which a farm exceeds
+    its share of the weight.
     """
-    total, parts = Accumulator(ModelLayout(*base.shape)), list(filter(None, acknowledged))
+    layout = ModelLayout(*base.shape)
+    total = Accumulator(layout)
+    parts = list(filter(None, acknowledged))
     is_checked = np.ones(len(base), bool)
-    for part, scales in zip(
-        parts, compute_farm_scales(parts, farm_count, compute_farm_fraction), strict=True
-    ):
+    part_scales = compute_farm_scales(
+        [part.shares for part in parts], summary.farm_count, compute_farm_fraction
+    )
+    for part, scales in zip(parts, part_scales, strict=True):
         total.merge(part.accumulator)
         for farm_scales in scales.values():
             is_checked[list(farm_scales) if isinstance(farm_scales, dict) else slice(None)] = False
-    expected, actual = total.sums / np.maximum(total.weights, 1)[:, None], published - base.astype(float)
-    # Rounding moves a value by less than one level, and keeps each block's largest magnitude. In 8% of the
-    # blocks, float32 puts that magnitude just below the top level, and one draw in 65,536 rounds it down.
-    magnitudes, actual_magnitudes = np.abs(expected).max(axis=1), np.abs(actual).max(axis=1)
-    scales = 0 if precision_bits == 32 else magnitudes / get_max_level(precision_bits)
+    expected = compute_version(base, total, get_table(layout), precision_bits, summary.round_id)
+    errors = np.abs(published - expected)[is_checked]
     tolerance = 1e-6 * max(np.abs(published).max(), np.abs(base).max())
-    shortfalls = magnitudes - actual_magnitudes
-    is_rounded_down = is_checked & (shortfalls > tolerance) & (np.abs(shortfalls - scales) <= tolerance)
-    shortfalls[np.flatnonzero(is_rounded_down)[:1]] = 0  # About one round in 1,000 has such a block.
-    errors = np.maximum(np.abs(actual - expected).max(axis=1) - scales, np.abs(shortfalls))
-    if len(blocks := np.flatnonzero(is_checked & ~(errors <= tolerance))):
+    # Another order of summation can move a value across a rounding threshold, about once in 10 million.
+    allowed_count = 0 if precision_bits == 32 else 2 + base.size // 10**6
+    different_count = np.count_nonzero(~(errors <= tolerance))
+    if different_count > allowed_count or (errors > 2 * np.abs(expected - base).max()).any():
         raise JoulefedError(
-            f"the published version differs from the acknowledged updates' mean by {errors[blocks].max():g},"
-            f" in {len(blocks)} blocks: {blocks[:10].tolist()}"
+            f"{different_count} values of version {summary.version} differ from the acknowledged updates' "
+            f"mean, by up to {errors.max():g}"
         )
+    return float(is_checked.mean())

@@ -54,7 +54,9 @@ class VersionFetcher:
         layout: ModelLayout,
         clock: Clock,
         get_idle_time: Callable[[], float],
+        download_type: "type[Download] | None" = None,
     ) -> None:
+        self._download_type = download_type or Download
         self._send_request = send_request
         self._layout = layout
         self._clock = clock
@@ -72,7 +74,7 @@ class VersionFetcher:
         With `hold_s`, the first request waits that long at the replica for the end of the open round. The new
         version then arrives one round trip sooner than if the gateway asked after hearing of it.
         """
-        download = _Download(blocks, self._layout, min_version, held)
+        download = self._download_type(blocks, self._layout, min_version, held)
         tasks: set[asyncio.Task[None]] = set()
         self._window.start_fetch()
         if hold_s > 0:
@@ -106,7 +108,7 @@ class VersionFetcher:
         return len(blocks) == self._layout.block_count if self._has_chunks is None else self._has_chunks
 
     async def _fetch_part(
-        self, download: "_Download", rows: NDArray[np.intp], request: FetchModel, pending: PendingRequest
+        self, download: "Download", rows: NDArray[np.intp], request: FetchModel, pending: PendingRequest
     ) -> None:
         while (reply := cast(ModelBlocks, await self._send_request(request))).version < request.min_version:
             logger.error("older_version_ignored", version=reply.version, min_version=request.min_version)
@@ -120,7 +122,7 @@ class VersionFetcher:
             self._step_block_bytes = size_bytes / reply.block_count
 
 
-class _Download:
+class Download:
     """Each block advances by itself, so a version that is published meanwhile costs only one more step."""
 
     def __init__(
@@ -158,7 +160,14 @@ class _Download:
         if not 0 < reply.block_count <= len(requested_rows):
             raise InputError(f"the reply has block_count={reply.block_count} of {len(requested_rows)} blocks")
         self._is_requested[requested_rows] = False
-        rows, layout = requested_rows[: reply.block_count], self._layout
+        rows = requested_rows[: reply.block_count]
+        self.store_values(rows, reply)
+        self.version_ids[rows] = reply.version_id
+        if reply.version >= self.version:
+            self.version, self.newest_id = reply.version, reply.version_id
+
+    def store_values(self, rows: NDArray[np.intp], reply: ModelBlocks) -> None:
+        layout = self._layout
         is_whole = len(rows) == len(self.values)
         if reply.values:
             values = parse_values(reply.values, len(rows), layout)
@@ -172,6 +181,3 @@ class _Download:
             if self._is_shared:
                 self.values, self._is_shared = self.values.copy(), False
             self.values[rows] = values
-        self.version_ids[rows] = reply.version_id
-        if reply.version >= self.version:
-            self.version, self.newest_id = reply.version, reply.version_id
