@@ -21,7 +21,8 @@ import numpy as np
 from joulefed.audit.auditor import RemoteLog
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig, load_config
-from joulefed.coordinator.log.replay import list_log, read_segment
+from joulefed.coordinator.log.payloads import read_segment
+from joulefed.coordinator.log.replay import list_log
 from joulefed.deployment.ports import reserve_ports
 from joulefed.deployment.sensors.sensor_files import SensorFiles
 from joulefed.learning.block_sums import decode_block_sums

@@ -1,19 +1,23 @@
 import asyncio
 from collections import Counter
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
 from joulefed.audit import auditor
 from joulefed.audit.auditor import audit_log
+from joulefed.audit.log_checks import ExpiredPayloadError
 from joulefed.client.operator import OperatorClient
 from joulefed.coordinator.log.formats import AcceptedBatch, PlanEntry
+from joulefed.coordinator.log.records import Head, encode_stored
 from joulefed.coordinator.state.exclusions import end_quarantine, start_exclusions
 from joulefed.coordinator.state.segments import build_registration
+from joulefed.errors import InputError
 from joulefed.planner.types import Plan
 from joulefed.protocol.messages import Battery
 from joulefed.protocol.outcomes import Mode, RoundPhase
-from joulefed.storage.refs import BlobKind
+from joulefed.storage.refs import BlobKind, BlobRef
 from tests.support.live_cluster import connect_gateway, create_cluster, publish_round
 from tests.support.memory_log import GATEWAY, build_segment, start_round
 from tests.support.messages import build_check_ins, build_constant_batch
@@ -156,7 +160,7 @@ async def test_parallel_processes_give_the_same_report(tmp_path, monkeypatch):
             assert (revocation.serials, quarantine.farm_id, quarantine.start.round_id) == ({"abc"}, "farm", 2)
         monkeypatch.setattr(auditor, "PARTITION_ROUNDS_PER_TASK", 1)
         monkeypatch.setattr(auditor, "MIN_PARALLEL_CHECK_IN_COUNT", 0)
-        assert await auditor.audit_cluster(cluster.client_config) == auditor.AuditReport(2, 0, [], 4)
+        assert await auditor.audit_cluster(cluster.client_config) == auditor.AuditReport(2, 0, [], 4, 1, 2, 1)
 
 
 async def test_log_without_updates_is_not_read_again_for_every_round(monkeypatch):
@@ -170,7 +174,7 @@ async def test_log_without_updates_is_not_read_again_for_every_round(monkeypatch
         read_counts[ref] += ref.kind == "segment"
         return await log.read_blob(ref)
 
-    assert await audit_log(read_blob, log.view) == auditor.AuditReport(20, 0, [], 0)
+    assert await audit_log(read_blob, log.view) == auditor.AuditReport(20, 0, [], 0, 1)
     assert 0 < max(read_counts.values()) <= 3
 
 
@@ -207,3 +211,13 @@ async def test_lost_receipts_are_reported(monkeypatch):
 
     with pytest.raises(auditor.MissingBlobError, match="round 1: saved: no replica has receipts"):
         await audit_log(read_blob, log.view)
+
+
+@pytest.mark.parametrize("has_expired", [False, True])
+async def test_missing_payload_is_a_violation_unless_it_has_expired_during_the_audit(has_expired):
+    ref = BlobRef(0, BlobKind.PAYLOAD, 1, 64 * "0")
+    view = replace(start_round().view, heads=[Head(payload_round_id=1 + has_expired)])
+    client = Mock(call_endpoint=AsyncMock(side_effect=[InputError("no copy"), encode_stored(view)]))
+
+    with pytest.raises(ExpiredPayloadError if has_expired else auditor.MissingBlobError):
+        await auditor.RemoteLog(client).read_blob(ref)

@@ -19,9 +19,15 @@ from tests.support.waiting import wait_until
 
 
 @pytest.fixture
-async def running(tmp_path):
+def cluster_options():
+    return {}
+
+
+@pytest.fixture
+async def running(tmp_path, cluster_options):
     """A worker that owns its partition, its task, and its metadata store."""
-    with await asyncio.to_thread(create_cluster, tmp_path, replica_count=1, partition_count=1) as cluster:
+    options = {"replica_count": 1, "partition_count": 1, **cluster_options}
+    with await asyncio.to_thread(create_cluster, tmp_path, **options) as cluster:
         (config,) = cluster.replica_configs.values()
         async with create_session(create_client_context(config.tls)) as session:
             store, blobs = open_metadata_store(config), ReplicatedBlobStore(config, 0, session)

@@ -12,9 +12,9 @@ from tests.support.messages import CONNECT, GATEWAY_PROFILE, MODEL, build_check_
 SENSOR_IDS = ["s0", "s1", "s2", "s3"]
 
 
-def create_cluster(directory, **options):
+def create_cluster(directory, model=MODEL, **options):
     """Return a paused cluster whose quorum is two updates."""
-    return LocalCluster(directory, RoundSettings(quorum=2), model=MODEL, start_paused=True, **options)
+    return LocalCluster(directory, RoundSettings(quorum=2), model=model, start_paused=True, **options)
 
 
 async def connect_gateway(cluster, farm_id="farm", label_policy=LabelPolicy.RANDOMIZED):

@@ -2,14 +2,15 @@
 
 import asyncio
 import multiprocessing
+from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
 from itertools import pairwise
 
 import msgspec
 from msgspec.structs import astuple, replace
 
-from joulefed.audit.log_checks import LogChecker
-from joulefed.audit.version_checks import check_record
+from joulefed.audit.log_checks import ExpiredPayloadError, LogChecker, LoggedUpdates
+from joulefed.audit.version_checks import check_record, recompute_version
 from joulefed.client.operator import OperatorClient
 from joulefed.config import ClientConfig
 from joulefed.coordinator.log.formats import BlobReader, LogEntry, RoundRecord
@@ -19,9 +20,10 @@ from joulefed.coordinator.log.versions import VersionReader
 from joulefed.errors import InputError, JoulefedError
 from joulefed.protocol import endpoints
 from joulefed.protocol.operator import BlobQuery, Parameters
+from joulefed.protocol.outcomes import RoundPhase
 from joulefed.runtime.limits import count_cores
 from joulefed.storage.blobs import compute_digest
-from joulefed.storage.refs import LOG_KINDS, BlobKind, BlobRef
+from joulefed.storage.refs import PAYLOAD_KINDS, BlobRef
 
 TIMEOUT_S = 30.0
 MIN_PARALLEL_CHECK_IN_COUNT = 200_000  # A shorter log takes less time than starting processes.
@@ -34,6 +36,27 @@ class AuditReport(msgspec.Struct, frozen=True):
     violation_count: int
     violations: list[str]
     update_count: int = 0
+    oldest_round_id: int | None = None  # Of the rounds whose decisions were checked.
+    recomputed_count: int = 0  # Of versions.
+    oldest_recomputed_version: int | None = None
+    skipped_count: int = 0  # Of versions whose payloads have expired, or whose predecessor is pruned.
+
+    @classmethod
+    def merge_reports(cls, reports: Sequence["AuditReport"]) -> "AuditReport":
+        # Two neighbouring tasks both check the segments between a checkpoint and the next opening.
+        violations = list(dict.fromkeys(violation for report in reports for violation in report.violations))
+        round_ids = [report.oldest_round_id for report in reports]
+        versions = [report.oldest_recomputed_version for report in reports]
+        return cls(
+            round_count=sum(report.round_count for report in reports),
+            violation_count=len(violations),
+            violations=violations,
+            update_count=sum(report.update_count for report in reports),
+            oldest_round_id=min(filter(None, round_ids), default=None),
+            recomputed_count=sum(report.recomputed_count for report in reports),
+            oldest_recomputed_version=min(filter(None, versions), default=None),
+            skipped_count=sum(report.skipped_count for report in reports),
+        )
 
 
 class MissingBlobError(JoulefedError):
@@ -58,6 +81,8 @@ class RemoteLog:
         try:
             data = await self._client.call_endpoint(endpoints.BLOB, BlobQuery(*astuple(ref)))
         except InputError as error:
+            if ref.kind in PAYLOAD_KINDS and (await self.read_view()).is_expired(ref):
+                raise ExpiredPayloadError(f"{ref.file_name} has expired during the audit") from error
             raise MissingBlobError(ref) from error
         if compute_digest(data) != ref.digest:
             raise MissingBlobError(ref)
@@ -74,7 +99,7 @@ async def audit_cluster(config: ClientConfig, round_limit: int | None = None) ->
                 return await audit_log(log.read_blob, view, round_limit, config)
             except MissingBlobError as error:
                 view = await log.read_view()
-                if not _is_deleted(view, error.ref):
+                if not view.is_expired(error.ref):
                     return AuditReport(0, 1, [str(error)])
                 # Retention deleted the blob during the audit: restart on the newer half of the rounds.
                 round_limit = max((view.round.round_id - error.ref.round_id) // 2, 1)
@@ -114,11 +139,7 @@ async def audit_log(
             reports = await asyncio.gather(*map(asyncio.wrap_future, futures))
         finally:
             executor.shutdown(cancel_futures=True)
-    # Two neighbouring tasks both check the segments between a checkpoint and the next opening.
-    violations = list(dict.fromkeys(violation for report in reports for violation in report.violations))
-    round_count = sum(report.round_count for report in reports)
-    update_count = sum(report.update_count for report in reports)
-    return AuditReport(round_count, len(violations), violations, update_count)
+    return AuditReport.merge_reports(reports)
 
 
 async def _rewind_view(read_blob: BlobReader, view: View, record: RoundRecord) -> View:
@@ -146,15 +167,44 @@ async def _audit_rounds(
     first_round_id = max(
         [await checker.check_partition(index, round_ids) for index in range(len(view.heads))]
     )
-    violations, versions = checker.violations, VersionReader(read_blob)
-    round_count = update_count = 0
+    versions = VersionReader(read_blob)
+    reports = [AuditReport(0, len(checker.violations), checker.violations)]
     for previous, record in pairwise(selected):
         if record.summary.round_id >= first_round_id:
             updates = checker.updates[record.summary.round_id]
-            violations += await check_record(read_blob, versions, view, previous, record, updates)
-            round_count += 1
-            update_count += updates.count
-    return AuditReport(round_count, len(violations), violations, update_count)
+            reports.append(await _audit_record(read_blob, versions, view, previous, record, updates))
+    return AuditReport.merge_reports(reports)
+
+
+async def _audit_record(
+    read_blob: BlobReader,
+    versions: VersionReader,
+    view: View,
+    previous: RoundRecord,
+    record: RoundRecord,
+    updates: LoggedUpdates,
+) -> AuditReport:
+    summary = record.summary
+    violations = check_record(previous, record, updates)
+    is_published = summary.phase is RoundPhase.PUBLISHED
+    is_equal = None
+    if is_published:
+        is_equal = await recompute_version(read_blob, versions, view, previous, record, updates)
+    if is_equal is False:
+        violations.append(
+            f"round {summary.round_id}: saved: version {summary.version} differs from its recomputation"
+        )
+    is_recomputed = is_equal is not None
+    return AuditReport(
+        round_count=1,
+        violation_count=len(violations),
+        violations=violations,
+        update_count=updates.count,
+        oldest_round_id=summary.round_id,
+        recomputed_count=int(is_recomputed),
+        oldest_recomputed_version=summary.version if is_recomputed else None,
+        skipped_count=int(is_published and not is_recomputed),
+    )
 
 
 def _connect_and_audit(
@@ -169,7 +219,7 @@ def _connect_and_audit(
 
 async def _read_records(read_blob: BlobReader, view: View, round_limit: int | None) -> list[RoundRecord]:
     """Return the records to audit, oldest first, after the one that precedes them."""
-    retained_round_id = max(head.position.retained_round_id for head in view.heads)
+    retained_round_id = max(head.get_floors().decisions for head in view.heads)
     retained_round_id = max(retained_round_id, view.control.restored_round_id)  # A backup has no logs.
     records = []
     async for record in iterate_records(read_blob, await read_record(read_blob, view.round.record)):
@@ -177,9 +227,3 @@ async def _read_records(read_blob: BlobReader, view: View, round_limit: int | No
         if record.summary.round_id <= retained_round_id or len(records) - 1 == round_limit:
             break
     return records[::-1]
-
-
-def _is_deleted(view: View, ref: BlobRef) -> bool:
-    if ref.kind in LOG_KINDS:
-        return ref.round_id < view.heads[ref.partition].position.retained_round_id
-    return ref.kind is BlobKind.MODEL and ref.round_id < view.control.pruned_round_id

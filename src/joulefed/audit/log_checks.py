@@ -8,10 +8,12 @@ from itertools import takewhile
 import numpy as np
 
 from joulefed.coordinator.log.blob_cache import cache_blobs
-from joulefed.coordinator.log.formats import BlobReader, Checkpoint, RoundRecord, Segment
+from joulefed.coordinator.log.formats import BlobReader, Checkpoint, RoundRecord, Segment, StoredSegment
+from joulefed.coordinator.log.payloads import read_batches
 from joulefed.coordinator.log.records import Exclusion, View, decode_stored
-from joulefed.coordinator.log.replay import list_log, read_segment
+from joulefed.coordinator.log.replay import list_log
 from joulefed.coordinator.state.partition import Partition, record_inputs
+from joulefed.errors import JoulefedError
 from joulefed.learning.block_sums import BatchDecoder
 from joulefed.learning.farm_weights import PartitionAccumulator
 from joulefed.learning.validation import find_batch_errors
@@ -20,11 +22,16 @@ from joulefed.protocol.outcomes import RoundPhase
 from joulefed.storage.refs import BlobKind, BlobRef
 
 
+class ExpiredPayloadError(JoulefedError):
+    """Retention has deleted a payload. The round's decisions can still be checked."""
+
+
 @dataclass
 class LoggedUpdates:
     """The updates that the logs hold for one round."""
 
     count: int = 0
+    has_payloads: bool = True  # Otherwise the sums in `parts` are incomplete.
     # By partition: its last segment with updates, and the sums up to there.
     parts: dict[int, tuple[BlobRef, PartitionAccumulator]] = field(default_factory=dict)
 
@@ -47,19 +54,20 @@ class LogChecker:
         """
         read_blob, first_round_id = cache_blobs(self._read_blob), round_ids.start
         position, layout = self._view.heads[index].position, self._view.control.model.layout
+        floor = self._view.heads[index].get_floors().decisions
         is_base_found = has_parent = False
 
         def is_included(ref: BlobRef) -> bool:
             """Include entries back to the last checkpoint before `first_round_id`."""
             nonlocal is_base_found, has_parent
             has_parent = ref.partition != index  # The check of the parent covers the rounds before a split.
-            if is_base_found or has_parent or ref.round_id < position.retained_round_id:
+            if is_base_found or has_parent or ref.round_id < floor:
                 return False
             is_base_found = ref.kind is BlobKind.CHECKPOINT and ref.round_id < first_round_id
             return True
 
         refs = await list_log(read_blob, position.newest, is_included, stop_at_checkpoint=False)
-        partition = Partition(index, layout) if position.retained_round_id == 0 and not has_parent else None
+        partition = Partition(index, layout) if floor == 0 and not has_parent else None
         for ref in takewhile(lambda ref: ref.round_id < round_ids.stop, refs):
             if ref.kind is BlobKind.CHECKPOINT:
                 if partition is None and not has_parent:
@@ -70,36 +78,47 @@ class LogChecker:
                 if ended and ended.receipts and ended.receipts.partition == index:
                     await read_blob(ended.receipts)  # Without it, a retry of a saved batch gets no answer.
             elif partition is not None:
-                segment = await read_segment(read_blob, ref)
-                decoder = BatchDecoder(layout)
-                self._check_segment(partition, segment, ref, decoder)
-                partition.apply_segment(segment, ref)
+                segment = decode_stored(await read_blob(ref), StoredSegment)
+                causes = self._check_segment(partition, segment)
                 if segment.batches:
-                    self._add_updates(segment, ref, decoder)
+                    causes += await self._add_updates(partition, segment, ref)
+                location = (
+                    f"round {ref.round_id}, partition {index}, segment {partition.position.sequence + 1}"
+                )
+                self.violations += (f"{location}: {cause}" for cause in causes)
+                partition.apply_segment(segment, ref)
         return first_round_id
 
-    def _add_updates(self, segment: Segment, ref: BlobRef, decoder: BatchDecoder) -> None:
-        updates = self.updates[segment.round_id]
+    async def _add_updates(self, partition: Partition, stored: StoredSegment, ref: BlobRef) -> list[str]:
+        """Count and sum the batches of `stored`, and return what is wrong with their content."""
+        updates = self.updates[stored.round_id]
+        updates.count += sum(len(accepted.sensors) for accepted in stored.batches)
         earlier = updates.parts.get(ref.partition)
-        accumulator = earlier[1] if earlier else PartitionAccumulator(self._view.control.model.layout)
-        for accepted in segment.batches:
-            updates.count += len(accepted.sensors)
-            accumulator.add_batch(accepted.farm, accepted.batch, decoder.take_sums(accepted.batch))
+        accumulator = earlier[1] if earlier else PartitionAccumulator(partition.layout)
         updates.parts[ref.partition] = (ref, accumulator)
+        try:
+            segment = await read_batches(self._read_payload, ref.partition, stored)
+        except ExpiredPayloadError:
+            updates.has_payloads = False
+            return []
+        decoder = BatchDecoder(partition.layout)
+        causes = self._check_contents(partition, segment, decoder)
+        for accepted in segment.batches:
+            accumulator.add_batch(accepted.farm, accepted.batch, decoder.take_sums(accepted.batch))
+        return causes
 
-    def _check_segment(
-        self, partition: Partition, segment: Segment, ref: BlobRef, decoder: BatchDecoder
-    ) -> None:
+    async def _read_payload(self, ref: BlobRef) -> bytes:
+        if self._view.is_expired(ref):
+            raise ExpiredPayloadError(f"{ref.file_name} of round {ref.round_id} has expired")
+        return await self._read_blob(ref)
+
+    def _check_segment(self, partition: Partition, segment: StoredSegment) -> list[str]:
         causes = list(self._check_plan(partition, segment))
         if segment.batches:
-            causes += self._check_batches(partition, segment, decoder)
-        causes += self._check_revocations(partition, segment)
-        location = (
-            f"round {segment.round_id}, partition {ref.partition}, segment {partition.position.sequence + 1}"
-        )
-        self.violations += (f"{location}: {cause}" for cause in causes)
+            causes += self._check_admission(partition, segment)
+        return [*causes, *self._check_revocations(partition, segment)]
 
-    def _find_exclusions(self, partition: Partition, segment: Segment) -> Iterator[Exclusion]:
+    def _find_exclusions(self, partition: Partition, segment: StoredSegment) -> Iterator[Exclusion]:
         position = (partition.index, segment.round_id, partition.position.sequence + 1)
         for item in self._view.control.exclusions:
             if item.start.precedes_segment(*position) and not (
@@ -107,7 +126,7 @@ class LogChecker:
             ):
                 yield item
 
-    def _check_plan(self, partition: Partition, segment: Segment) -> Iterator[str]:
+    def _check_plan(self, partition: Partition, segment: StoredSegment) -> Iterator[str]:
         ledger = partition.ledger
         with ledger.trial():
             if not (arrays := record_inputs(ledger, segment)):
@@ -128,14 +147,14 @@ class LogChecker:
             if (farm := partition.registry.farms.get(item.farm_id or "")) and farm.index in farms:
                 yield f"quarantine: farm {item.farm_id!r} was assigned a job"
 
-    def _check_revocations(self, partition: Partition, segment: Segment) -> Iterator[str]:
+    def _check_revocations(self, partition: Partition, segment: StoredSegment) -> Iterator[str]:
         for item in self._find_exclusions(partition, segment):
             for serial in item.serials.intersection(accepted.serial for accepted in segment.batches):
                 yield f"revocation: updates were accepted from the revoked certificate {serial}"
             for serial in item.serials.intersection(entry.serial for entry in segment.gateways):
                 yield f"revocation: a declaration was accepted from the revoked certificate {serial}"
 
-    def _check_batches(self, partition: Partition, segment: Segment, decoder: BatchDecoder) -> list[str]:
+    def _check_admission(self, partition: Partition, segment: StoredSegment) -> list[str]:
         if partition.spec is None or not partition.is_round_active:
             return ["whole: updates were accepted outside a round"]
         causes = []
@@ -145,6 +164,12 @@ class LogChecker:
         senders = [accepted.gateway for accepted in segment.batches for _ in accepted.sensors]
         if min(senders) < 0 or not partition.ledger.find_jobs_at(np.array(sensors), np.array(senders)).all():
             causes.append("whole: an update was accepted without a job on its gateway")
+        return causes
+
+    def _check_contents(self, partition: Partition, segment: Segment, decoder: BatchDecoder) -> list[str]:
+        if partition.spec is None:
+            return []
+        causes = []
         record, settings = self._records.get(segment.round_id), partition.spec.settings
         base_version = self._view.round.version
         if record is not None:

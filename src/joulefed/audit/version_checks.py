@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from joulefed.audit.log_checks import LoggedUpdates
+from joulefed.audit.log_checks import ExpiredPayloadError, LoggedUpdates
 from joulefed.coordinator.log.formats import BlobReader, RoundRecord
 from joulefed.coordinator.log.history import find_record
 from joulefed.coordinator.log.records import View
@@ -23,14 +23,7 @@ RELATIVE_TOLERANCE = 2.0**-22
 ABSOLUTE_TOLERANCE = 1e-12
 
 
-async def check_record(
-    read_blob: BlobReader,
-    versions: VersionReader,
-    view: View,
-    previous: RoundRecord,
-    record: RoundRecord,
-    updates: LoggedUpdates,
-) -> list[str]:
+def check_record(previous: RoundRecord, record: RoundRecord, updates: LoggedUpdates) -> list[str]:
     summary = record.summary
     is_published = summary.phase is RoundPhase.PUBLISHED
     causes = []
@@ -46,10 +39,6 @@ async def check_record(
         causes.append(f"whole: published with {updates.count} updates, below quorum={summary.quorum}")
     if not is_published and record.model != previous.model:
         causes.append("whole: an abandoned round changed the model")
-    if is_published and not await _matches_recomputation(
-        read_blob, versions, view, previous, record, updates
-    ):
-        causes.append(f"saved: version {summary.version} differs from its recomputation")
     return [f"round {summary.round_id}: {cause}" for cause in causes]
 
 
@@ -71,22 +60,26 @@ async def _sum_round(
     return total
 
 
-async def _matches_recomputation(
+async def recompute_version(
     read_blob: BlobReader,
     versions: VersionReader,
     view: View,
     previous: RoundRecord,
     record: RoundRecord,
     updates: LoggedUpdates,
-) -> bool:
+) -> bool | None:
+    """Return whether the version of `record` equals its recomputation, or None if its inputs are deleted."""
     base: RoundRecord | None = previous
     if (source := record.summary.source_version) is not None:
         base = await find_record(read_blob, view.round.record, lambda summary: summary.version > source)
     if base is None:
         return False
-    if base.model.round_id < view.control.pruned_round_id:
-        return True  # The operator has deleted the weights that the recomputation needs.
-    sums = await _sum_round(read_blob, view.control.model.layout, record, updates)
+    if base.model.round_id < view.control.pruned_round_id or not updates.has_payloads:
+        return None
+    try:
+        sums = await _sum_round(read_blob, view.control.model.layout, record, updates)
+    except ExpiredPayloadError:
+        return None
     base_weights = (await versions.read_model(base.model)).get_weights()
     model = await versions.read_model(record.model)
     if model.step and model.step.base != base.model:

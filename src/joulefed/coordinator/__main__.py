@@ -18,6 +18,7 @@ from joulefed.config import ReplicaConfig, load_config
 from joulefed.coordinator.api.access import AccessControl
 from joulefed.coordinator.api.server import Server
 from joulefed.coordinator.worker.bootstrap import load_first_snapshot
+from joulefed.coordinator.worker.expiry import poll_floors
 from joulefed.coordinator.worker.heartbeats import HeartbeatSender
 from joulefed.coordinator.worker.high_water import HighWaterWriter, guard_restored_numbers
 from joulefed.coordinator.worker.members import MemberFollower
@@ -53,7 +54,9 @@ async def run_workers(
         for partition, server in servers.items():
             await server.start_listening(config, partition, blobs[partition].get_routes())
         polling = asyncio.create_task(members.poll_membership())
+        expiry = asyncio.create_task(poll_floors(metadata, blobs))
         await asyncio.gather(*(store.catch_up(is_disk_complete) for store in blobs.values()))
+        expiry.cancel()
         _report_copied_generation(0)
         snapshot = await load_first_snapshot(config, partitions[0], metadata, blobs[partitions[0]])
         polling.cancel()

@@ -8,8 +8,10 @@ A file's path is a string. `Path` interns its parts, and Python 3.12.1 never fre
 import errno
 import itertools
 import os
+import shutil
 import threading
 import time
+from collections import Counter
 from collections.abc import Collection, Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -19,7 +21,8 @@ from blake3 import blake3
 
 from joulefed.errors import InputError, UnavailableError
 from joulefed.runtime.fsync import create_directory, replace_file, sync_path
-from joulefed.storage.refs import FILE_NAME_PATTERN, LOG_KINDS, BlobKind, BlobRef
+from joulefed.storage.disk_space import DiskSpace
+from joulefed.storage.refs import FILE_NAME_PATTERN, LOG_KINDS, PAYLOAD_KINDS, BlobKind, BlobRef
 
 FORMAT_MARKER = "format-1"
 TEMPORARY_SUFFIX = ".partial"
@@ -35,6 +38,10 @@ class BlobNotFoundError(UnavailableError):
 
 class BlobPermissionError(UnavailableError):
     """A replica may not read one of its own files or directories, which may be intact."""
+
+
+class DiskFullError(UnavailableError):
+    """A replica has refused a payload, which would leave less than `DiskSpace.margin_bytes` free."""
 
 
 def compute_digest(data: bytes) -> str:
@@ -72,6 +79,11 @@ class LocalBlobStore:
 
     def write_blob(self, ref: BlobRef, data: bytes | bytearray) -> bool:
         """Store `data` durably, and return whether the file is new. An old one may be corrupt or unsynced."""
+        space = self.measure_disk() if ref.kind in PAYLOAD_KINDS else None
+        if space is not None and space.free_bytes - len(data) < space.margin_bytes:
+            raise DiskFullError(
+                f"a {ref.kind} of {len(data)} bytes would leave less than {space.margin_bytes:.0f} bytes free"
+            )
         self._create_round_directory(ref.round_id)
         is_new = not os.access(self.get_path(ref), os.F_OK)
         temporary_path = f"{self._directory}/{next(self._temporary_numbers)}{TEMPORARY_SUFFIX}"
@@ -128,13 +140,21 @@ class LocalBlobStore:
         names = set(filter(FILE_NAME_PATTERN.fullmatch, _list_directory(self._directory / str(round_id))))
         return sorted(names - {ref.file_name for ref in self.corrupt_refs.copy() if ref.round_id == round_id})
 
-    def measure_log_bytes(self, round_id: int) -> int:
-        """Return the total size of the round's blobs of `LOG_KINDS`."""
-        size_bytes = 0
+    def measure_log_bytes(self, round_id: int) -> Counter[BlobKind]:
+        """Return the size of the round's blobs of `LOG_KINDS`, by kind."""
+        sizes: Counter[BlobKind] = Counter()
         for path in self._list_paths(round_id, LOG_KINDS):
             with suppress(FileNotFoundError):
-                size_bytes += os.path.getsize(path)
-        return size_bytes
+                sizes[BlobKind(os.path.basename(path).partition(".")[0])] += os.path.getsize(path)
+        return sizes
+
+    def measure_disk(self) -> DiskSpace | None:
+        """Return None before the data directory exists, or if its file system states no size."""
+        with suppress(FileNotFoundError):
+            usage = shutil.disk_usage(self._data_directory)
+            if usage.total:
+                return DiskSpace(usage.total, usage.free)
+        return None
 
     def delete_blobs(self, round_id: int, kinds: Collection[BlobKind]) -> None:
         """Delete the round's blobs of `kinds`, and its directory if nothing else is in it."""

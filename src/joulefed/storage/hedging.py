@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection, Sequence
 from typing import TypeVar
 
 from joulefed.errors import UnavailableError
-from joulefed.storage.blobs import BlobNotFoundError, BlobPermissionError
+from joulefed.storage.blobs import BlobNotFoundError, BlobPermissionError, DiskFullError
 from joulefed.storage.local_replica import LocalReplica
 from joulefed.storage.peer_replica import PeerReplica
 from joulefed.storage.refs import BlobRef
@@ -53,6 +53,8 @@ async def collect_results(
 
 
 def _choose_error_type(errors: Collection[BaseException]) -> type[UnavailableError]:
+    if any(isinstance(error, DiskFullError) for error in errors):
+        return DiskFullError
     if not (error_types := set(map(type, errors)) - {BlobNotFoundError}):
         return BlobNotFoundError
     return BlobPermissionError if error_types == {BlobPermissionError} else UnavailableError

@@ -1,14 +1,18 @@
 """This replica's copy of a partition: the local blob store off the event loop, with retention."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
+
+from msgspec.structs import replace
 
 from joulefed.errors import UnavailableError
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.storage.backlog import Backlog
 from joulefed.storage.blobs import BlobPermissionError, LocalBlobStore, compute_digest
+from joulefed.storage.disk_space import DiskSpace
 from joulefed.storage.refs import LOG_KINDS, BlobKind, BlobRef
 
 THREAD_COUNT = 4
@@ -31,11 +35,15 @@ class LocalReplica:
         self.name = name
         self.is_complete = False  # It is known to have every blob that it ever acknowledged.
         self.partition = store.partition
-        self.round_sizes: dict[int, int] = {}
+        self.round_sizes: dict[int, Counter[BlobKind]] = {}
         self.is_round_active: Callable[[], bool] = lambda: False
         self._store = store
+        self._log_bytes = 0  # The total of `round_sizes`.
+        self._is_measured = False
+        self._disk_space: DiskSpace | None = None
         self._backlog = Backlog(name)
         self._retention_floors = dict.fromkeys(BlobKind, 0)
+        self._deleted_floors = dict.fromkeys(BlobKind, 0)
         self._writes = BackgroundTasks()
         self._pending_refs: set[BlobRef] = set()  # Concurrent writes of one blob would each find it new.
         # Separate pools, so that reads from the page cache do not queue behind slow fsyncs.
@@ -73,12 +81,14 @@ class LocalReplica:
         return ref.round_id >= self._retention_floors[ref.kind]
 
     async def set_retention_floor(self, kinds: Collection[BlobKind], floor_round_id: int) -> None:
-        previous_floor = min((self._retention_floors[kind] for kind in kinds), default=floor_round_id)
+        """After a failure or a cancellation, the next call deletes the remainder."""
         self._retention_floors.update(dict.fromkeys(kinds, floor_round_id))
+        previous_floor = min((self._deleted_floors[kind] for kind in kinds), default=floor_round_id)
         if previous_floor < floor_round_id:
             for round_id in await self.list_round_ids():
                 if previous_floor <= round_id < floor_round_id:
                     await self.delete_expired_blobs(round_id)
+        self._deleted_floors.update(dict.fromkeys(kinds, floor_round_id))
 
     async def delete_expired_blobs(self, round_id: int) -> None:
         """Delete the round's blobs that are below their kind's retention floor, and measure the rest."""
@@ -88,24 +98,40 @@ class LocalReplica:
 
     async def measure_round(self, round_id: int) -> None:
         """Set the round's entry in `round_sizes` from the files on disk."""
-        size_bytes = await _run_in_thread(
-            self._read_executor, lambda: self._store.measure_log_bytes(round_id)
+        sizes, self._disk_space = await _run_in_thread(
+            self._read_executor, lambda: (self._store.measure_log_bytes(round_id), self._store.measure_disk())
         )
-        if size_bytes:
-            self.round_sizes[round_id] = size_bytes
-        else:
-            self.round_sizes.pop(round_id, None)
+        self._log_bytes += sizes.total() - self.round_sizes.pop(round_id, Counter()).total()
+        if sizes.total():
+            self.round_sizes[round_id] = sizes
+
+    async def measure_rounds_once(self) -> None:
+        """Add the blobs from before a restart to `round_sizes`."""
+        if not self._is_measured:
+            for round_id in await self.list_round_ids():
+                await self.measure_round(round_id)
+            self._is_measured = True
+
+    def get_disk_space(self) -> DiskSpace | None:
+        """Return the state after the last write or deletion."""
+        if self._disk_space is None or not self._is_measured:
+            return self._disk_space
+        return replace(self._disk_space, log_bytes=self._log_bytes)
 
     async def _write_blob(self, ref: BlobRef, data: bytes | bytearray) -> None:
         with self._backlog.admit_write(len(data)):
             is_first = ref not in self._pending_refs
             self._pending_refs.add(ref)
             try:
-                is_new = await _run_in_thread(self._write_executor, lambda: self._store.write_blob(ref, data))
+                is_new, self._disk_space = await _run_in_thread(
+                    self._write_executor,
+                    lambda: (self._store.write_blob(ref, data), self._store.measure_disk()),
+                )
             finally:
                 self._pending_refs.discard(ref)
         if is_first and is_new and ref.kind in LOG_KINDS:
-            self.round_sizes[ref.round_id] = self.round_sizes.get(ref.round_id, 0) + len(data)
+            self.round_sizes.setdefault(ref.round_id, Counter())[ref.kind] += len(data)
+            self._log_bytes += len(data)
 
 
 async def _run_in_thread(executor: ThreadPoolExecutor, operation: Callable[[], ResultT]) -> ResultT:

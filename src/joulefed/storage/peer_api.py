@@ -11,7 +11,13 @@ from joulefed.errors import UnavailableError
 from joulefed.protocol.fields import Counter
 from joulefed.protocol.membership import MAX_PARTITION_COUNT
 from joulefed.runtime.http import ChunkedBody
-from joulefed.storage.blobs import BlobNotFoundError, BlobPermissionError, compute_digest, parse_file_name
+from joulefed.storage.blobs import (
+    BlobNotFoundError,
+    BlobPermissionError,
+    DiskFullError,
+    compute_digest,
+    parse_file_name,
+)
 from joulefed.storage.local_replica import LocalReplica
 from joulefed.storage.refs import FILE_NAME_PATTERN, BlobRef
 
@@ -99,7 +105,7 @@ class PeerApi(ReadApi):
         if offset != len(data) or hasher.hexdigest() != ref.digest:
             raise web.HTTPBadRequest(text=f"the body does not match digest={ref.digest}")
         await self._local.write_blob(ref, data)
-        return b""
+        return msgspec.msgpack.encode(self._local.get_disk_space())
 
 
 def _create_route(method: str, path: str, handler: Callable[[web.Request], Awaitable[bytes]]) -> web.RouteDef:
@@ -113,6 +119,8 @@ def _create_route(method: str, path: str, handler: Callable[[web.Request], Await
             return web.Response(status=410, text=str(error))  # 404 would also match an unknown route.
         except (BlobPermissionError, PermissionError) as error:
             return web.Response(status=423, text=str(error))  # 403 would also match a revoked peer.
+        except DiskFullError as error:
+            return web.Response(status=507, text=str(error))
         except UnavailableError as error:
             return web.Response(status=503, text=str(error))
 

@@ -1,5 +1,7 @@
 """Another replica's copy of a partition: the client of `peer_api`."""
 
+import math
+import time
 from collections.abc import Callable, Mapping
 from http import HTTPStatus
 
@@ -12,7 +14,8 @@ from joulefed.protocol.codec import rank_replicas
 from joulefed.protocol.membership import Membership
 from joulefed.runtime.http import send_http_request
 from joulefed.storage.backlog import Backlog
-from joulefed.storage.blobs import BlobNotFoundError, BlobPermissionError
+from joulefed.storage.blobs import BlobNotFoundError, BlobPermissionError, DiskFullError
+from joulefed.storage.disk_space import DiskSpace
 from joulefed.storage.local_replica import compute_digest_async
 from joulefed.storage.peer_api import (
     BLOBS_PATH,
@@ -25,9 +28,11 @@ from joulefed.storage.refs import BlobRef
 
 RESPONSE_TIMEOUT_S = 3.0
 MIN_TRANSFER_BYTES_PER_S = 4e6
+MAX_DISK_SPACE_AGE_S = 60.0
 ERROR_TYPES: dict[int, type[UnavailableError]] = {
     HTTPStatus.GONE: BlobNotFoundError,
     HTTPStatus.LOCKED: BlobPermissionError,
+    HTTPStatus.INSUFFICIENT_STORAGE: DiskFullError,
 }
 
 
@@ -41,15 +46,23 @@ class PeerReplica:
         self._partition = partition
         self._session = session
         self._backlog = Backlog(address.name)
+        self._disk_space: DiskSpace | None = None
+        self._written_at_s = -math.inf
 
     async def write_blob(self, ref: BlobRef, data: bytes, timeout_s: float) -> None:
         try:
             with self._backlog.admit_write(len(data)):
-                await self._send_request(self._get_blob_url(ref), data, "PUT", timeout_s)
+                content = await self._send_request(self._get_blob_url(ref), data, "PUT", timeout_s)
         except UnavailableError:
             self.is_failing = True
             raise
         self.is_failing = False
+        self._disk_space = msgspec.msgpack.decode(content, type=DiskSpace | None)
+        self._written_at_s = time.monotonic()
+
+    def get_disk_space(self) -> DiskSpace | None:
+        """Return the state after the last write, if that was recent."""
+        return self._disk_space if time.monotonic() - self._written_at_s < MAX_DISK_SPACE_AGE_S else None
 
     async def read_blob(self, ref: BlobRef) -> bytes:
         data = await self._send_request(self._get_blob_url(ref))
@@ -117,6 +130,12 @@ class PeerSet:
         self._session = session
         self._generation = -1
         self._peers: list[PeerReplica] = []
+        self._ranked_peers: list[PeerReplica] = []
+
+    def get_ranked_peers(self) -> list[PeerReplica]:
+        """Return the peers in their order of succession, but those whose last write has failed at the end."""
+        self.get_peers()
+        return sorted(self._ranked_peers, key=lambda peer: peer.is_failing)
 
     def get_peers(self) -> list[PeerReplica]:
         """Return a list that the caller may reorder. At first, the likely owner and its successor lead."""
@@ -135,4 +154,5 @@ class PeerSet:
                 for name in names
                 if name != self._own_name
             ]
+            self._ranked_peers = self._peers.copy()
         return self._peers

@@ -8,6 +8,7 @@ import msgspec
 
 class BlobKind(StrEnum):
     SEGMENT = "segment"
+    PAYLOAD = "payload"
     BATCH = "batch"
     CHECKPOINT = "checkpoint"
     RECEIPTS = "receipts"
@@ -16,7 +17,12 @@ class BlobKind(StrEnum):
     RENEWALS = "renewals"
 
 
-LOG_KINDS = frozenset({BlobKind.SEGMENT, BlobKind.BATCH, BlobKind.CHECKPOINT, BlobKind.RECEIPTS})
+# The tiers of a partition's log, in the order in which they expire.
+PAYLOAD_KINDS = frozenset({BlobKind.PAYLOAD, BlobKind.BATCH})
+DECISION_KINDS = frozenset({BlobKind.SEGMENT, BlobKind.CHECKPOINT})
+RECEIPT_KINDS = frozenset({BlobKind.RECEIPTS})
+LOG_TIERS = (PAYLOAD_KINDS, DECISION_KINDS, RECEIPT_KINDS)
+LOG_KINDS = frozenset.union(*LOG_TIERS)
 FILE_NAME_PATTERN = re.compile(rf"(?:{'|'.join(BlobKind)})\.[0-9a-f]{{64}}")
 
 

@@ -89,11 +89,11 @@ class Repairer:
     async def run_scrub(self) -> None:
         """Measure every round, then verify every local blob at a low rate, again and again."""
         with suppress(UnavailableError):
-            for round_id in await self._local.list_round_ids():
-                await self._local.measure_round(round_id)
+            await self._local.measure_rounds_once()
         while True:
             await asyncio.sleep(SCRUB_INTERVAL_S)
             with suppress(UnavailableError):
+                await self._local.measure_rounds_once()
                 for round_id in reversed(await self._local.list_round_ids()):
                     await self._scrub_round(round_id)
 
@@ -261,8 +261,9 @@ class Repairer:
         try:
             _, data = await read_with_hedging(peers, ref)
         except final_errors as error:
-            # Deleted by retention since the listing, or corrupt: a retry would not find it either.
-            logger.warning("blob_not_copied", cause=str(error))
+            # A retry would not find it either: it has expired since the listing, or is corrupt.
+            if self._local.is_retained(ref):
+                logger.warning("blob_not_copied", cause=str(error))
         else:
             await self._local.write_blob(ref, data)
             if time.monotonic() < self._throttled_until_s:

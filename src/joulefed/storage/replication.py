@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection
 
 import aiohttp
@@ -14,6 +14,7 @@ from joulefed.protocol.membership import Membership
 from joulefed.runtime.tasks import BackgroundTasks
 from joulefed.runtime.timeouts import limit_wait
 from joulefed.storage.blobs import LocalBlobStore
+from joulefed.storage.disk_space import DiskSpace
 from joulefed.storage.hedging import Replica, collect_results, read_with_hedging
 from joulefed.storage.local_replica import LocalReplica, compute_digest_async
 from joulefed.storage.peer_api import PeerApi
@@ -23,6 +24,7 @@ from joulefed.storage.repair import Repairer
 
 MIN_WRITE_TIMEOUT_S = 2.0
 MAX_WRITE_TIMEOUT_S = 8.0
+UNHEDGED_PERIOD_S = 10.0  # After a hedge has won, so that a slow replica does not delay every write.
 RECENT_REF_COUNT = 16  # The retry of a failed commit can write the same blobs again.
 
 
@@ -47,19 +49,21 @@ class ReplicatedBlobStore:
         self._repairer = Repairer(self._local, self._peer_set)
         self._writes = BackgroundTasks()
         self._last_write_duration_s = 0.0
+        self._unhedged_until_s = 0.0
         # Of the log blobs that this worker has stored on a majority, which need not include its own disk.
-        self._written_sizes: Counter[int] = Counter()
+        self._written_sizes: defaultdict[int, Counter[BlobKind]] = defaultdict(Counter)  # By round id.
         self._recent_refs: deque[BlobRef] = deque(maxlen=RECENT_REF_COUNT)
 
     async def write_to_majority(
-        self, kind: BlobKind, round_id: int, data: bytes, hedge_delay_s: float = 0.0
+        self, kind: BlobKind, round_id: int, data: bytes, hedge_delay_s: float = 0.0, digest: str = ""
     ) -> BlobRef:
-        """Return once any majority of the replicas has synced `data`.
+        """Return once any majority of the replicas has synced `data`. The caller may know its `digest`.
 
-        With `hedge_delay_s`, a write beyond the majority starts only after that long without progress, or
-        when another fails. If it has started, it continues; otherwise repair fetches the blob.
+        With `hedge_delay_s`, this replica and its first successors are asked, and a write beyond the
+        majority starts only after that long without progress, or when another fails. If it has started, it
+        continues; otherwise repair fetches the blob.
         """
-        ref = BlobRef(self._local.partition, kind, round_id, await compute_digest_async(data))
+        ref = BlobRef(self._local.partition, kind, round_id, digest or await compute_digest_async(data))
         # The timeout follows the last duration, so that a majority of slow disks still makes progress.
         timeout_s = min(max(MIN_WRITE_TIMEOUT_S, 2 * self._last_write_duration_s), MAX_WRITE_TIMEOUT_S)
         peers = self._peer_set.get_peers()
@@ -113,19 +117,36 @@ class ReplicatedBlobStore:
 
     async def set_retention_floor(self, kinds: Collection[BlobKind], round_id: int) -> None:
         """Delete the local blobs of `kinds` from rounds before `round_id`, and stop fetching them."""
-        await self._local.set_retention_floor(kinds, round_id)
-        if BlobKind.SEGMENT in kinds:
-            for expired_id in [key for key in self._written_sizes if key < round_id]:
+        for expired_id in [key for key in self._written_sizes if key < round_id]:
+            sizes = self._written_sizes[expired_id]
+            for kind in kinds:
+                del sizes[kind]
+            if not sizes:
                 del self._written_sizes[expired_id]
+        await self._local.set_retention_floor(kinds, round_id)
 
-    def get_round_sizes(self) -> dict[int, int]:
-        """Return the bytes of log blobs per round. `run_repair` adds those from before a restart."""
-        return dict(Counter(self._local.round_sizes) | self._written_sizes)
+    async def measure_rounds_once(self) -> None:
+        await self._local.measure_rounds_once()
+
+    def get_round_sizes(self, kinds: Collection[BlobKind] = LOG_KINDS) -> dict[int, int]:
+        """Return the bytes of `kinds` per round. `run_repair` adds those from before a restart."""
+        round_sizes: dict[int, int] = {}
+        for source in (self._local.round_sizes, self._written_sizes):
+            for round_id, sizes in source.items():
+                size_bytes = sum(sizes[kind] for kind in kinds)
+                if size_bytes > round_sizes.get(round_id, 0):
+                    round_sizes[round_id] = size_bytes
+        return round_sizes
+
+    def get_disk_spaces(self) -> list[DiskSpace | None]:
+        """Return that of each replica, which is None if it has not stored a blob recently."""
+        replicas: list[Replica] = [self._local, *self._peer_set.get_peers()]
+        return [replica.get_disk_space() for replica in replicas]
 
     def _record_write(self, ref: BlobRef, size_bytes: int) -> None:
         if ref.kind in LOG_KINDS and ref not in self._recent_refs:
             self._recent_refs.append(ref)
-            self._written_sizes[ref.round_id] += size_bytes
+            self._written_sizes[ref.round_id][ref.kind] += size_bytes
 
     async def _write_copies(self, ref: BlobRef, data: bytes, timeout_s: float, hedge_delay_s: float) -> None:
         def start_write(replica: Replica) -> asyncio.Task[None]:
@@ -133,9 +154,12 @@ class ReplicatedBlobStore:
                 return self._writes.start_task(replica.write_blob(ref, data, timeout_s))
             return self._writes.start_task(replica.write_blob(ref, data))
 
-        peers, are_enough = self._peer_set.get_peers(), self._peer_set.get_membership().has_storage_majority
+        if time.monotonic() < self._unhedged_until_s:
+            hedge_delay_s = 0.0
+        replicas: list[Replica] = [self._local, *self._peer_set.get_ranked_peers()]
+        are_enough = self._peer_set.get_membership().has_storage_majority
         holders = await collect_results(
-            [self._local, *peers], start_write, are_enough, hedge_delay_s, "no majority stored the blob"
+            replicas, start_write, are_enough, hedge_delay_s, "no majority stored the blob"
         )
-        if hedge_delay_s:
-            peers.sort(key=lambda peer: peer not in holders)  # A paused peer delays only one write.
+        if hedge_delay_s and holders.keys() != set(replicas[: len(holders)]):
+            self._unhedged_until_s = time.monotonic() + UNHEDGED_PERIOD_S

@@ -5,7 +5,8 @@ from msgspec.structs import replace
 
 from joulefed.audit.auditor import audit_log
 from joulefed.coordinator.log import staging
-from joulefed.coordinator.log.replay import read_segment, replay_log
+from joulefed.coordinator.log.payloads import read_segment
+from joulefed.coordinator.log.replay import replay_log
 from joulefed.coordinator.log.staging import BatchStager
 from joulefed.coordinator.state.partition import Partition
 from joulefed.errors import UnavailableError

@@ -3,7 +3,6 @@ from msgspec.structs import replace
 
 from joulefed.coordinator.log.history import SKIP_INTERVAL, find_record
 from joulefed.coordinator.state import rounds
-from joulefed.coordinator.state.retention import choose_retained_round
 from tests.support.memory_log import MemoryLog, start_round
 from tests.support.messages import build_check_ins, build_constant_batch
 
@@ -55,33 +54,6 @@ async def test_record_search_finds_every_round_across_skip_links():
             log.read_blob, log.entry.record, lambda item, newest_id=round_id: item.round_id > newest_id
         )
         assert record.summary.round_id == round_id
-
-
-@pytest.mark.parametrize(
-    ("retention_s", "quota_bytes", "expected"), [(4500, 1000, 0), (2700, 1000, 3), (4500, 30, 4), (0, 0, 5)]
-)
-async def test_retention_follows_age_and_quota_but_keeps_the_newest_rounds(
-    retention_s, quota_bytes, expected
-):
-    log = await run_empty_rounds(5)
-    log.open_round()
-    round_sizes = dict.fromkeys(range(1, 7), 10)
-    assert choose_retained_round(log.partition, round_sizes, retention_s, quota_bytes) == expected
-
-
-async def test_clock_jump_deletes_no_round():
-    log = await run_empty_rounds(5)
-    log.entry = replace(log.entry, next_open_at_s=30 * 86400.0)
-    log.open_round()
-    assert choose_retained_round(log.partition, {}, 7 * 86400.0, 1000) == 0
-
-
-async def test_orphans_of_a_round_that_never_opened_count_only_until_their_deletion():
-    log = await run_empty_rounds(5)
-    log.open_round()
-    del log.partition.retained_rounds[2]  # Every swap of that round failed.
-    round_sizes = dict.fromkeys(range(1, 7), 10) | {2: 100}
-    assert choose_retained_round(log.partition, round_sizes, 4500, 100) == 3
 
 
 @pytest.mark.parametrize("min_quorum", [1, 8])

@@ -24,7 +24,7 @@ def acknowledge_before_replication() -> None:
 
     @wrap_method(ReplicatedBlobStore)
     async def write_to_majority(original, store, kind, round_id, data, *arguments):
-        if kind != BlobKind.SEGMENT:
+        if kind not in (BlobKind.SEGMENT, BlobKind.PAYLOAD):
             return await original(store, kind, round_id, data, *arguments)
         ref = BlobRef(store._local.partition, kind, round_id, compute_digest(data))
         await store._local.write_blob(ref, data)

@@ -43,6 +43,8 @@ def install_counters(log_path: Path) -> None:
         ref = await original(store, kind, *arguments, **options)
         if kind is BlobKind.BATCH:
             increment_counter("batch_blobs.written")
+        elif kind is BlobKind.PAYLOAD:
+            increment_counter("payloads.written")
         return ref
 
     @wrap_method(ReplicatedBlobStore)

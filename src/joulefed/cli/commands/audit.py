@@ -4,9 +4,19 @@ from typing import Annotated
 
 import typer
 
-from joulefed.audit.auditor import audit_cluster
+from joulefed.audit.auditor import AuditReport, audit_cluster
 from joulefed.cli.connection import call_cluster, load_client_config
 from joulefed.cli.output import ConfigOption, JsonOption, print_json
+
+
+def describe_recomputation(report: AuditReport) -> str:
+    recomputed = "no version"
+    if report.recomputed_count:
+        recomputed = f"back to version {report.oldest_recomputed_version}"
+    return (
+        f"checked back to round {report.oldest_round_id}, and recomputed {recomputed}; "
+        f"versions with expired payloads or pruned weights: {report.skipped_count}"
+    )
 
 
 def run_command(
@@ -23,6 +33,8 @@ def run_command(
     else:
         for violation in report.violations:
             print(violation)
+        if report.skipped_count:
+            print(describe_recomputation(report))
         print(
             f"{report.round_count} rounds, {report.update_count} updates, {report.violation_count} violations"
         )

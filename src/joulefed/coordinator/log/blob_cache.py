@@ -6,7 +6,7 @@ from typing import Generic, TypeVar
 
 from joulefed.coordinator.log.formats import BlobReader
 from joulefed.runtime.tasks import BackgroundTasks
-from joulefed.storage.refs import BlobKind, BlobRef
+from joulefed.storage.refs import PAYLOAD_KINDS, BlobRef
 
 ValueT = TypeVar("ValueT")
 
@@ -23,7 +23,7 @@ def cache_blobs(read_blob: BlobReader) -> BlobReader:
         if (data := blobs.get(ref)) is None:
             data = await read_blob(ref)
             if (
-                ref.kind is not BlobKind.BATCH
+                ref.kind not in PAYLOAD_KINDS
                 and (cached_bytes := cached_bytes + len(data)) <= MAX_CACHED_BYTES
             ):
                 blobs[ref] = data

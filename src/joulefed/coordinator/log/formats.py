@@ -101,9 +101,10 @@ class StoredBatch(Row, frozen=True):
     receipt: Receipt
     gateway: int
     sensors: list[int]
-    batch: Batch | None  # None if it was staged: the blob with the receipt's digest holds it.
+    batch: Batch | None  # None if the payload holds it, or else the blob with the receipt's digest.
     farm: int = -1  # Unknown in a log of release 0.1.0.
     serial: str = ""  # Of the sender's certificate; unknown until release 0.2.0.
+    payload_index: int = -1  # Of `Payload.batches`.
 
     def get_inline_batch(self) -> Batch | None:
         """Release 0.1.0 stored a staged batch with empty sums."""
@@ -112,6 +113,12 @@ class StoredBatch(Row, frozen=True):
 
 class AcceptedBatch(StoredBatch, frozen=True):
     batch: Batch
+
+
+class Payload(Stored, frozen=True, kw_only=True):
+    """The batches of one commit."""
+
+    batches: tuple[Batch, ...]
 
 
 class RoundEnd(Row, frozen=True):
@@ -185,7 +192,7 @@ class PlanEntry(Row, frozen=True):
 class LogEntry(Stored, frozen=True, kw_only=True):
     """The fields that link segments and checkpoints into a partition's log."""
 
-    format_version: int = 3
+    format_version: int = 4
     round_id: int
     previous: BlobRef | None
 
@@ -199,6 +206,7 @@ class StoredSegment(LogEntry, frozen=True, kw_only=True):
     counts: Counts | None = None  # The round's totals after this segment, if it has a plan or batches.
     first_check_in_count: int = 0  # Earlier releases stored this increase instead of `counts`.
     batches: tuple[StoredBatch, ...] = ()
+    payload: BlobRef | None = None
     lost_sensors: tuple[int, ...] = ()
     gateways: tuple[GatewayEntry, ...] = ()
     forgotten_sensors: tuple[int, ...] = ()
@@ -227,7 +235,7 @@ class RetainedRound(Row, frozen=True):
     opened_at_s: float
     receipts: BlobRef | None
     checkpoint: BlobRef | None = None  # The first after the round's end. Release 0.2.0 recorded none.
-    registry: BlobRef | None = None  # After a split: a checkpoint with the sensor indexes of `receipts`.
+    registry: BlobRef | None = None  # After a split: a `Checkpoint` with the sensor indexes of `receipts`.
 
 
 class Checkpoint(LogEntry, frozen=True, kw_only=True):

@@ -6,7 +6,7 @@ Times that end in `at_s` are on the cluster clock (see `cluster_clock`).
 import math
 from collections.abc import Mapping
 from functools import cache
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
@@ -19,7 +19,7 @@ from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelSettings, RoundSettings
 from joulefed.protocol.training import TrainingState
 from joulefed.storage.metadata import EPOCH_KEY, Snapshot, parse_membership
-from joulefed.storage.refs import BlobRef
+from joulefed.storage.refs import LOG_TIERS, BlobKind, BlobRef
 
 ROUND_KEY = "round"
 CONTROL_KEY = "control"
@@ -173,11 +173,19 @@ class LogPosition(msgspec.Struct, frozen=True, array_like=True):
     round_id: int = 0  # The last round that the partition opened.
     counts: Counts = Counts()
     update_segment: BlobRef | None = None  # The round's last segment with updates.
-    retained_round_id: int = 0  # Log blobs of earlier rounds are deleted.
+    retained_round_id: int = 0  # The floor of the receipts, and so of every tier; see `Floors`.
     split_count: int = 0  # How many of `Control.former_partition_counts` the partition has split for.
 
     def is_split_due(self, control: Control) -> bool:
         return self.split_count < len(control.former_partition_counts)
+
+
+class Floors(NamedTuple):
+    """For each of `LOG_TIERS`: the blobs of earlier rounds are deleted. Each is at least the next."""
+
+    payloads: int = 0
+    decisions: int = 0
+    receipts: int = 0
 
 
 class Head(Stored, frozen=True, kw_only=True):
@@ -188,7 +196,15 @@ class Head(Stored, frozen=True, kw_only=True):
     forecast: PartitionForecast = msgspec.field(default_factory=PartitionForecast, name="outlook")
     sensor_count: int = 0
     gateway_count: int = 0
-    log_size_bytes: int = 0  # Of the retained rounds, at the last checkpoint.
+    log_size_bytes: int = 0  # Of the retained rounds.
+    # Until release 0.4.0, every tier had the floor in `position`.
+    payload_round_id: int = 0
+    decision_round_id: int = 0
+
+    def get_floors(self) -> Floors:
+        decision_round_id = max(self.decision_round_id, self.position.retained_round_id)
+        payload_round_id = max(self.payload_round_id, decision_round_id)
+        return Floors(payload_round_id, decision_round_id, self.position.retained_round_id)
 
 
 class View(Stored, frozen=True, kw_only=True):
@@ -217,6 +233,13 @@ class View(Stored, frozen=True, kw_only=True):
     def select_fence(self) -> Mapping[str, int]:
         """Return the revisions that a swap compares if it commits a decision that was made on this view."""
         return self.select_revisions(ROUND_KEY, CONTROL_KEY, EPOCH_KEY)
+
+    def is_expired(self, ref: BlobRef) -> bool:
+        """Return whether the replicas may have deleted `ref`. Any other blob that they lack is lost."""
+        for kinds, floor in zip(LOG_TIERS, self.heads[ref.partition].get_floors(), strict=True):
+            if ref.kind in kinds:
+                return ref.round_id < floor
+        return ref.kind is BlobKind.MODEL and ref.round_id < self.control.pruned_round_id
 
     def sum_counts(self) -> Counts:
         """Return the newest round's totals over all partitions."""

@@ -1,24 +1,11 @@
 """Reading a partition's log."""
 
-import asyncio
-from collections.abc import Callable, Container
-
-import msgspec
+from collections.abc import Callable
 
 from joulefed.coordinator.log.blob_cache import cache_blobs
-from joulefed.coordinator.log.formats import (
-    AcceptedBatch,
-    BlobReader,
-    Checkpoint,
-    LogEntry,
-    Segment,
-    StoredBatch,
-    StoredSegment,
-    convert_struct,
-)
+from joulefed.coordinator.log.formats import BlobReader, Checkpoint, LogEntry, StoredSegment
 from joulefed.coordinator.log.records import decode_stored
 from joulefed.coordinator.state.partition import Partition
-from joulefed.protocol.messages import Batch
 from joulefed.storage.refs import BlobKind, BlobRef
 
 
@@ -42,29 +29,10 @@ async def list_log(
     return refs[::-1]
 
 
-async def read_segment(read_blob: BlobReader, ref: BlobRef, farms: Container[int] | None = None) -> Segment:
-    """Return the segment with its staged batches. With `farms`, it omits the batches of other farms."""
-
-    async def read_batch(stored: StoredBatch) -> Batch:
-        batch_ref = BlobRef(ref.partition, BlobKind.BATCH, ref.round_id, stored.receipt.batch_digest.hex())
-        return msgspec.msgpack.decode(await read_blob(batch_ref), type=Batch)
-
-    segment = decode_stored(await read_blob(ref), StoredSegment)
-    selected = [item for item in segment.batches if farms is None or item.farm in farms]
-    staged = iter(
-        await asyncio.gather(*(read_batch(item) for item in selected if not item.get_inline_batch()))
-    )
-    batches = [
-        convert_struct(item, AcceptedBatch, batch=item.get_inline_batch() or next(staged))
-        for item in selected
-    ]
-    return convert_struct(segment, Segment, batches=tuple(batches))
-
-
 async def replay_log(read_blob: BlobReader, partition: Partition, newest: BlobRef | None) -> Partition:
     """Return the state at `newest`: `partition` advanced, or a new object if it lags behind a checkpoint.
 
-    Staged batches are not read: that would slow a standby's writes, for which the owner waits.
+    Payloads are not read: that would slow a standby's writes, for which the owner waits.
     """
     read_blob, applied = cache_blobs(read_blob), partition.position.newest
     for ref in await list_log(read_blob, newest, lambda ref: ref != applied):

@@ -9,7 +9,8 @@ from itertools import chain, starmap
 
 from joulefed.coordinator.log.blob_cache import cache_blobs
 from joulefed.coordinator.log.formats import AcceptedBatch, BlobReader, Segment
-from joulefed.coordinator.log.replay import list_log, read_segment
+from joulefed.coordinator.log.payloads import read_segment
+from joulefed.coordinator.log.replay import list_log
 from joulefed.coordinator.state.update_sizes import UpdateSizes
 from joulefed.errors import UnavailableError
 from joulefed.learning.aggregation import Accumulator

@@ -3,12 +3,15 @@
 import asyncio
 import math
 import time
+from collections.abc import Coroutine
 
 from msgspec.structs import replace
 
 from joulefed.config import ReplicaConfig
-from joulefed.coordinator.log.formats import Checkpoint, Segment
+from joulefed.coordinator.log.formats import Checkpoint, Segment, StoredSegment
+from joulefed.coordinator.log.payloads import choose_hedge_delay, separate_payload
 from joulefed.coordinator.log.records import (
+    Floors,
     Head,
     LogPosition,
     Stored,
@@ -17,14 +20,21 @@ from joulefed.coordinator.log.records import (
     get_head_key,
 )
 from joulefed.coordinator.log.staging import BatchStager
-from joulefed.coordinator.state.growth import build_split
+from joulefed.coordinator.state.growth import build_registry_copy, build_split
 from joulefed.coordinator.state.partition import Partition, advance_position
-from joulefed.coordinator.state.retention import choose_retained_round, compute_partition_quota
+from joulefed.coordinator.state.retention import (
+    Quotas,
+    choose_age_floor,
+    choose_floors,
+    compute_quotas,
+    measure_retained_bytes,
+)
 from joulefed.coordinator.worker.views import ViewTracker
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.runtime.limits import trim_heap
-from joulefed.runtime.tasks import BackgroundTasks
-from joulefed.storage.refs import BlobKind, BlobRef
+from joulefed.runtime.tasks import BackgroundTasks, gather_or_cancel
+from joulefed.storage.local_replica import compute_digest_async
+from joulefed.storage.refs import LOG_TIERS, BlobKind, BlobRef
 from joulefed.storage.replication import ReplicatedBlobStore
 
 # The head has a forecast, with which the leader and the other partitions plan. A commit swaps it before the
@@ -32,6 +42,7 @@ from joulefed.storage.replication import ReplicatedBlobStore
 REFRESH_DELAY_S = 1.0  # After a commit, on the cluster clock.
 REFRESH_INTERVAL_S = 3.0  # From then on, while the round is open.
 MIN_REFRESH_INTERVAL_S = 0.5  # In real seconds.
+QUOTA_CHECK_INTERVAL_S = 1.0  # Between checkpoints, when only payloads expire.
 
 
 class OwnershipLostError(Exception):
@@ -45,7 +56,8 @@ class ViewChangedError(Exception):
 class LogWriter:
     """Appends to the log of `partition`, whose head this worker last wrote at `head_revision`.
 
-    After an `UnavailableError` a swap may still land, so the writer must be discarded.
+    After an `UnavailableError` a swap may still land, so the writer must be discarded. A `DiskFullError`
+    precedes the swap.
     """
 
     def __init__(
@@ -63,6 +75,7 @@ class LogWriter:
         self._head_revision = head_revision
         self._writes = BackgroundTasks()
         self._is_head_outdated = True
+        self._quota_check_due_s = -math.inf
         self._log_size_bytes = tracker.view.heads[partition.index].log_size_bytes
         self.partition = partition
         self.stager = BatchStager(partition, blobs)
@@ -87,9 +100,9 @@ class LogWriter:
         if segment.is_empty:
             await self._advance_head(self.partition.position, view)
             return
-        ref = await self._write_blob(
-            BlobKind.SEGMENT, segment.round_id, self.stager.build_stored_segment(segment, view)
-        )
+        if time.monotonic() >= self._quota_check_due_s:
+            await self._expire_rounds(view, expires_all_tiers=False)
+        ref = await self._wait_for_write(self._store_segment(self.stager.build_stored_segment(segment, view)))
         await self._advance_head(advance_position(self.partition.position, segment, ref), view)
         self.partition.apply_segment(segment, ref)
         self._is_head_outdated = True
@@ -98,7 +111,9 @@ class LogWriter:
         trim_heap()  # Checkpoints are too large for the holes that planning has left (journal/memory.md).
         partition = self.partition
         if is_split := partition.position.is_split_due(view.control) and not partition.segment_count:
-            checkpoint = build_split(partition, view)
+            registry = build_registry_copy(partition)
+            registry_ref = await self._write_blob(BlobKind.RECEIPTS, registry.round_id, registry)
+            checkpoint = build_split(partition, view, registry_ref)
         else:
             checkpoint = await self._build_checkpoint(view)
         ref = await self._write_blob(BlobKind.CHECKPOINT, checkpoint.round_id, checkpoint)
@@ -109,26 +124,64 @@ class LogWriter:
         self._is_head_outdated = True
 
     async def _build_checkpoint(self, view: View) -> Checkpoint:
-        partition, config = self.partition, self._config
-        round_id, retained_round_id = partition.position.round_id, partition.position.retained_round_id
+        partition = self.partition
+        retained_round_id = await self._expire_rounds(view, expires_all_tiers=True)
         receipts = None
         if partition.receipts:
+            round_id = partition.position.round_id
             receipts = await self._write_blob(BlobKind.RECEIPTS, round_id, partition.build_receipts())
-        round_sizes = self._blobs.get_round_sizes()
-        # A new partition needs its parent's log until it has split.
-        if not any(head.position.is_split_due(view.control) for head in view.heads):
-            retained_round_id = choose_retained_round(
-                partition,
-                round_sizes,
-                retention_s=config.retention_s,
-                quota_bytes=compute_partition_quota(view.heads, partition.index, config.segment_quota_bytes),
-            )
-        self._log_size_bytes = sum(size for key, size in round_sizes.items() if key >= retained_round_id)
         return partition.build_checkpoint(receipts, retained_round_id)
 
+    async def _expire_rounds(self, view: View, expires_all_tiers: bool) -> int:
+        """Commit the floors of the payloads and decisions, and return that of the receipts for a checkpoint.
+
+        Each replica deletes blobs only after it has read their floor from the head. This precedes the next
+        write, which may need the space.
+        """
+        partition = self.partition
+        self._quota_check_due_s = time.monotonic() + QUOTA_CHECK_INTERVAL_S
+        floors = committed = self._tracker.view.heads[partition.index].get_floors()
+        sizes = list(map(self._blobs.get_round_sizes, LOG_TIERS))
+        # A new partition needs its parent's log until it has split.
+        if not any(head.position.is_split_due(view.control) for head in view.heads):
+            own_bytes = measure_retained_bytes(floors, sizes)
+            spaces = self._blobs.get_disk_spaces()
+            quotas = compute_quotas(
+                view.heads, partition.index, own_bytes, self._config.segment_quota_bytes, spaces
+            )
+            if expires_all_tiers:
+                age_floor = choose_age_floor(partition, self._config.retention_s)
+                floors = Floors._make(max(floor, age_floor) for floor in floors)
+            else:
+                quotas = Quotas(quotas.payloads)
+            floors = choose_floors(partition, floors, sizes, quotas)
+        self._log_size_bytes = measure_retained_bytes(floors, sizes)
+        if (floors.payloads, floors.decisions) != (committed.payloads, committed.decisions):
+            await self._advance_head(partition.position, view, floors=floors)
+        return floors.receipts
+
+    async def _store_segment(self, segment: StoredSegment) -> BlobRef:
+        """Write the segment and its payload to a majority, both at once."""
+        writes = []
+        segment, payload = separate_payload(segment)
+        if payload is not None:
+            data = encode_stored(payload)
+            digest = await compute_digest_async(data)
+            ref = BlobRef(self.partition.index, BlobKind.PAYLOAD, segment.round_id, digest)
+            segment = replace(segment, payload=ref)
+            delay_s = choose_hedge_delay(len(data))
+            writes.append(self._blobs.write_to_majority(ref.kind, ref.round_id, data, delay_s, digest))
+        writes.append(
+            self._blobs.write_to_majority(BlobKind.SEGMENT, segment.round_id, encode_stored(segment))
+        )
+        return (await gather_or_cancel(*writes))[-1]
+
     async def _write_blob(self, kind: BlobKind, round_id: int, value: Stored) -> BlobRef:
+        return await self._wait_for_write(self._blobs.write_to_majority(kind, round_id, encode_stored(value)))
+
+    async def _wait_for_write(self, operation: Coroutine[None, None, BlobRef]) -> BlobRef:
         """A slow write is not a stuck partition: a successor would wait for the same disks."""
-        write = self._writes.start_task(self._blobs.write_to_majority(kind, round_id, encode_stored(value)))
+        write = self._writes.start_task(operation)
         while True:
             await asyncio.wait([write], timeout=self._config.failover_timeout_s)
             if write.done():
@@ -136,9 +189,14 @@ class LogWriter:
             await self.refresh_head()
 
     async def _advance_head(
-        self, position: LogPosition, view: View | None, split: Partition | None = None
+        self,
+        position: LogPosition,
+        view: View | None,
+        split: Partition | None = None,
+        floors: Floors | None = None,
     ) -> None:
         partition = split or self.partition
+        floors = floors or self._tracker.view.heads[partition.index].get_floors()
         head = Head(
             owner=self._config.name,
             position=position,
@@ -146,6 +204,8 @@ class LogWriter:
             sensor_count=partition.registry.sensor_count,
             gateway_count=partition.registry.gateway_count,
             log_size_bytes=self._log_size_bytes,
+            payload_round_id=floors.payloads,
+            decision_round_id=floors.decisions,
         )
         expected = {self._key: self._head_revision}
         if view is not None:

@@ -36,6 +36,7 @@ from joulefed.planner.types import Indexes
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.membership import MAX_PARTITION_COUNT, Membership, check_addresses
 from joulefed.storage.metadata import MEMBERS_KEY
+from joulefed.storage.refs import BlobRef
 
 
 def choose_grown_count(membership: Membership, min_count: int) -> int:
@@ -71,7 +72,16 @@ def build_grown_values(view: View, membership: Membership) -> dict[str, msgspec.
     return values
 
 
-def build_split(partition: Partition, view: View) -> Checkpoint:
+def build_registry_copy(partition: Partition) -> Checkpoint:
+    """Return the sensors' indexes before a split. They are stored as receipts, and so expire with them."""
+    position = partition.position
+    registry = msgspec.msgpack.encode(partition.registry)
+    return Checkpoint(
+        round_id=position.round_id, previous=None, position=position, retained_rounds={}, registry=registry
+    ).compress_state()
+
+
+def build_split(partition: Partition, view: View, registry_copy: BlobRef) -> Checkpoint:
     """Return the checkpoint with only the own farms of `partition`. Its newest entry is a checkpoint too."""
     old, new, position = partition.registry, Registry(), partition.position
     farms: list[int] = []
@@ -103,7 +113,7 @@ def build_split(partition: Partition, view: View) -> Checkpoint:
     is_new = partition.index >= former_counts[position.split_count]
     rounds = {
         round_id: replace(
-            item, checkpoint=None if is_new else item.checkpoint, registry=item.registry or position.newest
+            item, checkpoint=None if is_new else item.checkpoint, registry=item.registry or registry_copy
         )
         for round_id, item in partition.retained_rounds.items()
     }

@@ -30,10 +30,12 @@ from joulefed.coordinator.state.partition import Partition
 from joulefed.coordinator.state.scheduling import Action, CommitPacer, OwnerState, QueueLoad, Wait
 from joulefed.coordinator.state.segments import build_registration, propose_segment
 from joulefed.coordinator.worker.queueing import (
+    MAX_WAIT_FOR_CHECK_INS_S,
     CompactRequest,
     EncodedReport,
     QueuedRequest,
     RequestQueue,
+    build_overload_reply,
     expand_request,
 )
 from joulefed.coordinator.worker.views import ViewTracker
@@ -44,6 +46,7 @@ from joulefed.protocol.messages import Batch, Decisions, Reply, Retry
 from joulefed.protocol.outcomes import RetryCause, RoundPhase
 from joulefed.runtime.threads import COMPUTATION_THREAD_COUNT, run_computation
 from joulefed.runtime.timeouts import wait_for_event
+from joulefed.storage.blobs import DiskFullError
 
 # The caller routes such a request again.
 RELEASED_REPLY = Retry(RetryCause.NOT_OWNER, 0.1)
@@ -247,6 +250,9 @@ class PartitionOwner:
             )
             with proposal as (segment, replies):
                 await self.log.commit_segment(segment, view)
+        except DiskFullError as refusal:
+            self._defer_batches(taken, refusal)
+            return
         except BaseException:
             self._queue.restore_requests(taken)
             raise
@@ -260,6 +266,14 @@ class PartitionOwner:
         decoders = {id(taken[index].request): check.decoder for index, check in checks.items()}
         self._update_summer([(accepted, decoders.get(id(accepted.batch))) for accepted in segment.batches])
         self._metrics.commit_duration.observe(time.monotonic() - started_at_s)
+
+    def _defer_batches(self, taken: list[QueuedRequest], error: DiskFullError) -> None:
+        """Their gateways retry, while older payloads expire. A successor would find the same disks."""
+        structlog.get_logger().warning("batches_deferred", cause=str(error))
+        for queued in taken:
+            if queued.update_count:
+                queued.send_reply(build_overload_reply(MAX_WAIT_FOR_CHECK_INS_S))
+        self._queue.restore_requests([queued for queued in taken if not queued.update_count])
 
     async def _check_batches(self, taken: Sequence[QueuedRequest], view: View) -> dict[int, BatchCheck]:
         """Validate the batches that need it, large ones in threads. The keys are indexes of `taken`."""

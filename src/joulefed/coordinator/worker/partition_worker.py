@@ -38,6 +38,7 @@ from joulefed.coordinator.state.takeover import (
     UNREACHABLE_FACTOR,
     TakeoverPolicy,
 )
+from joulefed.coordinator.worker.expiry import apply_floors
 from joulefed.coordinator.worker.leader import Leader
 from joulefed.coordinator.worker.owner import PartitionOwner
 from joulefed.coordinator.worker.quality_monitor import QualityMonitor
@@ -61,7 +62,7 @@ from joulefed.runtime.http import send_http_request
 from joulefed.runtime.tasks import wait_for_first
 from joulefed.runtime.timeouts import limit_wait
 from joulefed.storage.metadata import MEMBERS_KEY
-from joulefed.storage.refs import LOG_KINDS, BlobKind
+from joulefed.storage.refs import BlobKind
 from joulefed.storage.replication import ReplicatedBlobStore
 
 CLAIM_ATTEMPT_COUNT = 5
@@ -137,9 +138,7 @@ class Worker:
         while True:
             view = self.tracker.view
             try:
-                await self.blobs.set_retention_floor(
-                    LOG_KINDS, view.heads[self.index].position.retained_round_id
-                )
+                await apply_floors(self.blobs, view.heads[self.index])
                 await self.blobs.set_retention_floor([BlobKind.MODEL], view.control.pruned_round_id)
             except UnavailableError as error:
                 logger.warning("retention_delayed", cause=str(error))

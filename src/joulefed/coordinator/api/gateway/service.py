@@ -250,10 +250,7 @@ class GatewayService:
             return Expired()
         receipts = await self._receipts.get_value(ref) if ref else {}
         if receipts and retained and retained.registry:
-            if (
-                retained.registry.round_id
-                < view.heads[retained.registry.partition].position.retained_round_id
-            ):
+            if view.is_expired(retained.registry):
                 return Expired()  # After two splits, it may have been in a third partition.
             registry = await self._registries.get_value(retained.registry)
         sensors = find_member_indexes(registry, sender.farm_id, batch)

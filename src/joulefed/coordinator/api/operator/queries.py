@@ -215,12 +215,13 @@ class Queries:
 
     async def get_partition_ledger(self, query: operator.LedgerQuery) -> bytes:
         partition = self._worker.get_owned_partition()
+        floors = self._tracker.view.heads[partition.index].get_floors()
         if partition.spec is not None and partition.spec.round_id <= query.round_id:
             if partition.is_round_active:
                 raise UnavailableError(f"partition {partition.index} has yet to end round {query.round_id}")
             # The round ended moments ago. Without `previous`, this is no entry of the log, and may change.
             checkpoint = replace(partition.build_checkpoint(None, 0), previous=None)
-        elif ref := find_round_checkpoint(partition, query.round_id):
+        elif ref := find_round_checkpoint(partition, query.round_id, floors.decisions):
             checkpoint = decode_stored(await self._read_blob(ref), Checkpoint)
         else:
             return b""
