@@ -39,7 +39,6 @@ from joulefed.coordinator.worker.queueing import (
     expand_request,
 )
 from joulefed.coordinator.worker.views import ViewTracker
-from joulefed.planner.types import RoundSpec
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.messages import Batch, Decisions, Reply, Retry
@@ -189,7 +188,7 @@ class PartitionOwner:
             case Action.CHECKPOINT:
                 await self.log.commit_checkpoint(view)
             case Action.OPEN_ROUND:
-                spec = RoundSpec(entry.round_id, entry.opened_at_s, entry.quorum, entry.settings)
+                spec = entry.build_spec()
                 await self.log.commit_segment(replace(segment, round_id=entry.round_id, opened=spec), view)
             case Action.COMMIT_REQUESTS:
                 await self._commit_requests(view, now_s)
