@@ -12,10 +12,12 @@ is_supported() {
     [[ "$("$1" --help 2>/dev/null)" =~ mosquitto\ version\ 2\. ]]
 }
 
-link_from_path() {
+# A link would not do: another checkout's wrapper finds its program from the path by which it was called.
+wrap_from_path() {
     local executable
-    executable=$(PATH="$PATH:/usr/sbin" command -v mosquitto) && is_supported "$executable" &&
-        ln -s "$executable" "$target"
+    executable=$(PATH="$PATH:/usr/sbin" command -v mosquitto) && [[ $executable == /* ]] || return 1
+    printf '#!/usr/bin/env bash\nexec %q "$@"\n' "$executable" >"$target"
+    chmod +x "$target" && is_supported "$target" || { rm -f "$target" && false; }
 }
 
 install_from_debian() (
@@ -49,7 +51,7 @@ is_supported "$target" && exit 0
 rm -rf "$target" "$prefix"
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
-if ! { link_from_path || install_from_debian || install_from_conda_forge; } >"$work_directory/log" 2>&1; then
+if ! { wrap_from_path || install_from_debian || install_from_conda_forge; } >"$work_directory/log" 2>&1; then
     cat "$work_directory/log" >&2
     echo "error: Mosquitto 2 is not on PATH, and neither apt-get nor micromamba could install it" >&2
     exit 1

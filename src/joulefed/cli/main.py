@@ -16,6 +16,7 @@ import typer
 
 from joulefed import __version__
 from joulefed.cli import commands
+from joulefed.cli.init_process import fork_if_init
 from joulefed.errors import InputError, JoulefedError
 
 MAX_MESSAGE_LENGTH = 2000
@@ -89,6 +90,7 @@ def _exit_with_error(message: str, exit_code: int) -> NoReturn:
 
 
 def main() -> None:
+    fork_if_init()
     # joulefed scales by processes; a BLAS thread pool in each would oversubscribe the cores.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     if isinstance(sys.stdout, io.TextIOWrapper):

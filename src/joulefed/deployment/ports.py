@@ -8,6 +8,7 @@ from pathlib import Path
 
 from joulefed.errors import JoulefedError
 from joulefed.protocol.membership import MAX_PARTITION_COUNT
+from joulefed.runtime.listeners import bind_tcp_socket
 
 EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 FIRST_PORT = 6000
@@ -47,4 +48,4 @@ def read_ephemeral_ports() -> range:
 
 def check_port_is_free(host: str, port: int) -> None:
     """Raise OSError unless a server could listen on `host` and `port`."""
-    socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET).close()
+    bind_tcp_socket((host, port)).close()

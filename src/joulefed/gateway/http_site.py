@@ -2,13 +2,14 @@
 
 import ipaddress
 from collections.abc import AsyncIterator, Mapping
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, closing
 
 import structlog
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from joulefed.errors import JoulefedError
+from joulefed.runtime.listeners import start_tcp_server
 
 logger = structlog.get_logger()
 
@@ -31,13 +32,15 @@ async def serve_routes(
     await runner.setup()
     try:
         try:
-            await web.TCPSite(runner, host, port).start()
+            assert runner.server is not None
+            server = await start_tcp_server(runner.server, host, port or 0)
         except OSError as error:
             raise JoulefedError(
                 f"cannot listen on {name}_host={host!r}, {name}_port={port}: {error}"
             ) from error
-        logger.info(f"serving_{name}", host=host, port=runner.addresses[0][1])
-        yield
+        logger.info(f"serving_{name}", host=host, port=server.sockets[0].getsockname()[1])
+        with closing(server):
+            yield
     finally:
         await runner.cleanup()
 

@@ -12,8 +12,10 @@ TLS checks the dates only at the handshake. Here a connection also ends when the
 """
 
 import asyncio
+import errno
 import math
 import os
+import socket
 import ssl
 from collections import deque
 from collections.abc import Callable
@@ -22,6 +24,7 @@ from datetime import UTC, datetime
 from typing import cast
 
 from joulefed.runtime.frames import FrameProtocol
+from joulefed.runtime.limits import descriptor_guard
 
 RECORD_BYTES = 2**14  # The largest plaintext of a TLS record. A read returns at most one record.
 MAX_RECORDS_PER_READ = 16
@@ -43,13 +46,26 @@ class TlsAcceptor(asyncio.Protocol):
     ) -> None:
         self._context = context
         self._create_protocol = create_protocol
-        self._handshake_timeout_s = handshake_timeout_s
+        self.handshake_timeout_s = handshake_timeout_s
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        with suppress(OSError), transport.get_extra_info("socket").dup() as duplicate:
-            connection = self._context.wrap_socket(duplicate, server_side=True, do_handshake_on_connect=False)
-            TlsTransport(connection, self._create_protocol, self._handshake_timeout_s)
+        try:
+            duplicate = transport.get_extra_info("socket").dup()
+        except OSError as error:
+            if error.errno in (errno.EMFILE, errno.ENFILE):
+                descriptor_guard.record_refusal()
+        else:
+            if descriptor_guard.admit_descriptor(duplicate.fileno()):
+                self.serve_socket(duplicate)
+            else:
+                duplicate.close()
         cast(asyncio.Transport, transport).abort()
+
+    def serve_socket(self, connection: socket.socket) -> None:
+        """Take ownership of `connection`, and start its handshake."""
+        with suppress(OSError), connection:
+            wrapped = self._context.wrap_socket(connection, server_side=True, do_handshake_on_connect=False)
+            TlsTransport(wrapped, self._create_protocol, self.handshake_timeout_s)
 
 
 class TlsTransport(asyncio.Transport):

@@ -8,6 +8,7 @@ import sys
 
 PR_SET_PDEATHSIG = 1
 PR_SET_TIMERSLACK = 29
+PR_GET_CHILD_SUBREAPER = 37
 STOP_TIMEOUT_S = 3.0
 _prctl = ctypes.CDLL(None).prctl if sys.platform == "linux" else None
 
@@ -22,6 +23,14 @@ def set_timer_slack(slack_s: float) -> None:
     """Let Linux end each sleep of the calling process up to `slack_s` late. The setting survives `exec`."""
     if _prctl is not None:
         _prctl(PR_SET_TIMERSLACK, ctypes.c_ulong(round(slack_s * 1e9)))
+
+
+def is_child_subreaper() -> bool:
+    """Return whether this process adopts its orphaned descendants, as PID 1 does."""
+    flag = ctypes.c_int(0)
+    if _prctl is not None:
+        _prctl(PR_GET_CHILD_SUBREAPER, ctypes.byref(flag))
+    return bool(flag.value)
 
 
 async def stop_process(process: asyncio.subprocess.Process) -> None:

@@ -15,12 +15,13 @@ from joulefed.errors import JoulefedError
 from joulefed.membership_cache import MembershipCache
 from joulefed.protocol.streams import HANDSHAKE_TIMEOUT_S
 from joulefed.runtime.fsync import sync_file_system
+from joulefed.runtime.listeners import start_tcp_server
 from joulefed.runtime.tasks import wait_for_first
-from joulefed.runtime.tls_server import TlsAcceptor
 from joulefed.storage.factory import uses_etcd
 from joulefed.storage.pilot_marker import ClockGapDetector
 from joulefed.supervisor.directory_lock import lock_data_directory
 from joulefed.supervisor.etcd.member import EtcdMember
+from joulefed.supervisor.liveness import LivenessAcceptor
 from joulefed.supervisor.members.changes import MemberChanges
 from joulefed.supervisor.members.conversion import (
     convert_to_etcd,
@@ -88,8 +89,8 @@ async def _serve_api(driver: GateDriver) -> AsyncIterator[MemberChanges]:
     context, create_handler = create_server_context(driver.config.tls), runner.server
     assert create_handler is not None
     try:
-        server = await asyncio.get_running_loop().create_server(
-            lambda: TlsAcceptor(context, lambda _: create_handler(), HANDSHAKE_TIMEOUT_S), host, port
+        server = await start_tcp_server(
+            lambda: LivenessAcceptor(context, lambda _: create_handler(), HANDSHAKE_TIMEOUT_S), host, port
         )
     except OSError as error:
         await driver.close()

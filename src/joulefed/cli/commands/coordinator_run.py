@@ -7,6 +7,7 @@ import typer
 
 from joulefed.cli.output import ConfigOption
 from joulefed.config import ReplicaConfig, load_config
+from joulefed.runtime.limits import apply_daemon_limits
 from joulefed.runtime.logs import configure_logging
 from joulefed.supervisor.replica import run_supervisor
 
@@ -20,4 +21,5 @@ def run_command(
     """Run one replica: its start gate, metadata store and partition workers."""
     config = load_config(config_path, ReplicaConfig)
     configure_logging(replica=config.name)
+    apply_daemon_limits()
     asyncio.run(run_supervisor(config, config_path.absolute(), stop_on_stdin_close))

@@ -19,7 +19,7 @@ from joulefed.gateway.daemon import Gateway
 from joulefed.gateway.forecast.server import ForecastServer
 from joulefed.gateway.http_site import serve_routes
 from joulefed.protocol.membership import MAX_PORT
-from joulefed.runtime.limits import limit_malloc_arenas, raise_open_file_limit
+from joulefed.runtime.limits import apply_daemon_limits, limit_malloc_arenas
 from joulefed.runtime.logs import configure_logging
 
 
@@ -35,7 +35,7 @@ def run_command(
     if forecast_port is not None:
         config = replace(config, forecast_port=forecast_port)
     configure_logging(farm_id=config.farm_id, gateway_id=config.gateway_id)
-    raise_open_file_limit()
+    apply_daemon_limits()
     limit_malloc_arenas()
     run_until_signal(_run_gateway(config))
 

@@ -35,6 +35,7 @@ from joulefed.protocol.messages import Rejected, Retry
 from joulefed.protocol.operator import GatewayGenerations
 from joulefed.protocol.outcomes import ErrorCode
 from joulefed.protocol.streams import HANDSHAKE_TIMEOUT_S, PEER_PROTOCOL_NAME
+from joulefed.runtime.listeners import start_tcp_server
 from joulefed.runtime.tls_server import TlsAcceptor, TlsTransport
 from joulefed.storage.metadata import MEMBERS_KEY
 from joulefed.tls import VERIFY_NO_CHECK_TIME, create_server_context, has_expired
@@ -81,7 +82,7 @@ class Server:
         context = create_server_context(config.tls, [*STREAM_ROLES, "http/1.1"])
         context.verify_flags |= VERIFY_NO_CHECK_TIME
         with translate_errors(OSError, f"cannot listen on {host}:{port}", JoulefedError):
-            await asyncio.get_running_loop().create_server(
+            await start_tcp_server(
                 partial(TlsAcceptor, context, create_protocol, HANDSHAKE_TIMEOUT_S),
                 host,
                 port,

@@ -15,6 +15,7 @@ from joulefed.gateway.coap.deduplication import deduplicate_by_content
 from joulefed.gateway.coap.options import limit_option_bytes
 from joulefed.gateway.coap.tcp_server import BoundedTcpServer
 from joulefed.gateway.config import Transport, format_coap_uri
+from joulefed.runtime.listeners import bind_tcp_socket
 
 # Linux's default holds about 250 datagrams, fewer than a large farm sends at once. net.core.rmem_max caps it.
 RECEIVE_BUFFER_BYTES = 2**21
@@ -40,7 +41,7 @@ async def open_listener(site: object, transport: Transport, host: str, port: int
 
 
 async def _bind_tcp_context(site: object, family: int, address: tuple[Any, ...]) -> tuple[Context, int]:
-    listener = socket.create_server(address, family=family)
+    listener = bind_tcp_socket(address)
     # Accepted sockets inherit both options. Keepalive closes the connections of sensors that lost power.
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
     listener.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)

@@ -8,6 +8,8 @@ from aiocoap.optiontypes import UintOption
 from aiocoap.tokenmanager import TokenManager
 from aiocoap.transports.tcp import TcpConnection, TCPServer, _extract_message_size
 
+from joulefed.runtime.limits import descriptor_guard
+
 READ_BYTES = 2**13  # Per read, beyond the current message. A message can be as short as 2 bytes.
 MAX_PARTIAL_BYTES = 32 * 2**20  # Of all connections' incomplete messages.
 MAX_UNANSWERED_COUNT = 4096  # Of all connections' requests.
@@ -35,9 +37,7 @@ class BoundedTcpServer(TCPServer):  # type: ignore[misc]
                 self._close_connection(next(iter(self._partial_bytes)))
 
     def _create_connection(self) -> "_Connection":
-        connection = _Connection(self, self.log, asyncio.get_running_loop(), is_server=True)
-        self._pool.add(connection)
-        return connection
+        return _Connection(self, self.log, asyncio.get_running_loop(), is_server=True)
 
     def _close_connection(self, connection: TcpConnection) -> None:
         self._evict_from_pool(connection)
@@ -59,6 +59,12 @@ class BoundedTcpServer(TCPServer):  # type: ignore[misc]
 
 
 class _Connection(TcpConnection, asyncio.BufferedProtocol):  # type: ignore[misc]
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self._ctx._pool.add(self)  # A shutdown fails on a connection that has no transport yet.
+        if not descriptor_guard.admit_descriptor(transport.get_extra_info("socket").fileno()):
+            self._ctx._close_connection(self)
+
     def _send_initial_csm(self) -> None:
         """Announce no BERT, whose blocks libcoap truncates under OSCORE. Larger messages stay valid."""
         settings = Message(code=Code.CSM)

@@ -2,6 +2,7 @@
 
 import math
 import os
+import re
 import socket
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -17,6 +18,7 @@ ELECTION_TIMEOUT_MS = 700
 HEARTBEAT_INTERVAL_MS = ELECTION_TIMEOUT_MS // 5  # The longest that etcd accepts.
 # More threads than its load needs make etcd spend CPU on waking them (journal/scaling.md).
 PARTITIONS_PER_THREAD = 16
+_CONFIGURING_VARIABLE = re.compile("ETCD_.*|.*_PROXY", re.IGNORECASE)
 
 
 def get_etcd_directory(config: ReplicaConfig) -> Path:
@@ -94,12 +96,12 @@ def build_isolated_command(
 def build_environment(config: ReplicaConfig) -> dict[str, str]:
     """Return this process's environment, with a thread limit and without the variables that configure etcd.
 
-    That includes `HTTPS_PROXY`, through which etcd would connect to its peers.
+    That includes every proxy: before Go 1.16, `http_proxy` also applies to the peers' https URLs.
     """
     inherited = {
         name: value
         for name, value in os.environ.items()
-        if not name.upper().startswith(("ETCD_", "HTTPS_PROXY")) or name == "ETCD_UNSUPPORTED_ARCH"
+        if name == "ETCD_UNSUPPORTED_ARCH" or not _CONFIGURING_VARIABLE.fullmatch(name)
     }
     return {**inherited, "GOMAXPROCS": str(math.ceil(config.partition_count / PARTITIONS_PER_THREAD))}
 

@@ -12,7 +12,6 @@ import re
 import secrets
 import selectors
 import shutil
-import socket
 import subprocess
 import tempfile
 import zlib
@@ -27,6 +26,7 @@ from msgspec.structs import replace
 from joulefed.config import ReplicaAddress, ReplicaConfig
 from joulefed.errors import UnavailableError
 from joulefed.runtime.fsync import replace_file, sync_path
+from joulefed.runtime.listeners import bind_tcp_socket
 from joulefed.supervisor.etcd.command import (
     build_environment,
     build_isolated_command,
@@ -191,9 +191,7 @@ class EtcdData:
         create_client_context(self._config.tls)
         host = resolve_bind_address(self._config)
         for port in (self._config.address.port + 1, self._config.address.port + 2):
-            socket.create_server(
-                (host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET
-            ).close()
+            bind_tcp_socket((host, port)).close()
         directory = self._config.data_directory / "etcd-check"
         try:
             trial_data = EtcdData(replace(self._config, data_directory=directory))

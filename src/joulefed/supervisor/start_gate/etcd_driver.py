@@ -42,6 +42,7 @@ from joulefed.supervisor.etcd.admin import (
     find_version_mismatch,
     read_etcd_cluster,
 )
+from joulefed.supervisor.etcd.alarms import clear_alarms
 from joulefed.supervisor.etcd.comparison import compare_members, may_copy_database, read_at_barrier
 from joulefed.supervisor.etcd.data import UnknownPositionError
 from joulefed.supervisor.etcd.leadership import watch_leader
@@ -80,6 +81,7 @@ UNREADABLE_AFTER_S = 10.0
 MAX_UNKNOWN_COUNT = 3  # Consecutive inspections without a result after which rule 1 rebuilds the member.
 MEMBERSHIP_TIMEOUT_S = 30.0
 DEFRAGMENT_INTERVAL_S = 60.0
+ALARM_POLL_INTERVAL_S = 4.0
 COMPARISON_INTERVAL_S = 2.0
 MAX_STOP_DELAY_S = 15.0
 VOUCH_POLL_TIMEOUT_S = 1.0  # Within the timeout of the request that vouches.
@@ -103,6 +105,7 @@ class EtcdGateDriver(GateDriver):
         self.revoked_serials = member.read_revoked_serials()  # Until etcd has a quorum.
         self._failed_grant_count = self._unknown_count = self._join_timeout_count = 0
         self._transfer: TransferMonitor | None = None  # During a rebuild.
+        self._alarm_error = ""
         self._inspected_at_s = 0.0
         self._failing_since_s = math.inf
         self._inspected_disk = Disk()
@@ -174,7 +177,10 @@ class EtcdGateDriver(GateDriver):
         return self.membership.revoked_serials - self._member.refused_serials
 
     def build_status(self) -> GateStatus:
-        return replace(super().build_status(), disk=self._inspected_disk)
+        status = replace(super().build_status(), disk=self._inspected_disk)
+        if self._alarm_error and self.state.phase in gate.RUNNING_PHASES:
+            return replace(status, detail=self._alarm_error, etcd_error=self._alarm_error)
+        return status
 
     async def find_vouch_objection(self) -> str | None:
         async with GateClient(self.config.tls, VOUCH_POLL_TIMEOUT_S) as client:
@@ -419,6 +425,7 @@ class EtcdGateDriver(GateDriver):
             self._member.wait_for_exit(),
             self._watch_peers(),
             self._watch_database(),
+            self._clear_alarms(),
             *(activity() for activity in activities),
         )
 
@@ -439,6 +446,16 @@ class EtcdGateDriver(GateDriver):
             with contextlib.suppress(UnavailableError):
                 if await self._detect_corruption():
                     return Signal.RESTART_NEEDED
+
+    async def _clear_alarms(self) -> NoReturn:
+        """It also runs before the replica serves, because a catch-up needs a write."""
+        while True:
+            await asyncio.sleep(ALARM_POLL_INTERVAL_S)
+            with contextlib.suppress(UnavailableError):
+                error = await clear_alarms(self._admin.own_store)
+                if error and not self._alarm_error:
+                    logger.error("etcd_alarm", error=error)
+                self._alarm_error = error
 
     async def _compare_members(self) -> set[str]:
         return await compare_members(self.config.name, self._get_stores([self.config.address, *self.peers]))

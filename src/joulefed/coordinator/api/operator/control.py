@@ -36,10 +36,16 @@ from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.identity import Identity
 from joulefed.protocol.operator import ClusterStatus
 from joulefed.protocol.settings import RoundSettings, check_cluster_policy
+from joulefed.runtime.listeners import start_tcp_server
 from joulefed.storage.metadata import MEMBERS_KEY
 from joulefed.storage.refs import BlobKind
 
 PORT_PROBE_S = 20.0
+
+
+class _ClosingProtocol(asyncio.Protocol):
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        transport.close()
 
 
 class Controls:
@@ -196,7 +202,7 @@ class Controls:
             if earlier := self._worker.port_probes.get(port):
                 earlier.close()
             with translate_errors(OSError, f"{config.name} cannot listen on port {port}"):
-                server = await asyncio.start_server(lambda _, writer: writer.close(), config.bind_host, port)
+                server = await start_tcp_server(_ClosingProtocol, config.bind_host, port)
             self._worker.port_probes[port] = server
             loop.call_later(PORT_PROBE_S, server.close)
         return operator.Parameters()

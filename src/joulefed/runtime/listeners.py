@@ -1,0 +1,31 @@
+"""TCP listeners. The host `::` accepts IPv4 too, which Python's servers otherwise turn off."""
+
+import asyncio
+import ipaddress
+import socket
+from collections.abc import Callable
+from typing import Any
+
+
+def bind_tcp_socket(address: tuple[Any, ...]) -> socket.socket:
+    """Return a socket that listens on `address`: a host, a port and, for IPv6, an optional flow and scope."""
+    host = address[0]
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    return socket.create_server(address, family=family, dualstack_ipv6=_is_dual_stack(host))
+
+
+async def start_tcp_server(
+    create_protocol: Callable[[], asyncio.BaseProtocol], host: str, port: int, backlog: int = 128
+) -> asyncio.Server:
+    """Listen on every address of `host`."""
+    loop = asyncio.get_running_loop()
+    if _is_dual_stack(host):
+        return await loop.create_server(create_protocol, sock=bind_tcp_socket((host, port)), backlog=backlog)
+    return await loop.create_server(create_protocol, host, port, backlog=backlog)
+
+
+def _is_dual_stack(host: str) -> bool:
+    try:
+        return ipaddress.IPv6Address(host).is_unspecified and socket.has_dualstack_ipv6()
+    except ValueError:
+        return False
