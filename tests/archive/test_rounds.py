@@ -66,6 +66,16 @@ def cut_power(ledger):
     ledger.reports.measured_at_s[NORTH] = -5 * 86400
 
 
+def restore_power_before_the_deadline(ledger):
+    ledger.jobs.phase[NORTH], ledger.reports.reason[NORTH] = JobPhase.NONE, DecisionReason.DEADLINE
+    ledger.reports.woke_at_s[NORTH] = 565.0
+
+
+def restore_backhaul_before_the_deadline(ledger):
+    ledger.jobs.phase[NORTH], ledger.reports.reason[NORTH] = JobPhase.NONE, DecisionReason.DEADLINE
+    ledger.reports.report_delay_s[NORTH] = 545.0
+
+
 def drain_batteries(ledger):
     ledger.jobs.phase[NORTH], ledger.reports.reason[NORTH] = JobPhase.NONE, DecisionReason.LOW_ENERGY
     ledger.reports.decided_round_id[NORTH[5:]] = 6  # These have browned out.
@@ -121,6 +131,8 @@ def lose_jobs(ledger):
     ("add_fault", "expected_limit"),
     [
         (cut_power, "silent"),
+        (restore_power_before_the_deadline, "silent"),
+        (restore_backhaul_before_the_deadline, "backhaul"),
         (drain_batteries, "energy"),
         (drain_batteries_after_their_reports, "energy"),
         (move_load_to_other_farms, "capacity"),

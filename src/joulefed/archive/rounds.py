@@ -52,7 +52,6 @@ _REASON_LIMITS = {
     DecisionReason.LAST_RESORT: RoundLimit.ENERGY,
     DecisionReason.NO_CAPACITY: RoundLimit.CAPACITY,
     DecisionReason.NO_LINK: RoundLimit.AIRTIME,
-    DecisionReason.DEADLINE: RoundLimit.TRAINING,
     DecisionReason.NO_LABELS: RoundLimit.LABELS,
     DecisionReason.QUARANTINED: RoundLimit.EXCLUDED,
     DecisionReason.STALE_REPORT: RoundLimit.EXCLUDED,
@@ -302,6 +301,12 @@ def _count_limits(facts: RoundFacts, due_s: float) -> Floats:
     is_drained = (2 * low_counts > facts.sum_over_farms(rows["has_checked_in"]))[gateways]
     delay_limit, is_delayed = _find_delayed_gateways(facts, is_overdue, due_s)
     is_held_up = is_delayed[gateways] & ~(is_accepted & (rows["arrived_s"] <= due_s))
+    # A sensor that was heard long after the others, as at the end of an outage, had no time for any job.
+    is_out_of_time = rows["reason"] == DecisionReason.DEADLINE
+    usual_wake_s = np.median(rows["woke_s"][rows["has_checked_in"]]) if is_out_of_time.any() else 0.0
+    is_silent |= is_out_of_time & (
+        rows["woke_s"] > max(2 * usual_wake_s, MIN_WAKE_WINDOW_S) + MIN_REPORT_DELAY_S
+    )
     # The first condition that holds gives a sensor its limit.
     conditions = [
         (RoundLimit.EXCLUDED, is_revoked),
@@ -315,7 +320,7 @@ def _count_limits(facts: RoundFacts, due_s: float) -> Floats:
         (RoundLimit.AIRTIME, is_slow & (rows["airtime_s"] > rows["compute_s"])),
         (RoundLimit.CORES, is_slow & rows["is_offload"]),
         (RoundLimit.CAPACITY, is_slow & is_full),
-        (RoundLimit.TRAINING, is_slow),
+        (RoundLimit.TRAINING, is_slow | is_out_of_time),
     ]
     codes = np.select([mask for _, mask in conditions], [_CODES[limit] for limit, _ in conditions], -1)
     return np.stack([facts.sum_by_gateway(codes == code) for code in range(len(_LIMITS))], axis=1)

@@ -210,8 +210,7 @@ class Ledger:
             served = (jobs.phase == JobPhase.ACCEPTED.value).nonzero()[0]
             reports.served_round_number[served] = self.round_number
             reports.served_observation_tag[served] = jobs.observation_tag[served]
-        for reason in (DecisionReason.STANDBY, DecisionReason.AWAITING_PLAN):
-            reports.reason[reports.reason == reason.value] = DecisionReason.NOT_NEEDED.value
+        reports.finalize_reasons(self.round_id, is_published)
         rates = self.energy.learn_round(reports, self.sensors, jobs, self.batteries, spec)
         if rates is not None:
             self.drain_rates = [*self.drain_rates, rates.tolist()][-DRAIN_HISTORY_LENGTH:]

@@ -10,6 +10,13 @@ from joulefed.protocol.outcomes import DecisionReason
 
 UNDECLARED = np.iinfo(np.int32).min
 
+# Indexed by DecisionReason.
+_REASONS = np.arange(max(DecisionReason) + 1)
+_IS_WAITING = np.isin(
+    _REASONS, (DecisionReason.STANDBY, DecisionReason.AWAITING_PLAN, DecisionReason.QUORUM_UNREACHABLE)
+)
+_IS_UNUSED = _IS_WAITING | np.equal(_REASONS, DecisionReason.NOT_NEEDED)
+
 
 class FarmTable(Table):
     # (farm_count, slot_count); -1 for a slot without a declared gateway.
@@ -117,11 +124,25 @@ class ReportTable(Table):
             previous_budget_j=self.decided_budget_j[first],
             decided_round_id=round_id,
         )
-        # A poll after the round has closed does not replace that round's decision.
-        if not (is_kept := is_first | (decisions["reason"] != DecisionReason.ROUND_NOT_OPEN.value)).all():
-            decisions, sensors = decisions.compress(is_kept), sensors[is_kept]
+        # A poll after the round has closed does not replace that round's decision. Nor does the poll at which
+        # a sensor's wait runs out of time: it could have trained when it first asked.
+        reasons = decisions["reason"]
+        recorded = self.reason[sensors]
+        is_wait_over = (reasons == DecisionReason.DEADLINE.value) & _IS_WAITING[recorded]
+        is_unreachable = recorded == DecisionReason.QUORUM_UNREACHABLE.value
+        is_wait_over |= (reasons == DecisionReason.NOT_NEEDED.value) & is_unreachable
+        is_kept = is_first | ~(is_wait_over | (reasons == DecisionReason.ROUND_NOT_OPEN.value))
+        if not is_kept.all():
+            decisions = decisions.compress(is_kept)
+            sensors = sensors[is_kept]
         self.write_records(sensors, decisions)
         self.write_rows(sensors, decided_budget_j=decisions["budget_j"])
+
+    def finalize_reasons(self, round_id: int, is_published: bool) -> None:
+        """Give each sensor that could have trained in `round_id`, and got no job, the round's outcome."""
+        is_unused = _IS_UNUSED[self.reason] & (self.decided_round_id == round_id)
+        reason = DecisionReason.NOT_NEEDED if is_published else DecisionReason.QUORUM_UNREACHABLE
+        self.reason[is_unused] = reason.value
 
 
 class JobPhase(IntEnum):
