@@ -28,10 +28,13 @@ class Link(NamedTuple):
 
 
 @contextmanager
-def create_links(replica_names: Sequence[str], rate_mbps: int | None) -> Iterator[dict[str, Link]]:
+def create_links(
+    replica_names: Sequence[str], rate_mbps: int | None, is_routed: bool = False
+) -> Iterator[dict[str, Link]]:
     """Yield a full-duplex link with an MTU of 1,500 bytes for each replica, or loopback without a rate.
 
-    With a rate, the calling thread moves permanently to a namespace that reaches only the replicas.
+    With a rate, the calling thread moves permanently to a namespace that reaches only the replicas. With
+    `is_routed`, a router limits the rate, as a switch or a cloud does, so that no replica sees the queue.
     """
     if rate_mbps is None:
         yield dict.fromkeys(replica_names, Link(LOOPBACK_HOST, []))
@@ -49,17 +52,38 @@ def create_links(replica_names: Sequence[str], rate_mbps: int | None) -> Iterato
             namespace, host = _get_namespace(name), f"{NETWORK}.{number}"
             _run_commands(f"ip netns add {namespace}")
             stack.callback(_run_commands, f"ip netns delete {namespace}")
+            shaper, device = namespace, "eth0"
+            if is_routed:
+                shaper, device = f"{namespace}-router", "outside"
+                _run_commands(f"ip netns add {shaper}")
+                stack.callback(_run_commands, f"ip netns delete {shaper}")
+            _run_commands(f"ip link add name {name} type veth peer name {device} netns {shaper}")
+            if is_routed:
+                _configure_router(shaper, namespace, number)
             _run_commands(
-                f"ip link add name {name} type veth peer name eth0 netns {namespace}",
                 f"ip link set {name} master switch up",
                 *(f"ip netns exec {namespace} {command}" for command in LOOPBACK_COMMANDS),
                 f"ip -netns {namespace} link set eth0 up",
                 f"ip -netns {namespace} address add {host}/24 dev eth0",
                 f"tc qdisc add dev {name} root tbf rate {rate_mbps}mbit {QUEUE_OPTIONS}",
-                f"tc -netns {namespace} qdisc add dev eth0 root tbf rate {rate_mbps}mbit {QUEUE_OPTIONS}",
+                f"tc -netns {shaper} qdisc add dev {device} root tbf rate {rate_mbps}mbit {QUEUE_OPTIONS}",
             )
             links[name] = Link(host, ["ip", "netns", "exec", namespace])
         yield links
+
+
+def _configure_router(router: str, namespace: str, number: int) -> None:
+    """The router answers ARP requests for the hosts on its other side, so none of them needs a route."""
+    commands = (
+        *LOOPBACK_COMMANDS,
+        f"ip link add name inside up type veth peer name eth0 netns {namespace}",
+        "ip link set outside up",
+        f"ip address add {NETWORK}.{100 + number}/24 dev outside",
+        f"ip route add {NETWORK}.{number} dev inside",
+        "sysctl --quiet net.ipv4.ip_forward=1 net.ipv4.conf.all.proxy_arp=1",
+        "sysctl --quiet net.ipv4.neigh.inside.proxy_delay=0 net.ipv4.neigh.outside.proxy_delay=0",
+    )
+    _run_commands(*(f"ip netns exec {router} {command}" for command in commands))
 
 
 @contextmanager

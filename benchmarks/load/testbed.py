@@ -50,6 +50,7 @@ def add_testbed_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--commit-interval", type=parse_duration, help="seconds; default: the replica's")
     parser.add_argument("--precision-bits", type=int, choices=(32, 8, 4), help="default: the setting's")
     parser.add_argument("--link-mbps", type=parse_count, help="limit each replica's link; requires root")
+    parser.add_argument("--routed-links", action="store_true", help="a router enforces --link-mbps")
     parser.add_argument("--data-dir", type=Path, help="keep data and logs here; default: a temporary one")
 
 
@@ -125,7 +126,11 @@ class Testbed:
         async with asyncio.timeout(READY_TIMEOUT_S):
             while True:
                 listings = {
-                    frozenset(path.name for path in config.data_directory.glob(f"blobs/*/{round_id}/batch.*"))
+                    frozenset(
+                        path.name
+                        for kind in ("batch", "payload")
+                        for path in config.data_directory.glob(f"blobs/*/{round_id}/{kind}.*")
+                    )
                     for config in self.cluster.replica_configs.values()
                 }
                 if len(listings) == 1:
@@ -176,7 +181,7 @@ async def start_testbed(
         replica_cores *= options.replicas
     cores_by_name = {f"replica-{number}": cores for number, cores in enumerate(replica_cores, 1)}
     with (
-        create_links(list(cores_by_name), options.link_mbps) as links,
+        create_links(list(cores_by_name), options.link_mbps, options.routed_links) as links,
         tempfile.TemporaryDirectory(prefix="joulefed-benchmark-") as temporary_directory,
         LocalCluster(
             options.data_dir or Path(temporary_directory),
