@@ -313,12 +313,17 @@ class OperatorClient(AsyncClosable):
     async def update_settings(self, changes: Mapping[str, Any]) -> ClusterStatus:
         return await self.call_endpoint(endpoints.SETTINGS, operator.SettingsChange(dict(changes)))
 
-    async def roll_back_model(self, version: int) -> ClusterStatus:
+    async def roll_back_model(self, version: int, is_pinned: bool = False) -> ClusterStatus:
         """Republish `version` as the next version, once no round is in progress."""
         await self.fetch_model(version)  # Refuses an unknown version before the wait.
         newest_version = (await self._wait_for_gap()).model_version
-        status = await self.call_endpoint(endpoints.ROLLBACK, operator.Rollback(version, newest_version))
+        status = await self.call_endpoint(
+            endpoints.ROLLBACK, operator.Rollback(version, newest_version, is_pinned)
+        )
         return replace(status, rollback_version=newest_version + 1)  # Replicas of 0.3.0 omit it.
+
+    async def unpin_model(self) -> ClusterStatus:
+        return await self.call_endpoint(endpoints.UNPIN, operator.Parameters())
 
     async def prune_models(self, before_version: int) -> ClusterStatus:
         return await self.call_endpoint(endpoints.PRUNE, operator.VersionChoice(before_version))

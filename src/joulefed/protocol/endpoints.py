@@ -57,6 +57,7 @@ RESUME = Endpoint("POST", "/v1/resume", operator.Resumption, operator.ClusterSta
 SETTINGS = Endpoint("POST", "/v1/settings", operator.SettingsChange, operator.ClusterStatus)
 HOLD = Endpoint("POST", "/v1/hold", operator.Parameters, operator.ClusterStatus)
 ROLLBACK = Endpoint("POST", "/v1/model/rollback", operator.Rollback, operator.ClusterStatus)
+UNPIN = Endpoint("POST", "/v1/model/unpin", operator.Parameters, operator.ClusterStatus)
 PRUNE = Endpoint("POST", "/v1/model/prune", operator.VersionChoice, operator.ClusterStatus)
 REVOKE = Endpoint("POST", "/v1/revocations", operator.Revocation, operator.ClusterStatus)
 RENEW = Endpoint("POST", "/v1/renewals", operator.Renewals, operator.ClusterStatus)

@@ -285,6 +285,7 @@ class ClusterStatus(Result, frozen=True, kw_only=True):
     command_count: int = 0  # What the next command states in `COMMAND_COUNT_HEADER`.
     rollback_version: int | None = None  # Only in the reply to a rollback: the version that it published.
     training: TrainingState = TrainingState()
+    needs_validation: bool = False  # True for a custom model, which is unvalidated without a best version.
 
 
 class Health(Result, frozen=True):

@@ -10,6 +10,7 @@ from joulefed.cli.output import ConfigOption, JsonOption, print_json, print_note
 from joulefed.errors import InputError
 from joulefed.protocol.operator import RoundExplanation, RoundHistory, RoundSummary
 from joulefed.protocol.quality import Quality
+from joulefed.protocol.training import VersionScore
 
 HISTORY_HEADER = "round,opened (UTC),outcome,version,jobs,updates,quorum,delay_s,loss,note"
 EXPLANATION_HEADER = "farm,gateway,limit,check-ins/usual,jobs,offloads/capacity,updates,lost,late,sat out"
@@ -40,9 +41,34 @@ def run_command(
     if as_json:
         print_json(RoundHistory(rounds))
     else:
-        print_table(HISTORY_HEADER.split(","), map(_format_row, rounds))
+        _print_history(rounds)
         if quality := next((summary.quality for summary in rounds if summary.quality), None):
             _print_quality(quality)
+
+
+def _print_history(rounds: list[RoundSummary]) -> None:
+    header = HISTORY_HEADER.split(",")
+    rows = list(map(_format_row, rounds))
+    scores = [summary.validation for summary in rounds if summary.validation]
+    metric_names = sorted({name for score in scores for name in score.metrics})
+    if scores:  # Before the notes.
+        header[-1:-1] = ["validation", *metric_names]
+        for row, summary in zip(rows, rounds, strict=True):
+            row[-1:-1] = _format_score(summary.validation, metric_names)
+    print_table(header, rows)
+    if scores:
+        print(
+            f"The validation loss is on {scores[0].label_count} held-out labels of {scores[0].farm_count} "
+            "farm(s), with its change from the best earlier version."
+        )
+
+
+def _format_score(score: VersionScore | None, metric_names: list[str]) -> list[object]:
+    if score is None:
+        return [None] * (1 + len(metric_names))
+    change = "" if score.loss_change is None else f" ({score.loss_change:+.2g})"
+    metrics = [f"{score.metrics[name]:.3g}" if name in score.metrics else None for name in metric_names]
+    return [f"{score.loss:.4g}{change}", *metrics]
 
 
 def _print_explanation(explanation: RoundExplanation) -> None:

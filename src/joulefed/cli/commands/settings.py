@@ -1,6 +1,6 @@
 """`joulefed settings`."""
 
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 import typer
@@ -18,16 +18,24 @@ def run_command(
     as_json: JsonOption = False,
 ) -> None:
     """Show the round settings, or change them from the next announced round on."""
-    changes = {}
+    changes: dict[str, Any] = {}
     for assignment in assignments or ():
         key, separator, value = assignment.partition("=")
         if not separator:
             raise InputError(f"{assignment!r} is not of the form KEY=VALUE")
-        changes[key.removeprefix("round.")] = value
+        table_name, _, name = key.removeprefix("round.").partition(".")
+        if table_name != "hyperparameters":
+            changes[key.removeprefix("round.")] = value
+        elif name:
+            changes.setdefault(table_name, {})[name] = value or None
+        else:
+            raise InputError(f"{assignment!r} is not of the form hyperparameters.NAME=VALUE")
     status = call_cluster(
         config, lambda client: client.update_settings(changes) if changes else client.get_status(False)
     )
     if as_json:
         print_json(status.settings)
     else:
-        print_table(["key", "value"], msgspec.structs.asdict(status.settings).items())
+        rows = msgspec.structs.asdict(status.settings)
+        rows |= {f"hyperparameters.{name}": value for name, value in rows.pop("hyperparameters").items()}
+        print_table(["key", "value"], rows.items())

@@ -31,7 +31,6 @@ def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
         print_json(status if is_checked else asdict(status) | dict.fromkeys(("round_id", "model_version")))
         return
     round_id, version = (status.round_id, status.model_version) if is_checked else ("-", "-")
-    schedule = "paused" if status.is_paused else f"in {status.next_round_after_s:.0f} s"
     print(f"leader   {status.leader or '-'}")
     print(f"version  {version}{' (provisional)' * status.awaits_revocations}")
     progress = f", {status.update_count} of {status.quorum} updates" if status.quorum else " without training"
@@ -43,7 +42,9 @@ def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
     print(f"round    {round_id}, {state}{progress}")
     if status.warning:
         print(f"warning  {status.warning}")
-    print(f"next     {schedule}")
+    print(f"next     {_describe_schedule(status)}")
+    if forecast := _describe_forecast(status):
+        print(f"forecast {forecast}")
     if status.awaits_revocations:
         print("restore  no gateway is served until `joulefed certificate revoke` has resent the revocations")
     if status.quarantined_farm_ids:
@@ -57,6 +58,25 @@ def run_command(config: ConfigOption, as_json: JsonOption = False) -> None:
         f"{status.tolerated_failure_count} more failure(s)\n"
     )
     _print_replicas(status.replicas)
+
+
+def _describe_schedule(status: ClusterStatus) -> str:
+    if status.is_paused:
+        return "paused"
+    if status.training.is_resting:
+        return "resting until new labels arrive; `joulefed settings force_rounds=true` trains anyway"
+    return f"in {status.next_round_after_s:.0f} s{' (forced)' * status.settings.force_rounds}"
+
+
+def _describe_forecast(status: ClusterStatus) -> str | None:
+    training = status.training
+    if training.pinned_version is not None:
+        return f"version {training.pinned_version}, pinned"
+    if training.best_version is not None:
+        return f"version {training.best_version}, the best validated one"
+    if status.model.is_validated:
+        return "unvalidated: too few farms or held-out labels have been scored"
+    return None
 
 
 async def _fetch_status(client: OperatorClient, config_path: Path) -> tuple[ClusterStatus, bool]:

@@ -14,11 +14,13 @@ from joulefed.protocol.messages import Refused, Rejected, Retry
 from joulefed.protocol.operator import ClusterStatus, FarmStatus, RoundSummary
 from joulefed.protocol.outcomes import ErrorCode, RefusalReason, RetryCause
 from joulefed.protocol.quality import Quality
+from joulefed.protocol.training import TrainingState
 
 MAX_SERIES_COUNT = 20  # Per metric that names farms or gateways.
 
-# Name without the prefix, help text, and either a value or the labels of each series whose value is 1.
-Sample = tuple[str, str, float | list[dict[str, str]]]
+# Name without the prefix, help text, and a value, or the labels of each series whose value is 1, or each
+# series' value by its label `name`.
+Sample = tuple[str, str, float | list[dict[str, str]] | dict[str, float]]
 _METADATA_AGE = ("metadata_age_seconds", "Time since this worker last reached the metadata store.")
 
 
@@ -158,6 +160,35 @@ def sample_quality(quality: Quality, quarantined_farm_ids: frozenset[str]) -> li
     ]
 
 
+def sample_training(training: TrainingState) -> list[Sample]:
+    samples: list[Sample] = [
+        ("model_resting", "1 if the model waits for new labels.", training.is_resting),
+        (
+            "model_validated",
+            "1 if enough held-out labels have been scored.",
+            training.best_version is not None,
+        ),
+    ]
+    if training.best_version is not None:
+        samples.append(("best_version", "Version with the lowest validation loss.", training.best_version))
+    if training.pinned_version is not None:
+        samples.append(("pinned_version", "Version to which forecasts are pinned.", training.pinned_version))
+    if training.scores:
+        score = training.scores[-1]
+        samples += [
+            ("scored_version", "Newest version with a validation loss.", score.version),
+            ("validation_loss", "Its loss on held-out labels.", score.loss),
+            (
+                "validation_loss_change",
+                "That loss less the best earlier version's.",
+                score.loss_change or 0.0,
+            ),
+            ("validation_labels", "Held-out labels in that loss.", score.label_count),
+            ("trainer_metric", "The trainer's own metrics of that version.", score.metrics),
+        ]
+    return samples
+
+
 @dataclass(frozen=True)
 class _Gauges(Collector):
     samples: Sequence[Sample]
@@ -168,6 +199,9 @@ class _Gauges(Collector):
             if isinstance(value, list):
                 for labels in value[:MAX_SERIES_COUNT]:
                     family.add_sample(family.name, labels, 1)
+            elif isinstance(value, dict):
+                for label, item in value.items():
+                    family.add_sample(family.name, {"name": label}, item)
             else:
                 family.add_metric([], value)
             yield family

@@ -37,6 +37,7 @@ from joulefed.protocol.messages import (
 from joulefed.protocol.operator import RoundSummary
 from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.protocol.settings import ModelLayout, RoundSettings
+from joulefed.protocol.training import Validation, VersionScore
 from joulefed.storage.refs import BlobRef
 
 StructT = TypeVar("StructT", bound=msgspec.Struct)
@@ -74,6 +75,7 @@ class GatewayEntry(Row, frozen=True):
     certificate_expiry_unix_s: int = 0
     health: GatewayHealth | None = None
     declared_at_s: float | None = None
+    validation: Validation | None = None
 
     @property
     def is_outdated(self) -> bool:
@@ -318,6 +320,7 @@ class RoundRecord(Stored, frozen=True, kw_only=True):
     index: int = 0  # Position in the chain.
     previous: BlobRef | None = None
     skip: BlobRef | None = None
+    scores: tuple[VersionScore, ...] = ()  # `TrainingState.scores` when the round ended.
     has_fleet_limit: bool = False  # The rule of the version's weights; see `compute_farm_scales`.
     label_key_ids: dict[str, int] = msgspec.field(default_factory=dict)  # Of a restore: those of its backup.
     gateway_serials: GatewaySerials = msgspec.field(default_factory=dict)  # The same.

@@ -51,6 +51,7 @@ async def build_record(
         index=previous.index + 1,
         previous=entry.record,
         has_fleet_limit=True,
+        scores=entry.training.scores,
         skip=previous.skip if previous.index % SKIP_INTERVAL else entry.record,
     )
 

@@ -19,6 +19,7 @@ from joulefed.learning.disease import clear_correction_blocks
 from joulefed.learning.tensors import get_model_table
 from joulefed.protocol.operator import RoundKind, RoundSummary
 from joulefed.protocol.outcomes import RoundPhase
+from joulefed.protocol.training import TrainingState
 from joulefed.storage.refs import BlobKind, BlobRef
 from joulefed.storage.replication import ReplicatedBlobStore
 
@@ -71,14 +72,18 @@ class Publisher:
             entry = replace(entry, cleanup_round_id=entry.round_id + 1)
             weights = (await read_model(self._blobs.read_blob, entry.model)).get_weights()
             if not np.array_equal(weights, clear_correction_blocks(weights)):
-                await self.republish_version(replace(view, round=entry), entry.version, RoundKind.CLEANUP)
+                await self.republish_version(
+                    replace(view, round=entry), entry.version, RoundKind.CLEANUP, entry.training
+                )
                 return
         await self._tracker.swap_values(view.select_fence(), {ROUND_KEY: entry})
 
-    async def republish_version(self, view: View, version: int, kind: RoundKind = RoundKind.ROLLBACK) -> bool:
+    async def republish_version(
+        self, view: View, version: int, kind: RoundKind, training: TrainingState
+    ) -> bool:
         """Publish the weights of `version` as the next version, in a round of its own without updates.
 
-        The blocks that a cleanup has removed stay removed.
+        `training` is the state after it. The blocks that a cleanup has removed stay removed.
         """
         assert view.round.has_ended
         source = await read_model(
@@ -105,5 +110,8 @@ class Publisher:
         weights = source.get_weights()
         if summary.has_cleared_blocks:
             weights = clear_correction_blocks(weights)
+        else:
+            training = replace(training, last_copy=(summary.version, version))
+        entry = replace(entry, training=training)
         model = await self.store_model(view, entry.round_id, weights)
         return await self.commit_outcome(view, entry, summary, model)

@@ -138,6 +138,7 @@ class Declarations:
                 profile=request.profile,
                 label_policy=request.label_policy,
                 scores=request.scores,
+                validation=request.validation or entry.validation,
                 label_key_id=key_id,
                 label_key_generation=generation,
                 certificate_expiry_unix_s=sender.expiry_unix_s,
@@ -145,7 +146,7 @@ class Declarations:
                 declared_at_s=self._now_s,
             )
             if request.label_key_id not in (None, key_id):
-                entry = replace(entry, label_policy=LabelPolicy.MISSING_KEY, scores=None)
+                entry = replace(entry, label_policy=LabelPolicy.MISSING_KEY, scores=None, validation=None)
             self.gateways[sender.farm_id, sender.name] = entry
         key_id = entry.label_key_id
         if key_id is None and self._may_be_second_key(sender.farm_id, request):

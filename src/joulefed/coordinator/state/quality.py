@@ -10,6 +10,7 @@ from msgspec.structs import astuple, replace
 
 from joulefed.coordinator.log.records import Control
 from joulefed.coordinator.state.partition import Partition
+from joulefed.coordinator.state.validation import collect_validations
 from joulefed.learning.blocks import Floats
 from joulefed.planner.types import Records
 from joulefed.protocol.messages import LossSums
@@ -48,7 +49,8 @@ def collect_figures(partition: Partition, control: Control, now_s: float) -> Gat
             rows.append(
                 (*sums, min(update_counts[index], len(registry.farms[entry.farm_id].sensors)), norms[index])
             )
-    return GatewayFigures(names, np.array(rows, FIGURES_DTYPE).tobytes(), has_randomized_labels)
+    validation = collect_validations(registry, control, now_s)
+    return GatewayFigures(names, np.array(rows, FIGURES_DTYPE).tobytes(), has_randomized_labels, validation)
 
 
 def assess_quality(parts: Sequence[GatewayFigures]) -> Quality:

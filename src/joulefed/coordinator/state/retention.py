@@ -134,6 +134,6 @@ def remove_scores(checkpoint: Checkpoint) -> Checkpoint:
     registry = msgspec.msgpack.decode(state.registry, type=Registry)
     for farm in registry.farms.values():
         for gateway in farm.gateways.values():
-            gateway.entry = replace(gateway.entry, scores=None)
+            gateway.entry = replace(gateway.entry, scores=None, validation=None)
     stripped = replace(state, registry=msgspec.msgpack.encode(registry))
     return replace(stripped.compress_state(), planner=checkpoint.planner, estimates=checkpoint.estimates)

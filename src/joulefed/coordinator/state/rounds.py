@@ -5,9 +5,10 @@ from msgspec.structs import replace
 
 from joulefed.coordinator.log.records import Counts, RoundEntry, View
 from joulefed.coordinator.state.explanations import find_round_warning
+from joulefed.coordinator.state.validation import choose_scoring_modulus
 from joulefed.planner.cohorts import choose_cohort
 from joulefed.planner.quorum import choose_quorum
-from joulefed.protocol.messages import RoundStatus
+from joulefed.protocol.messages import ModelTerms, RoundStatus, VersionCopy
 from joulefed.protocol.operator import AbandonReason, ClusterStatus, RoundKind, RoundSummary
 from joulefed.protocol.outcomes import PolicyName, RoundPhase
 from joulefed.protocol.settings import RoundSettings
@@ -175,6 +176,26 @@ def build_round_status(view: View, now_s: float) -> RoundStatus:
     )
 
 
+def build_model_terms(view: View, version_id: int) -> tuple[ModelTerms, ...]:
+    """`version_id` is that of the newest version."""
+    entry = view.round
+    training = entry.training
+    copy = None
+    if training.last_copy is not None and training.last_copy[0] == entry.version:
+        copy = VersionCopy(entry.version, version_id, training.last_copy[1])
+    gateway_count = sum(head.gateway_count for head in view.heads) if view.control.model.is_validated else 0
+    terms = ModelTerms(
+        noise_std=entry.settings.noise_std,
+        hyperparameters=entry.settings.hyperparameters or None,
+        best_version=training.best_version,
+        pinned_version=training.pinned_version,
+        rollback_version=training.rollback_version,
+        copy=copy,
+        scoring_modulus=choose_scoring_modulus(gateway_count),
+    )
+    return () if terms == ModelTerms() else (terms,)
+
+
 def build_cluster_status(view: View, now_s: float) -> ClusterStatus:
     entry = view.round
     return ClusterStatus(
@@ -196,6 +217,7 @@ def build_cluster_status(view: View, now_s: float) -> ClusterStatus:
         command_count=view.commands.count,
         awaits_revocations=view.control.awaits_revocations,
         training=entry.training,
+        needs_validation=view.control.model.is_validated,
         quarantined_farm_ids=tuple(sorted(view.control.quarantined_farm_ids)),
         **msgspec.structs.asdict(view.sum_counts()),
     )

@@ -4,7 +4,7 @@ import { renderBatteries } from "./batteries.js";
 import { PAGE_ROW_COUNT, getElement } from "./dom.js";
 import { fetchJson, startFeed } from "./feeds.js";
 import { renderEnergy, renderFarms } from "./fleet.js";
-import { describeOutlier, findNewestQuality, renderFleetLoss, renderHeldOutLoss } from "./quality.js";
+import { describeOutlier, findNewestQuality, renderFleetLoss, renderHeldOutLoss, renderValidation } from "./quality.js";
 import { renderRoundDetails } from "./round_details.js";
 import { renderHistory, renderReplicas, renderStatus } from "./rounds.js";
 import { clearSensors, renderExplanation, renderSensors } from "./sensors.js";
@@ -44,6 +44,7 @@ async function refreshRounds() {
   outliers = findNewestQuality(rounds)?.outliers ?? [];
   renderHistory(rounds);
   renderFleetLoss(rounds);
+  renderValidation(rounds);
 }
 
 async function refreshFleet() {
@@ -94,7 +95,7 @@ async function loadRoundDetails() {
 startFeed(["cluster", "round-panel"], FAST_INTERVAL_MS, refreshStatus);
 const refreshRoundFeed = startFeed(["round-details-panel"], SLOW_INTERVAL_MS, refreshRoundDetails);
 startFeed(["replicas", "majority"], SLOW_INTERVAL_MS, async () => renderReplicas(await fetchJson("replicas")));
-startFeed(["history", "history-chart", "fleet-loss"], SLOW_INTERVAL_MS, refreshRounds);
+startFeed(["history", "history-chart", "fleet-loss", "validation"], SLOW_INTERVAL_MS, refreshRounds);
 startFeed(["loss"], SLOW_INTERVAL_MS, async () => renderHeldOutLoss(await fetchJson("losses")));
 startFeed(["farms", "farm-summary", "energy"], SLOW_INTERVAL_MS, refreshFleet);
 startFeed(["batteries"], BATTERY_INTERVAL_MS, async () => renderBatteries(await fetchJson("batteries")));

@@ -36,6 +36,25 @@ export function renderFleetLoss(rounds) {
   );
 }
 
+function describeScore({ version, loss, loss_change, metrics }) {
+  const change = loss_change === null ? "" : ` (${loss_change > 0 ? "+" : ""}${loss_change.toPrecision(2)} from the best before it)`;
+  const values = Object.entries(metrics).map(([name, value]) => `, ${name} ${value.toPrecision(3)}`);
+  return `version ${version}: ${loss.toPrecision(4)}${change}${values.join("")}`;
+}
+
+export function renderValidation(rounds) {
+  const scores = rounds.map((round) => round.validation).filter(Boolean);
+  getElement("validation").parentElement.hidden = !scores.length;
+  if (!scores.length) return;
+  const points = scores.map((score) => ({ label: score.version, value: score.loss, tooltip: describeScore(score) })).reverse();
+  const source = `${formatNoun(scores[0].label_count, "held-out label")} of ${formatNoun(scores[0].farm_count, "farm")}`;
+  setContent(
+    "validation",
+    drawLineChart("validation", points, "Validation loss by version"),
+    createNote(`On ${source}, ${describeScore(scores[0])}.`),
+  );
+}
+
 /** `losses` is null unless the server has held-out data. */
 export function renderHeldOutLoss(losses) {
   getElement("loss").parentElement.hidden = losses === null;

@@ -16,17 +16,24 @@ function createProgress(label, value, maximum, formatValue) {
   return createElement("div", {}, createNote(label), text, createMeter(value, maximum, label));
 }
 
+function describeForecast({ training, needs_validation }) {
+  if (training.pinned_version !== null) return ` · forecasts pinned to version ${training.pinned_version}`;
+  if (training.best_version !== null) return ` · best version ${training.best_version}`;
+  return needs_validation ? " · unvalidated" : "";
+}
+
 export function renderStatus(status) {
   const isRunning = status.phase === "open" || status.phase === "closed";
   const isAnnounced = isRunning && status.elapsed_s < 0;
   const fleet = `${formatNoun(status.sensor_count, "sensor")} · ${formatNoun(status.gateway_count, "gateway")}`;
-  setContent("cluster", `model version ${status.model_version} · ${fleet} · leader ${status.leader ?? "none"}`);
+  setContent("cluster", `model version ${status.model_version}${describeForecast(status)} · ${fleet} · leader ${status.leader ?? "none"}`);
   setContent(
     "round-title",
     `Round ${status.round_id}: `,
     createLabel(isAnnounced ? "announced" : status.phase, status.phase === "abandoned" || status.warning ? "bad" : "good"),
     status.warning ? createLabel(", likely to be abandoned", "bad") : "",
     status.is_paused ? createLabel(" · the cluster is paused", "bad") : "",
+    status.training.is_resting ? createLabel(" · the model rests until new labels arrive", "good") : "",
   );
   const restoreWarning = "After the restore, the version is provisional and no gateway is served until the revocations have been resent.";
   setContent("round-warning", status.awaits_revocations ? restoreWarning : (status.warning ?? ""));
@@ -41,7 +48,7 @@ export function renderStatus(status) {
     indicators.push(createProgress("Opens in", -status.elapsed_s, status.settings.period_s, formatDuration));
   } else if (isRunning) {
     indicators.push(createProgress("Time against the deadline", status.elapsed_s, status.deadline_s, formatDuration));
-  } else if (!status.is_paused) {
+  } else if (!status.is_paused && !status.training.is_resting) {
     indicators.push(createProgress("Next round in", status.next_round_after_s, status.settings.period_s, formatDuration));
   }
   setContent("round", ...indicators);

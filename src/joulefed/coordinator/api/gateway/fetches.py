@@ -23,6 +23,7 @@ from joulefed.coordinator.api.gateway.replies import (
 )
 from joulefed.coordinator.log.blob_cache import BlobCache
 from joulefed.coordinator.log.formats import BlobReader, Model
+from joulefed.coordinator.log.history import find_model
 from joulefed.coordinator.log.records import ROUND_KEY, View, decode_stored
 from joulefed.coordinator.log.versions import VersionReader
 from joulefed.coordinator.worker.views import ViewTracker
@@ -49,16 +50,21 @@ class FetchService:
     def __init__(self, read_blob: BlobReader) -> None:
         self._read_blob = read_blob
         self._models = BlobCache(VersionReader(read_blob).read_model, capacity=1)
+        self._kept_models = BlobCache(VersionReader(read_blob).read_model, capacity=2)
+        self._kept_refs: dict[int, BlobRef] = {}  # By version.
         self._links = BlobCache(self._read_link, MAX_STEP_COUNT)
         self._newest: BlobRef | None = None
 
     async def build_reply(self, view: View, request: FetchModel, blocks: Blocks) -> ModelReply:
         """Return the `blocks` of `request`, in the version of `view`."""
-        ref, version, layout = view.round.model, view.round.version, view.control.model.layout
+        layout = view.control.model.layout
+        version = view.round.version if request.version is None else request.version
+        is_newest = version == view.round.version
+        ref = view.round.model if is_newest else await self._find_kept_model(view, version)
         version_id = 0
         if request.base_id is not None:
             version_id = get_version_id(ref)
-            steps = await self._list_steps(view, request.base_id)
+            steps = await self._list_steps(view, ref, request.base_id)
             size_bytes = float(len(blocks) * layout.block_size * VALUE_DTYPE.itemsize)
             step_bytes = sum(step.estimate_size(blocks) for step in steps or ())
             has_chunks = any(step.is_chunked for step in steps or ())
@@ -73,13 +79,22 @@ class FetchService:
                 count = extend_to_chunk_end(blocks, count, layout) if has_chunks else count
                 return StepSelection(version, steps, blocks[:count], version_id)
             blocks = blocks[:count]
-        return ModelSelection(version, (await self._models.get_value(ref)).get_weights(), blocks, version_id)
+        model = await (self._models if is_newest else self._kept_models).get_value(ref)
+        return ModelSelection(version, model.get_weights(), blocks, version_id)
 
-    async def _list_steps(self, view: View, base_id: int) -> list[StepParts] | None:
+    async def _find_kept_model(self, view: View, version: int) -> BlobRef:
+        kept_versions = view.round.training.kept_versions
+        if version not in kept_versions:
+            raise InputError(f"version={version} is not the newest, the best or the pinned one")
+        ref = self._kept_refs.get(version) or await find_model(self._read_blob, view, version)
+        self._kept_refs = {key: item for key, item in self._kept_refs.items() if key in kept_versions}
+        self._kept_refs[version] = ref
+        return ref
+
+    async def _list_steps(self, view: View, ref: BlobRef, base_id: int) -> list[StepParts] | None:
         """Return the steps after `base_id`, oldest first, or None if they do not reach back to it."""
-        ref = view.round.model
-        if ref != self._newest:
-            self._newest = ref
+        if view.round.model != self._newest:
+            self._newest = view.round.model
             self._links.clear()
         links: list[_Link] = []
         while get_version_id(ref) != base_id:
@@ -147,7 +162,10 @@ class FetchQueue:
             view = await self._tracker.read_view()
             for fetch in fetches:
                 require_version(view, fetch.request.min_version)
-                fetch.reply = await self._service.build_reply(view, fetch.request, fetch.blocks)
+                try:
+                    fetch.reply = await self._service.build_reply(view, fetch.request, fetch.blocks)
+                except InputError as error:
+                    fetch.reply = Rejected(ErrorCode.MALFORMED, str(error))
         finally:
             for fetch in fetches:
                 fetch.send_reply(fetch.reply)

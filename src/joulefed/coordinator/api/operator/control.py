@@ -29,8 +29,11 @@ from joulefed.coordinator.log.versions import find_full_copy
 from joulefed.coordinator.state.exclusions import end_quarantine, start_exclusions
 from joulefed.coordinator.state.growth import build_grown_values, choose_grown_count
 from joulefed.coordinator.state.rounds import build_cluster_status, compute_wake_delay
+from joulefed.coordinator.state.validation import record_rollback
 from joulefed.coordinator.worker.partition_worker import Worker
 from joulefed.errors import InputError, UnavailableError, translate_errors
+from joulefed.isolation.loading import load_trainer
+from joulefed.learning.job_context import change_hyperparameters
 from joulefed.protocol import endpoints, operator
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.identity import Identity
@@ -97,10 +100,19 @@ class Controls:
 
     async def update_settings(self, change: operator.SettingsChange) -> ClusterStatus:
         """Change round settings, from the next announced round on."""
+        changes = dict(change.changes)
+        hyperparameters = changes.pop("hyperparameters", None)
+        trainer = None
+        if hyperparameters is not None:
+            trainer = await asyncio.to_thread(load_trainer, self._tracker.view.control.model)
 
         def apply_change(control: Control) -> Control:
             try:
-                fields = msgspec.to_builtins(control.settings) | change.changes
+                fields = msgspec.to_builtins(control.settings) | changes
+                if trainer is not None:
+                    fields["hyperparameters"] = change_hyperparameters(
+                        trainer, control.settings.hyperparameters, hyperparameters
+                    )
                 settings = msgspec.convert(fields, RoundSettings, strict=False)
                 check_cluster_policy(settings)
             except (msgspec.ValidationError, ValueError) as error:
@@ -115,24 +127,46 @@ class Controls:
         view = self._get_authorized_view()
         await find_model(self._worker.blobs.read_blob, view, choice.version)
         publisher = Publisher(self._tracker, self._worker.blobs)
+        training = record_rollback(view.round.training, view.round.version + 1, choice.is_pinned)
         if view.round.version != choice.newest_version:
             await self._require_completed_rollback(view, choice)
-        elif not view.round.has_ended or not await publisher.republish_version(view, choice.version):
+        elif not view.round.has_ended or not await publisher.republish_version(
+            view, choice.version, operator.RoundKind.ROLLBACK, training
+        ):
             raise UnavailableError(f"round {self._tracker.view.round.round_id} is in progress")
         status = build_cluster_status(self._tracker.view, self._tracker.clock.get_time())
         return replace(status, rollback_version=choice.newest_version + 1)
+
+    async def unpin_model(self, _: operator.Parameters) -> ClusterStatus:
+        """Let forecasts follow the best or the newest version again."""
+
+        def build_values(view: View) -> Mapping[str, Stored]:
+            training = replace(view.round.training, pinned_version=None)
+            return (
+                {} if training == view.round.training else {ROUND_KEY: replace(view.round, training=training)}
+            )
+
+        return await self._update_values(build_values)
 
     async def prune_models(self, choice: operator.VersionChoice) -> ClusterStatus:
         """Delete the weights of every version before `version`. Round records are kept."""
         ref = await find_model(self._worker.blobs.read_blob, self._tracker.view, choice.version)
         full_copy = await find_full_copy(self._worker.blobs.read_blob, ref)
-        return await self._update_control(
-            lambda control: replace(
-                control,
-                pruned_round_id=max(control.pruned_round_id, full_copy.round_id),
-                oldest_version=max(control.oldest_version, choice.version),
+
+        def build_values(view: View) -> Mapping[str, Stored]:
+            kept_version = min(view.round.training.kept_versions, default=choice.version)
+            if kept_version < choice.version:
+                raise InputError(
+                    f"version={choice.version} is after version {kept_version}, which forecasts use"
+                )
+            control = replace(
+                view.control,
+                pruned_round_id=max(view.control.pruned_round_id, full_copy.round_id),
+                oldest_version=max(view.control.oldest_version, choice.version),
             )
-        )
+            return {CONTROL_KEY: control}
+
+        return await self._update_values(build_values)
 
     async def revoke_certificates(self, revocation: operator.Revocation) -> ClusterStatus:
         """Refuse the certificates with these hexadecimal serial numbers, and end their connections."""

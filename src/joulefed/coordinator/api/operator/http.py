@@ -47,6 +47,7 @@ PUBLIC_OPERATIONS: dict[Endpoint[Any, Any], Operation] = {
     endpoints.HOLD: Controls.hold_round,
     endpoints.SETTINGS: Controls.update_settings,
     endpoints.ROLLBACK: Controls.roll_back_model,
+    endpoints.UNPIN: Controls.unpin_model,
     endpoints.PRUNE: Controls.prune_models,
     endpoints.REVOKE: Controls.revoke_certificates,
     endpoints.RENEW: Controls.add_renewals,

@@ -21,7 +21,9 @@ from joulefed.errors import InputError, UnavailableError
 from joulefed.protocol import endpoints, operator, sums
 from joulefed.protocol.codec import compute_partition
 from joulefed.protocol.endpoints import Endpoint, ParametersT, ResultT
+from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.quality import Quality
+from joulefed.protocol.training import RECENT_VERSION_COUNT
 from joulefed.runtime.threads import run_computation
 from joulefed.storage.blobs import BlobNotFoundError
 from joulefed.storage.refs import BlobKind, BlobRef
@@ -69,6 +71,8 @@ class Queries:
             samples += metrics.sample_replica(await worker.is_replica_failing())
             record = await history.read_record(self._read_blob, view.round.record)
             samples += metrics.sample_cluster(build_cluster_status(view, now_s), record.summary)
+            if view.control.model.is_validated or view.round.training.kept_versions:
+                samples += metrics.sample_training(view.round.training)
             samples += metrics.sample_quality(
                 await self._find_quality(record), view.control.quarantined_farm_ids
             )
@@ -92,15 +96,23 @@ class Queries:
     async def list_rounds(self, query: operator.RoundsQuery) -> operator.RoundHistory:
         """List ended rounds, newest first."""
         before = query.before_round_id
+        entry = self._tracker.view.round
+        # A version's score is in the records of the next few rounds.
         newest = await history.find_record(
             self._read_blob,
-            self._tracker.view.round.record,
-            lambda summary: before is not None and summary.round_id >= before,
+            entry.record,
+            lambda summary: before is not None and summary.round_id >= before + RECENT_VERSION_COUNT,
         )
+        scores = {score.version: score for score in entry.training.scores}
         summaries = []
         if newest is not None:
             async for record in history.iterate_records(self._read_blob, newest):
-                summaries.append(record.summary)
+                scores |= {score.version: score for score in record.scores}
+                summary = record.summary
+                if summary.phase is RoundPhase.PUBLISHED:
+                    summary = replace(summary, validation=scores.get(summary.version))
+                if before is None or summary.round_id < before:
+                    summaries.append(summary)
                 if len(summaries) == query.limit:
                     break
         return operator.RoundHistory(summaries)

@@ -1,0 +1,216 @@
+"""The choice of a model's best version, and when it rests (journal/validation.md). No I/O.
+
+A version replaces the best one if the farms' mean loss on the same held-out labels is lower. After
+`rest_after_versions` without that, the best weights are republished. The model then rests, unless labels or
+settings have changed since they became the best.
+"""
+
+import math
+import zlib
+from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from joulefed.coordinator.log.records import Control, View
+from joulefed.coordinator.state.registry import Registry
+from joulefed.learning.blocks import Floats
+from joulefed.protocol.settings import RoundSettings
+from joulefed.protocol.training import (
+    MAX_METRIC_COUNT,
+    RECENT_VERSION_COUNT,
+    TrainingState,
+    Validation,
+    ValidationFigures,
+    VersionScore,
+)
+
+MIN_LABEL_COUNT = 48  # Held out in the fleet. With fewer, a model is unvalidated.
+MIN_FARM_COUNT = 3  # Of a score, unless the fleet has fewer: one farm is then never its median.
+CLIPPED_FARM_FRACTION = 0.1  # At each end, and at least one farm.
+MAX_WEIGHT_RATIO = 2.0  # To the median farm's label count.
+MAX_SCORING_GATEWAY_COUNT = 1024
+_DIGEST_MODULUS = 2**48
+
+
+class _FarmResult(NamedTuple):
+    label_count: int
+    loss: float
+    loss_change: float
+    metrics: dict[str, float]
+
+
+def choose_scoring_modulus(gateway_count: int) -> int:
+    """Return n, if one farm in n scores versions. A power of two keeps the sample as the fleet grows."""
+    return 1 << math.ceil(math.log2(max(gateway_count / MAX_SCORING_GATEWAY_COUNT, 1)))
+
+
+def collect_validations(registry: Registry, control: Control, now_s: float) -> ValidationFigures:
+    farms = []
+    unscored_farm_count = 0
+    label_digest = 0
+    for farm_id, farm in registry.farms.items():
+        if farm_id in control.quarantined_farm_ids:
+            continue
+        validations = []
+        has_labels = False
+        for gateway in farm.gateways.values():
+            entry = gateway.entry
+            if entry.validation and entry.serial not in control.revoked_serials:
+                label_digest += entry.validation.label_tag
+            if entry.can_serve_jobs and registry.is_active(gateway, control.revoked_serials, now_s):
+                has_labels = True
+                if entry.validation:
+                    validations.append(entry.validation)
+        if scored := tuple(item for item in validations if item.label_count and item.losses):
+            farms.append(scored)
+        unscored_farm_count += has_labels and not validations
+    return ValidationFigures(tuple(farms), unscored_farm_count, label_digest % _DIGEST_MODULUS)
+
+
+def merge_figures(parts: Sequence[ValidationFigures]) -> ValidationFigures:
+    return ValidationFigures(
+        tuple(farm for part in parts for farm in part.farms),
+        sum(part.unscored_farm_count for part in parts),
+        sum(part.label_digest for part in parts) % _DIGEST_MODULUS,
+    )
+
+
+def review_training(
+    state: TrainingState, figures: ValidationFigures | None, settings: RoundSettings, newest_version: int
+) -> TrainingState:
+    """Return `state` after the scores in `figures`, which is None until the owners have answered."""
+    if settings.force_rounds:
+        state = replace(state, is_resting=False)
+    if figures is None:
+        return state
+    input_digest = _compute_input_digest(figures, settings)
+    if state.is_resting and input_digest != state.input_digest:
+        state = replace(state, is_resting=False, input_digest=input_digest)
+    for version in _list_unscored_versions(state, figures, newest_version):
+        score = score_version(figures, version, state.best_version)
+        if score is None:
+            continue
+        state = replace(state, scores=(*state.scores, score)[-RECENT_VERSION_COUNT:])
+        if score.is_improvement and version != state.best_version:
+            state = replace(state, best_version=version, input_digest=input_digest)
+    return state
+
+
+def is_revert_due(state: TrainingState, settings: RoundSettings) -> bool:
+    if state.best_version is None or not state.scores or settings.force_rounds:
+        return False
+    return state.scores[-1].version - state.best_version >= settings.rest_after_versions
+
+
+def record_revert(
+    state: TrainingState, figures: ValidationFigures, settings: RoundSettings, version: int
+) -> TrainingState:
+    """Return `state` once `version` has the weights of the best version."""
+    input_digest = _compute_input_digest(figures, settings)
+    is_resting = input_digest == state.input_digest
+    return replace(state, best_version=version, is_resting=is_resting, input_digest=input_digest)
+
+
+def record_rollback(state: TrainingState, version: int, is_pinned: bool) -> TrainingState:
+    """Return `state` once an operator has republished old weights as `version`. It replaces any pin."""
+    return replace(
+        state,
+        best_version=None if state.best_version is None else version,
+        pinned_version=version if is_pinned else None,
+        rollback_version=version,
+        is_resting=False,
+    )
+
+
+def find_renumbering(view: View) -> tuple[int, TrainingState] | None:
+    """Return a kept version to republish after a restore, and the state after that.
+
+    Forecasts may have shown higher numbers since the backup, and they never return to a lower one.
+    """
+    state = view.round.training
+    served_version = state.served_version
+    if served_version is None or served_version >= view.control.restored_round_id:
+        return None
+    if view.control.awaits_revocations or not view.round.has_ended:
+        return None
+    return served_version, record_rollback(state, view.round.version + 1, state.pinned_version is not None)
+
+
+def score_version(figures: ValidationFigures, version: int, best_version: int | None) -> VersionScore | None:
+    """Return the fleet's result, or None unless enough farms have scored both versions."""
+    compared_version = version if best_version is None else best_version
+    results = [result for farm in figures.farms if (result := _merge_farm(farm, version, compared_version))]
+    possible_count = len(figures.farms) + figures.unscored_farm_count
+    if len(results) <= len(figures.farms) / 2 or len(results) < min(MIN_FARM_COUNT, possible_count):
+        return None
+    label_counts = np.array([result.label_count for result in results])
+    weights = np.minimum(label_counts, MAX_WEIGHT_RATIO * np.median(label_counts))
+    if weights.sum() < MIN_LABEL_COUNT:
+        return None
+    loss_change = _compute_clipped_mean([result.loss_change for result in results], weights)
+    return VersionScore(
+        version=version,
+        loss=_compute_clipped_mean([result.loss for result in results], weights),
+        loss_change=None if version == compared_version else loss_change,
+        label_count=int(weights.sum()),
+        farm_count=len(results),
+        metrics=_merge_metrics(results),
+    )
+
+
+def _compute_input_digest(figures: ValidationFigures, settings: RoundSettings) -> int:
+    return figures.label_digest + zlib.crc32(msgspec.msgpack.encode(settings, order="sorted"))
+
+
+def _list_unscored_versions(
+    state: TrainingState, figures: ValidationFigures, newest_version: int
+) -> list[int]:
+    next_version = state.scores[-1].version + 1 if state.scores else 0
+    lowest_version = max(next_version, state.best_version or 0, state.rollback_version)
+    farm_counts = Counter(
+        version
+        for farm in figures.farms
+        for version in {item.version for validation in farm for item in validation.losses}
+        if lowest_version <= version <= newest_version
+    )
+    return sorted(version for version, count in farm_counts.items() if count > len(figures.farms) / 2)
+
+
+def _merge_farm(farm: Sequence[Validation], version: int, compared_version: int) -> _FarmResult | None:
+    """A farm counts once, however many gateways it has."""
+    label_count = 0
+    loss_sum = 0.0
+    compared_loss_sum = 0.0
+    metrics: dict[str, float] = {}
+    for validation in farm:
+        by_version = {item.version: item for item in validation.losses}
+        if version in by_version and compared_version in by_version:
+            label_count += validation.label_count
+            loss_sum += validation.label_count * by_version[version].loss
+            compared_loss_sum += validation.label_count * by_version[compared_version].loss
+            metrics = metrics or by_version[version].metrics or {}
+    if label_count == 0:
+        return None
+    loss_change = (loss_sum - compared_loss_sum) / label_count
+    return _FarmResult(label_count, loss_sum / label_count, loss_change, metrics)
+
+
+def _compute_clipped_mean(values: Sequence[float], weights: Floats) -> float:
+    """Return the winsorized mean, which stays within the honest farms' range whatever one farm states."""
+    clipped_count = min(math.ceil(CLIPPED_FARM_FRACTION * len(values)), (len(values) - 1) // 2)
+    ordered = sorted(values)
+    clipped = np.clip(values, ordered[clipped_count], ordered[-1 - clipped_count])
+    return float(np.average(clipped, weights=weights))
+
+
+def _merge_metrics(results: Sequence[_FarmResult]) -> dict[str, float]:
+    farm_counts = Counter(name for result in results for name in result.metrics)
+    return {
+        name: float(np.median([result.metrics[name] for result in results if name in result.metrics]))
+        for name, farm_count in farm_counts.most_common(MAX_METRIC_COUNT)
+        if farm_count > len(results) / 2
+    }
