@@ -22,6 +22,7 @@ from joulefed.protocol.messages import (
     Retry,
     WatchRound,
 )
+from joulefed.protocol.operator import RoundKind
 from joulefed.protocol.outcomes import DecisionReason, LabelPolicy, Mode
 from tests.support.memory_log import GATEWAY
 from tests.support.messages import CONNECT, GATEWAY_PROFILE, build_check_ins, build_constant_batch
@@ -98,7 +99,9 @@ async def test_version_is_not_republished_from_an_outdated_control(running, chan
     worker = running[0]
     view = worker.tracker.view
     await change_control(oldest_version=1)
-    assert not await Publisher(worker.tracker, worker.blobs).republish_version(view, 0)
+    assert not await Publisher(worker.tracker, worker.blobs).republish_version(
+        view, 0, RoundKind.ROLLBACK, view.round.training
+    )
 
 
 @pytest.mark.parametrize(
