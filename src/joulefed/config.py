@@ -155,7 +155,11 @@ def encode_config(config: msgspec.Struct, path: Path) -> bytes:
         value = value.absolute()
         return str(value.relative_to(directory) if value.is_relative_to(directory) else value)
 
-    return msgspec.toml.encode(_drop_none(msgspec.to_builtins(config, enc_hook=format_path)))
+    table = msgspec.to_builtins(config, enc_hook=format_path)
+    for field in msgspec.structs.fields(config):
+        if field.name in getattr(config, "omitted_defaults", ()) and table[field.name] == field.default:
+            del table[field.name]
+    return msgspec.toml.encode(_drop_none(table))
 
 
 def _drop_none(value: object) -> object:

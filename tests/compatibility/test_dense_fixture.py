@@ -18,7 +18,10 @@ from joulefed.deployment.access import revoke_serials
 from joulefed.deployment.backup import restore_replica
 from joulefed.deployment.local import LocalCluster
 from joulefed.gateway.store.model_cache import load_cached_model
-from joulefed.gateway.store.outbox import Outbox, OutboxChanges, SealRequest
+from joulefed.gateway.store.outbox import Outbox
+from joulefed.learning.aggregation import build_batch
+from joulefed.learning.block_sums import round_batch
+from joulefed.learning.tensors import get_table
 from joulefed.protocol import messages
 from joulefed.protocol.outcomes import RoundPhase
 from joulefed.protocol.settings import ModelSettings, RoundSettings
@@ -63,11 +66,12 @@ async def start_dense_replica(directory, source):
 def seal_outbox(data_directory):
     """Return the batch that the release sealed, and one of the update that it did not."""
     with closing(Outbox(data_directory)) as outbox:
-        assert [update.sensor_id for update in outbox.load_updates()] == ["s2", "s3", "s4"]
+        updates = {stored.sensor_id: stored.unpack_update() for stored in outbox.read_updates()}
         (recorded,) = outbox.load_batches()
-        changes = OutboxChanges(seal_requests=[SealRequest(4, 3, ["s4"], 4, 10.0)])
-        (sealed,) = outbox.commit_changes(changes, MODEL.layout)
-    return recorded.batch, sealed.batch
+    assert list(updates) == ["s2", "s3", "s4"]
+    return recorded.batch, round_batch(
+        build_batch(4, 3, {"s4": updates["s4"]}), get_table(MODEL.layout), 4, 10.0
+    )
 
 
 async def test_open_round_with_staged_batches_is_finished_from_the_outbox(dense_directory):

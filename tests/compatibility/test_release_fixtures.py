@@ -28,10 +28,13 @@ from joulefed.gateway.forecast.guard import load_versions
 from joulefed.gateway.jobs.job_labels import JobLabels
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.gateway.store.model_cache import load_cached_model
-from joulefed.gateway.store.outbox import Outbox, OutboxChanges, SealRequest
+from joulefed.gateway.store.outbox import Outbox
 from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.isolation.loading import load_trainer
+from joulefed.learning.aggregation import build_batch
+from joulefed.learning.block_sums import round_batch
 from joulefed.learning.labels import LabelKey
+from joulefed.learning.tensors import get_table
 from joulefed.learning.wetness import CHANNEL_NAMES
 from joulefed.protocol import messages, sensor_messages
 from joulefed.protocol.codec import compute_batch_digest, encode_message
@@ -131,10 +134,14 @@ def test_gateway_files_open_whole(release, release_directory):
         (release_digest,) = connection.execute("SELECT digest FROM batches").fetchone()
     with closing(Outbox(directory)) as outbox:
         (sealed,) = outbox.load_batches()
-        request = SealRequest(4, 3, ["s1"], {"0.1.0": 32}.get(release, 4), 10.0)
-        assert outbox.commit_changes(OutboxChanges(seal_requests=[request]), config.model.layout) == [sealed]
         assert outbox.load_jobs()["s1"].state is sensor_messages.JobState.SAVED
-        assert len(outbox.load_updates()) == {"0.1.0": 1}.get(release, 2)
+        updates = {stored.sensor_id: stored.unpack_update() for stored in outbox.read_updates()}
+    assert len(updates) == {"0.1.0": 1}.get(release, 2)
+    batch = build_batch(4, 3, {"s1": updates["s1"]})
+    assert (
+        round_batch(batch, get_table(config.model.layout), {"0.1.0": 32}.get(release, 4), 10.0)
+        == sealed.batch
+    )
     assert sealed.digest == compute_batch_digest(sealed.batch) == release_digest
     with FarmStore(directory) as store:
         sensor_ids = {"0.1.0": ["s1"]}.get(release, ["a84041000000000b", "cell", "s1"])

@@ -41,14 +41,14 @@ class Pilot(AsyncExitStack):
         super().__init__()
         self.replica_port, self.forecast_port, self.broker_port = port, port + 10, port + 11
 
-    def enroll_farm(self, *model_options, label_epsilon="2"):
+    def enroll_farm(self, *model_options, gateway_options=""):
         options = f"--sensors 2 --quorum 2 --period-s 3 --deadline-s 3 --replica {HOST}:{self.replica_port}"
         run_in_process("cluster", "init", "cluster", *options.split(), *model_options)
         run_in_process("cluster", "bootstrap", "--config", REPLICA)
         options = (
             f"--gateway shed --listen-port {self.replica_port + 12} --forecast-port {self.forecast_port}"
         )
-        options += f" --label-epsilon {label_epsilon}"
+        options += f" {gateway_options}"
         run_in_process(*f"gateway enroll --cluster cluster --farm farm --job-cpu-s 0.1 {options}".split())
         self.import_rows(("sensor", "import", "--mqtt"), [("dev_eui", "plot_id"), *PLOTS.items()])
 
@@ -157,7 +157,8 @@ async def test_named_tensors_train_and_are_exported_with_their_names_and_shapes(
     options = (
         "--trainer tests.support.two_layer_trainer:TwoLayerTrainer --initial-weights initial.safetensors"
     )
-    await asyncio.to_thread(pilot.enroll_farm, *options.split(), label_epsilon="inf")
+    opt_outs = "--label-epsilon inf --update-signal-ratio inf"
+    await asyncio.to_thread(pilot.enroll_farm, *options.split(), gateway_options=opt_outs)
     inputs, times_s = random.uniform(-1, 1, (30, 2)), int(time.time()) - 3600 * np.arange(30)
     targets = inputs[:, 0] - inputs[:, 1]
     rows = [(sensor_id, *row) for sensor_id in PLOTS for row in zip(times_s, *inputs.T, strict=True)]

@@ -12,8 +12,9 @@ from joulefed.client.gateway import RequestRejectedError
 from joulefed.errors import InputError, JoulefedError
 from joulefed.gateway.store.database import Database
 from joulefed.gateway.store.model_cache import load_cached_model
-from joulefed.gateway.store.outbox import Outbox, OutboxChanges, SealRequest, StoredUpdate
-from joulefed.learning.aggregation import Update
+from joulefed.gateway.store.outbox import Outbox, OutboxChanges, SealedBatch, StoredUpdate
+from joulefed.learning.aggregation import Update, build_batch
+from joulefed.protocol.codec import compute_batch_digest
 from joulefed.protocol.messages import Batch, Connect, Declare, Expired, FetchModel, Message, ModelBlocks
 from joulefed.protocol.outcomes import ErrorCode, Mode
 from joulefed.protocol.sensor_messages import JobState, JobStatus, SliceReply, SliceRequest, StatusRequest
@@ -38,13 +39,13 @@ async def restart_gateway(farm):
 
 def store_batch(farm, values):
     blocks = np.array([0], "<u4")
-    updates = [
-        StoredUpdate.pack_update(1, 0, name, Update(blocks, np.full((1, 256), value, "<f4"), 2.0))
-        for name, value in values.items()
-    ]
-    changes = OutboxChanges(updates, seal_requests=[SealRequest(1, 0, list(values), 32, 10.0)])
+    updates = {name: Update(blocks, np.full((1, 256), value, "<f4"), 2.0) for name, value in values.items()}
+    stored = [StoredUpdate.pack_update(1, 0, *item) for item in updates.items()]
+    batch = build_batch(1, 0, updates)
     with closing(Outbox(farm.directory / "gateway")) as outbox:
-        outbox.commit_changes(changes, MODEL.layout)
+        outbox.commit_changes(
+            OutboxChanges(stored, batches=[SealedBatch(compute_batch_digest(batch), batch)])
+        )
 
 
 async def test_state_is_saved_only_after_the_acknowledgement_arrives(farm):
@@ -75,7 +76,7 @@ async def test_members_that_a_refusal_does_not_name_are_sealed_again(farm):
     (batch,) = farm.coordinator.accepted_batches
     assert set(np.frombuffer(batch.sums, "<f4")) == {2.0 * (0.125 + 0.5)}
     with closing(Outbox(farm.directory / "gateway")) as outbox:
-        await wait_until(lambda: not outbox.load_batches() and not outbox.load_updates())
+        await wait_until(lambda: not outbox.load_batches() and not list(outbox.read_updates()))
         assert [job.state for job in outbox.load_jobs().values()] == states
 
 

@@ -26,6 +26,7 @@ from joulefed.deployment.gateway_checks import (
     check_broker,
     check_jobs,
     check_labels,
+    check_noise,
     check_sensors,
 )
 from joulefed.deployment.growth import check_partition_count
@@ -82,6 +83,7 @@ def diagnose_config(path: Path) -> list[Finding]:
         findings += [
             *check_admission(config),
             *check_labels(config),
+            *check_noise(config),
             *check_broker(config),
             *check_sensors(config),
             *check_jobs(config),

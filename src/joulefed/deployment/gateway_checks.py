@@ -1,9 +1,11 @@
 """`doctor`'s checks on a gateway's own machine."""
 
 import queue
+import time
 
 from joulefed.deployment.findings import Finding, Severity
 from joulefed.errors import InputError, JoulefedError
+from joulefed.gateway.backhaul.sealing import BatchSealer
 from joulefed.gateway.config import GatewayConfig, MqttSettings
 from joulefed.gateway.connection_faults import ConnectionFault, FaultCause, classify_error, read_faults
 from joulefed.gateway.mqtt.client import BrokerClient
@@ -12,6 +14,7 @@ from joulefed.gateway.mqtt.subscriber import create_client_id
 from joulefed.gateway.store.farm_store import FarmStore
 from joulefed.isolation.loading import load_trainer
 from joulefed.learning.labels import POLICY_FIXES, choose_label_policy
+from joulefed.learning.noise import MIN_DAY_COUNT
 from joulefed.protocol.outcomes import LabelPolicy
 
 BROKER_TIMEOUT_S = 10.0
@@ -19,6 +22,8 @@ LABEL_FAULTS = {
     LabelPolicy.UNSUPPORTED_TRAINER: "sensors sit out, because the trainer does not accept randomized labels",
     LabelPolicy.MISSING_KEY: "sensors sit out, because the gateway's label key is not the farm's",
     LabelPolicy.NO_OBSERVATIONS: "the gateway gets no jobs, because it has no observations",
+    LabelPolicy.TOO_FEW_DAYS: f"sensors sit out, because no plot has {MIN_DAY_COUNT} days for training",
+    LabelPolicy.BUDGET_SPENT: "sensors sit out, because the farm's update_epsilon is spent",
 }
 
 
@@ -34,6 +39,24 @@ def check_labels(config: GatewayConfig) -> list[Finding]:
     if policy is LabelPolicy.OPTED_OUT:
         return [Finding("labels", Severity.OK, "label_epsilon=inf: updates reveal the observations")]
     return [Finding("labels", Severity.OK, f"randomized with label_epsilon={config.label_epsilon:g}")]
+
+
+def check_noise(config: GatewayConfig) -> list[Finding]:
+    if not config.model.is_validated:
+        return []
+    if not config.adds_noise:
+        return [Finding("noise", Severity.OK, "update_signal_ratio=inf: updates reveal the readings")]
+    try:
+        sealer = BatchSealer(config, time.time)
+    except InputError as error:
+        return [Finding("noise", Severity.FAILED, str(error), "install it")]
+    if sealer.is_spent:
+        policy = LabelPolicy.BUDGET_SPENT
+        return [Finding("noise", Severity.WARNING, LABEL_FAULTS[policy], POLICY_FIXES[policy])]
+    detail = f"added with update_signal_ratio={config.update_signal_ratio:g}"
+    if sealer.is_formal:
+        detail += f"; {sealer.spent_fraction:.0%} of update_epsilon={config.update_epsilon:g} is spent"
+    return [Finding("noise", Severity.OK, detail)]
 
 
 def _is_key_refused(config: GatewayConfig) -> bool:

@@ -1,16 +1,18 @@
 """TOML configuration of a gateway."""
 
+import math
 import re
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, ClassVar, Literal
 
 from msgspec import Meta, field
 
 from joulefed.config import ClientConfig
 from joulefed.learning.labels import DEFAULT_LABEL_EPSILON, LabelEpsilon
-from joulefed.protocol.fields import Count, Name, NonNegative, Positive
+from joulefed.learning.noise import DEFAULT_SIGNAL_RATIO, SignalRatio
+from joulefed.protocol.fields import Count, Name, NonNegative, Positive, PositiveCount
 from joulefed.protocol.membership import MAX_PORT, format_url
-from joulefed.protocol.messages import GatewayProfile
+from joulefed.protocol.messages import MAX_GATEWAYS_PER_FARM, GatewayProfile
 from joulefed.protocol.settings import ModelSettings, Settings
 
 MAX_CORE_COUNT = 1024
@@ -59,11 +61,27 @@ class MqttSettings(Settings, frozen=True, kw_only=True):
 class GatewayConfig(ClientConfig, frozen=True, kw_only=True):
     """`farm_id` and `gateway_id` are those of the certificate, and `model` is that of the cluster."""
 
+    # Release 0.4.0 refuses a bundle that has these keys.
+    omitted_defaults: ClassVar = (
+        "update_signal_ratio",
+        "update_epsilon",
+        "update_delta",
+        "update_batch_count",
+        "farm_gateway_count",
+    )
+
     farm_id: Name
     gateway_id: Name
     data_directory: Path
     model: ModelSettings = ModelSettings()
     label_epsilon: LabelEpsilon = DEFAULT_LABEL_EPSILON  # Of later observations (docs/reference/privacy.md).
+    update_signal_ratio: SignalRatio = DEFAULT_SIGNAL_RATIO  # Of a custom model's batches, to their noise.
+    # A formal bound on all that the farm's batches reveal. Off by default, because training ends when it is
+    # spent. Set it where a contract or a law asks for differential privacy (journal/update-noise.md).
+    update_epsilon: Annotated[float, Meta(ge=0.01)] = math.inf
+    update_delta: Annotated[float, Meta(ge=1e-12, le=0.01)] = 1e-6
+    update_batch_count: PositiveCount = 32  # The batches of this gateway that divide its part equally.
+    farm_gateway_count: Annotated[int, Meta(ge=1, le=MAX_GATEWAYS_PER_FARM)] = 1  # They divide the budget.
     listen_host: str = "127.0.0.1"  # The address of the interface that faces the sensors.
     listen_port: Port = 5683
     transports: Annotated[tuple[Transport, ...], Meta(min_length=1)] = ("udp", "tcp")
@@ -85,6 +103,16 @@ class GatewayConfig(ClientConfig, frozen=True, kw_only=True):
     readings_quota_bytes: Annotated[int, Meta(ge=MAX_READINGS_BYTES)] = 2**30
     time_scale: Positive = 1.0
     mqtt: MqttSettings | None = None
+
+    def __post_init__(self) -> None:
+        if math.isfinite(self.update_epsilon) and not self.adds_noise:
+            raise ValueError(f"update_epsilon={self.update_epsilon:g} applies only to a custom model.trainer")
+
+    @property
+    def adds_noise(self) -> bool:
+        """The built-in model gets only a day's wet hours and mean temperature, so it needs no noise."""
+        has_limit = math.isfinite(self.update_signal_ratio) or math.isfinite(self.update_epsilon)
+        return has_limit and self.model.trainer != ModelSettings().trainer
 
     @property
     def profile(self) -> GatewayProfile:

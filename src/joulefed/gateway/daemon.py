@@ -15,6 +15,7 @@ from joulefed.gateway.backhaul.delivery import UpdateDelivery
 from joulefed.gateway.backhaul.meter import MeteredBackhaul
 from joulefed.gateway.backhaul.reports import ReportSender
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
+from joulefed.gateway.backhaul.sealing import BatchSealer
 from joulefed.gateway.coap.authentication import ProtectedSite, UnprotectedSite
 from joulefed.gateway.coap.listener import open_listener
 from joulefed.gateway.coap.resources import SensorResources
@@ -60,7 +61,10 @@ class Gateway:
         declarer = Declarer(backhaul, rounds, config.model, config.profile)
         models = ModelCache(config.data_directory, config.model, backhaul, rounds, clock, hooks)
         reports = ReportSender(backhaul, rounds, declarer, clock)
-        delivery = UpdateDelivery(backhaul, rounds, clock, config.model.layout)
+        sealer = BatchSealer(config, self.readings.wall_clock.get_unix_time)
+        declarer.withholds_results = sealer.is_formal
+        delivery = UpdateDelivery(backhaul, rounds, clock, sealer)
+        delivery.on_sealed = self._declare_obstacle
         jobs = JobPool(self.trainer, rounds, clock, models, delivery, reports, hooks)
         self._config = config
         self._labels = JobLabels(config, self.trainer, declarer.set_label_policy)
@@ -82,7 +86,15 @@ class Gateway:
         self._scorer = Scorer(self.trainer, self._labels, self.readings, rounds, models, declarer)
         self._versions = KeptVersions(config.data_directory, config.model, backhaul, rounds, clock, models)
         self._validator = Validator(
-            config.farm_id, self.trainer, self._labels, self.readings, rounds, self._versions, declarer, clock
+            config.farm_id,
+            self.trainer,
+            self._labels,
+            self.readings,
+            rounds,
+            self._versions,
+            declarer,
+            clock,
+            config.adds_noise,
         )
         self._health = HealthMonitor(config, self.readings.wall_clock, rounds, declarer)
         self._health.estimate_link = meter.estimate_link
@@ -133,6 +145,7 @@ class Gateway:
         """Serve `farm` until `farm.sqlite` next changes."""
         sensors = [sensor for sensor in farm.sensors if self._check_blocks(sensor)]
         self._labels.set_farm(replace(farm, sensors=sensors))
+        self._declare_obstacle()
         self._scorer.record_reload()
         coap_sensors = [sensor for sensor in sensors if not sensor.is_mqtt]
         self._protected_site.set_sensors(coap_sensors)
@@ -229,6 +242,13 @@ class Gateway:
     def _record_key_answer(self, state: LabelKeyState) -> None:
         if self._labels.record_key_answer(state):
             self._scorer.record_reload()
+
+    def _declare_obstacle(self) -> None:
+        """Tell the operator if the noise's rules leave no plot that may train."""
+        sealer = self._service.delivery.sealer
+        histories = map(self._labels.get_training_history, self.farm.observations)
+        obstacles = {sealer.find_obstacle(history.times_s) for history in histories}
+        self._service.declarer.set_obstacle(obstacles.pop() if len(obstacles) == 1 else None)
 
     def _check_blocks(self, sensor: SensorRecord) -> bool:
         try:

@@ -39,7 +39,7 @@ class GatewayMetrics(Collector):
             _PREFIX + "label_policy", "1 for the labels that jobs get.", labels=["policy"]
         )
         for policy in LabelPolicy:
-            policies.add_metric([policy], policy is labels.policy)
+            policies.add_metric([policy], policy is self.service.declarer.label_policy)
         yield policies
         jobs = GaugeMetricFamily(
             _PREFIX + "last_jobs", "Sensors by the state of their last job.", labels=["state"]
@@ -69,6 +69,9 @@ class GatewayMetrics(Collector):
             sum(len(rows.times_s) for rows in farm.observations.values()),
         )
         yield "unfinished_jobs", "Queued or running offloads.", service.jobs.count_unfinished_jobs(round_id)
+        if service.delivery.sealer.is_formal:
+            spent_ratio = service.delivery.sealer.spent_fraction
+            yield "privacy_budget_spent_ratio", "Spent fraction of the formal budget.", spent_ratio
         if service.config.data_directory.exists():
             disk = shutil.disk_usage(service.config.data_directory)
             yield (

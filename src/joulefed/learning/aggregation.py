@@ -47,31 +47,40 @@ def clip_update(update: Update, clip_norm: float, max_weight: float) -> Update:
     return Update(update.blocks, delta, float(min(update.weight, max_weight)))
 
 
-def sum_updates(updates: Collection[Update]) -> BlockSums:
+def sum_updates(updates: Collection[Update | BlockSums]) -> BlockSums:
     """Return the per-block weighted sums of one or more `updates`, computed in float64 and rounded once."""
-    blocks, delta, weight = next(iter(updates))
-    if (
-        len(updates) == 1
-    ):  # The same result without float64 temporaries, which dominate a dense update's cost.
+    first = next(iter(updates))
+    if len(updates) == 1 and isinstance(first, Update):
+        # The same result without float64 temporaries, which dominate a dense update's cost.
+        blocks, delta, weight = first
         product = np.multiply(delta, np.float64(weight), out=np.empty(delta.shape, np.float32))
         return BlockSums(blocks, np.full(len(blocks), weight, np.float64), product)
     blocks = np.unique(np.concatenate([update.blocks for update in updates])).astype(np.uint32, copy=False)
+    block_size = (first.delta if isinstance(first, Update) else first.sums).shape[1]
     weights = np.zeros(len(blocks))
-    sums = np.zeros((len(blocks), delta.shape[1]))
+    sums = np.zeros((len(blocks), block_size))
     for update in updates:
         rows = slice(None) if len(update.blocks) == len(blocks) else blocks.searchsorted(update.blocks)
-        weights[rows] += update.weight
-        sums[rows] += np.float64(update.weight) * update.delta
+        if isinstance(update, Update):
+            weights[rows] += update.weight
+            sums[rows] += np.float64(update.weight) * update.delta
+        else:
+            weights[rows] += update.weights
+            sums[rows] += update.sums
     return BlockSums(blocks, weights, sums.astype(np.float32))
 
 
 def build_batch(round_id: int, base_version: int, updates: Mapping[str, Update]) -> Batch:
     """Return the batch of the clipped `updates`, which are keyed by sensor id."""
-    block_sums = sum_updates(updates.values())
+    members = [Member(sensor_id, float(update.weight)) for sensor_id, update in updates.items()]
+    return pack_batch(round_id, base_version, members, sum_updates(updates.values()))
+
+
+def pack_batch(round_id: int, base_version: int, members: list[Member], block_sums: BlockSums) -> Batch:
     return Batch(
         round_id=round_id,
         base_version=base_version,
-        members=[Member(sensor_id, float(update.weight)) for sensor_id, update in updates.items()],
+        members=members,
         blocks=np.asarray(block_sums.blocks, BLOCK_DTYPE).tobytes(),
         weights=np.asarray(block_sums.weights, WEIGHT_DTYPE).tobytes(),
         sums=np.asarray(block_sums.sums, VALUE_DTYPE).tobytes(),

@@ -32,6 +32,10 @@ POLICY_FIXES = {
         "add --new-label-key if no file and no gateway has that key"
     ),
     LabelPolicy.NO_OBSERVATIONS: "on the farm, run `joulefed gateway observations import` for this gateway",
+    LabelPolicy.TOO_FEW_DAYS: (
+        "import more days of observations, or set update_signal_ratio = inf in gateway.toml to send no noise"
+    ),
+    LabelPolicy.BUDGET_SPENT: "raise update_epsilon in gateway.toml, if the farm agrees",
 }
 
 # One rounds the label, and the others are the gaps between arrivals. At MIN_LABEL_EPSILON, more arrivals than

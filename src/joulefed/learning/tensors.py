@@ -95,13 +95,15 @@ class TensorTable:
         boundaries = [start, *(index for index in starts if start < index < end), end]
         return [following - index for index, following in pairwise(boundaries)]
 
-    def get_changed_mask(self, blocks: Blocks, values: Values) -> Mask:
-        """Return bool (k, block_size): the gradients and statistics of tensors with nonzero `values`."""
-        flat_values = self.expand_slice(ModelSlice(blocks, values), 0.0)
-        mask = np.zeros(self.value_count, np.bool_)
-        for tensor, start, end in self.spans:
-            if tensor.kind not in (TensorKind.COUNTER, TensorKind.CONSTANT):
-                mask[start:end] = not self.tensors or flat_values[start:end].any()
+    def find_changed_names(self, change: ModelSlice) -> frozenset[str]:
+        """Return the names of the tensors that have a nonzero value in `change`."""
+        flat_values = self.expand_slice(change, 0.0)
+        return frozenset(tensor.name for tensor, start, end in self.spans if flat_values[start:end].any())
+
+    def get_named_mask(self, blocks: Blocks, names: frozenset[str]) -> Mask:
+        """Return bool (k, block_size): the values of `blocks` that belong to a tensor in `names`."""
+        is_named = np.array([span.tensor.name in names for span in self.spans])
+        mask = is_named.repeat([span.end - span.start for span in self.spans])
         return mask.reshape(self.layout.block_count, -1)[blocks]
 
     def expand_slice(self, model_slice: ModelSlice, fill_value: float) -> Values:

@@ -415,6 +415,7 @@ class ModelTerms(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
     name: str = "default"
     noise_std: float | None = None  # The setting `round.noise_std`.
+    quorum: Count = 0  # Of a custom model. A batch's noise depends on its part of it.
     hyperparameters: Hyperparameters | None = None
     # These three are those of `protocol.training.TrainingState`.
     best_version: int | None = None

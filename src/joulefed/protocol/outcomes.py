@@ -62,6 +62,8 @@ class LabelPolicy(StrEnum):
     UNSUPPORTED_TRAINER = "unsupported_trainer"  # None: the trainer does not accept randomized labels.
     MISSING_KEY = "missing_key"  # None: the gateway's label key is not the farm's.
     NO_OBSERVATIONS = "no_observations"  # None has been imported.
+    TOO_FEW_DAYS = "too_few_days"  # None: no plot has enough days for an update with noise.
+    BUDGET_SPENT = "budget_spent"  # None: the gateway has spent its part of `update_epsilon`.
 
     @property
     def has_labels(self) -> bool:

@@ -12,7 +12,8 @@ from joulefed.protocol.tensors import TensorKind
 
 MAX_PARAMETER_COUNT = 2**22
 CLOSE_FRACTION = 0.95  # Of the deadline.
-MAX_DERIVED_NOISE_STD = 0.1
+DEFAULT_MAX_NOISE_STD = 0.1
+MAX_NOISE_FACTOR = 20  # A batch's noise over its version's. Beyond 400 batches, a version has less noise.
 PrecisionBits = Literal[32, 8, 4, 1]
 DITHERED_BITS: Final = (
     1  # Applies to dense arrays. A round at this precision rounds the others to SLICED_BITS.
@@ -39,7 +40,7 @@ class RoundSettings(Settings, frozen=True, kw_only=True):
     clip_norm: Positive = 10.0  # Upper bound on the L2 norm of one sensor's update.
     max_weight: Positive = 1000.0  # Upper bound on the weight of one sensor's update.
     precision_bits: PrecisionBits = DITHERED_BITS  # Per parameter, of a batch's sums and of a version's step.
-    # Per parameter of a farm's mean update. Default: what the gateway derives from the model's weights.
+    # Per parameter of a version, from all farms together. Default: derived from the model's size.
     noise_std: Positive | None = None
     min_cohort_size: PositiveCount = 1000  # At least so many gateways take part from a round's opening.
     link_bps: Positive = 1e9  # Of each replica's network link. Large batches are spread out to fit it.
@@ -60,7 +61,7 @@ class RoundSettings(Settings, frozen=True, kw_only=True):
 
     @property
     def max_noise_std(self) -> float:
-        return self.noise_std or MAX_DERIVED_NOISE_STD
+        return compute_max_noise_std(self.noise_std)
 
     @property
     def bits_per_parameter(self) -> float:
@@ -80,6 +81,11 @@ class RoundSettings(Settings, frozen=True, kw_only=True):
     def close_after_s(self) -> float:
         """When a round short of quorum closes. The rest of the deadline is reserved for publishing."""
         return CLOSE_FRACTION * self.deadline_s
+
+
+def compute_max_noise_std(version_noise_std: float | None) -> float:
+    """Return the most noise per value of one batch's mean. It bounds what a lying farm can add."""
+    return DEFAULT_MAX_NOISE_STD if version_noise_std is None else MAX_NOISE_FACTOR * version_noise_std
 
 
 def check_cluster_policy(settings: RoundSettings) -> None:

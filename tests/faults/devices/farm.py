@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Awaitable, Callable, Sequence
 
@@ -159,6 +160,7 @@ class DeviceFarm:
             gateway_id=gateway_id,
             data_directory=directory / "data",
             model=self._model,
+            update_signal_ratio=math.inf,  # The checker recomputes each update.
             listen_port=port,
             transports=(transport,),
             job_cpu_s=1.0,

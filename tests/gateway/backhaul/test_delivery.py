@@ -1,9 +1,10 @@
-import sqlite3
 from contextlib import closing
 
 import pytest
 
+from joulefed.gateway.backhaul import delivery
 from joulefed.gateway.round import waiting_updates
+from joulefed.gateway.store import update_pool
 from joulefed.gateway.store.outbox import Outbox
 from joulefed.learning.block_sums import decode_block_sums
 from joulefed.protocol.messages import Batch, CheckIns, LostJob
@@ -57,7 +58,7 @@ async def test_held_update_survives_a_crash(farm):
     await farm.start_gateway()
     await run_job(farm, "a", hold_s=500.0)
     with closing(Outbox(farm.directory / "gateway")) as outbox:
-        await wait_until(outbox.load_updates)
+        await wait_until(lambda: list(outbox.read_updates()))
     await farm.stop_device()
     assert list_members(farm) == []
     await farm.start_gateway()
@@ -84,15 +85,31 @@ async def test_updates_behind_a_large_upload_are_summed_and_not_sent_late(
     assert list_members(farm) == expected_members
 
 
-async def test_damaged_update_is_reported_as_lost(farm):
+async def test_large_update_is_stored_only_in_its_batch_which_survives_a_crash(farm, monkeypatch):
+    monkeypatch.setattr(delivery, "MAX_STORED_UPDATE_BYTES", 0)
+    farm.coordinator.set_outage(Batch)
+    await farm.start_gateway()
+    await run_job(farm, "a")
+    await wait_until(lambda: list_members(farm))
+    await farm.stop_device()
+    with closing(Outbox(farm.directory / "gateway")) as outbox:
+        assert not list(outbox.read_updates())
+    await farm.start_gateway()
+    channel = farm.open_channel("a")
+    assert (await send_request(channel, StatusRequest(1), JobStatus)).state is JobState.RECEIVED
+    farm.coordinator.set_outage()
+    assert await wait_for_final_state(channel) is JobState.SAVED
+
+
+async def test_update_in_one_sum_with_a_refused_one_is_reported_as_lost(farm, monkeypatch):
+    monkeypatch.setattr(update_pool, "MAX_SEPARATE_BYTES", 0)
     await farm.start_gateway()
     channel = await run_job(farm, "a", hold_s=500.0)
-    with closing(
-        sqlite3.connect(farm.directory / "gateway/outbox.sqlite", isolation_level=None)
-    ) as connection:
-        await wait_until(lambda: connection.execute("UPDATE updates SET checksum = x'00'").rowcount)
-    assert await wait_for_final_state(await run_job(farm, "b")) is JobState.SAVED
-    assert (await send_request(channel, StatusRequest(1), JobStatus)).state is JobState.UNKNOWN
+    await send_request(unassigned := farm.open_channel("b"), create_update(), JobStatus)
+    await assign_job(farm, "c", hold_s=None)
+    assert await wait_for_final_state(unassigned) is JobState.NOT_ASSIGNED
+    assert await wait_for_final_state(channel) is JobState.UNKNOWN
     await wait_until(
         lambda: any(LostJob(1, "a") in item.lost_jobs for item in farm.coordinator.list_requests(CheckIns))
     )
+    assert not farm.coordinator.accepted_batches

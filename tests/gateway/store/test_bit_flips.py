@@ -11,19 +11,18 @@ import pytest
 
 from joulefed.gateway.store.database import StorageError, rename_corrupt_files
 from joulefed.gateway.store.farm_store import FarmStore
-from joulefed.gateway.store.outbox import Outbox, OutboxChanges, SealRequest, StoredUpdate
+from joulefed.gateway.store.outbox import Outbox, OutboxChanges, SealedBatch, StoredUpdate
 from joulefed.gateway.store.readings import FILE_NAME
 from joulefed.gateway.wall_clock import WallClock
-from joulefed.learning.aggregation import Update
+from joulefed.learning.aggregation import Update, build_batch
 from joulefed.learning.series import encode_rows
+from joulefed.protocol.codec import compute_batch_digest
 from joulefed.protocol.sensor_messages import JobState, JobStatus
-from joulefed.protocol.settings import ModelSettings
 from tests.gateway.store.test_readings import DAY_S, create_readings, list_offsets, open_store
 from tests.gateway.store.test_writes import raise_disk_full
 from tests.support.gateway_farm import LABEL_KEY, OBSERVATIONS, GatewayFarm
 
 FLIP_COUNT = 60
-LAYOUT = ModelSettings(parameter_count=4096, block_size=256).layout
 JOBS = {"s1": JobStatus(2, JobState.SAVED), "s3": JobStatus(2, JobState.DUPLICATE)}
 SENSOR_VALUES = {"s1": 1.0, "s2": 2.0, "s3": 3.0}
 OFFSETS_S = [day * DAY_S for day in range(4)]
@@ -51,8 +50,9 @@ def generate_damaged_directories(path):
 def seal_update(outbox, round_id, **changes):
     update = Update(np.array([0], "<u4"), np.zeros((1, 256), "<f4"), 2.0)
     stored = StoredUpdate.pack_update(round_id, 0, "s2", update)
-    request = SealRequest(round_id, 0, ["s2"], 32, 10.0)
-    (sealed,) = outbox.commit_changes(OutboxChanges([stored], seal_requests=[request], **changes), LAYOUT)
+    batch = build_batch(round_id, 0, {"s2": update})
+    sealed = SealedBatch(compute_batch_digest(batch), batch)
+    outbox.commit_changes(OutboxChanges([stored], batches=[sealed], **changes))
     return sealed
 
 
@@ -66,7 +66,7 @@ def check_outbox(directory, sealed):
     with closing(Outbox(directory)) as outbox:
         assert all(JOBS.get(sensor_id) == job for sensor_id, job in outbox.load_jobs().items())
         assert outbox.load_batches() in ([], [sealed])
-        assert [(item.round_id, item.sensor_id) for item in outbox.load_updates()] in ([], [(3, "s2")])
+        assert [(item.round_id, item.sensor_id) for item in outbox.read_updates()] in ([], [(3, "s2")])
         newer = seal_update(outbox, 4, answered_digests=[sealed.digest], finished_jobs=list(jobs.items()))
     with closing(Outbox(directory)) as outbox:
         assert (outbox.load_jobs(), outbox.load_batches()) == (jobs, [newer])

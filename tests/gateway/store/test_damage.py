@@ -29,7 +29,7 @@ def test_file_whose_schema_is_not_text_is_set_aside(tmp_path):
 def test_damaged_job_state_counts_as_missing(tmp_path):
     with closing(Outbox(tmp_path)) as outbox:
         jobs = [(sensor_id, JobStatus(1, JobState.SAVED)) for sensor_id in "ab"]
-        outbox.commit_changes(OutboxChanges(finished_jobs=jobs), None)
+        outbox.commit_changes(OutboxChanges(finished_jobs=jobs))
         execute_sql(tmp_path / "outbox.sqlite", "UPDATE jobs SET state = 34 WHERE sensor_id = 'b'")
         assert outbox.load_jobs() == {"a": JobStatus(1, JobState.SAVED)}
 

@@ -16,6 +16,7 @@ from joulefed.errors import InputError
 from joulefed.gateway.config import GatewayConfig
 from joulefed.isolation.loading import load_trainer
 from joulefed.learning.labels import POLICY_FIXES, accepts_randomized_labels
+from joulefed.learning.noise import DEFAULT_SIGNAL_RATIO
 from joulefed.protocol.outcomes import LabelPolicy
 from joulefed.protocol.settings import ModelSettings
 
@@ -36,6 +37,10 @@ def run_command(
     forecast_port: Annotated[int | None, typer.Option(help="Serve the forecast page on this port.")] = None,
     label_epsilon: Annotated[
         float | None, typer.Option(help="Lower hides scouting results better; inf not at all. Default: 2.")
+    ] = None,
+    update_signal_ratio: Annotated[
+        float | None,
+        typer.Option(help=f"Lower hides readings better; inf not at all. Default: {DEFAULT_SIGNAL_RATIO:g}."),
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -58,6 +63,7 @@ def run_command(
         forecast_host=forecast_host,
         forecast_port=forecast_port,
         label_epsilon=label_epsilon,
+        update_signal_ratio=update_signal_ratio,
     )
     bundles = deployment.enroll_gateways([defaults | row for row in rows])
     _warn_of_withheld_labels(deployment.specification.model, bundles)

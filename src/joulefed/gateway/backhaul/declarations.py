@@ -5,6 +5,7 @@ import itertools
 from collections.abc import Callable
 from typing import NamedTuple, cast
 
+import structlog
 from msgspec.structs import replace
 
 from joulefed import __version__
@@ -12,7 +13,7 @@ from joulefed.client.gateway import RequestRejectedError
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
 from joulefed.gateway.hooks import Backhaul
 from joulefed.gateway.store.farm_store import LabelKeyState
-from joulefed.learning.labels import LabelKey
+from joulefed.learning.labels import POLICY_FIXES, LabelKey
 from joulefed.learning.tensors import get_table
 from joulefed.protocol.messages import (
     PROTOCOL_VERSION,
@@ -27,6 +28,8 @@ from joulefed.protocol.messages import (
 from joulefed.protocol.outcomes import ErrorCode, LabelPolicy
 from joulefed.protocol.settings import ModelSettings
 from joulefed.protocol.training import Validation
+
+logger = structlog.get_logger()
 
 
 class _Results(NamedTuple):
@@ -47,11 +50,13 @@ class Declarer:
         self.on_declared: Callable[[Declared], None] = lambda _: None
         self.take_health: Callable[[], GatewayHealth | None] = lambda: None
         self.is_key_new: Callable[[], bool] = lambda: False
+        self.withholds_results = False  # A formal budget does not cover scores and validations.
         self._backhaul = backhaul
         self._rounds = rounds
         self._connect_request = Connect(model.layout, PROTOCOL_VERSION, model.trainer)
         self._profile = profile
         self._label_policy: LabelPolicy | None = None
+        self._obstacle: LabelPolicy | None = None
         self._label_key: LabelKey | None = None
         self._results = _Results()
         # `_results`, once the coordinator has accepted the key again: it may have been replaced meanwhile.
@@ -59,6 +64,21 @@ class Declarer:
         self._is_due = asyncio.Event()
         self._declared_capacity = profile.capacity
         self._peak = (0, 0)  # (round_id, the highest capacity that was replaced during that round)
+
+    @property
+    def label_policy(self) -> LabelPolicy | None:
+        if self._obstacle and self._label_policy and self._label_policy.has_labels:
+            return self._obstacle
+        return self._label_policy
+
+    def set_obstacle(self, obstacle: LabelPolicy | None) -> None:
+        """State why jobs get no labels although the farm has some, or None if they do."""
+        previous_policy = self.label_policy
+        self._obstacle = obstacle
+        if self.label_policy is not previous_policy:
+            self._is_due.set()
+            if obstacle:
+                logger.warning("labels_withheld", cause=obstacle.value, fix=POLICY_FIXES[obstacle])
 
     def set_profile(self, profile: GatewayProfile) -> None:
         """Declare the resources in `profile`. Its other fields come from `set_sensors`."""
@@ -94,6 +114,8 @@ class Declarer:
         self._set_results(self._results._replace(validation=validation))
 
     def _set_results(self, results: _Results) -> None:
+        if self.withholds_results:
+            results = _Results(validation=results.validation and Validation(results.validation.label_tag))
         if results != self._results:
             # The coordinator drops the scores of a declaration that omits them, so unchanged ones stay.
             is_sent = results.scores == self._sendable_results.scores
@@ -146,7 +168,7 @@ class Declarer:
                 connection_number,
                 sequence,
                 self._profile,
-                self._label_policy,
+                self.label_policy,
                 sent_results.scores,
                 *key_ids,
                 health=self.take_health(),

@@ -1,8 +1,8 @@
-"""Sealing of updates into batches, and their delivery to the coordinator."""
+"""The delivery of updates to the coordinator, in batches."""
 
 import asyncio
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 import structlog
 
@@ -10,14 +10,23 @@ from joulefed.client.gateway import RequestRejectedError
 from joulefed.clock import Clock
 from joulefed.errors import JoulefedError
 from joulefed.gateway.backhaul.round_tracker import RoundTracker
+from joulefed.gateway.backhaul.sealing import BatchSealer, BatchWithheldError, SealTerms
 from joulefed.gateway.hooks import Backhaul
 from joulefed.gateway.round.waiting_updates import MAX_BATCHES_IN_FLIGHT
-from joulefed.gateway.store.outbox import Outbox, OutboxChanges, SealedBatch, SealRequest, StoredUpdate
+from joulefed.gateway.store.outbox import (
+    MAX_STORED_UPDATE_BYTES,
+    Outbox,
+    OutboxChanges,
+    SealedBatch,
+    StoredUpdate,
+)
+from joulefed.gateway.store.update_pool import PartialSum, UpdatePool
 from joulefed.learning.aggregation import Update
-from joulefed.protocol.messages import Accepted, Expired, Refusal, Refused
+from joulefed.learning.series import Times
+from joulefed.protocol.codec import compute_batch_digest
+from joulefed.protocol.messages import Accepted, Expired, ModelTerms, Refusal, Refused
 from joulefed.protocol.outcomes import ErrorCode, RoundPhase
 from joulefed.protocol.sensor_messages import JobState, JobStatus
-from joulefed.protocol.settings import ModelLayout
 
 _NO_JOB = JobStatus(0, JobState.UNKNOWN)
 
@@ -27,11 +36,13 @@ logger = structlog.get_logger()
 class UpdateDelivery:
     """Stores every batch in the outbox before its first attempt, and resends it until the answer is final."""
 
-    def __init__(self, backhaul: Backhaul, rounds: RoundTracker, clock: Clock, layout: ModelLayout) -> None:
+    def __init__(self, backhaul: Backhaul, rounds: RoundTracker, clock: Clock, sealer: BatchSealer) -> None:
+        self.sealer = sealer
+        self.on_sealed: Callable[[], None] = lambda: None
         self._backhaul = backhaul
         self._rounds = rounds
         self._clock = clock
-        self._layout = layout
+        self._pool = UpdatePool()
         self._jobs: dict[str, JobStatus] = {}
         self._core = rounds.core
         self._unanswered: dict[bytes, SealedBatch] = {}  # By digest.
@@ -46,13 +57,19 @@ class UpdateDelivery:
         self._jobs = outbox.load_jobs()
         self._unanswered = {sealed.digest: sealed for sealed in outbox.load_batches()}
         self._withheld_digests = outbox.list_unrandomized_digests()
+        if self.sealer.adds_noise:
+            sealed_batches = self._unanswered.values()
+            self._withheld_digests += [digest for digest, batch in sealed_batches if not batch.noise_std]
         sealed_jobs = _list_jobs(self._unanswered.values())
-        for update in outbox.load_updates():
-            self._recovered_round_id = max(self._recovered_round_id, update.round_id)
-            self._recovered_jobs.add((update.round_id, update.sensor_id))
-            self.set_job_status(update.sensor_id, JobStatus(update.round_id, JobState.RECEIVED))
-            if (update.round_id, update.sensor_id) not in sealed_jobs:
-                self._core.record_update(update.round_id, update.base_version, update.sensor_id)
+        self._recovered_jobs = set(sealed_jobs)
+        for stored in outbox.read_updates():
+            self._recovered_jobs.add((stored.round_id, stored.sensor_id))
+            self._pool.add_update(stored.round_id, stored.sensor_id, stored.unpack_update(), stored.day_count)
+            if (stored.round_id, stored.sensor_id) not in sealed_jobs:
+                self._core.record_update(stored.round_id, stored.base_version, stored.sensor_id)
+        for round_id, sensor_id in self._recovered_jobs:
+            self._recovered_round_id = max(self._recovered_round_id, round_id)
+            self.set_job_status(sensor_id, JobStatus(round_id, JobState.RECEIVED))
 
     def get_job_status(self, sensor_id: str) -> JobStatus:
         """Return the status of the newest upload of `sensor_id`."""
@@ -62,17 +79,24 @@ class UpdateDelivery:
         if status.round_id >= self.get_job_status(sensor_id).round_id:
             self._jobs[sensor_id] = status
         if status.state is not JobState.RECEIVED:
+            self._pool.remove_update(status.round_id, sensor_id)
             self._changes.finished_jobs.append((sensor_id, status))
             self._rounds.core_changes.notify_waiters()
 
-    def add_update(self, round_id: int, base_version: int, sensor_id: str, clipped_update: Update) -> None:
-        stored = StoredUpdate.pack_update(round_id, base_version, sensor_id, clipped_update)
-        self._changes.updates.append(stored)
-        self._core.record_update(round_id, base_version, sensor_id, stored.blocks)
+    def add_update(
+        self, round_id: int, base_version: int, sensor_id: str, clipped_update: Update, times_s: Times
+    ) -> None:
+        """Queue the update of a job that had observations at `times_s`."""
+        update, day_count = self.sealer.weigh_update(clipped_update, times_s, self._rounds.status.max_weight)
+        self._pool.add_update(round_id, sensor_id, update, day_count)
+        if update.delta.nbytes <= MAX_STORED_UPDATE_BYTES:
+            stored = StoredUpdate.pack_update(round_id, base_version, sensor_id, update, day_count)
+            self._changes.updates.append(stored)
+        self._core.record_update(round_id, base_version, sensor_id, update.blocks.tobytes())
         self._rounds.core_changes.notify_waiters()
 
     async def deliver_batches(self, outbox: Outbox) -> None:
-        """Store each update at once, seal those that are due, and deliver them, forever."""
+        """Store each small update at once, seal those that are due, and deliver them, forever."""
         batches = list(self._unanswered.values())
         async with asyncio.TaskGroup() as tasks:
             while True:
@@ -88,29 +112,56 @@ class UpdateDelivery:
     def _get_commit_time(self) -> float:
         return self._get_seal_time() if self._changes == OutboxChanges() else -math.inf
 
-    def _request_seals(self) -> None:
+    async def _commit_changes(self, outbox: Outbox) -> list[SealedBatch]:
+        now_s = self._clock.get_time()
+        if self._get_seal_time() <= now_s:
+            groups = list(self._core.take_update_groups(now_s))
+            # Before the first `await`, so that no later update joins one of these sums.
+            parts = [self._pool.freeze_parts(round_id, sensor_ids) for round_id, _, sensor_ids in groups]
+            for group, group_parts in zip(groups, parts, strict=True):
+                await self._seal_group(*group, group_parts)
+        changes = self._changes
+        self._changes = OutboxChanges()
+        await asyncio.to_thread(outbox.commit_changes, changes)
+        return changes.batches
+
+    async def _seal_group(
+        self, round_id: int, base_version: int, sensor_ids: list[str], parts: list[PartialSum]
+    ) -> None:
         status = self._rounds.status
         first_open_round_id = status.round_id + (status.phase is not RoundPhase.OPEN)
-        for round_id, base_version, sensor_ids in self._core.take_update_groups(self._clock.get_time()):
-            # An earlier run may have sent an update that an old disk lists as unsealed.
-            if self._recovered_round_id < round_id < first_open_round_id:
-                for sensor_id in sensor_ids:
-                    self.set_job_status(sensor_id, JobStatus(round_id, JobState.LATE))
-            else:
-                precision_bits = self._rounds.get_precision(round_id)
-                request = SealRequest(round_id, base_version, sensor_ids, precision_bits, status.clip_norm)
-                self._changes.seal_requests.append(request)
+        # An earlier run may have sent an update that an old disk lists as unsealed.
+        if self._recovered_round_id < round_id < first_open_round_id:
+            for sensor_id in sensor_ids:
+                self.set_job_status(sensor_id, JobStatus(round_id, JobState.LATE))
+            return
+        pooled_ids = {sensor_id for part in parts for sensor_id in part.members}
+        self._report_lost_jobs(set(sensor_ids) - pooled_ids, JobStatus(round_id, JobState.UNKNOWN))
+        if not parts:
+            return
+        rounds = self._rounds
+        precision_bits = rounds.get_precision(round_id)
+        terms = SealTerms(
+            round_id,
+            base_version,
+            precision_bits,
+            status.clip_norm,
+            rounds.tensors,
+            rounds.terms or ModelTerms(),
+        )
+        try:
+            batch = await asyncio.to_thread(self.sealer.seal_batch, parts, terms)
+        except BatchWithheldError as error:
+            logger.error("batch_withheld", round_id=round_id, error=str(error))
+            self._report_lost_jobs(pooled_ids, JobStatus(round_id, JobState.NO_LABELS))
+        else:
+            self._changes.batches.append(SealedBatch(compute_batch_digest(batch), batch))
+            self.on_sealed()
 
-    async def _commit_changes(self, outbox: Outbox) -> list[SealedBatch]:
-        if self._get_seal_time() <= self._clock.get_time():
-            self._request_seals()
-        changes, self._changes = self._changes, OutboxChanges()
-        batches = await asyncio.to_thread(outbox.commit_changes, changes, self._layout)
-        requested_jobs = {(item.round_id, key) for item in changes.seal_requests for key in item.sensor_ids}
-        for round_id, sensor_id in requested_jobs - _list_jobs(batches):  # Their rows were damaged.
-            self.set_job_status(sensor_id, JobStatus(round_id, JobState.UNKNOWN))
-            self._core.record_lost_job(round_id, sensor_id, self._clock.get_time())
-        return batches
+    def _report_lost_jobs(self, sensor_ids: Iterable[str], status: JobStatus) -> None:
+        for sensor_id in sensor_ids:
+            self.set_job_status(sensor_id, status)
+            self._core.record_lost_job(status.round_id, sensor_id, self._clock.get_time())
 
     async def _deliver_batch(self, sealed: SealedBatch) -> None:
         async with self._request_slots:

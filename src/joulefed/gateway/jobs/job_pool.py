@@ -20,6 +20,7 @@ from joulefed.isolation.trainer import MAX_OVERDUE_JOB_COUNT, run_in_trainer_thr
 from joulefed.learning.aggregation import Update
 from joulefed.learning.blocks import Blocks, ModelSlice
 from joulefed.learning.job_context import JobContext, get_hyperparameter_defaults
+from joulefed.learning.series import decode_observations
 from joulefed.learning.trainer import Trainer, TrainerError, run_job
 from joulefed.protocol.messages import RoundStatus
 from joulefed.protocol.sensor_messages import JobState, JobStatus
@@ -104,7 +105,8 @@ class JobPool:
             self.delivery.set_job_status(job.sensor_id, result)
             self.reports.report_lost_job(round_id, job.sensor_id)
         else:
-            self.delivery.add_update(round_id, job.status.version, job.sensor_id, result)
+            times_s = decode_observations(job.observations).times_s
+            self.delivery.add_update(round_id, job.status.version, job.sensor_id, result, times_s)
         if round_id == self._round_id:
             self._unfinished_count -= 1
         is_core_free.set()

@@ -22,7 +22,7 @@ from joulefed.gateway.store.readings import ReadingsStore
 from joulefed.learning.aggregation import Update
 from joulefed.learning.blocks import Blocks, ModelSlice, parse_blocks, parse_values
 from joulefed.learning.history_sample import sample_history
-from joulefed.learning.series import Observations, encode_observations
+from joulefed.learning.series import NO_OBSERVATIONS, Observations, encode_observations
 from joulefed.learning.trainer import Trainer
 from joulefed.protocol.messages import CheckIn, Decision, RoundStatus, Row
 from joulefed.protocol.outcomes import DecisionReason, Mode
@@ -238,15 +238,16 @@ class SensorService:
             update = self.jobs.clipper.clip_update(Update(blocks, delta, request.weight), base, table, status)
         except InputError as error:
             raise JobRefusedError(request.round_id, JobState.INVALID_UPDATE, str(error)) from error
-        self.delivery.add_update(request.round_id, status.version, sensor.sensor_id, update)
+        sample = sample_history(self._get_history(sensor), sensor.sensor_id, request.round_id)
+        self.delivery.add_update(request.round_id, status.version, sensor.sensor_id, update, sample.times_s)
 
     def _get_blocks(self, sensor: SensorRecord) -> Blocks:
         return parse_blocks(sensor.blocks, self.config.model.layout)
 
     def _get_history(self, sensor: SensorRecord, is_offload: bool = False) -> Observations:
-        return self._job_readings.select_covered(
-            sensor, self.labels.get_training_history(sensor.plot_id), is_offload
-        )
+        history = self.labels.get_training_history(sensor.plot_id)
+        history = self._job_readings.select_covered(sensor, history, is_offload)
+        return NO_OBSERVATIONS if self.delivery.sealer.find_obstacle(history.times_s) else history
 
     def _select_observations(self, sensor: SensorRecord, round_id: int, is_offload: bool) -> Observations:
         if self.labels.is_key_pending:

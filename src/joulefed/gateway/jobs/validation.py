@@ -1,10 +1,12 @@
 """Scoring of versions on the labels that no job gets.
 
 The scores leave the farm. So they use only randomized labels, and the gateway computes them itself from the
-trainer's predictions. The trainer's own metrics get no readings either.
+trainer's predictions. Exact losses of many versions would still be as many equations in the readings. So a
+farm that adds noise to its batches adds some to each loss too, and sends none of the trainer's own metrics.
 """
 
 import asyncio
+import os
 import random
 import zlib
 from collections.abc import Mapping, Sequence
@@ -29,11 +31,13 @@ from joulefed.learning.blocks import BLOCK_DTYPE, Blocks, Floats, Values
 from joulefed.learning.held_out import compute_validation_losses
 from joulefed.learning.history_sample import choose_sample
 from joulefed.learning.metrics import compute_bounded_metrics
+from joulefed.learning.noise import draw_normals
 from joulefed.learning.series import MAX_OBSERVATION_COUNT, Observations, Readings, encode_rows
 from joulefed.learning.trainer import Trainer
-from joulefed.protocol.training import MAX_HELD_OUT_COUNT, Validation, VersionLoss
+from joulefed.protocol.training import MAX_HELD_OUT_COUNT, MAX_VALIDATION_LOSS, Validation, VersionLoss
 
 MIN_LABEL_COUNT = 4  # The loss on fewer would say much about the readings of one day.
+LOSS_SUM_NOISE_STD = 1.0  # About the loss of one label.
 MAX_SENSOR_COUNT = MAX_HELD_OUT_COUNT // MAX_OBSERVATION_COUNT
 # Of the time from a version to the next round: after the fleet's fetches, and before the leader's decision.
 DELAY_FRACTIONS = (0.05, 0.3)
@@ -60,6 +64,9 @@ class Validator:
     versions: KeptVersions
     declarer: Declarer
     clock: Clock
+    adds_noise: bool
+    # By version and label tag. A second draw for the same loss would average the first away.
+    _noise: dict[tuple[int, int], float] = field(default_factory=dict)
     # By version and digest of the inputs: each version is scored several times.
     _predictions: dict[tuple[int, int], Floats] = field(default_factory=dict)
 
@@ -121,11 +128,22 @@ class Validator:
         rows = np.concatenate(prediction_parts, axis=1)
         by_version = {model.version: row for model, row in zip(models, rows, strict=True)}
         losses = compute_validation_losses(by_version, labels, self.trainer.observation_range)
+        if self.adds_noise:
+            losses = self._add_noise(losses, label_tag, len(covered_labels))
         results = tuple(
             VersionLoss(version, float(f"{losses[version]:.5g}"), self._compute_metrics(row, labels))
             for version, row in by_version.items()
         )
         return Validation(label_tag, len(covered_labels), results)
+
+    def _add_noise(self, losses: Mapping[int, float], label_tag: int, label_count: int) -> dict[int, float]:
+        keys = [(version, label_tag) for version in losses]
+        self._noise = {key: self._noise.get(key, float(draw_normals(1, os.urandom)[0])) for key in keys}
+        noised = {}
+        for version, loss in losses.items():
+            loss += LOSS_SUM_NOISE_STD * self._noise[version, label_tag] / label_count
+            noised[version] = min(max(loss, 0.0), MAX_VALIDATION_LOSS)
+        return noised
 
     def _collect_examples(self, farm: Farm, histories: Mapping[str, Observations]) -> list[_Examples]:
         examples: list[_Examples] = []
@@ -183,6 +201,8 @@ class Validator:
         return np.asarray(predictions, np.float64).reshape(len(item.labels.times_s))
 
     def _compute_metrics(self, predictions: Floats, labels: Values) -> dict[str, float] | None:
+        if self.adds_noise:
+            return None
         try:
             return compute_bounded_metrics(self.trainer, predictions, labels) or None
         except Exception as error:

@@ -1,4 +1,4 @@
-"""Updates and sealed batches that await a final answer, and each sensor's last job state, in SQLite.
+"""Small updates and sealed batches that await a final answer, and each sensor's last job state, in SQLite.
 
 The file lets updates survive a restart, but no promise rests on it: an update counts as saved only when the
 coordinator has acknowledged it, and the coordinator refuses duplicates. So a full or read-only disk must not
@@ -8,7 +8,7 @@ between finds an old disk.
 
 import sqlite3
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -26,16 +26,16 @@ from joulefed.gateway.store.database import (
     open_verified_database,
     rename_corrupt_files,
 )
-from joulefed.learning.aggregation import Update, build_batch
-from joulefed.learning.block_sums import round_batch
+from joulefed.learning.aggregation import Update
 from joulefed.learning.blocks import BLOCK_DTYPE, VALUE_DTYPE
 from joulefed.protocol.codec import compute_batch_digest, encode_message
 from joulefed.protocol.messages import Batch
 from joulefed.protocol.sensor_messages import JobState, JobStatus
-from joulefed.protocol.settings import ModelLayout, PrecisionBits
 
 FILE_NAME = "outbox.sqlite"
 DISK_RETRY_INTERVAL_S = 10.0  # Real seconds.
+# A larger update is stored only as a part of its batch: 60 of 2 MB per round would write 11 GB a day.
+MAX_STORED_UPDATE_BYTES = 2**14
 _JOB_CHECKSUM = "crc32(CAST(quote(sensor_id) || quote(round_id) || '/' || quote(state) AS BLOB))"
 _MIGRATIONS = [
     """
@@ -65,11 +65,15 @@ class StoredUpdate(msgspec.Struct, frozen=True, array_like=True):
     weight: float
     blocks: bytes
     delta: bytes
+    day_count: int = 1  # Release 0.4.0 stored none.
 
     @classmethod
-    def pack_update(cls, round_id: int, base_version: int, sensor_id: str, update: Update) -> "StoredUpdate":
-        blocks, delta = np.asarray(update.blocks, BLOCK_DTYPE), np.asarray(update.delta, VALUE_DTYPE)
-        return cls(round_id, base_version, sensor_id, float(update.weight), blocks.tobytes(), delta.tobytes())
+    def pack_update(
+        cls, round_id: int, base_version: int, sensor_id: str, update: Update, day_count: int = 1
+    ) -> "StoredUpdate":
+        blocks = np.asarray(update.blocks, BLOCK_DTYPE).tobytes()
+        delta = np.asarray(update.delta, VALUE_DTYPE).tobytes()
+        return cls(round_id, base_version, sensor_id, float(update.weight), blocks, delta, day_count)
 
     def unpack_update(self) -> Update:
         blocks = np.frombuffer(self.blocks, BLOCK_DTYPE)
@@ -77,16 +81,6 @@ class StoredUpdate(msgspec.Struct, frozen=True, array_like=True):
 
 
 _decode_update = msgspec.msgpack.Decoder(StoredUpdate).decode
-
-
-class SealRequest(NamedTuple):
-    """Stored updates to sum into one batch."""
-
-    round_id: int
-    base_version: int
-    sensor_ids: list[str]
-    precision_bits: PrecisionBits
-    clip_norm: float
 
 
 class SealedBatch(NamedTuple):
@@ -103,7 +97,7 @@ class OutboxChanges:
     updates: list[StoredUpdate] = field(default_factory=list)
     answered_digests: list[bytes] = field(default_factory=list)
     finished_jobs: list[tuple[str, JobStatus]] = field(default_factory=list)  # Their updates are deleted.
-    seal_requests: list[SealRequest] = field(default_factory=list)
+    batches: list[SealedBatch] = field(default_factory=list)
 
 
 class Outbox:
@@ -122,19 +116,20 @@ class Outbox:
         self._database.close()
         self._file.close()
 
-    def commit_changes(self, changes: OutboxChanges, layout: ModelLayout) -> list[SealedBatch]:
-        """Apply `changes` atomically, durably if the disk allows it, and return the new batches."""
+    def commit_changes(self, changes: OutboxChanges) -> None:
+        """Apply `changes` atomically, and durably if the disk allows it."""
         if self._database is not self._file and time.monotonic() >= self._retry_at_s:
             self._move_to_file()
         try:
-            return self._apply_changes(changes, layout)
+            self._apply_changes(changes)
+            return
         except CorruptDatabaseError as error:
             self.close()
             self._replace_file(error)
         except StorageError as error:
             logger.error("outbox_write_failed", error=str(error), effect="a restart loses unsent updates")
             self._move_to_memory()
-        return self._apply_changes(changes, layout)
+        self._apply_changes(changes)
 
     def _replace_file(self, error: CorruptDatabaseError) -> None:
         logger.warning("outbox_replaced", error=str(error))
@@ -155,7 +150,7 @@ class Outbox:
             self._database = self._file
             logger.info("outbox_write_recovered")
 
-    def _apply_changes(self, changes: OutboxChanges, layout: ModelLayout) -> list[SealedBatch]:
+    def _apply_changes(self, changes: OutboxChanges) -> None:
         jobs = [(sensor_id, job.round_id, job.state) for sensor_id, job in changes.finished_jobs]
         with self._database.begin_transaction() as connection:
             for update in changes.updates:
@@ -172,8 +167,10 @@ class Outbox:
                 f"WHERE excluded.round_id >= round_id OR checksum IS NOT {_JOB_CHECKSUM}",
                 jobs,
             )
-            batches = [_seal_batch(connection, request, layout) for request in changes.seal_requests]
-        return [sealed for sealed in batches if sealed is not None]
+            for digest, batch in changes.batches:
+                content = encode_message((batch, []))
+                row = (digest, blake3(content).digest(), content)
+                connection.execute("INSERT OR REPLACE INTO batches VALUES (?, ?, ?)", row)
 
     def load_batches(self) -> list[SealedBatch]:
         """Return the unanswered batches, oldest first."""
@@ -192,11 +189,10 @@ class Outbox:
             rows = map(_decode_batch, _read_intact_rows(connection, "batches"))
             return [compute_batch_digest(batch) for batch, arrays in rows if arrays]
 
-    def load_updates(self) -> list[StoredUpdate]:
-        """Return the updates that have no final answer, sealed or not, each with an empty `delta`."""
+    def read_updates(self) -> Iterator[StoredUpdate]:
+        """Yield the updates that have no final answer, sealed or not. Release 0.4.0 stored dense ones too."""
         with self._database.begin_transaction() as connection:
-            updates = map(_decode_update, _read_intact_rows(connection, "updates"))
-            return [msgspec.structs.replace(update, delta=b"") for update in updates]
+            yield from map(_decode_update, _read_intact_rows(connection, "updates"))
 
     def load_jobs(self) -> dict[str, JobStatus]:
         """Return each sensor's last final state. A damaged row counts as missing."""
@@ -207,41 +203,6 @@ class Outbox:
         return {key: JobStatus(round_id, states[state]) for key, round_id, state in rows if state in states}
 
 
-class _UpdateReader(Mapping[str, Update]):
-    """Reads an update on each access, so that summing many dense ones needs the memory of one."""
-
-    def __init__(self, connection: sqlite3.Connection, request: SealRequest) -> None:
-        self._connection = connection
-        self._round_id = request.round_id
-        self._sensor_ids = [sensor_id for sensor_id in request.sensor_ids if sensor_id in self]
-
-    def __getitem__(self, sensor_id: str) -> Update:
-        condition = "round_id = ? AND sensor_id = ?"
-        for content in _read_intact_rows(self._connection, "updates", condition, self._round_id, sensor_id):
-            return _decode_update(content).unpack_update()
-        raise KeyError(sensor_id)
-
-    def __iter__(self) -> Iterator[str]:
-        return iter(self._sensor_ids)
-
-    def __len__(self) -> int:
-        return len(self._sensor_ids)
-
-
-def _seal_batch(
-    connection: sqlite3.Connection, request: SealRequest, layout: ModelLayout
-) -> SealedBatch | None:
-    if not (updates := _UpdateReader(connection, request)):
-        return None
-    batch = build_batch(request.round_id, request.base_version, updates)
-    batch = round_batch(batch, layout, request.precision_bits, request.clip_norm)
-    digest, content = compute_batch_digest(batch), encode_message((batch, []))
-    connection.execute(
-        "INSERT OR REPLACE INTO batches VALUES (?, ?, ?)", (digest, blake3(content).digest(), content)
-    )
-    return SealedBatch(digest, batch)
-
-
 def _insert_update(connection: sqlite3.Connection, update: StoredUpdate) -> None:
     content = msgspec.msgpack.encode(update)
     connection.execute(
@@ -250,15 +211,10 @@ def _insert_update(connection: sqlite3.Connection, update: StoredUpdate) -> None
     )
 
 
-def _read_intact_rows(
-    connection: sqlite3.Connection, table: str, condition: str = "TRUE", *parameters: object
-) -> Iterator[bytes]:
-    """Yield the contents that match the SQL `condition`, oldest first. Delete those that are damaged."""
-    query = (
-        f"SELECT rowid, CAST(checksum AS BLOB), CAST(content AS BLOB) FROM {table} "
-        f"WHERE {condition} ORDER BY rowid"
-    )
-    for row_id, checksum, content in connection.execute(query, parameters):
+def _read_intact_rows(connection: sqlite3.Connection, table: str) -> Iterator[bytes]:
+    """Yield the contents of `table`, oldest first. Delete those that are damaged."""
+    query = f"SELECT rowid, CAST(checksum AS BLOB), CAST(content AS BLOB) FROM {table} ORDER BY rowid"
+    for row_id, checksum, content in connection.execute(query):
         if content and blake3(content).digest() == checksum:
             yield content
         else:

@@ -1,5 +1,6 @@
 """The configuration and keys of every device of a stand-in fleet."""
 
+import math
 import secrets
 import socket
 import time
@@ -102,6 +103,7 @@ class FleetDeployment:
             data_directory=cluster.directory / "gateways" / gateway_id,
             model=world.scenario.model,
             label_epsilon=self._label_epsilon,
+            update_signal_ratio=math.inf,  # As in virtual time, which adds no noise.
             listen_host=LOOPBACK_HOST,
             listen_port=port,
             transports=("tcp",),

@@ -1,0 +1,138 @@
+"""Turns updates into the batch that leaves the farm: sums them, adds the noise, and rounds the result."""
+
+import math
+import os
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+import structlog
+from msgspec.structs import replace
+
+from joulefed.errors import JoulefedError
+from joulefed.gateway.backhaul.accountant import compute_max_rho, compute_rho, compute_signal_ratio
+from joulefed.gateway.config import GatewayConfig
+from joulefed.gateway.store.privacy_ledger import PrivacyLedger, load_ledger, save_ledger
+from joulefed.gateway.store.update_pool import PartialSum
+from joulefed.learning.aggregation import Update, pack_batch, sum_updates
+from joulefed.learning.block_sums import BlockSums, round_batch
+from joulefed.learning.blocks import ModelSlice
+from joulefed.learning.noise import MIN_DAY_COUNT, WeightedDays, add_noise, compute_noise_std, count_days
+from joulefed.learning.series import Times
+from joulefed.learning.tensors import TensorTable
+from joulefed.protocol.messages import Batch, Member, ModelTerms
+from joulefed.protocol.outcomes import LabelPolicy
+from joulefed.protocol.settings import PrecisionBits
+
+_ROUNDING_MARGIN = 1e-9  # Of the formal budget, so that the sum of the batches' `rho` stays within it.
+
+logger = structlog.get_logger()
+
+
+class BatchWithheldError(JoulefedError):
+    """The batch would exceed the farm's `update_epsilon`, or its cost cannot be stored."""
+
+
+class SealTerms(NamedTuple):
+    round_id: int
+    base_version: int
+    precision_bits: PrecisionBits
+    clip_norm: float
+    table: TensorTable
+    model: ModelTerms
+
+
+class BatchSealer:
+    """The only path from updates to the backhaul. One thread at a time may call `seal_batch`."""
+
+    def __init__(self, config: GatewayConfig, get_unix_time: Callable[[], float]) -> None:
+        self.is_formal = math.isfinite(config.update_epsilon)
+        self.adds_noise = config.adds_noise
+        self._total_ratio = config.update_signal_ratio
+        self._data_directory = config.data_directory
+        self._get_unix_time = get_unix_time
+        self._max_rho = math.inf  # This gateway's part of the farm's.
+        if self.is_formal:
+            farm_rho = compute_max_rho(config.update_epsilon, config.update_delta)
+            self._max_rho = farm_rho / config.farm_gateway_count
+        self._max_batch_rho = self._max_rho * (1 - _ROUNDING_MARGIN) / config.update_batch_count
+        self._ledger = load_ledger(config.data_directory, get_unix_time())
+
+    @property
+    def spent_fraction(self) -> float:
+        """Of the formal budget; 0 without one."""
+        return min(self._ledger.spent_rho / self._max_rho, 1.0) if self.is_formal else 0.0
+
+    @property
+    def is_spent(self) -> bool:
+        return self.is_formal and self._ledger.spent_rho + self._max_batch_rho > self._max_rho
+
+    def find_obstacle(self, times_s: Times) -> LabelPolicy | None:
+        """Return why no job may train on the observations at `times_s`, if there is a reason."""
+        if self.is_spent:
+            return LabelPolicy.BUDGET_SPENT
+        if self.adds_noise and count_days(times_s) < MIN_DAY_COUNT:
+            return LabelPolicy.TOO_FEW_DAYS
+        return None
+
+    def weigh_update(self, update: Update, times_s: Times, max_weight: float) -> tuple[Update, int]:
+        """Return `update` as it may leave, and its day count. Its job had observations at `times_s`.
+
+        A trainer's `example_count` can depend on the readings, and a member's weight gets no noise.
+        """
+        day_count = max(count_days(times_s, update.weight), 1)
+        if self.adds_noise:
+            update = update._replace(weight=float(min(max(len(times_s), 1), max_weight)))
+        return update, day_count
+
+    def seal_batch(self, parts: Sequence[PartialSum], terms: SealTerms) -> Batch:
+        """Return the batch of `parts`, or raise BatchWithheldError. Each call spends budget."""
+        members = {sensor_id: member for part in parts for sensor_id, member in part.members.items()}
+        block_sums = sum_updates([part.content for part in parts])
+        noise_std = 0.0
+        if self.adds_noise:
+            block_sums, noise_std = self._add_noise(block_sums, list(members.values()), terms)
+        rows = [Member(sensor_id, float(member.weight)) for sensor_id, member in members.items()]
+        batch = pack_batch(terms.round_id, terms.base_version, rows, block_sums)
+        batch = replace(batch, noise_std=noise_std)
+        return round_batch(batch, terms.table, terms.precision_bits, terms.clip_norm)
+
+    def _add_noise(
+        self, block_sums: BlockSums, members: list[WeightedDays], terms: SealTerms
+    ) -> tuple[BlockSums, float]:
+        if self.is_spent:
+            raise BatchWithheldError("the farm's update_epsilon is spent")
+        ledger = self._ledger
+        table = terms.table
+        update_fraction = len(members) / max(terms.model.quorum, 1)
+        noise_std = compute_noise_std(table.layout, update_fraction, terms.model.noise_std)
+        unix_time_s = self._get_unix_time()
+        signal_ratio, budget = ledger.budget.spend_on_batch(
+            terms.round_id, unix_time_s, members, self._total_ratio
+        )
+        ledger = replace(ledger, budget=budget)
+        is_trained = None
+        if self.is_formal:
+            signal_ratio = min(signal_ratio, compute_signal_ratio(self._max_batch_rho))
+            ledger = replace(ledger, spent_rho=ledger.spent_rho + compute_rho(signal_ratio))
+        elif table.tensors:
+            # Noise would destroy a frozen layer or a constant table, which the tensor table may not mark.
+            # Once a tensor has changed it always gets noise, so that no later batch shows whether it did.
+            names = table.find_changed_names(ModelSlice(block_sums.blocks, block_sums.sums))
+            names |= ledger.trained_tensors.get(terms.model.name, frozenset())
+            ledger = replace(ledger, trained_tensors=ledger.trained_tensors | {terms.model.name: names})
+            is_trained = table.get_named_mask(block_sums.blocks, names)
+        self._save_ledger(ledger)
+        total_weight = sum(member.weight for member in members)
+        signal_ratio = min(signal_ratio, terms.clip_norm / noise_std)
+        noised = add_noise(block_sums, total_weight, table, noise_std, signal_ratio, os.urandom, is_trained)
+        return noised, noise_std
+
+    def _save_ledger(self, ledger: PrivacyLedger) -> None:
+        """Without a formal budget, a full disk must not cost a round: a restart then repeats a balance."""
+        try:
+            save_ledger(self._data_directory, ledger)
+        except OSError as error:
+            if self.is_formal:
+                raise BatchWithheldError(f"the privacy ledger cannot be written: {error}") from error
+            logger.warning("privacy_ledger_not_stored", error=str(error))
+        self._ledger = ledger
