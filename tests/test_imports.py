@@ -14,7 +14,7 @@ LAYERS = [
     {"__main__"},
     {"cli"},
     {"simulation"},
-    {"deployment", "dashboard"},
+    {"deployment", "dashboard", "conformance"},
     {"supervisor"},
     {"gateway", "sensor", "audit", "archive"},
     {"coordinator"},

@@ -21,7 +21,7 @@ from aiocoap.pipe import Pipe
 
 from joulefed.gateway.coap.blockwise import TransferBuffers
 from joulefed.gateway.coap.options import check_options
-from joulefed.gateway.coap.resources import SensorResources
+from joulefed.gateway.coap.resources import Resources
 from joulefed.gateway.connection_faults import ConnectionFault, FaultCause
 from joulefed.gateway.store.farm_store import SensorRecord
 from joulefed.protocol.sensor_keys import compute_key_id
@@ -129,7 +129,7 @@ class _Session:
 class ProtectedSite:
     """Serves only the requests that OSCORE authenticates as fresh messages of an enrolled sensor."""
 
-    def __init__(self, resources: SensorResources) -> None:
+    def __init__(self, resources: Resources) -> None:
         self._resources = resources
         self._sessions: dict[bytes, _Session] = {}
         self._outer_buffers = TransferBuffers(MAX_OUTER_BUFFERED_BYTES)
@@ -157,9 +157,9 @@ class ProtectedSite:
             self._refused_at_s[""] = max(self._unknown_at_s.values())
 
     async def render_to_pipe(self, pipe: Pipe) -> None:
-        pipe.add_response(self._render_outer_block(pipe.request), is_last=True)
+        pipe.add_response(self.render_message(pipe.request), is_last=True)
 
-    def _render_outer_block(self, outer: Message) -> Message:
+    def render_message(self, outer: Message) -> Message:
         """Process the outer Block options, which fragment an OSCORE message (RFC 8613, section 4.1.3.4.2)."""
         check_options(outer)
         if outer.opt.oscore is None or outer.code != Code.POST:
@@ -234,7 +234,7 @@ def _describe_refusal(sensor_id: str) -> ConnectionFault:
 class UnprotectedSite:
     """Serves requests without OSCORE, for the sensor that the query `sensor=<sensor_id>` names."""
 
-    def __init__(self, resources: SensorResources) -> None:
+    def __init__(self, resources: Resources) -> None:
         self._resources = resources
         self._sensors_by_query: dict[tuple[str], SensorRecord] = {}
 
